@@ -1,6 +1,6 @@
 """An operator who moves, replaces and restores replicas and tries out backups, while old machines come back.
 
-No list is ever brought up to date, and no folder that was left behind is deleted.
+Only `relist` brings a list up to date, and no folder that was left behind is deleted.
 """
 
 import itertools
@@ -34,6 +34,7 @@ class Operator:
         self._sites, self._chance = sites, sites.chance
         self._numbers = itertools.count(1)
         self._home = [self._new_address() for _ in EVERYONE]
+        self._listed = self._home
         self._staying = self._chance.sample(EVERYONE, MAX_BAD_DISKS)
         """These never move, so the first list always leads to the ledger."""
         self._movable = sorted(set(EVERYONE) - set(self._staying))
@@ -64,7 +65,7 @@ class Operator:
         self._clients = [sites.start_client(self._home) for _ in range(2)]
 
     def _list_of(self, index: int) -> list[Address]:
-        return [*self._home[:index], self._places[index], *self._home[index + 1 :]]
+        return [*self._listed[:index], self._places[index], *self._listed[index + 1 :]]
 
     def _start(self, *indexes: int) -> None:
         for index in indexes:
@@ -94,11 +95,17 @@ class Operator:
                 raise Violation("the ledger has stopped")
             self._sites.run(2)
 
+    def _status(self, index: int) -> ReplicaStatus:
+        machine = self._sites.running[self._places[index]].machine
+        relisted = tuple(other + 1 for other in machine.places.relisted)
+        return ReplicaStatus(index + 1, "recovering", identity=machine.disk.meta.identity, relisted=relisted)
+
     def _announce(self, index: int, witnesses: list[int]) -> bool:
         """What `ledger move` does."""
         sites = self._sites
+        *others, _ = statuses = [self._status(other) for other in (*witnesses, index)]
         try:
-            moves.require_witnesses([ReplicaStatus(other + 1, "recovering") for other in witnesses])
+            moves.require_witnesses([other for other in others if other not in moves.relisted(statuses)])
         except InputError:
             sites.counts["refused moves"] += 1
             return False
@@ -131,6 +138,33 @@ class Operator:
                 self._start(index)
             later = moving[moving.index(index) + 1 :]
             stopped |= {other: self._leave(other) for other in later if other not in stopped}
+
+    def relist(self) -> None:
+        """Three go elsewhere in one or more stops, each ended by a start on the new list. Moves may follow.
+
+        Then the old machines start beside two empty disks, on the first list.
+        """
+        sites, chance = self._sites, self._chance
+        waiting = chance.sample(self._movable, QUORUM)
+        while waiting and self._is_at_rest():
+            going = [waiting.pop() for _ in range(chance.randint(1, len(waiting)))]
+            wiped = going[: chance.randint(0, MAX_BAD_DISKS)]
+            for index in going:
+                self._left.append(left := self._leave(index))
+                self._places[index] = self._new_address()
+                sites.folders[index] = Folder() if index in wiped else left.folder.copy(chance)
+            self._listed = list(self._places)
+            self._start(*EVERYONE)
+            self._clients.append(sites.start_client(self._listed))
+            sites.run(chance.choice([0, 1, 2, 40]))
+            for index in going[: chance.randint(0, QUORUM)]:
+                self._announce(index, [other for other in EVERYONE if other != index])
+            sites.run(60)
+            if len(going) < QUORUM:
+                self.settle()
+                sites.counts["starts on a new list"] += 1
+        sites.is_strict, self._listed = False, self._home
+        self._leave_two_empty_disks_to_old_machines()
 
     def restore(self) -> None:
         """At the first addresses, or with three moved at once. Those that had moved may run on."""
@@ -183,8 +217,15 @@ class Operator:
 
     def leave_it_to_old_machines(self) -> None:
         """Those that moved are down, and the two that stayed lose their disks."""
+        self._sites.is_strict = False
+        self._leave_two_empty_disks_to_old_machines()
+        self._start(*self._movable)
+        self.settle()
+        self._stop_the_others()
+        self._sites.is_strict = True
+
+    def _leave_two_empty_disks_to_old_machines(self) -> None:
         sites = self._sites
-        sites.is_strict = False
         for index in EVERYONE:
             self._leave(index)
         for index in self._staying:
@@ -196,10 +237,6 @@ class Operator:
                 self._wake([left])
         self.restart_a_client()
         sites.run(80)
-        self._start(*self._movable)
-        self.settle()
-        self._stop_the_others()
-        sites.is_strict = True
 
     def use_earlier_folders(self) -> None:
         """One or two replicas are started on their folders of a ledger before a restore."""
@@ -242,6 +279,12 @@ def simulate_operations(seed: int) -> Counter[str]:
     sites.run(10)
     for replica in sites.running.values():
         sites.promises[sites.ledger].ends_with(replica.process.table)
+    return sites.counts
+
+
+def simulate_new_lists(seed: int) -> Counter[str]:
+    operator = Operator(sites := Sites(seed))
+    sites.run(15), operator.relist()
     return sites.counts
 
 

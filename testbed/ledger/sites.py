@@ -61,6 +61,7 @@ class Replica(Party):
 
     def note_moves(self) -> None:
         self.machine.moves, self.folder.moves = self.book.versions, self.book.known
+        self.machine.places.use(self.book.places)
 
     def keep_to_disk(self) -> None:
         self.folder.has_run |= self.machine.status is Status.RECOVERED

@@ -124,6 +124,18 @@ def vote_for_one_that_missed_a_move(patch):
     patch.setattr(election, "has_missed_a_move", lambda *_: False)
 
 
+def count_a_disk_at_any_address(patch):
+    patch.setattr(election, "disks_in_place", lambda everyone: sum(not one.blank for one in everyone))
+
+
+def relay_to_any_address(patch):
+    patch.setattr(machine.Places, "would_misdirect", lambda *_, **__: False)
+
+
+def let_copies_witness_each_other(patch):
+    patch.setattr(moves, "relisted", lambda replicas: [])
+
+
 def follow_any_younger_ledger(patch):
     patch.setattr(Testimony, "names", lambda *_: True)
 

@@ -414,18 +414,6 @@ async def test_four_replicas_are_not_moved_at_once_even_before_the_first_start(r
     assert result.exit_code == 2 and "only replica 5 would" in result.output, result.output
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the new processes witness each other")
-@trial
-async def test_three_are_not_moved_at_once_after_all_five_were_started_with_the_new_list(rig, client):
-    await start_settled(rig, client, *ALL)
-    rig.kill(*ALL)
-    rig.addresses = [*(rig.new_address() for _ in range(3)), *rig.addresses[3:]]
-    with closing(rig.client()) as told:
-        await start_settled(rig, told, *ALL)
-    if (await move(rig, 1, rig.addresses[0])).exit_code == 0:
-        pytest.fail("no folder at an old address has heard of a move")
-
-
 def tell_no_moves() -> None:
     """Moves travel on connections of their own, which may be the slower ones."""
 

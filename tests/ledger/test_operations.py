@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from testbed.ledger.operations import simulate_operations, simulate_rivals
+from testbed.ledger.operations import simulate_new_lists, simulate_operations, simulate_rivals
 from testbed.ledger.promises import Violation
 from tests.ledger import plants
 
@@ -34,3 +34,20 @@ def test_they_do_without_either_rule(plant, monkeypatch):
     with pytest.raises(Violation, match=r"rewrote|two leaders"):
         for seed in range(1000):
             simulate_rivals(seed)
+
+
+def test_nor_do_folders_that_were_left_by_a_change_of_the_list():
+    counts = sum(map(simulate_new_lists, range(100)), Counter())
+    for event in "starts on a new list", "moves", "refused moves", "returning machines":
+        assert counts[event] > 20
+
+
+@pytest.mark.parametrize(
+    "plant",
+    [plants.count_a_disk_at_any_address, plants.relay_to_any_address, plants.let_copies_witness_each_other],
+)
+def test_those_do_if_a_changed_address_is_overlooked(plant, monkeypatch):
+    plant(monkeypatch)
+    with pytest.raises(Violation, match=r"rewrote|two leaders"):
+        for seed in range(100):
+            simulate_new_lists(seed)

@@ -62,7 +62,9 @@ def run_replica(
     from rbfoundry.replica import process
 
     credentials = Credentials(layout.credentials, Role.REPLICA)
-    process.run_replica(number, folder, layout.replicas, credentials, Catalog(), listener, metrics)
+    process.run_replica(
+        number, folder, layout.replicas, credentials, Catalog(), listener, metrics, keeps_places=False
+    )
 
 
 def run_coordinator(number: int, layout: Layout, listener: socket.socket, site: socket.socket) -> None:

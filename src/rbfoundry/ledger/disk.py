@@ -51,6 +51,16 @@ class Entry(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """Empty in the entry with which a leader opens its view."""
 
 
+class Place(NamedTuple):
+    """Where a replica is looked for."""
+
+    address: str
+    move: int
+    """The version of its latest move, or 0."""
+    is_sure: bool
+    """It rests on more than a list: that move leads there, or the ledger has run with the replica there."""
+
+
 class Meta(msgspec.Struct, frozen=True):
     identity: Identity | None = None
     view: int = 0
@@ -63,6 +73,8 @@ class Meta(msgspec.Struct, frozen=True):
     """What `oldest_era_at` gave then."""
     first_view: int | None = None
     """The view in which the disk was formatted or restored. Those up to format 6 did not say."""
+    places: tuple[Place, ...] = ()
+    """The five with which the disk last took part (`places.py`), if it has done so in format 7."""
 
     @property
     def is_unused(self) -> bool:

@@ -87,6 +87,12 @@ def disks_needed(*, is_first: bool) -> int:
     return QUORUM + 1 if is_first else QUORUM
 
 
+def disks_in_place(everyone: Collection[Report | Vote]) -> int:
+    """How many hold data, at the addresses where all of these last knew them."""
+    relisted = {index for one in everyone for index in one.relisted}
+    return sum(not one.blank and one.header.sender not in relisted for one in everyone)
+
+
 def cold_start_turn(own: Report, reports: Collection[Report], *, is_first: bool = False) -> int | None:
     """None unless all five are here, too few are recovered to elect anyone, and this one has the latest log.
 
@@ -104,7 +110,7 @@ def cold_start_turn(own: Report, reports: Collection[Report], *, is_first: bool 
         and all(report.leaderless for report in everyone)
         and all(report.header.identity in (own.header.identity, None) for report in everyone)
         and len(recovered_witnesses(own, everyone)) < QUORUM
-        and sum(not report.blank for report in everyone) >= disks_needed(is_first=is_first)
+        and disks_in_place(everyone) >= disks_needed(is_first=is_first)
         and all(map(stands_in_for, better))
     )
     return int(bool(better)) if may_stand else None
@@ -123,11 +129,11 @@ class Campaign:
     whole quorum held the promise, and from then on no replica can recover without learning it.
     """
 
-    def __init__(self, *, cold: bool, blank: bool) -> None:
+    def __init__(self, own: Report, *, cold: bool) -> None:
         self.cold = cold
         self.round = 0
         self.votes: dict[int, Vote] = {}
-        self._own_blank = blank
+        self._own = own
         self._confirmed: dict[int, Vote] = {}
 
     def count(self, vote: Vote) -> bool:
@@ -163,5 +169,4 @@ class Campaign:
     def _enough(self, votes: Collection[Vote]) -> bool:
         if not self.cold:
             return 1 + len(votes) >= QUORUM
-        with_data = (not self._own_blank) + sum(not vote.blank for vote in votes)
-        return 1 + len(votes) == REPLICAS and with_data >= QUORUM
+        return 1 + len(votes) == REPLICAS and disks_in_place([self._own, *votes]) >= QUORUM

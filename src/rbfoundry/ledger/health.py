@@ -96,6 +96,10 @@ class ReplicaStatus(msgspec.Struct, frozen=True, tag=True):
     """It runs, but its certificate was refused."""
     unused: bool = False
     """Its disk has taken part in no election since it was formatted or restored."""
+    last_peers: tuple[str, ...] = ()
+    """The address at which its disk last knew each of the five."""
+    relisted: tuple[int, ...] = ()
+    """The numbers of those that it now looks for elsewhere, with no move."""
 
     @property
     def last(self) -> Position:
@@ -180,6 +184,12 @@ def copied(replicas: Sequence[ReplicaStatus]) -> list[ReplicaStatus]:
     """
     started = {r.identity for r in replicas if r.settled and r.identity and not r.blank}
     return [r for r in replicas if r.copied or (not r.settled and not r.blank and r.identity in started)]
+
+
+def relisted(replicas: Sequence[ReplicaStatus]) -> list[ReplicaStatus]:
+    """Those that a disk last knew at another address, and that no move has brought to this one."""
+    kin = [r for r in replicas if _same_origin(r.identity, main_identity(replicas))]
+    return [r for r in replicas if any(r.number in other.relisted for other in kin)]
 
 
 def coming_back(replicas: Sequence[ReplicaStatus]) -> list[ReplicaStatus]:
@@ -315,6 +325,14 @@ def _without_quorum(
             "put the missing folders in place, or make it again."
         )
         return f"{why} {advice}", start, False
+    elsewhere = [r for r in relisted(replicas) if r in holders]
+    if not down and len(holders) - len(elsewhere) < needed:
+        advice = (
+            f"The address of {named(elsewhere)} has changed with no move, and a start needs {needed} disks "
+            "with data where the ledger last knew them. If it has since run on other folders, start those "
+            'instead. Otherwise use its last list, or read "Moving a replica" in docs/recovery.md.'
+        )
+        return f"{why} {advice}", None, False
     if not down:
         return f"{why} All are running, and starting together. If this lasts, check their links.", None, False
     if faulty := [r for r in down if r not in silent]:

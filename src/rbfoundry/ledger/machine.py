@@ -34,7 +34,8 @@ Only RECOVERED incarnations vote, count toward a commit, or confirm a read. Two 
   may already vote for a log that ends in the winner's view or later (`election.may_vote`).
   A moved replica leaves a folder behind, so nobody votes for a candidate that has missed a move. Three others
   hear of each move (`replica/moves.py`), so of any three such folders one knows that another was left.
-  Before the first start two are enough, since that start needs four disks with data.
+  Before the first start two are enough, since that start needs four disks with data. A disk whose
+  address has changed with no move does not count as one with data (`places.py`).
 
 A disk error stops an incarnation but not its process, which remembers what the disk must hold. If the disk
 still holds that, the same incarnation goes on (`resume`). To the others it was only paused. One that was
@@ -81,6 +82,7 @@ from rbfoundry.ledger.messages import (
     Vote,
 )
 from rbfoundry.ledger.patience import Patience
+from rbfoundry.ledger.places import Places
 from rbfoundry.ledger.space import Room
 from rbfoundry.ledger.timing import (
     DEFER_TICKS,
@@ -127,6 +129,8 @@ class Machine:
         """The caller keeps this up to date, also while there is no leader."""
         self.moves: dict[int, int] = {}
         """The version of each replica's latest move, by which the caller sends. It replaces this at each."""
+        self.places = Places(disk)
+        """The caller tells it where it sends."""
 
         self._register = Register(index, born)
         self._outbox: list[tuple[int, Message]] = []
@@ -241,6 +245,8 @@ class Machine:
 
     def tick(self) -> None:
         self._patience.tick()
+        if self.status is Status.RECOVERED:
+            self._outbox.extend((one, Probe(self._header(), returned=True)) for one in self._unfound())
         if self.leadership is not None:
             self.leadership.tick()
             if self._patience.now % HEARTBEAT_TICKS == 0:
@@ -330,6 +336,8 @@ class Machine:
                 self.disk.save(replace(self.disk.meta, blank=False))
             self.status = Status.RECOVERED
             self._following.acknowledged = -1
+        if self.status is Status.RECOVERED:
+            self.places.save(unsure=self._unfound())
         if self.leadership is not None:
             self.commit = max(self.commit, self.leadership.committed())
             self._outbox.extend(self.leadership.appends(self._header(), self.commit, self.basis))
@@ -337,7 +345,7 @@ class Machine:
             self._acknowledge(self._following.beat)
         messages, self._outbox = self._outbox, []
         for via, to, message in self._detours.route(messages):
-            messages.append((via, Relayed(self._header(), to, self.moves, message)))
+            messages.append((via, Relayed(self._header(), to, self.moves, message, self.places.addresses)))
         return messages
 
     # Finding out where the others stand
@@ -399,7 +407,11 @@ class Machine:
         if relayed.to == self.index:
             self._detours.came(relayed.message.header.sender, via=relayed.header.sender)
             self.receive(relayed.message)
-        elif relayed.header.identity == self.disk.meta.identity and relayed.moves == self.moves:
+        elif (
+            relayed.header.identity == self.disk.meta.identity
+            and relayed.moves == self.moves
+            and not self.places.would_misdirect(relayed, via=self.index)
+        ):
             self._outbox.append((relayed.to, replace(relayed, header=self._header())))
 
     def _on_probe(self, probe: Probe) -> None:
@@ -467,7 +479,9 @@ class Machine:
     def _stand(self, reports: list[Report], *, cold: bool) -> None:
         views = [r.header.view for r in reports if r.header.identity == self.disk.meta.identity]
         self._enter(election.next_view(self.index, max([self.view, *views])))
-        self._campaign = election.Campaign(cold=cold, blank=self.disk.meta.blank)
+        if cold:
+            self.places.save(unsure=self.places.relisted)
+        self._campaign = election.Campaign(self._report(self.incarnation), cold=cold)
         self._patience.wait(GIVE_UP_TICKS)
         self._reports.clear()
         self._canvass(self._campaign)
@@ -495,7 +509,10 @@ class Machine:
         if granted and elect.cold and elect.round and self.status is not Status.DOUBTFUL:
             self.status = Status.DOUBTFUL
             self._reports.clear()
-        vote = Vote(self._header(), candidate.incarnation, elect.round, granted, self.disk.meta.blank)
+        if granted and elect.cold:
+            self.places.save(unsure=self.places.relisted)
+        condition = self.disk.meta.blank, self.places.relisted
+        vote = Vote(self._header(), candidate.incarnation, elect.round, granted, *condition)
         self._outbox.append((candidate.sender, vote))
 
     def _on_vote(self, vote: Vote) -> None:
@@ -608,9 +625,12 @@ class Machine:
 
     def _report(self, to_incarnation: int) -> Report:
         condition = self.disk.meta.blank, self._leaderless(), self.lag is Lag.LITTLE
-        return Report(
-            self._header(), to_incarnation, self.log.last, *condition, self._answered_by(), self.basis
-        )
+        known = self._answered_by(), self.basis, self.places.relisted
+        return Report(self._header(), to_incarnation, self.log.last, *condition, *known)
+
+    def _unfound(self) -> frozenset[int]:
+        """The other relisted replicas, until they answer at their new addresses."""
+        return self.places.relisted.difference(self._answered, [self.index])
 
     def _answered_by(self) -> frozenset[int]:
         now = self._patience.now

@@ -62,6 +62,8 @@ class Report(_Message, frozen=True):
     answered_by: frozenset[int] = frozenset()
     """The replicas that have lately answered the sender's probes."""
     basis: bytes = b""
+    relisted: frozenset[int] = frozenset()
+    """The replicas that the sender's disk last knew at other addresses (`places.py`)."""
 
 
 class Elect(_Message, frozen=True):
@@ -79,6 +81,7 @@ class Vote(_Message, frozen=True):
     round: int
     granted: bool
     blank: bool
+    relisted: frozenset[int] = frozenset()
 
 
 class Append(_Message, frozen=True):
@@ -121,6 +124,8 @@ class Relayed(_Message, frozen=True):
     to: Annotated[int, msgspec.Meta(ge=0, lt=REPLICAS)]
     moves: dict[int, int]
     message: Relayable
+    addresses: tuple[str, ...] = ()
+    """Where the first sender looks for each of the five."""
 
 
 Message = Relayable | Append | Ack | Relayed

@@ -9,6 +9,7 @@ import logging
 import time
 from collections.abc import Callable, Iterable, Sequence
 
+from rbfoundry.ledger.disk import Place
 from rbfoundry.net.layout import Address
 from rbfoundry.net.ledger_wire import Move, Whereabouts
 
@@ -35,6 +36,12 @@ class AddressBook:
     @property
     def versions(self) -> dict[int, int]:
         return {index: move.version for index, move in self._moves.items()}
+
+    @property
+    def places(self) -> list[Place]:
+        moved = {(move.index, move.address) for move in self.moves}
+        addresses = enumerate(map(self.address, range(len(self.listed))))
+        return [Place(str(at), self.versions.get(index, 0), (index, at) in moved) for index, at in addresses]
 
     def address(self, index: int) -> Address:
         moves, listed = (self.borrowed or self.known).moves, self.listed[index]

@@ -80,7 +80,7 @@ class Incarnation:
         state = State(volume.table, application)
         commit = max(state.applied.op, volume.floor)
         self.machine = Machine(index, secrets.randbits(63), volume, commit, time.time_ns() // 1000)
-        self.machine.basis, self.machine.moves = basis(volume.table), directory.versions
+        self.machine.basis = basis(volume.table)
         if stopped is not None:
             self.machine.resume(stopped)
         self._service = Service(self.machine, state, time.monotonic)
@@ -233,6 +233,8 @@ class Incarnation:
             oldest_era=meta.oldest_era_at(machine.log.last),
             copied=self.volume.copied,
             settled=self.volume.settled,
+            relisted=tuple(sorted(index + 1 for index in machine.places.relisted)),
+            last_peers=tuple(place.address for place in meta.places),
             unused=self.volume.meta.is_unused,
             hears=tuple(index + 1 for index in leading.in_touch(IN_TOUCH_TICKS)) if leading else (),
         )

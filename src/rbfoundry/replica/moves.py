@@ -14,7 +14,7 @@ from rbfoundry.access import is_loopback
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.disk import QUORUM, REPLICAS
 from rbfoundry.ledger.election import disks_needed
-from rbfoundry.ledger.health import ReplicaStatus, main_identity, named
+from rbfoundry.ledger.health import ReplicaStatus, main_identity, named, relisted
 from rbfoundry.ledger.storage.folder import checked, with_checksum
 from rbfoundry.ledger.timing import INSPECT_SECONDS
 from rbfoundry.net import ledger_wire as wire
@@ -109,7 +109,7 @@ async def move(
         return None
 
     async def can_witness(one: ReplicaStatus) -> bool:
-        return await is_in_place(one) and await saved_by(one) is not None
+        return one not in relisted(replicas) and await is_in_place(one) and await saved_by(one) is not None
 
     require_reachable(address, [Address.parse(replica.address) for replica in others])
     found = [replicas[index], *await asyncio.gather(*map(found_by, present))]
@@ -123,8 +123,9 @@ async def move(
         witnesses = list(itertools.compress(present, await asyncio.gather(*map(can_witness, present))))
         require_witnesses(witnesses, needed)
 
-    # The operator's own list may have the new address already.
-    former = [Address.parse(replica.peers[index]) for replica in present if replica.peers]
+    # The operator's own list may have the new address already, and so may the replicas'.
+    lists = [one for replica in present for one in (replica.peers, replica.last_peers) if one]
+    former = [Address.parse(one[index]) for one in lists]
     client.directory.learn([drafted := client.directory.draft(index, address, former)])
     await share()
     if (

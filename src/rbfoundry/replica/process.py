@@ -65,8 +65,9 @@ class _Replica:
         addresses: Sequence[Address],
         credentials: Credentials,
         application: Application,
+        keeps_places: bool = True,
     ) -> None:
-        self._number = number
+        self._number, self._keeps_places = number, keeps_places
         self._folder = folder
         self.intake = Intake(application)
         self._has_unsaved_moves = False
@@ -137,6 +138,7 @@ class _Replica:
                 self._number - 1, volume, *self._surroundings, self._stopped
             )
             self._stopped = None
+            self._direct(incarnation.machine)
             try:
                 while not incarnation.failure.done():
                     self._ballast.take()
@@ -181,8 +183,13 @@ class _Replica:
 
     def _note_moves(self) -> None:
         if self._incarnation is not None:
-            self._incarnation.machine.moves = self._directory.versions
+            self._direct(self._incarnation.machine)
         self._save_moves()
+
+    def _direct(self, machine: Machine) -> None:
+        machine.moves = self._directory.versions
+        if self._keeps_places:
+            machine.places.use(self._directory.places)
 
     def _save_moves(self, *, anew: bool = False) -> None:
         try:
@@ -371,14 +378,17 @@ def run_replica(
     application: Application,
     listener: socket.socket | None = None,
     metrics: socket.socket | None = None,
+    *,
+    keeps_places: bool = True,
 ) -> None:
     """Be replica `number`, from 1 to 5, until SIGTERM or SIGINT. A missing or empty folder is a blank disk.
 
-    SIGKILL is as safe, and leaves a little log to apply again.
+    SIGKILL is as safe, and leaves a little log to apply again. Five folders that are started as one, on
+    whichever ports are free, go without `keeps_places`.
     """
     if len(set(addresses)) != REPLICAS or len(addresses) != REPLICAS:
         raise InputError(f"{', '.join(map(str, addresses))}: expected {REPLICAS} different addresses")
-    replica = _Replica(number, folder, addresses, credentials, application)
+    replica = _Replica(number, folder, addresses, credentials, application, keeps_places)
     places = addresses[number - 1], replica.relay.channels[number - 1].address
 
     async def main() -> None:

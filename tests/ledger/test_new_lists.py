@@ -1,0 +1,95 @@
+"""Replicas that get other addresses by a change of the list, before any move or with none."""
+
+import shutil
+from contextlib import closing
+
+from testbed.ledger.rig import ALL, read
+from tests.ledger.test_moves import move, until_running
+from tests.ledger.test_processes import PATIENCE, assert_silent, fill, rig, start_settled, trial, until
+
+__all__ = ["rig"]
+
+THREE = 1, 2, 3
+
+
+def copy_elsewhere(rig, *numbers: int) -> None:
+    rig.addresses, rig.folders = list(rig.addresses), list(rig.folders)
+    for number in numbers:
+        rig.addresses[number - 1] = rig.new_address()
+        rig.folders[number - 1] = shutil.copytree(rig.folders[number - 1], rig.data / f"copy-{number}")
+
+
+async def run_and_stop(rig, saved: dict[bytes, bytes]) -> dict[bytes, bytes]:
+    with closing(rig.client()) as told:
+        await start_settled(rig, told, *ALL)
+        saved = saved | await fill(told, f"after {len(saved)}", 5)
+        assert await read(told, saved) == saved
+    rig.kill(*ALL)
+    return saved
+
+
+async def assert_no_start(rig, words: str) -> None:
+    rig.start(*ALL)
+    with closing(rig.client()) as told:
+        await until_running(told, *ALL)
+        await assert_silent(told)
+        assert words in (await told.health()).summary
+
+
+@trial
+async def test_three_copies_on_the_new_list_neither_start_nor_witness_each_other(rig, client):
+    saved, first = await run_and_stop(rig, {}), (rig.addresses, rig.folders)
+    copy_elsewhere(rig, *THREE)
+    await assert_no_start(rig, "replicas 1, 2, 3 has changed with no move")
+    for number in THREE:
+        result = await move(rig, number, rig.addresses[number - 1])
+        assert result.exit_code == 2 and "only replicas 4, 5 would" in result.output, result.output
+    rig.kill(*ALL)
+    rig.addresses, rig.folders = first
+    await run_and_stop(rig, saved)
+
+
+@trial
+async def test_they_start_on_the_word_that_one_old_folder_is_gone_and_the_old_list_follows(rig, client):
+    saved = await run_and_stop(rig, {})
+    copy_elsewhere(rig, *THREE)
+    await assert_no_start(rig, "with no move")
+    assert (await move(rig, 1, rig.addresses[0], "--old-folder-is-gone")).exit_code == 0
+    for number in 2, 3:
+        assert (result := await move(rig, number, rig.addresses[number - 1])).exit_code == 0, result.output
+    assert await client.settle(PATIENCE) and await read(client, saved) == saved
+
+
+@trial
+async def test_three_folders_that_were_left_one_by_one_with_no_move_start_no_ledger(rig, client):
+    saved, first = await run_and_stop(rig, {}), (rig.addresses, rig.folders)
+    for number in THREE:
+        copy_elsewhere(rig, number)
+        saved = await run_and_stop(rig, saved)
+    last, (rig.addresses, rig.folders) = (rig.addresses, rig.folders), first
+    rig.wipe(4, 5)
+    await assert_no_start(rig, "replicas 1, 2 has changed with no move")
+    rig.kill(*ALL)
+    rig.addresses, rig.folders = last
+    await run_and_stop(rig, saved)
+
+
+@trial
+async def test_a_list_that_was_changed_by_restarts_in_turn_outlasts_two_lost_disks(rig, client):
+    await start_settled(rig, client, *ALL)
+    saved = await fill(client, "saved", 5)
+    rig.kill(1), copy_elsewhere(rig, 1)
+    with closing(rig.client()) as told:
+        for number in reversed(ALL):
+            rig.kill(*{number} - {1}), rig.start(number)
+            await until(told, lambda health, number=number: health.replicas[number - 1].recovered)
+        await until(told, lambda health: all(r.recovered and not r.relisted for r in health.replicas))
+    rig.kill(*ALL), rig.wipe(4, 5)
+    await run_and_stop(rig, saved)
+
+
+@trial
+async def test_a_copy_of_the_whole_ledger_starts_at_five_other_addresses(rig, client):
+    saved = await run_and_stop(rig, {})
+    copy_elsewhere(rig, *ALL)
+    await run_and_stop(rig, saved)
