@@ -1,0 +1,74 @@
+"""When wrong clocks can keep a start from ranking above its key's earlier runs.
+
+Times here are what a clock showed, in seconds since the run began.
+"""
+
+SKEW_SECONDS = 1  # by which sound clocks may differ
+
+
+def _errors(program, first, last):
+    """All that its clock had between these times."""
+    before = [0, *(error for at, error in program.clock_errors if at < first)][-1]
+    return [before, *(error for at, error in program.clock_errors if first <= at <= last)]
+
+
+def _shown(record, start, until, choose):
+    """By peer that had spoken by then: when the start was, by that peer's clock."""
+    return {
+        peer: start.at + choose(_errors(record.programs[peer], start.at, until))
+        for peer, at in start.heard.items()
+        if at <= until
+    }
+
+
+def _outvote_one_clock(faults, peers):
+    return bool(peers) and not any(faults.allow(peers - {one}) for one in peers)
+
+
+def _may_follow(record, member, index, until, time):
+    """Whether a start saw what it would have seen if its own clock had gone back from that time."""
+    runs = record.programs[member].incarnations[: index + 1]
+    ahead = {peer for peer, its in _shown(record, runs[-1], until, max).items() if its >= time} | record.liars
+    was_wrong = any(each.clock_error for each in runs)
+    return any(
+        not terms.faults.allow(its) if was_wrong else _outvote_one_clock(terms.faults, its)
+        for terms in record.certificates.values()
+        if member in terms.roster and terms.at <= until and (its := ahead & set(terms.roster))
+    )
+
+
+def _had_reached(record, member, count, time):
+    """Whether one of its first so many starts had that time, by its own clock or by those it must follow."""
+    runs = record.programs[member].incarnations
+    return any(
+        each.at + each.clock_error >= time or _may_follow(record, member, index, runs[index + 1].at, time)
+        for index, each in enumerate(runs[:count])
+    )
+
+
+def has_lost_time(record, member, earlier, later):
+    """Whether the later line's start was behind the earlier one's, and its peers could not put it right.
+
+    They can if most of those that have spoken are past that time, and are too many to be liars beside one
+    fast clock. Otherwise the start sees what one with a right clock may see, and that one must not follow.
+    """
+    start, batch = record.programs[member].incarnations[later.incarnation], record.batches[later.line.batch]
+    own, count = start.at + start.clock_error, earlier.incarnation + 1
+    terms = record.certificates[batch.place[0]]
+    shown = {peer: its for peer, its in _shown(record, start, batch.at, min).items() if peer in terms.roster}
+    right = {
+        peer
+        for peer, its in shown.items()
+        if its > own + SKEW_SECONDS and not _had_reached(record, member, count, its)
+    } - record.liars
+    is_put_right = 2 * len(right) > len(shown) and _outvote_one_clock(terms.faults, right)
+    return _had_reached(record, member, count, own) and not is_put_right
+
+
+def may_doubt_its_clock(record, member, sent, until):
+    """Whether the line's start was behind an earlier one, or its peers' clocks have made it look so."""
+    start = record.programs[member].incarnations[sent.incarnation]
+    own = start.at + start.clock_error
+    return _had_reached(record, member, sent.incarnation, own) or _may_follow(
+        record, member, sent.incarnation, until, own + SKEW_SECONDS
+    )
