@@ -1,6 +1,6 @@
 # A removed member never stops if the rest go back to one protocol
 
-Status: open
+Status: fixed
 
 Rank 3. Found in the testing of removals on networks with relays, by reading the code, and shown on real processes.
 
@@ -11,5 +11,7 @@ c2, which has links only to those two, still runs after 150 s, and says that it 
 
 **Cause.** `Chain.are_linked` takes every pair as linked once the latest certificate has no layout, although that says nothing of a removed member's links. So c2 dials members that it cannot reach, and `Leaving.untold` keeps neither neighbour waiting.
 [With plans it exits at once instead](inner-member-leaves-without-handover.md).
+
+**Fix and test.** The same as for that bug. `Exits` takes a removed member's links from its own last certificate alone.
 
 **Script.** `scripts/groups/inner_member_never_stops.py`.

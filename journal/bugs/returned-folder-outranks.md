@@ -12,6 +12,6 @@ At its next start the disk is back. Both members end with `limit=old`. The rules
 **Fix.** Where a quorum may all fail, a run takes its partner's time if its own clock is [known to have gone back](fast-clock-lets-old-setting-win.md).
 
 **What is left.** The two runs exchange no message, so nobody can tell this story from one in which the lone run came second. A version is fixed when it is signed, so one of the two stories must go wrong.
-Ranking a lone run below every later confirmed one would end this bug. But a replaced device's alarm, sent while its partner is away, would then rank below all its old ones with every clock right. That takes fewer faults, so it was not built.
+Ranking a lone run below every later confirmed one would end this bug. But a replaced device's alarm, sent while its partner is away, would then rank below all its old ones with every clock right. That takes fewer faults, and [a milder rule failed too](lone-line-outranks-confirmed.md).
 
 **Test.** `test_a_pairs_returning_disk_outranks_no_later_confirmed_line` in `tests/controller/simulation/test_starts.py`. The case of both clocks is expected to fail.

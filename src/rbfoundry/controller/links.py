@@ -84,7 +84,7 @@ class Links(Owner):
         """Follow a change of the machine's peers."""
         for one in self.addresses.certificate.members:
             self._spelled[one.key] = self.addresses.address_of(one)
-        self.router.relay.keep_only(self._machine.peers)
+        self.router.relay.keep_only(self.router.served())
         peers = self._to_dial()
         for key in self._dialers.keys() - peers.keys():
             self._dialers.pop(key).cancel()

@@ -14,13 +14,13 @@ from rbfoundry.controller.certificate import Certificate, Entry
 from rbfoundry.controller.channel import Channel
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.keys import Keys
+from rbfoundry.controller.machine.exits import Relays
 from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.relay import Relay, reach
 from rbfoundry.controller.routes import next_route, price_of
 from rbfoundry.core.protocol import mask
 from rbfoundry.system import names
 
-Relays = tuple[bytes, ...]  # their keys, in order
 _TRIES = 4  # connections that are given up before each gets longer
 
 
@@ -50,6 +50,11 @@ class Router:
 
     async def connect(self, key: bytes) -> None:
         """One attempt on each network that may be in place. Votes need the running one's, so it is first."""
+        leaving = self._machine.leaving
+        for way in leaving.exits.ways.get(key, ()) if leaving else ():
+            if way and await self._dial(key, way):
+                self._chosen_from.pop(key, None)
+                return
         certificates, tried = self._certificates(key), set()
         if not certificates and self._is_linked(key):
             await self._dial(key, ())
@@ -216,9 +221,15 @@ class Router:
         if time.monotonic() - since >= self._limits.silence_seconds / 2:
             self._slowed.add(key)
 
+    def served(self) -> dict[bytes, Entry]:
+        """Those for which it relays. Only a removed member does so for the others of its last group."""
+        machine = self._machine
+        last = machine.chain.last_with(self._keys.public).members if machine.leaving else ()
+        return {one.key: one for one in last} | machine.peers
+
     def _onward(self, caller: bytes, hop: bytes, end: bytes) -> str | None:
-        peers = self._machine.peers
-        is_needed = any(one.layout for one in self._current()) and {caller, hop, end} <= peers.keys()
+        served = self.served()
+        is_needed = any(one.layout for one in self._current()) and {caller, hop, end} <= served.keys()
         if is_needed and hop in self._channels and self._is_linked(hop):
-            return self._address_of(peers[hop])
+            return self._address_of(served[hop])
         return None

@@ -100,6 +100,33 @@ async def test_a_removed_member_is_told_though_its_neighbours_were_removed_while
                 await rig.readers.pop(name)
 
 
+@pytest.mark.parametrize("keeps_plans", [True, False])
+async def test_a_removed_member_hands_over_through_its_removed_neighbours(tmp_path, keeps_plans):
+    async with NetworkRig(tmp_path, timing=replace(QUICK, overdue=60)) as rig:
+        await rig.settle()
+        machines, links = [rig.nodes[name].machine for name in "bcd"], rig.nodes["c"].links
+        links.blocked.update("abdefg")
+        for name in "abd":
+            links.drop(name)
+        await rig.nodes["c"].broadcast(b"alarm")
+        if keeps_plans:
+            rig.problem, rig._plans = square("aefg")
+            rig.names = list("aefg")
+            rig.new_plans()
+        else:
+            rig.new_epoch("eager", "aefg")
+        for name in "efg":
+            await rig.start(name, first_start=True)
+        peers = rig.nodes["a"].machine.context.peers
+        await until(lambda: all(peers[rig.key(name)].is_taken for name in "bd"))
+        links.blocked -= set("abd")
+        await until(lambda: all(machine.removed for machine in machines))
+        for name in "bcd":
+            with pytest.raises(Removed):
+                await rig.readers.pop(name)
+        await until(lambda: all(rig.payloads(name, kind=Replayed) == [b"alarm"] for name in "aefg"))
+
+
 async def test_a_relay_closes_the_connections_of_removed_keys(tmp_path):
     async with NetworkRig(tmp_path) as rig:
         await until(lambda: rig.relays("b", "d"))

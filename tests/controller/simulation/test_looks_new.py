@@ -80,3 +80,21 @@ def test_a_new_member_that_stops_before_it_has_caught_up_still_looks_new():
     world.network.lift_throttles()
     restart(world, "a")
     assert world.send("a", gap=10) == world.got("b", "a")
+
+
+def test_a_member_that_a_late_peer_shows_to_be_on_an_old_folder_is_recovering_again():
+    world = World.running("three-crashes-4")
+    image = world["a"].backup()
+    world.cut("c")
+    world.send("a")
+    world.crash("d")
+    world.lose_folder("a", image)
+    world.cut("b")
+    world.mend("a", "c")
+    world.start("a")
+    world.run(5)
+    assert world.shows("c", "a") == "up"
+    world.mend()
+    world.run(5)
+    assert [world.shows(label, "a") for label in "abc"] == ["recovering"] * 3
+    world.rest()

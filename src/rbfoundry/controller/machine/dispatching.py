@@ -36,8 +36,6 @@ class Dispatching(Linking):
             self.bequests.on_offer(link, message)
         elif not link.is_former or isinstance(message, _FROM_THE_REMOVED):
             self._dispatch(link, message)
-        if self.leaving and isinstance(message, Hello):
-            self.leaving.on_hello(link)
 
     def _dispatch(self, link: Link, message: Message) -> None:
         context = self.context

@@ -93,6 +93,11 @@ class Watch:
         self._missed_at = -math.inf
         self._margin: Margin | None = None
 
+    @property
+    def is_caught_up(self) -> bool:
+        """A late answer can show a member that has started that its folder is old."""
+        return self.started and not self._context.suspect
+
     def health(self) -> Health:
         context, epoch = self._context, self._context.epoch
         certificate = epoch.certificate if epoch else context.chain.latest
@@ -130,7 +135,7 @@ class Watch:
 
     def _own_state(self) -> str:
         context = self._context
-        if not self.started:
+        if not self.is_caught_up:
             return "recovering"
         hangs = context.now >= self.syncing_since + context.timing.stall
         outdated = self._epochs.coming.epoch > self._epochs.proof.epoch

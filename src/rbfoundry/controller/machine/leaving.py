@@ -4,10 +4,11 @@ It signs, votes and delivers nothing more. It tells each member all that it hold
 Each answers `Taken` once it lacks none of that. `bequests` is their side.
 """
 
-from rbfoundry.controller.certificate import Certificate
+from rbfoundry.controller.certificate import Certificate, Entry
 from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
+from rbfoundry.controller.machine.exits import Exits
 from rbfoundry.controller.machine.holdings import Holdings
 from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.outbox import Link
@@ -35,7 +36,6 @@ class Leaving:
         wills.make([(lane.id, ref) for lane, ref, _ in heads[:MOST_HEADS]], log.imported_total)
         self._told: set[Link] = set()
         self._takers: dict[bytes, Taken] = {}
-        self._aware: set[bytes] = set()  # the keys that know of this member's removal
         self._lingers_until = context.now + _LINGERING * context.timing.overdue
         self._alarm_at: float | None = context.now + context.timing.overdue
 
@@ -48,41 +48,32 @@ class Leaving:
         """Whether the peer has entered an epoch without this member."""
         return link.greeted_under > self._last.number and not link.is_former
 
-    def on_hello(self, link: Link) -> None:
-        if link.greeted_under > self._last.number:
-            self._aware.add(link.peer.key)
+    def follow(self, certificate: Certificate) -> None:
+        """It is the newest that has begun."""
+        self._group = certificate
+        self.exits = Exits(self._context.keys.public, self._last, certificate)
 
-    def untold(self) -> set[bytes]:
-        """Its removed neighbours that lie further from the group, and may have nobody else to tell them."""
-        last, chain = self._last, self._context.chain
-        if last.layout is None:
-            return set()
-        me, stays = last.index[self._context.keys.public], chain.latest.keys
-        reached = mask(
-            at
-            for key, at in last.index.items()
-            if key in stays or any(chain.are_linked(key, one) for one in stays)
-        )
-        for _ in range(last.n):
-            for at in () if reached >> me & 1 else ranks(reached):
-                reached |= last.network.neighbours(at)
-        return {last.keys[at] for at in ranks(last.network.neighbours(me) & ~reached)} - self._aware
+    @property
+    def neighbours(self) -> dict[bytes, Entry]:
+        """The removed members with which it keeps a link."""
+        return self.exits.ahead | self.exits.behind
 
     def on_taken(self, link: Link, taken: Taken) -> None:
         self._takers[link.peer.key] = taken
 
-    def advance(self, certificate: Certificate) -> bool:
-        """`certificate` is the newest that has begun. Returns whether the member may stop."""
-        context = self._context
+    def advance(self) -> bool:
+        """Returns whether the member may stop."""
+        context, certificate = self._context, self._group
         self._told &= context.links.keys()
         for link in context.links:
             if link not in self._told and self.is_heir(link):
                 self._tell(link)
-        awaited = [certificate.names[at] for at in ranks(self._awaited(certificate))]
-        if not awaited and context.now < self._lingers_until:
-            awaited = sorted(context.peers[key].name for key in self.untold() if key in context.peers)
-            context.wake(self._lingers_until)
-        if not awaited:
+        behind = self._still_behind()
+        awaited = [certificate.names[at] for at in ranks(self._awaited(certificate))] or behind
+        if not awaited or self._last.number < certificate.closed_before:
+            for link in context.links:
+                if link.peer.key in self.exits.ahead:
+                    link.say(Taken(by_enough=True))
             rows.write_note(context.store, "left", context.keys.public)
             return True
         if self._alarm_at is not None and context.now >= self._alarm_at:
@@ -91,6 +82,17 @@ class Leaving:
         if self._alarm_at is not None:
             context.wake(self._alarm_at)
         return False
+
+    def _still_behind(self) -> list[str]:
+        """The removed neighbours that need it to hear of the change, and to hand over."""
+        context = self._context
+        peers = [context.peers[key] for key in self.exits.behind if key not in self._takers]
+        if any(peer.link for peer in peers):
+            self._lingers_until = context.now + _LINGERING * context.timing.overdue
+        if not peers or context.now >= self._lingers_until:
+            return []
+        context.wake(self._lingers_until)
+        return sorted(peer.name for peer in peers)
 
     def _tell(self, link: Link) -> None:
         self._told.add(link)
@@ -106,7 +108,7 @@ class Leaving:
     def _awaited(self, certificate: Certificate) -> int:
         """All must be with members that cannot all fail, or with all but this member's successor.
 
-        Nobody relays for a removed key, so on a network it takes its neighbours' word for that.
+        On a network it reaches only some members, and takes their word for that.
         """
         last, quorums = self._last, Quorums(certificate)
         me = last.index[self._context.keys.public]
@@ -115,8 +117,7 @@ class Leaving:
             for at, member in enumerate(certificate.members)
             if member.name != last.names[me] and member.address != last.members[me].address
         )
-        chain, own = self._context.chain, self._context.keys.public
-        near = heirs & mask(at for key, at in certificate.index.items() if chain.are_linked(own, key))
+        near = heirs & mask(at for key, at in certificate.index.items() if key in self.exits.ways) or heirs
         stayed = near & mask(at for key, at in certificate.index.items() if key in last.index)
         answers = {at: self._takers[key] for key, at in certificate.index.items() if key in self._takers}
         takers, assurers = mask(answers), mask(at for at, taken in answers.items() if taken.by_enough)
@@ -124,7 +125,7 @@ class Leaving:
         if quorums.has_liars:  # an honest set must be left, to attest the past and this handover
             is_kept &= quorums.is_quorum(takers | ~heirs)
         is_safe = is_kept or quorums.is_honest(assurers) or not (stayed or near) & ~assurers
-        if is_safe or last.number < certificate.closed_before:
+        if is_safe:
             return 0
         return (near if quorums.may_all_fail(heirs) else heirs) & ~takers
 

@@ -76,6 +76,8 @@ class Linking(Parts):
         certificates = context.chain.after((self.epochs.coming.epoch[0] if self.leaving else first) - 1)
         self.roster = {entry.key: entry for each in certificates for entry in each.members}
         self.roster.pop(context.keys.public, None)
+        if self.leaving:
+            self.leaving.follow(certificates[0])
         for link in context.links:
             self._admit(link)
 
@@ -87,7 +89,7 @@ class Linking(Parts):
         if not link.is_former:
             closes = was_unheard
         elif self.leaving:
-            closes = link.peer.key not in self.leaving.untold()
+            closes = link.peer.key not in self.leaving.neighbours
         else:
             closes = context.chain.last_with(link.peer.key).number < closed_before
         if closes:

@@ -21,7 +21,7 @@ class Rules(Dispatching):
         context.due = math.inf
         self.readers.advance()
         if self.leaving and not self.removed:
-            self.removed = self.leaving.advance(self.epochs.certificate(self.epochs.coming.epoch[0]))
+            self.removed = self.leaving.advance()
             context.effects.regrouped |= self.removed
             if self.leaving.is_overdue:
                 self.origin.refuse_all(REMOVED)
@@ -119,6 +119,7 @@ class Rules(Dispatching):
         self.wills.advance()
         if context.suspect and self.starting.is_over():
             self.settling.on_caught_up()
+            self.vouching.tell_all()
         if not self.watch.started and self.starting.is_over():
             self.watch.started = True
             self.vouching.tell_all()
@@ -191,9 +192,9 @@ class Rules(Dispatching):
 
     def _status(self, link: Link) -> Status:
         if not link.common:
-            return Status([], self.watch.started, False, 0)
+            return Status([], self.watch.is_caught_up, False, 0)
         link.told_level = self._is_level(link)
         down = sum(peer.bit for peer in self.context.running.peers if peer.link is None)
         given_up = [lane for lane in self.context.lanes.values() if lane.given_up]  # their gaps stay for good
         filling = [lane.id for lane in self.watch.gaps() + given_up][:256]
-        return Status(self.vouching.news_for(link), self.watch.started, link.told_level, down, filling)
+        return Status(self.vouching.news_for(link), self.watch.is_caught_up, link.told_level, down, filling)
