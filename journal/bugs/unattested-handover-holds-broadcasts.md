@@ -17,4 +17,4 @@ The same cause left members `behind` for good, or their broadcasts without a ver
 **What is left.** A removed member stops only once members that cannot all fail have its will. If they all lose their folders, the rest see just what they would if it had only been cut off, and alone knew the last confirmed broadcast. They wait for `rbfoundry attest`.
 Sending all the same was tried, and `test_a_start_learns_what_only_a_removed_member_knew` then lets an older setting win.
 
-**Tests.** `tests/controller/simulation/test_wills.py`, and nine seeds in `test_seeds.py`. In `test_nothing_waits_for_a_handover_that_too_few_attest`, the case in which nobody is left is expected to fail.
+**Tests.** `tests/controller/simulation/test_wills.py`, and eleven seeds in `test_seeds.py`. In `test_nothing_waits_for_a_handover_that_too_few_attest`, the case in which nobody is left is expected to fail.

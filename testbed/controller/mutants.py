@@ -132,7 +132,12 @@ UNDONE = {
     "early-fork-is-confirmed": [first("settling:Settling.disown", "return")],
     "uninformed-word-is-final": [first("positions:Word.shows_new", "return True")],
     "the-removed-have-answered": [Patch("settling:Settling.advance", "peer.is_taken", "not peer.bit")],
-    "claims-stay-home": [first("claims:Claims.pass_on", "return")],
+    "claims-stay-home": [first("claims:Claims.kept", "return []")],
+    "the-removed-have-been-told": [
+        Patch("settling:Settling._savers", "self._told", "certificate.index.keys()")
+    ],
+    "wills-stay-home": [first("wills:Wills._owe", "keys = {*keys} & {self._context.keys.public}")],
+    "a-start-ends-for-good": [first("health:Watch.is_caught_up.fget", "return self.started")],
     "up-with-a-gap": [first("health:Watch.is_filling_for", "return False")],
     "new-key-overtakes": [first("succession:await_earlier_keys", "return")],
     "only-heads-are-awaited": [

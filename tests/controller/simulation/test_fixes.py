@@ -17,6 +17,7 @@ from tests.controller.simulation import test_removal as removal
 from tests.controller.simulation import test_skipping as skipping
 from tests.controller.simulation import test_starts as starts
 from tests.controller.simulation import test_traffic as traffic
+from tests.controller.simulation import test_wills as wills
 
 
 def seeds(count):
@@ -55,6 +56,13 @@ CAUGHT = {
     ),
     "the-removed-have-answered": (starts.test_a_start_learns_what_only_a_removed_member_knew, False, True),
     "claims-stay-home": (starts.test_a_start_learns_what_only_a_removed_member_knew, True, False),
+    "the-removed-have-been-told": (
+        joins.test_an_old_image_confirms_nothing_with_a_removed_partner_that_was_never_told,
+    ),
+    "wills-stay-home": (wills.test_one_correct_peer_is_enough_to_learn_of_a_handover_among_liars,),
+    "a-start-ends-for-good": (
+        new.test_a_member_that_a_late_peer_shows_to_be_on_an_old_folder_is_recovering_again,
+    ),
     "up-with-a-gap": (starts.test_an_empty_folder_is_not_up_before_it_has_the_history, "pair", 3, "change"),
     "new-key-overtakes": (starts.test_a_new_keys_lines_come_after_the_old_keys, "crash-4"),
     "only-heads-are-awaited": (

@@ -39,26 +39,15 @@ USEFUL = {
 }
 AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.ImportedPiece}
 STILL_FAIL = {
-    (simulate, 342): "new members wait for a removed one that has handed over",
-    (hardship.simulate, 128): "the same",
-    (simulate, 490000232): "not traced: a member stays behind",
     (hardship.simulate, 490000440): "not traced: a line is given up needlessly",
     (outages.simulate, 490001548): "not traced: a member lacks old history",
-    (outages.simulate, 490001692): "not traced: a line stays unconfirmed",
-    (outages.simulate, 490002990): "not traced: a line stays unconfirmed",
     (hardship.simulate, 371000075): "not traced: one member lacks a line",
     (hardship.simulate, 371000754): "not traced: one member lacks a line",
     (outages.simulate, 8810991): "not traced: one member lacks a line",
-    (outages.simulate, 362000115): "not traced: a member stays behind",
-    (outages.simulate, 8810510): "not traced: a member stays behind",
-    (outages.simulate, 362000165): "not traced: a line stays unconfirmed",
-    (simulate, 8810714): "not traced: a line stays unconfirmed",
     (simulate, 330004124): "a liar's gap keeps a new member from ending its start",
     (hardship.simulate, 361001245): "a liar's hole holds back its other branch, which a peer has delivered",
     (hardship.simulate, 371001047): "the same, at the very place of the hole",
     (hardship.simulate, 371001307): "members wait for a dead origin at a hole that one of them has skipped",
-    (hardship.simulate, 371001482): "confirming waits for removed members, of which one lies",
-    (hardship.simulate, 351000122): "too few are left of those that heard removed members hand over",
 }
 
 
@@ -94,6 +83,26 @@ def test_a_seed_that_still_fails(run, seed):
 )
 def test_a_hard_seed_that_once_failed(seed):
     assert hardship.simulate(seed)["delivery"]
+
+
+@pytest.mark.parametrize(
+    ("run", "seed"),
+    [
+        (simulate, 342),
+        (hardship.simulate, 128),
+        (simulate, 490000232),
+        (outages.simulate, 490001692),
+        (outages.simulate, 490002990),
+        (outages.simulate, 362000115),
+        (outages.simulate, 8810510),
+        (outages.simulate, 362000165),
+        (simulate, 8810714),
+        (hardship.simulate, 371001482),
+        (hardship.simulate, 351000122),
+    ],
+)
+def test_nobody_waits_for_a_removed_member_that_has_handed_over(run, seed):
+    assert run(seed)["`Will` sent"]
 
 
 @pytest.mark.parametrize("seed", [331001922, 361001288])
