@@ -6,7 +6,6 @@ from the last batch that was delivered. This module also finds which places a st
 """
 
 from collections.abc import Callable, Generator, Iterable, Iterator
-from itertools import islice
 from typing import NamedTuple, TypeVar
 
 from rbfoundry.controller.machine.batches import era
@@ -14,16 +13,17 @@ from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.fetching import Fetching
 from rbfoundry.controller.machine.imported import Imported
-from rbfoundry.controller.machine.lane import Lane, Record, Task
+from rbfoundry.controller.machine.lane import Lane, Record
 from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.losses import Losses
 from rbfoundry.controller.machine.pacing import SURE_RATE
-from rbfoundry.controller.machine.wire import Header, Join, Ref
+from rbfoundry.controller.machine.tasks import Aside, Step, Task
+from rbfoundry.controller.machine.wire import MAX_COUNT, Header, Join, Ref
 
 _STRIDE = 256  # batches between the waypoints of a long chain
 _LINE_BYTES = 4096  # this many bytes count as one more broadcast
 _LONGEST_DEBT = 60  # seconds
-_MOST_OVERTAKEN = 4  # deliveries of one lane. Each is on the stack, and a liar can make any number of holes
+_MOST_STALLED = 8  # deliveries of one lane. Each asks every peer, and a liar can make any number of holes
 _DEEPEST_JOIN = (
     4  # side branches of side branches. Each may keep a share on disk, and a liar can nest any number
 )
@@ -39,6 +39,7 @@ class _Path(NamedTuple):
     lines: int  # the running total at that parent
     gap: bool  # that parent has been neither delivered nor skipped
     run: int = 0  # that signed the lowest
+    size: int = MAX_COUNT  # the running total of bytes at that parent, if it is a gap and that is known
 
 
 class Deliveries:
@@ -69,13 +70,15 @@ class Deliveries:
         is not stable is left for later if delivering it would take a skip.
         """
         task = self._deliver(lane, ref, header, when_stable)
-        lane.tasks.append(Task(ref, self._pace(lane, task, is_paced) if is_paced else task))
+        lane.tasks.add(Task(ref, self._pace(lane, task, is_paced) if is_paced else task))
         if len(lane.tasks) == 1:
             self.advance(lane)
+        elif lane.tasks.stalled:
+            lane.stir()
 
     def _pace(
-        self, lane: Lane, task: Iterator[bool], is_paced: Callable[[], bool]
-    ) -> Generator[bool, None, None]:
+        self, lane: Lane, task: Iterator[Step], is_paced: Callable[[], bool]
+    ) -> Generator[Step, None, None]:
         """Rule 8. Not once later batches pile up, which shows that the others have gone on."""
         context = self._context
         most = lane.state.kept_bytes + 2 * context.share
@@ -88,28 +91,22 @@ class Deliveries:
     def end_epoch(self) -> None:
         """What is delivered must be in the handover, so no delivery outlives its epoch."""
         for lane in self._context.lanes.values():
-            for task in lane.tasks:
-                task.steps.close()
-            lane.tasks_done += len(lane.tasks)
-            lane.tasks.clear()
-            lane.gap, lane.ancestor, lane.awaited, lane.walks = None, None, (), False
-            lane.unserved, lane.overtaken = None, 0
+            lane.tasks.close()
+            lane.gaps, lane.ancestor, lane.awaited = [], None, ()
+            lane.walks = lane.unserved = False
 
     def advance(self, lane: Lane) -> None:
-        while lane.tasks:
-            for waits in lane.tasks[0].steps:
-                lane.steps -= 1
-                if waits:
-                    return
-                if lane.steps <= 0:
-                    lane.wake(self._context.now)
-                    return
-            lane.tasks.popleft()
-            lane.tasks_done += 1
+        for _ in lane.tasks.run() if lane.tasks else ():
+            lane.steps -= 1
+            if lane.steps <= 0:
+                lane.wake(self._context.now)
+                return
 
     def _deliver(
         self, lane: Lane, head: Ref, header: Header | None, when_stable: Callable[[], None] | None
-    ) -> Generator[bool, None, None]:
+    ) -> Generator[Step, None, None]:
+        while lane.tasks.stalled and (yield from self._is_behind(lane, head, bool(when_stable))):
+            yield Aside.BEHIND
         yield from self._imported.await_turn(lane)
         yield from self.await_turn(lane)
         lane.walks = True
@@ -127,12 +124,24 @@ class Deliveries:
             when_stable()
         lane.stir()
 
-    def _bring(self, lane: Lane, end: Join, path: _Path, depth: int) -> Iterator[bool]:
+    def _is_behind(self, lane: Lane, head: Ref, is_stable: bool) -> Generator[bool, None, bool]:
+        """Whether its delivery must wait for one that has stalled."""
+        ref: Ref | None = head
+        while ref and not self._chains.has_passed(lane, ref):
+            if lane.tasks.is_aside(ref) or ref in lane.gaps:
+                return True
+            if (record := self._chains.record(lane, ref)) is None:
+                return not is_stable or len(lane.tasks.stalled) >= _MOST_STALLED
+            ref = record.header.parent
+            yield False
+        return False
+
+    def _bring(self, lane: Lane, end: Join, path: _Path, depth: int) -> Iterator[Step]:
         """Deliver or skip a stable batch, or one that it joins."""
         if path.gap and path.before:
             is_old_fork = lane.is_old(path.before) and path.before.place <= lane.state.delivered
             if not is_old_fork or (yield from self._losses.await_witnesses(lane, path.before)):
-                yield from self._fill(lane, None if depth else end.ref, path.before, depth)
+                yield from self._fill(lane, None if depth else end.ref, path.before, path.size, depth)
             path = yield from self._find(lane, *end)
         yield from self._follow(lane, path, depth)
 
@@ -148,7 +157,8 @@ class Deliveries:
                 or (child and not child.follows(record))
                 or chains.marks.may_have_forgotten(lane, ref)
             ):
-                return _Path(waypoints, ref, lines, gap=True, run=child.header.run if child else 0)
+                known = (child.header.run, child.header.size - child.weight) if child else ()
+                return _Path(waypoints, ref, lines, True, *known)
             if length % _STRIDE == 0:
                 waypoints.append(ref)
             child, ref, length = record, record.header.parent, length + 1
@@ -157,7 +167,7 @@ class Deliveries:
                 yield False
         return _Path(waypoints, ref, lines, gap=False)
 
-    def _follow(self, lane: Lane, path: _Path, depth: int | None) -> Iterator[bool]:
+    def _follow(self, lane: Lane, path: _Path, depth: int | None) -> Iterator[Step]:
         """`depth` counts the joins that have led here from a stable batch. Without one, none is followed."""
         chains, done = self._chains, path.before
         if path.gap and done and chains.marks.may_have_forgotten(lane, done):  # rule 10
@@ -187,45 +197,42 @@ class Deliveries:
                     yield False
             done = waypoint
 
-    def _fill(self, lane: Lane, head: Ref | None, last: Ref, depth: int) -> Iterator[bool]:
+    def _fill(self, lane: Lane, head: Ref | None, last: Ref, size: int, depth: int) -> Iterator[Step]:
         """Deliver what the peers still have of a gap. Voting goes on meanwhile."""
-        if (outer := lane.gap) is None:
+        if not lane.gaps:
             lane.gap_since, lane.piled_bytes = self._context.now, 0
-        lane.gap, lane.walks = outer or last, False
-        for ref, length in reversed((yield from self._give_way(lane, self._fetching.trace(lane, last)))):
+        lane.gaps.append(last)
+        lane.walks = False
+        for stretch in reversed((yield from self._give_way(lane, self._fetching.trace(lane, last, size)))):
+            ref = stretch.last
             if ref != head:  # as a head it could be named after the peers have dropped its hash
                 lane.ancestor = ref
                 self._chains.drop_head(lane, ref)
-            yield from self._give_way(lane, self._fetching.stretch(lane, ref, length))
+            yield from self._give_way(lane, self._fetching.stretch(lane, stretch))
             if self._chains.record(lane, ref):
                 lane.walks = True
                 yield from self._follow(lane, (yield from self._find(lane, ref)), depth)
                 self._age(lane, ref)
                 lane.walks = False
-        lane.gap, lane.ancestor, lane.awaited, lane.walks = outer, None, (), True
+        lane.gaps.remove(last)
+        lane.ancestor, lane.awaited, lane.walks = None, (), True
+        lane.tasks.recall()
         self._context.levels_changed = True
 
-    def _give_way(self, lane: Lane, fetch: Generator[bool, None, Result]) -> Generator[bool, None, Result]:
-        """While nobody serves a batch, the deliveries at earlier places go ahead. They stay in the queue."""
-        seen, hole = 0, None
+    def _give_way(self, lane: Lane, fetch: Generator[bool, None, Result]) -> Generator[Step, None, Result]:
+        """From when it has asked for a batch in vain until it has it, the other deliveries go ahead."""
+        ancestor, is_stalled = lane.ancestor, False
         while True:
             try:
                 waits = next(fetch)
             except StopIteration as end:
                 result: Result = end.value
+                lane.awaited = ()
                 return result
-            unserved, lane.unserved = lane.unserved, None
-            if unserved and lane.overtaken < _MOST_OVERTAKEN:
-                seen, hole = seen if unserved == hole else 0, unserved
-                ancestor, awaited = lane.ancestor, lane.awaited
-                lane.overtaken += 1
-                for task in [*islice(reversed(lane.tasks), len(lane.tasks) - seen)][::-1]:
-                    seen += 1
-                    if task.ref.place < hole.place:
-                        yield from task.steps
-                lane.overtaken -= 1
-                lane.ancestor, lane.awaited = ancestor, awaited
-            yield waits
+            is_stalled, lane.unserved = waits and (is_stalled or lane.unserved), False
+            awaited = lane.awaited if is_stalled else ()
+            yield Aside.STALLED if is_stalled else waits
+            lane.ancestor, lane.awaited = ancestor, awaited
 
     def _skip(self, lane: Lane, ref: Ref, lines: int, run: int) -> None:
         state, count = lane.state, lane.lacks(ref, lines, run)
@@ -238,7 +245,7 @@ class Deliveries:
     def _deliver_one(self, lane: Lane, ref: Ref) -> None:
         chains, state = self._chains, lane.state
         record = chains.record(lane, ref)
-        if record is None or lane.is_skipped(ref):  # the lane has been given up meanwhile
+        if record is None or record.entry or lane.is_skipped(ref):  # overtaken, or given up meanwhile
             return
         record.held, record.entry = True, self._log.add_batch(lane, ref, record)
         if parent := record.header.parent:

@@ -7,6 +7,7 @@ source will do. Jobs are generators, which yield whether they must now wait.
 
 import math
 from collections.abc import Callable, Generator, Hashable, Iterable, Iterator
+from typing import NamedTuple
 
 from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.batches import LEAST_WEIGHT, is_placed_well
@@ -21,6 +22,14 @@ from rbfoundry.controller.machine.wire import NOWHERE, Ref
 _LONGEST_PAUSE = 32  # retries
 _MOST_HISTORY = 1 << 30  # bytes before a window, unless this member's own history is longer
 _MOST_STRETCHES = 4096
+
+
+class Stretch(NamedTuple):
+    """About a share of the history before a window."""
+
+    last: Ref
+    length: int
+    size: int  # the running total of bytes at the last
 
 
 class Want:
@@ -163,6 +172,7 @@ class Fetching:
                 break
             elif record:
                 child, ref, filled, length = record, record.header.parent, filled + record.weight, length + 1
+                search.size = record.header.size - record.weight
                 yield False
             else:
                 source, search.needed = search.link, context.share - filled
@@ -176,7 +186,9 @@ class Fetching:
 
     def _ask(self, search: Search, ref: Ref, first: bool) -> bool:
         state = search.lane.state
-        if search.holders is None and is_outpaced(self._context, search.lane):
+        if search.holders is None and (
+            is_outpaced(self._context, search.lane) or self._chains.has_passed(search.lane, ref)
+        ):
             return False
         known = state.delivered if search.holders is None else max(state.delivered, state.reach)
         asks = self.sources.ask(search, ref, known if known < ref.place else ref.place if first else NOWHERE)
@@ -202,25 +214,30 @@ class Fetching:
 
     # The history before a window.
 
-    def _search(self, lane: Lane, bodies: bool) -> Search:
+    def _search(self, lane: Lane, size: int, bodies: bool) -> Search:
         """It goes on from one that a change of epoch has cut short, or rounds could keep it from ending."""
         search = Search(lane, None, bodies)
-        if last := self._unfinished.get((lane, bodies)):
+        search.size = size
+        if (last := self._unfinished.get((lane, bodies))) and not lane.tasks.stalled:
             search.resume(last)
         self._unfinished[lane, bodies] = search
         return search
 
-    def trace(self, lane: Lane, start: Ref) -> Generator[bool, None, list[tuple[Ref, int]]]:
+    def trace(self, lane: Lane, start: Ref, size: int) -> Generator[bool, None, list[Stretch]]:
         """Follow the headers back as far as any peer has them, or to what has been delivered.
 
-        Returns the chain in stretches of about a share, highest first, each as its last batch and its length.
+        The running total at `start` is at most `size`. Returns the chain, highest first.
         """
-        context, chains, search = self._context, self._chains, self._search(lane, bodies=False)
+        context, chains, search = self._context, self._chains, self._search(lane, size, bodies=False)
         left = max(context.limits.history_bytes, _MOST_HISTORY)
-        stretches: list[tuple[Ref, int]] = []
+        stretches: list[Stretch] = []
         ref: Ref | None = start
         filled = size = 0
         while ref and left > 0 and not chains.has_passed(lane, ref):
+            if lane.tasks.is_stalled(ref):  # that delivery is fetching the rest
+                lane.unserved = True
+                yield True
+                continue
             record = chains.record(lane, ref)
             header = search.headers.pop(ref, record.header if record else None)
             if chains.marks.may_have_forgotten(lane, ref) or not (
@@ -235,16 +252,18 @@ class Fetching:
                 if not stretches or filled >= context.share:
                     if len(stretches) == _MOST_STRETCHES:
                         break
-                    stretches.append((ref, 0))
+                    stretches.append(Stretch(ref, 0, size))
                     filled = 0
-                stretches[-1], ref = (stretches[-1][0], stretches[-1][1] + 1), header.parent
+                stretches[-1] = stretches[-1]._replace(length=stretches[-1].length + 1)
+                ref, search.size = header.parent, size
             yield header is None
         self._unfinished.pop((lane, False), None)
         self.sources.leave(search)
         return stretches
 
-    def stretch(self, lane: Lane, last: Ref, length: int) -> Generator[bool, None, None]:
+    def stretch(self, lane: Lane, stretch: Stretch) -> Generator[bool, None, None]:
         """Keep as much of it as can be had."""
-        _, length = yield from self._walk(self._search(lane, bodies=True), last, length)
+        last, length, size = stretch
+        _, length = yield from self._walk(self._search(lane, size, bodies=True), last, length)
         self._unfinished.pop((lane, True), None)
         yield from self._keep(lane, last, length)

@@ -1,12 +1,10 @@
 """One key's ordinary or urgent chain, as far as one member knows it."""
 
 import math
-from collections import deque
-from collections.abc import Generator
-from typing import NamedTuple
 
 import msgspec
 
+from rbfoundry.controller.machine.tasks import Tasks
 from rbfoundry.controller.machine.wire import EVERYWHERE, MAX_COUNT, NOWHERE, Header, Place, Ref
 
 _KEPT_RUNS = 8
@@ -65,13 +63,6 @@ class LaneState(msgspec.Struct, array_like=True, gc=False):
     )
 
 
-class Task(NamedTuple):
-    """The delivery of a batch. Each step yields whether it waits."""
-
-    ref: Ref
-    steps: Generator[bool, None, None]
-
-
 class Lane:
     def __init__(self, id: int, key: bytes, name: str, own: bool, state: LaneState, agenda: "Agenda") -> None:
         self.id, self.key, self.name, self.own, self.state = id, key, name, own, state
@@ -79,15 +70,13 @@ class Lane:
         self.caught_up = False  # rule 12: until then the member neither signs nor votes here
         self.records: dict[Ref, Record] = {}  # the latest of those on disk
         self.newly_held: list[Ref] = []
-        self.tasks: deque[Task] = deque()
-        self.tasks_done = 0
-        self.gap: Ref | None = None  # the first of those is fetching up to this batch, before its window
+        self.tasks = Tasks()
+        self.gaps: list[Ref] = []  # those are fetching up to these batches, each before a window
         self.gap_since = 0.0
-        self.ancestor: Ref | None = None  # the batch that it is fetching, if that leads to a head
+        self.ancestor: Ref | None = None  # the batch that one is fetching, if that leads to a head
         self.piled_bytes = 0  # of the later batches that have been kept since, and wait behind it
         self.awaited: tuple[str, ...] = ()  # the peers without whose answer it may not skip
-        self.unserved: Ref | None = None  # the batch of a gap that it has just asked for in vain
-        self.overtaken = 0  # how many deliveries have stepped aside for earlier batches
+        self.unserved = False  # it has just asked in vain for a batch of a gap
         self.walks = False  # it is in the middle of batches that must not be pruned
         self.progressed_at = -math.inf  # when fetching last made progress
         self._fetched = 0  # bytes since then
@@ -100,6 +89,15 @@ class Lane:
     @property
     def given_up(self) -> bool:
         return self.state.skipped == EVERYWHERE
+
+    @property
+    def gap(self) -> Ref | None:
+        """The one that it has had longest."""
+        return self.gaps[0] if self.gaps else None
+
+    @property
+    def tasks_done(self) -> int:
+        return self.tasks.done
 
     def is_old(self, ref: Ref) -> bool:
         return ref < self.state.old_before

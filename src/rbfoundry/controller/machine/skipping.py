@@ -12,7 +12,7 @@ from rbfoundry.controller.machine.holdings import is_believed
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.outbox import Peer
 from rbfoundry.controller.machine.quorums import Quorums
-from rbfoundry.controller.machine.wire import Answer, Ref
+from rbfoundry.controller.machine.wire import MAX_BODY_BYTES, Answer, Ref
 
 
 def denial(context: Context, chains: Chains, lane: Lane, ref: Ref) -> Answer:
@@ -33,14 +33,19 @@ def is_outpaced(context: Context, lane: Lane) -> bool:
     return lane.piled_bytes > max(2 * context.share, context.limits.history_bytes // 4)
 
 
-def has_evidence(context: Context, lane: Lane, ref: Ref, denials: dict[Peer, Answer]) -> bool:
-    """Whether the origin or an honest set is past the batch, or no quorum that may have had it still can."""
+def has_evidence(context: Context, lane: Lane, ref: Ref, size: int, denials: dict[Peer, Answer]) -> bool:
+    """Whether the origin or an honest set is past the batch, or no quorum that may have had it still can.
+
+    One member is enough if this one could have pruned it too. Its running total is at most `size`.
+    """
+    denials = denials | dict.fromkeys(_caught(context), Answer.LACKS)
     past, running = _past(denials), context.running
     by_origin = any(peer.key == lane.key and answer is Answer.GONE for peer, answer in denials.items())
     if (
         by_origin
         or ref.place == lane.state.conceded
-        or running.quorums.is_honest(sum(peer.bit for peer in past))
+        or running.quorums.is_honest(sum(peer.bit for peer in past + _caught(context)))
+        or (past and _is_beyond_history(context, lane, size))
     ):
         return True
     gone = [peer for peer, answer in denials.items() if answer is Answer.GONE]  # with the removed members
@@ -72,6 +77,21 @@ def may_bequeath(context: Context, lane: Lane, ref: Ref, denials: dict[Peer, Ans
         or (peer.key == lane.key and not peer.bequest)
     ]
     return likely or (removed if Answer.AWAITS in denials.values() else [])
+
+
+def _caught(context: Context) -> list[Peer]:
+    """The members that have sent what no correct one can, if the model allows them to lie."""
+    running = context.running
+    caught = [peer for peer in running.peers if peer.liar and not (peer.link and peer.link.has_rival)]
+    return [] if running.quorums.is_honest(sum(peer.bit for peer in caught)) else caught
+
+
+def _is_beyond_history(context: Context, lane: Lane, size: int) -> bool:
+    """Whether the key has signed more from that total on than its equal part of this member's history."""
+    state, other = lane.state, context.lanes.get(lane.id ^ 1)
+    since = max(context.share, state.highest_header.size - size if state.highest_header else 0)
+    beside = state.fork_bytes + (other.state.kept_bytes if other else 0)
+    return min(size, MAX_BODY_BYTES) + since + beside > context.limits.history_bytes // len(context.numbered)
 
 
 def _is_gone_from(

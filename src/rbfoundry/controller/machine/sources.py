@@ -21,6 +21,7 @@ from rbfoundry.controller.machine.outbox import Link, Peer
 from rbfoundry.controller.machine.wire import (
     ANSWER_BYTES,
     MAX_ANSWER_BYTES,
+    MAX_COUNT,
     Answer,
     Batch,
     Cancel,
@@ -54,6 +55,7 @@ class Search:
         self.allowed = 0  # how many more bytes the answer may have
         self.most, self.asked_at = ANSWER_BYTES, 0.0  # of the last request
         self.needed = MAX_ANSWER_BYTES  # the walk ends within so many bytes
+        self.size = MAX_COUNT  # the running total at the batch that it wants is at most this
         self.got = 0  # bytes from this source
         self.timed = 0, 0.0  # those, and the time, when its rate was last measured
         self.until = 0.0  # when its credit runs out
@@ -240,7 +242,7 @@ class Sources:
         denials = {peer: search.denials[peer][1] for peer, got in served.items() if got == _LACKS}
         slow = [peer for peer in served if peer not in denials]
         answering = epoch.quorums.is_quorum(epoch.bit | sum(peer.bit for peer, got in served.items() if got))
-        is_gone = answering and skipping.has_evidence(context, lane, ref, denials)
+        is_gone = answering and skipping.has_evidence(context, lane, ref, search.size, denials)
         retries = bool(slow) and not (is_gone and search.second_round)
         patience = 2 * timing.stall + timing.redial
         away = [max(peer.away_since, context.quorum_since) for peer in epoch.peers if peer.link is None]
@@ -265,7 +267,7 @@ class Sources:
 
     def _await(self, lane: Lane, ref: Ref, denials: dict[Peer, Answer]) -> None:
         removed = skipping.may_bequeath(self._context, lane, ref, denials)
-        lane.unserved = ref
+        lane.unserved = True
         lane.awaited = (
             *(peer.name for peer in self._context.running.peers if peer not in denials),
             *(f"{peer.name} (removed, until closing)" for peer in removed if peer not in denials),

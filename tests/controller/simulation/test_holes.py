@@ -1,0 +1,67 @@
+"""A batch that nobody serves holds up only what descends from it, and only while it may be owed."""
+
+import pytest
+
+from rbfoundry.controller.config import Limits
+from rbfoundry.controller.machine import wire
+from testbed.controller.world import World
+from tests.controller.simulation.situations import SHARE, liar_in, payloads, short
+from tests.controller.simulation.test_skipping import asks_for_headers, lane_of, past_liar
+
+
+def hide_the_first(world, liar, length=6):
+    hidden, *chain = liar.chain(length, None, (1, 0))
+    return hidden, world.tap.bodies.pop(hidden.ref.hash), chain
+
+
+@pytest.mark.parametrize("length", [1, 3, 8])
+def test_a_hole_holds_up_no_other_branch(length):
+    world = World.running("mixed-6", share=4 * SHARE)
+    liar = past_liar(world, "f")
+    world.crash("e")
+    world.stop("d")
+    branch = liar.chain(length, None, (1, 0))
+    liar.name("abc", branch[-1])
+    world.start("e")
+    world.run(5)
+    world.crash("e")
+    liar.manners.refuses = ()
+    hidden, body, chain = hide_the_first(world, liar, 18)
+    liar.name("abc", chain[-1])
+    world.run(5)
+    world.start("d")
+    world.run(60)
+    assert lane_of(world, "d", "f").awaited
+    assert [world.got(label) for label in "abcd"] == [payloads(world, *branch)] * 4
+    world.tap.bodies[hidden.ref.hash] = body
+    world.run(60)
+    assert (world.got("d"), world.missed("d")) == (payloads(world, *branch, hidden, *chain), [])
+
+
+def test_no_lane_waits_for_a_member_that_has_been_caught_lying():
+    world = World.running("mixed-6", share=SHARE)
+    liar = past_liar(world, "f")
+    world.crash("e")
+    liar.manners.refuses = ()
+    *_, chain = hide_the_first(world, liar)
+    liar.name("abcd", chain[-1])
+    world.run(30)
+    assert not world.got("a")
+    liar.say("abcd", wire.Vote(world.tap.lane("f"), 0, 99, bytes(32)))
+    world.run(30)
+    assert [world.got(label) for label in "abcd"] == [payloads(world, *chain)] * 4
+
+
+@pytest.mark.parametrize("history", [1, Limits().history_bytes])
+def test_one_members_word_ends_a_wait_only_for_what_is_beyond_the_history(history):
+    world = short("crash-3", keepers="a")
+    lines = world.send("a", 20)
+    world.run(4)
+    world.crash("c")
+    world.limits = Limits(history_bytes=history)
+    world.hold("de", "a", trap=asks_for_headers)
+    world.change("liar-4", "abde")
+    world.run(60)
+    assert world.got("d") == (lines[-4:] if history == 1 else [])
+    world.rest()
+    assert world.got("d") == (lines[-4:] if history == 1 else lines)
