@@ -44,18 +44,11 @@ STILL_FAIL = {
     (outages.simulate, 490001548): "not traced: a member lacks old history",
     (outages.simulate, 490001692): "not traced: a line stays unconfirmed",
     (outages.simulate, 490002990): "not traced: a line stays unconfirmed",
-    (hardship.simulate, 371000075): "not traced: one member lacks a line",
-    (hardship.simulate, 371000754): "not traced: one member lacks a line",
-    (outages.simulate, 8810991): "not traced: one member lacks a line",
     (outages.simulate, 362000115): "not traced: a member stays behind",
     (outages.simulate, 8810510): "not traced: a member stays behind",
     (outages.simulate, 362000165): "not traced: a line stays unconfirmed",
     (simulate, 8810714): "not traced: a line stays unconfirmed",
     (outages.simulate, 8810179): "not traced: a line is not accepted",
-    (simulate, 330004124): "a liar's gap keeps a new member from ending its start",
-    (hardship.simulate, 361001245): "a liar's hole holds back its other branch, which a peer has delivered",
-    (hardship.simulate, 371001047): "the same, at the very place of the hole",
-    (hardship.simulate, 371001307): "members wait for a dead origin at a hole that one of them has skipped",
     (hardship.simulate, 371001482): "confirming waits for removed members, of which one lies",
     (hardship.simulate, 351000122): "too few are left of those that heard removed members hand over",
 }
@@ -93,6 +86,18 @@ def test_a_seed_that_still_fails(run, seed):
 )
 def test_a_hard_seed_that_once_failed(seed):
     assert hardship.simulate(seed)["delivery"]
+
+
+@pytest.mark.parametrize(
+    ("run", "seed"),
+    [
+        (simulate, 330004124),
+        *((hardship.simulate, seed) for seed in (361001245, 371000075, 371000754, 371001047, 371001307)),
+        *((outages.simulate, seed) for seed in (8810991, 600001549)),
+    ],
+)
+def test_no_member_waits_at_a_hole_for_what_a_peer_has_delivered(run, seed):
+    assert run(seed)
 
 
 @pytest.mark.parametrize("seed", [331001922, 361001288])

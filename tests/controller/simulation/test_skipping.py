@@ -102,7 +102,11 @@ def past_liar(world, label):
 
 
 def test_a_liar_that_answers_only_one_member_cannot_let_it_skip_alone():
-    world = short("mixed-6")
+    answer_only_one(short("mixed-6"))
+    answer_only_one(World.running("mixed-6", share=SHARE))
+
+
+def answer_only_one(world):
     liar = past_liar(world, "f")
     world.crash("e")
     liar.manners.refuses = "a"
