@@ -39,6 +39,8 @@ USEFUL = {
 }
 AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.ImportedPiece}
 STILL_FAIL = {
+    (simulate, 342): "new members wait for a removed one that has handed over",
+    (hardship.simulate, 128): "the same",
     (simulate, 490000232): "not traced: a member stays behind",
     (hardship.simulate, 490000440): "not traced: a line is given up needlessly",
     (outages.simulate, 490001548): "not traced: a member lacks old history",
@@ -48,7 +50,6 @@ STILL_FAIL = {
     (outages.simulate, 8810510): "not traced: a member stays behind",
     (outages.simulate, 362000165): "not traced: a line stays unconfirmed",
     (simulate, 8810714): "not traced: a line stays unconfirmed",
-    (outages.simulate, 8810179): "not traced: a line is not accepted",
     (hardship.simulate, 371001482): "confirming waits for removed members, of which one lies",
     (hardship.simulate, 351000122): "too few are left of those that heard removed members hand over",
 }
@@ -119,7 +120,7 @@ def test_every_promise_holds_through_the_worst_outages(first):
 
 
 @pytest.mark.parametrize(
-    "seed", [142, 349, 382, 445, 622, 7100465, 332001028, 332001187, 332001276, 332001361, 332001958]
+    "seed", [142, 349, 382, 445, 622, 7100465, 8810179, 332001028, 332001187, 332001276, 332001361, 332001958]
 )
 def test_an_outage_that_once_failed(seed):
     assert outages.simulate(seed)
