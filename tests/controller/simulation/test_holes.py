@@ -5,7 +5,7 @@ import pytest
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine import wire
 from testbed.controller.world import World
-from tests.controller.simulation.situations import SHARE, liar_in, payloads, short
+from tests.controller.simulation.situations import SHARE, payloads, short
 from tests.controller.simulation.test_skipping import asks_for_headers, lane_of, past_liar
 
 
