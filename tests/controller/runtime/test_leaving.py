@@ -101,9 +101,16 @@ async def test_a_removed_member_is_told_though_its_neighbours_were_removed_while
 
 
 @pytest.mark.parametrize("keeps_plans", [True, False])
-async def test_a_removed_member_hands_over_through_its_removed_neighbours(tmp_path, keeps_plans):
+async def test_a_removed_member_hands_over_through_its_removed_neighbours(tmp_path, monkeypatch, keeps_plans):
+    dial = Router._dial
+
+    async def over_links(router, key, route):
+        ends = {router.relay.key, (*route, key)[0]}
+        return ends != {rig.key("a"), rig.key("c")} and await dial(router, key, route)
+
     async with NetworkRig(tmp_path, timing=replace(QUICK, overdue=60)) as rig:
         await rig.settle()
+        monkeypatch.setattr(Router, "_dial", over_links)
         machines, links = [rig.nodes[name].machine for name in "bcd"], rig.nodes["c"].links
         links.blocked.update("abdefg")
         for name in "abd":
