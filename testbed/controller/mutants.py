@@ -104,7 +104,6 @@ MUTANTS = {
     "close-early": [Patch("health:Watch._state", "link.level", "True")],
     "origins-never-ask": [
         without("origin:Origin._sign", "self._voting.vouching.expect("),
-        first("joining:Joining.watch", "return"),
         without("origin:Origin.resume", "self._voting.vouching.expect("),
     ],
     "deliverers-never-ask": [without("vouching:Vouching.on_decided", "self.expect(")],

@@ -104,6 +104,18 @@ async def test_a_broadcast_that_is_sent_again_is_a_delivery_once_at_each_member(
     assert {type(each) for name in "abc" for each in new(name)} == {Delivery, Replayed}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/upgrade-two-ids.md")
+async def test_a_broadcast_that_is_sent_again_comes_under_no_second_id():
+    unpack("0.3.0-unconfirmed")
+    accepted = json.loads(Path("accepted.json").read_text())
+    upgrade_folder(Path("a"), "a", resend=True)
+    async with alone("a", "a") as node:
+        await history(node)
+        events, _ = await history(node, last=b"later")
+    old = {event.payload for event in events if event.id in accepted}
+    assert {event.id for event in events if event.payload in old} == set(accepted)
+
+
 @every_release
 async def test_a_broadcast_that_is_sent_again_keeps_its_time_and_its_rank(release, monkeypatch):
     def read_backwards(*arguments, read=upgrading._read):

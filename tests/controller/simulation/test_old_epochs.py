@@ -94,7 +94,7 @@ def test_a_removed_liar_and_a_present_one_forge_nothing_at_a_member_that_starts_
     assert [world.got(label) for label in "ace"] == [lines] * 3
 
 
-def test_a_leaked_old_key_gives_no_command_through_a_member_that_starts_with_the_new_files():
+def a_leaked_old_key_meets_a_member_that_starts_with_the_new_files():
     world = World.running("crash-4")
     world.stop("c")
     world.change("crash-4", ["a2", "b", "c", "d"])
@@ -110,7 +110,48 @@ def test_a_leaked_old_key_gives_no_command_through_a_member_that_starts_with_the
     thief.name("c", batch)
     world.run(15)
     world.rest()
-    assert [world.got(label, kind="delivery") for label in world.roster] == [[]] * 4
+    return world
+
+
+def a_removed_member_meets_one_that_starts_with_the_old_files():
+    """g never reaches the others, so only c can pass its command on."""
+    world = World.running("three-crashes-7")
+    world.stop("c")
+    world.cut("g")
+    world.change("two-crashes-5", "abcde")
+    world.run(10)
+    world.send("g", gap=5)
+    world.cut("c", "abde")
+    world.mend("c", "g")
+    world.start("c")
+    world.run(15)
+    assert "c" in world["g"].links
+    world.crash("g")
+    world.give_files("c")
+    world.rest()
+    return world
+
+
+THROUGH_A_MEMBER_THAT_WAS_DOWN = pytest.mark.parametrize(
+    "run",
+    [
+        a_leaked_old_key_meets_a_member_that_starts_with_the_new_files,
+        a_removed_member_meets_one_that_starts_with_the_old_files,
+    ],
+)
+
+
+@THROUGH_A_MEMBER_THAT_WAS_DOWN
+def test_a_removed_key_gives_no_command_through_a_member_that_was_down(run):
+    world = run()
+    assert not any(world.got(label, kind="delivery") for label in world.roster)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/straggler-old-keys.md")
+@THROUGH_A_MEMBER_THAT_WAS_DOWN
+def test_its_line_does_not_come_as_replayed_either(run):
+    world = run()
+    assert not any(map(world.got, world.roster))
 
 
 def test_a_member_that_is_a_certificate_ahead_lets_no_removed_member_give_commands():

@@ -1,0 +1,57 @@
+"""What two reports about release 0.4.0 demanded, where that takes real sockets and programs."""
+
+import asyncio
+import copy
+from dataclasses import replace
+
+import pytest
+
+from rbfoundry.core.errors import InputError
+from tests.controller.runtime.rig import Rig, numbered, until
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="journal/bugs/abandoned-epoch-convicts.md")
+async def test_a_member_on_an_abandoned_certificate_follows_the_next_one_on_its_own_folder(tmp_path):
+    async with Rig(tmp_path, "eager", fault="crash:1") as rig:
+        before, heal = copy.copy(rig.operator), rig.cut("d")
+        rig.new_epoch("ring", "abcd")
+        await rig.nodes["d"].reconfigure(*rig.files("d"))
+        rig.operator = before
+        async with rig.traffic("a") as (sent, flow):
+            rig.new_epoch("bracha", "abcd")
+            await rig.nodes["a"].reconfigure(*rig.files("a"))
+            await until(lambda: all(rig.nodes[name].health().epoch == 2 for name in "abc"))
+            heal()
+            rig.new_epoch("bracha", "abcd")
+            for name in "dabc":
+                await rig.nodes[name].reconfigure(*rig.files(name))
+                await flow()
+        await rig.settle()
+        assert {node.health().epoch for node in rig.nodes.values()} == {3}
+        assert all(rig.payloads(name) == sent for name in "abcd")
+
+
+async def test_a_flood_of_files_leaves_no_queue_before_an_alarm_at_a_program(tmp_path):
+    """The report allowed half a second. Two lanes may bring eight files in that time."""
+    async with Rig(tmp_path, history_bytes=128 << 20) as rig:
+        await rig.stop("d")
+        rig.limits = replace(rig.limits, window_bytes=1 << 30, timing=replace(rig.limits.timing, pace=0))
+        await rig.start("d")
+
+        async def flood(urgent):
+            while True:
+                await rig.nodes["d"].submit(bytes(1 << 20), urgent=urgent)
+
+        floods, passed = [asyncio.create_task(flood(urgent)) for urgent in (False, True)], []
+        try:
+            for count, alarm in enumerate(numbered(9), 2):
+                await until(lambda count=count: len(rig.events["b"]) >= 16 * count)
+                read = len(rig.events["b"])
+                await rig.nodes["a"].broadcast(alarm, urgent=True)
+                await until(lambda alarm=alarm: alarm in rig.payloads("b", "a"))
+                passed.append(rig.payloads("b").index(alarm) - read)
+        finally:
+            for each in floods:
+                each.cancel()
+        assert sorted(passed)[4] <= 8
+        assert [rig.missed(name) for name in "abc"] == [0] * 3
