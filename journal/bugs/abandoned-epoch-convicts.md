@@ -1,6 +1,6 @@
 # An abandoned epoch made a member call a correct one a liar
 
-Status: fixed
+Status: the blame is fixed; the recovery is open since 0.6.0
 
 Rank 3. Found by the testing of changes of epoch, on release 0.4.0.
 
@@ -13,3 +13,6 @@ it.
 
 **Test.** `test_an_epoch_that_the_group_never_had_is_dropped` in `tests/controller/test_sealing.py` at b61f0fd,
 `test_a_folder_with_broadcasts_of_another_line_of_epochs_is_refused` in `tests/controller/test_sealing.py` at b61f0fd.
+
+**Since 0.6.0.** Nobody is called a liar, but the member refuses every later certificate and needs an empty folder. The report demanded that it follow on its own folder.
+The first test of `tests/controller/runtime/test_retired_reports.py` is expected to fail for that.

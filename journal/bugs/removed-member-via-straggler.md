@@ -1,6 +1,6 @@
 # A removed member broadcast through one that was down
 
-Status: fixed
+Status: partly open since 0.6.0
 
 Rank 1. Found by the testing of controllers, on release 0.4.0.
 
@@ -15,3 +15,5 @@ They get it as `replayed` from a minute after the seal.
 `tests/controller/test_sealed_epochs.py` at b61f0fd,
 `test_what_a_removed_member_made_one_cut_off_member_deliver_is_no_fresh_command_long_after` in
 `tests/controller/test_sealed_epochs.py` at b61f0fd.
+
+**Since 0.6.0.** The command comes as `replayed`, also at the member that was down. [straggler-old-keys.md](straggler-old-keys.md) has the cause and the test.

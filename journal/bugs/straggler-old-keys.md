@@ -1,6 +1,6 @@
 # Void keys forged through a member that was down
 
-Status: fixed
+Status: partly open since 0.6.0
 
 Rank 1. Found by the testing of changes of epoch, on release 0.4.0.
 
@@ -18,3 +18,7 @@ need their origin's signature.
 `tests/controller/test_sealed_epochs.py` at b61f0fd.
 
 What a stolen old key can still do is in [stolen-old-key.md](stolen-old-key.md).
+
+**Since 0.6.0.** Signatures rule out the forgery by liars. With the leaked key, the starting member stores the thief's undecided batch and hands it over, so every member gets the line as `replayed`.
+A member that starts with old files does the same for [a removed member](removed-member-via-straggler.md). It is a `delivery` nowhere, but the report demanded that it not come at all.
+`test_its_line_does_not_come_as_replayed_either` in `test_old_epochs.py` is expected to fail for both.

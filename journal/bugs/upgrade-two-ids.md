@@ -1,6 +1,6 @@
 # After an upgrade from 0.3.0, one broadcast has two ids
 
-Status: fixed without liars; partly open with them
+Status: fixed, except after `enrol --resend`
 
 Rank 2. Found by the testing of epochs and output.
 
@@ -24,3 +24,6 @@ The others hear the same in both, and cannot wait for p. A short id holds no has
 without it, under some id. If that is T, the second run gives T two payloads. So it is another in the first run too, where `accepted` has given T.
 
 **Tests.** In `tests/controller/test_old_ids.py` at b61f0fd. The last is expected to fail.
+
+**Since 0.6.0.** A folder with unconfirmed broadcasts is refused. `--resend` sends them under new ids, with or without liars, so a member that had one gets it under two.
+`test_a_broadcast_that_is_sent_again_comes_under_no_second_id` in `test_old_histories.py` is expected to fail for that.

@@ -266,12 +266,12 @@ class Member:
         """
         incarnation = self.program.facts.incarnations[-1]
         spoken = {peer for peer in self.links if self._spoken.get(peer) == self.machine.epoch}
-        liars = self._world.liars.values()
-        spoken -= {each.label for each in liars if each.moved_at.get(self.label, -1) >= incarnation.at}
         absent = set(terms.roster) - spoken - {self.label}
         has_waited = self._timeline.now >= incarnation.at + self.limits.timing.recovery
         if not absent or (has_waited and terms.faults.allow(crashers=absent)):
             self._listens = False
+            liars = self._world.liars.values()
+            absent |= {each.label for each in liars if each.moved_at.get(self.label, -1) >= incarnation.at}
             incarnation.first_start = not terms.faults.may_hide(terms.roster, absent)
 
     def _committed(self, machine):

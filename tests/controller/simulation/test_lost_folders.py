@@ -78,11 +78,15 @@ def test_an_origin_that_signs_a_slot_twice_is_heard_by_all(design, length, clock
     assert all(lines[-1] in world.got(label) for label in world.roster)
 
 
-def test_an_origin_asks_for_a_round_when_only_it_knows_that_its_slot_is_stuck():
+@pytest.mark.parametrize("restarts", [False, True])
+def test_an_origin_asks_for_a_round_when_only_it_knows_that_its_slot_is_stuck(restarts):
     world = World.running("mixed-6")
     liar = liar_in(world, "f", quiet=False)
     liar.manners.votes = liar.manners.serves = ()
     lines = a_signs_a_slot_twice(world, "bc")
+    if restarts:  # the next run has signed no fork, so it has no other reason to ask
+        world.stop("a")
+        world.start("a")
     world.rest()
     assert all(set(world.got(label)) == set(lines) for label in "abcde")
     assert rounds(world) == 1

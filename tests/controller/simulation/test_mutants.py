@@ -9,6 +9,7 @@ from testbed.controller import lies
 from testbed.controller.judge.record import Violation
 from testbed.controller.model import scenarios
 from testbed.controller.mutants import MUTANTS, planted
+from tests.controller.simulation import test_exact_outcomes as exact
 from tests.controller.simulation import test_handover as handover
 from tests.controller.simulation import test_liars as liars
 from tests.controller.simulation import test_lost_folders as lost
@@ -87,6 +88,7 @@ CAUGHT = {
     "origins-never-ask": (
         "totality",
         lost.test_an_origin_asks_for_a_round_when_only_it_knows_that_its_slot_is_stuck,
+        True,
     ),
     "deliverers-never-ask": ("totality", lost.test_a_voter_that_forgets_beside_a_liar_splits_nothing),
     "voters-never-ask": (
@@ -108,3 +110,9 @@ def test_a_mutant_is_caught(name):
     with planted(name), pytest.raises(Violation if promise else AssertionError) as caught:
         scenario(*arguments)
     assert getattr(caught.value, "promise", None) == promise
+
+
+def test_forgetting_open_epochs_also_loses_a_line():
+    with planted("forget-open-epochs"):
+        world, fork = exact.a_fork_after_refills("")
+    assert {fork in world.got(label) for label in "abcde"} == {False, True}
