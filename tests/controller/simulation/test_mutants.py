@@ -113,6 +113,7 @@ def test_a_mutant_is_caught(name):
 
 
 def test_forgetting_open_epochs_also_loses_a_line():
+    """Without the mutant all five deliver it. Its place is old, so the judge alone would not object."""
     with planted("forget-open-epochs"):
         world, fork = exact.a_fork_after_refills("")
-    assert {fork in world.got(label) for label in "abcde"} == {False, True}
+    assert not any(fork in world.got(label) for label in "abcde")
