@@ -34,10 +34,16 @@ def old_history_comes_once(record):
             raise Violation("old history", f"{member} got a broadcast of an earlier release twice")
 
 
+def _has_old(program, number):
+    times = [each.at for each in program.imported if each.payload == b"%d" % number]
+    return any(map(program.still_has, [0] * (number <= program.converted) + times))
+
+
 def old_history_arrives(record, correct):
     """What all had at the upgrade is owed like a confirmed line, and so is what an honest set still has.
 
     Such broadcasts bear no signature, so fewer holders cannot be told from liars that have made them up.
+    While those that are left are that few, a member must wait for a holder that is down.
     """
     first, newest = record.certificates[1], record.certificates[max(record.certificates)]
     counts = [record.programs[member].converted for member in first.roster]
@@ -48,7 +54,8 @@ def old_history_arrives(record, correct):
             for member in correct
         }
         holders = [member for member in correct if any(map(record.programs[member].still_has, told[member]))]
-        is_safe = number <= min(counts) and within_the_models(record, 1, 0, down)
+        must_wait = holders and any(_has_old(record.programs[member], number) for member in set(down) - record.liars)
+        is_safe = number <= min(counts) and within_the_models(record, 1, 0, down) and not must_wait
         if is_safe or not newest.faults.allow(holders):
             for member in (each for each in correct if not told[each]):
                 raise Violation("old history", f"{member} lacks broadcast {number} of an earlier release")

@@ -82,12 +82,18 @@ class _Account:
         return old or self._is_flooded(batch.lane)
 
 
-def _is_shut_out(record, line, correct):
-    """Whether its epoch is closed, and those that are sure to hold it could be liars that have made it up."""
+def _is_shut_out(record, line, correct, reported_at):
+    """Whether its epoch is closed, and those that are sure to hold it could be liars that have made it up.
+
+    So it is if only liars had it when it was reported. They may serve it to a peer later, or never.
+    """
     batch, newest = record.batches[line.batch], record.certificates[max(record.certificates)]
     has_no_share = record.is_cramped and record.removal(batch.origin)
+    was_withheld = batch.origin in record.liars and not record.holders(line, reported_at)
     return record.is_closed(batch) and (
-        has_no_share or newest.faults.allow(record.holders(line) & set(correct))
+        has_no_share
+        or newest.faults.allow(record.holders(line) & set(correct))
+        or (was_withheld and record.closed_at(batch) <= reported_at)
     )
 
 
@@ -113,7 +119,7 @@ def all_arrive(record, correct):
                 if not (
                     account.may_miss(batch)
                     or _was_skipped_before_a_wait(record, member, batch, correct)
-                    or _is_shut_out(record, line, correct)
+                    or _is_shut_out(record, line, correct, max(each.at for each in account.reports(batch.origin)))
                 ):
                     raise Violation("needless miss", f"{lack}, and which is neither old, flooded nor closed")
 
