@@ -37,8 +37,10 @@ The expected failure became `test_a_check_must_be_asked_again_if_workers_come_ba
 
 ## No time limit
 
-Draining already tells the cluster that a worker is being removed. So each check now keeps the most workers that there have been since ten minutes before it moved to shards, less those that drained (`coordinator/headcount.py`), and waits for that many.
+Draining already tells the cluster that a worker is being removed. So each check now keeps the most workers that there have been since ten minutes before it moved to shards, less those that drained, and waits for that many.
 A host that is lent and does not stay is no longer given up either. A worker that had been gone for longer when the check began is no fault during it, and is not counted.
 
 The cost is that a check which is too large stays open if workers are removed without draining while it runs, or cannot be reached by the others. Its `delay` says so, and it can be cancelled.
 The tests are `test_a_check_waits_for_workers_that_are_away_for_over_ten_minutes` and the one after it in `tests/coordinator/test_reservations.py`, and `test_a_host_that_does_not_stay_is_waited_for_however_long_that_takes`.
+
+Those counts later gave way to [a roster](check-forgets-long-absent-workers.md).

@@ -204,18 +204,17 @@ def test_a_check_waits_for_workers_that_are_away_for_over_ten_minutes():
     world.silent = {"w2", "w3"}
     for _ in range(2):
         world.run(timing.AWAY + 2 * timing.LEASE)
-        assert (world.scheduler.hosts_for("ada"), world.scheduler.hosts_for("later")) == (4, 2)
+        assert world.scheduler.awaited_hosts == 4
         world.fail_over()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look like workers that were removed")
 def test_a_check_waits_for_workers_that_had_been_away_for_ten_minutes_when_it_began():
     world = lending(4, "ada")
     world.run(1)
     world.silent = {"w2", "w3"}
     world.run(timing.AWAY + 2 * timing.LEASE)
     world.borrow("ada")
-    assert world.scheduler.hosts_for("ada") == 4
+    assert world.scheduler.awaited_hosts == 4
 
 
 def test_it_does_not_wait_for_ever_for_workers_that_were_drained():
@@ -227,7 +226,7 @@ def test_it_does_not_wait_for_ever_for_workers_that_were_drained():
     world.silent = {"w1", "w3"}
     for _ in range(2):
         world.run(timing.AWAY + 2 * timing.LEASE)
-        assert world.scheduler.hosts_for("ada") == 2
+        assert world.scheduler.awaited_hosts == 2
         world.fail_over()
 
 
@@ -241,7 +240,7 @@ def test_nor_for_a_drained_worker_that_stops_with_the_coordinator():
     for _ in range(2):
         world.fail_over()
         world.run(timing.AWAY + 2 * timing.LEASE)
-        assert world.scheduler.hosts_for("ada") == 3
+        assert world.scheduler.awaited_hosts == 3
 
 
 def test_a_cluster_does_not_shrink_while_it_has_no_worker():

@@ -190,10 +190,10 @@ def test_a_check_that_has_twice_filled_its_shards_tries_more_hosts_though_some_n
     assert outcome(Returning([8], [1, 2, 3, 4]), shards=8) == "verified"
 
 
-def test_a_check_asks_for_its_own_count_of_workers_and_directs_under_its_appointment():
+def test_a_check_asks_for_the_count_of_workers_and_directs_under_its_appointment():
     class Counting(Shards):
         async def call(self, ask, *_):
-            return {"mine": 2}[ask.job] if isinstance(ask, CountHosts) else ["a", "b"]
+            return 2 if isinstance(ask, CountHosts) else ["a", "b"]
 
         async def check(self, *arguments, appointment, **_):
             assert appointment == 7

@@ -123,6 +123,11 @@ def _worker_warnings(scheduler: Scheduler, present: list[WorkerRecord], now: flo
         yield f"{_some(draining)} drain, because of a file named drain in their folder or `up --workers`"
     if scheduler.silent:
         yield f"{_some(scheduler.silent)} are silent and get no work: they may be paused or cut off"
+    if scheduler.reservations.lacks_workers and (absent := scheduler.roster.absent):
+        yield (
+            f"a sharded check waits for {_some(absent)}. If they are gone for good, add as many others, or "
+            'read "Draining workers" in docs/deploy.md'
+        )
     if scheduler.strays:
         yield f"{_some(scheduler.strays)} use another ledger and get no work: correct their --replicas"
     if scheduler.outdated:

@@ -311,7 +311,7 @@ class Coordinator:
                 self._plan_soon()
                 return scheduler.lend(message, time.monotonic())
             case m.CountHosts():
-                return scheduler.hosts_for(message.job)
+                return scheduler.awaited_hosts
             case m.Publish():
                 if self._learner.heard(message, len(scheduler.workers), time.monotonic()):
                     self._polls.release_all()

@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from rbfoundry.coordinator.headcount import Peak
+from rbfoundry.coordinator.roster import Peak
 from rbfoundry.coordinator.workers import WorkerRecord, Workers
 from rbfoundry.net import timing
 from rbfoundry.net.messages import BorrowHosts
@@ -47,6 +47,11 @@ class Reservations:
     @property
     def most_workers(self) -> int:
         return self._peak.most
+
+    @property
+    def lacks_workers(self) -> bool:
+        """Whether a check waits for more than are present."""
+        return any(one.ask.least > self._workers.lendable for one in self._reservations.values())
 
     def job_on(self, host: WorkerRecord) -> str | None:
         """The job whose shard it hosts for another worker, or "" if that one's director has gone."""

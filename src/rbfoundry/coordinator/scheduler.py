@@ -39,10 +39,10 @@ from rbfoundry.catalog.records import (
     text_digest,
 )
 from rbfoundry.coordinator.backlog import Backlog, Kind
-from rbfoundry.coordinator.headcount import Headcount
 from rbfoundry.coordinator.hosting import Hosting
 from rbfoundry.coordinator.placing import Placing
 from rbfoundry.coordinator.reservations import Reservations
+from rbfoundry.coordinator.roster import Roster
 from rbfoundry.coordinator.searches import Searches
 from rbfoundry.coordinator.shares import Shares
 from rbfoundry.coordinator.slices import Limit, Steps
@@ -71,7 +71,7 @@ class Scheduler:
             self.workers, self.backlog, self._number, lambda: self._staffing.least_missed(self._searchers())
         )
         self.reservations = Reservations(self.workers, lambda job_id: self.backlog.get(job_id) is not None)
-        self._headcount = Headcount()
+        self.roster = Roster(self.workers)
         self.hosting = Hosting(self.workers, self.backlog, self.searches)
         self.informed = False
         """Whether it has heard of all open work. It plans nothing before."""
@@ -105,14 +105,15 @@ class Scheduler:
     def update(self, changes: Changes, now: float) -> Steps[None]:
         self._advance(now)
         was_informed, self.informed = self.informed, False
-        if self._ledger is None:
+        if is_first := self._ledger is None:
             self.reservations.review(False, changes.staff.hosts, now)
-            self._headcount.inherit(changes.staff.awaited, changes.staff.draining)
         self._ledger, self._is_reading = changes.ledger, changes.cursor.listing is not None
         if self.workers.withdrawn != frozenset(changes.withdrawn):
             self.workers.withdrawn = frozenset(changes.withdrawn)
             for worker in self.workers.values():
                 self._note(worker)
+        if is_first:
+            self.roster.inherit(changes.roster)
         self.backlog.update(changes, now)
         for job_id, job in changes.jobs.items():
             if job is None:
@@ -168,6 +169,7 @@ class Scheduler:
         if news or worker.jobs or poll.draining or not (is_same and worker.load):
             self._note(worker)
         self.workers.watch(worker)
+        self.roster.heard(poll)
         return worker, news
 
     def answered(self, worker: WorkerRecord, now: float) -> None:
@@ -239,8 +241,6 @@ class Scheduler:
         self.reservations.review(bool(self.searches.needed), self.workers.lendable, now)
         spare = isinstance(job, ProveJob) and ask.job not in self.backlog.owners
         self.hosting.allow(ask.subject)
-        if isinstance(job, CheckJob):
-            self._headcount.begin(ask.job)
         hosts = self.reservations.lend(ask, engineer, usable, now, spare)
         if len(hosts) < ask.least and not self.workers.lendable:  # It stays queued, and its director drains.
             for director in list(self.placing.holders.get(ask.job, ())):
@@ -252,14 +252,17 @@ class Scheduler:
 
     @property
     def hosts(self) -> int:
-        """The most workers that there have been lately, which a sharded check may hope for. 0 if unknown."""
+        """The most workers that there have been lately, drained ones included. 0 if unknown."""
         return 0 if self._ledger is None else self.reservations.most_workers
 
-    def hosts_for(self, job_id: str) -> int:
-        return self.hosts and max(self.hosts, self._headcount.awaited_by(job_id))
+    @property
+    def awaited_hosts(self) -> int:
+        """How many a sharded check must have had before a full shard is its result. 0 if unknown."""
+        return max(self.hosts, len(self.roster))
 
     def saved(self, news: Report) -> None:
         self._unsaved_since = math.inf
+        self.roster.saved(news.roster)
         for stamp in news.expired:
             self._expired.pop(stamp, None)
 
@@ -337,8 +340,7 @@ class Scheduler:
         """What the ledger should hear now. Call `saved` with it once it has."""
         self._pulsed = self._unsaved_since = now
         records, decided = self.searches.news(now)
-        awaited = self._headcount.to_save()
-        staff = None if self._ledger is None else Staff(self.hosts, len(self.workers.fit), *awaited)
+        staff = None if self._ledger is None else Staff(self.hosts, len(self.workers.fit))
         return Report(
             self.epoch,
             tuple(self._expired),
@@ -346,6 +348,7 @@ class Scheduler:
             tuple(decided),
             all_answers=True,
             staff=staff,
+            roster=self.roster.news(),
             generation=self.searches.generation,
             is_reading=self._is_reading,
         )
@@ -431,8 +434,6 @@ class Scheduler:
             for workers in (self.strays, self.outdated)
         )
         self.reservations.review(bool(self.searches.needed), self.workers.lendable, now)
-        self._headcount.review(self.workers.usable, self.workers.draining, now)
-        self._headcount.keep(lambda job_id: self.backlog.get(job_id) is not None)
         for job_id in self.reservations.closed_jobs():
             if not self.hosting.proving(job_id):
                 self.reservations.end(job_id)

@@ -96,13 +96,14 @@ def run_worker(
     shard_mib: int = SHARD_MIB,
     training: Training | None = None,
     is_wanted: Callable[[], bool] = lambda: True,
+    count: Callable[[], int | None] = lambda: None,
 ) -> None:
     """Returns once the worker is not wanted, and has finished what it held."""
     from rbfoundry.worker.process import Worker
 
     os.nice(WORKER_NICENESS)
     sys.setswitchinterval(GIL_SECONDS)
-    worker = Worker(name, layout, folder, training.until_published() if training else None, is_wanted)
+    worker = Worker(name, layout, folder, training.until_published() if training else None, is_wanted, count)
     serve_metrics(metrics, worker.samples)
     uvloop.run(worker.run(shard, advertise, shard_mib << 20))
 

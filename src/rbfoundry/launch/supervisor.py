@@ -213,4 +213,5 @@ def _run_worker(plan: Plan, number: int, metrics: socket.socket | None) -> None:
         metrics,
         training=plan.training,
         is_wanted=lambda: number <= count.read(),
+        count=count.read,
     )

@@ -173,7 +173,8 @@ class Poll(Message, frozen=True, tag="Poll4"):
     ledger that it writes to, and the newest epoch that it has heard of. `shard` has the subject of the shard
     that it holds, and its bytes, and `shard_job` its job. A worker that is `deaf` has long had no answer, and
     asks only for one. One that is `draining` finishes its jobs and its shard, and takes no more work.
-    `errors` are those that have ended its searches since the last poll.
+    `errors` are those that have ended its searches since the last poll. `wanted` is how many workers its
+    command is meant to run.
     """
 
     stamp: Stamp
@@ -191,6 +192,7 @@ class Poll(Message, frozen=True, tag="Poll4"):
     draining: bool = False
     errors: dict[ProblemId, str] = {}
     shard_job: str = ""
+    wanted: int | None = None
 
 
 class Policy(Struct, array_like=True, frozen=True):
@@ -239,9 +241,7 @@ class BorrowHosts(Message, frozen=True):
 
 
 class CountHosts(Message, frozen=True):
-    """How many workers the cluster has, with those that have left only lately or during this job."""
-
-    job: str = ""
+    """How many workers the cluster has, with those that are away or were drained only lately."""
 
 
 class Publish(Message, frozen=True):

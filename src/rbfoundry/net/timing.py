@@ -41,7 +41,7 @@ RENEW_RESERVATION, RESERVATION = 1.0, 2.5
 ASK_AGAIN = RENEW_RESERVATION / 2
 """How often it asks while it has none."""
 AWAY = 600.0
-"""For this long, workers that have left are missed. A check that began meanwhile goes on missing them."""
+"""For this long, workers that have left are shown, and a check hopes for those that were drained."""
 RECALL = 5.0
 """Once searches have been open for this long, sharded checks give back the hosts beyond half."""
 

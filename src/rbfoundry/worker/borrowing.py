@@ -64,7 +64,7 @@ class Reservation:
             if len(hosts := await self._call(self.ask) or []) >= least:
                 return self._begin_with(hosts)
             why = f"it needs {least} workers, and some are away or in other checks"
-            await _wait(timing.ASK_AGAIN, f"{why}. If they are gone for good, add others or cancel it")
+            await _wait(timing.ASK_AGAIN, f"{why}: see `rbfoundry status`")
 
     async def most(self) -> int:
         """The hosts that it can ever have."""
@@ -74,7 +74,7 @@ class Reservation:
         """Those that a check could use, with any that are away."""
         while True:
             with contextlib.suppress(Unreachable):
-                workers: int = await self._coordinator.call(CountHosts(self.ask.job), int, CALL_SECONDS)
+                workers: int = await self._coordinator.call(CountHosts(), int, CALL_SECONDS)
                 if workers:
                     return min(workers, MAX_SHARDS)
             await _wait(timing.ASK_AGAIN, "it waits for the coordinator")

@@ -53,7 +53,10 @@ _log = logging.getLogger(__name__)
 
 
 class Worker:
-    """`folder` gets the logs of its live runs. One that is not wanted drains, and then `run` returns."""
+    """`folder` gets the logs of its live runs. One that is not wanted drains, and then `run` returns.
+
+    `count` gives the number of workers that its command is meant to run.
+    """
 
     def __init__(
         self,
@@ -62,9 +65,10 @@ class Worker:
         folder: Path,
         policy: Policy | None = None,
         is_wanted: Callable[[], bool] = lambda: True,
+        count: Callable[[], int | None] = lambda: None,
     ) -> None:
         self.name, self.layout, self.folder = name, layout, folder
-        self._first_policy, self._is_wanted = policy or Policy(), is_wanted
+        self._first_policy, self._is_wanted, self._count = policy or Policy(), is_wanted, count
         self._shift: _Shift | None = None
         self.tally: Counter[str] = Counter(
             dict.fromkeys(("proposed", "checked", "saved", "repeated", "dropped", "jobs", "leases"), 0)
@@ -96,7 +100,7 @@ class Worker:
             cluster = await catalog.query(GetChanges(None, leading=False))
             lead, session = Lead(cluster.ledger, cluster.leader.epoch), Session(stamp, catalog, self.tally)
             shift = self._shift = _Shift(session, lead, coordinator, host, offload, self.folder, policy)
-            shift.is_wanted = self._is_wanted
+            shift.is_wanted, shift.count = self._is_wanted, self._count
             try:
                 await shift.run()
             except* _Retired:
@@ -156,6 +160,7 @@ class _Shift:
     ) -> None:
         self.policy = policy
         self.is_wanted: Callable[[], bool] = lambda: True
+        self.count: Callable[[], int | None] = lambda: None
         self._session, self._coordinator, self._host, self._folder = session, coordinator, host, folder
         self._prover = Prover(session.stamp.worker, host, coordinator, offload)
         self._tasks = asyncio.TaskGroup()
@@ -176,7 +181,10 @@ class _Shift:
         return is_heard and not (self._is_draining() or self._trouble())
 
     def _is_draining(self) -> bool:
-        return os.access(self._folder / DRAIN_FILE, os.F_OK) or not self.is_wanted()
+        return self._has_drain_file() or not self.is_wanted()
+
+    def _has_drain_file(self) -> bool:
+        return os.access(self._folder / DRAIN_FILE, os.F_OK)
 
     async def run(self) -> None:
         async with self._tasks:
@@ -251,6 +259,7 @@ class _Shift:
             errors=errors,
             deaf=time.monotonic() - self._answered_at > timing.SILENT,
             draining=self._is_draining(),
+            wanted=0 if self._has_drain_file() else self.count(),
         )
 
     def _trouble(self) -> str:

@@ -36,15 +36,10 @@ class Conversion(Record, frozen=True):
 
 
 class Staff(Struct, array_like=True, frozen=True):
-    """How many `hosts` a sharded check may hope for, and how many workers are `fit` for the coordinator.
-
-    An open check may have `awaited` more, by its job's id. Those counts include the `draining`.
-    """
+    """How many `hosts` a sharded check may hope for, and how many workers are `fit` for the coordinator."""
 
     hosts: int = 0
     fit: int = 0
-    awaited: dict[str, int] = {}
-    draining: tuple[str, ...] = ()
 
 
 class Meta(Struct):

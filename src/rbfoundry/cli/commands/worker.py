@@ -70,7 +70,9 @@ def command(
 
     def run(worker: str, shard: socket.socket, scrapes: socket.socket | None) -> None:
         start_logging(worker)
-        roles.run_worker(worker, layout, folder, shard, advertise, scrapes, shard_memory, training)
+        roles.run_worker(
+            worker, layout, folder, shard, advertise, scrapes, shard_memory, training, count=lambda: count
+        )
 
     children = [roles.live_template(folder)]
     for index in range(count):

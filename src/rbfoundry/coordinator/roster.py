@@ -1,0 +1,94 @@
+"""The workers that the cluster is meant to have. Pure: it is told the time.
+
+A check or a proof that fills its shards waits for that many, however long some have been away. A worker joins
+at its first poll, in the place of an absent one if there is one. Otherwise only the operator takes one off:
+by draining it, or by starting its command with fewer workers. The ledger holds the names.
+"""
+
+import re
+from collections.abc import Collection, Iterable, Mapping
+from itertools import islice
+
+from rbfoundry.coordinator.workers import Workers
+from rbfoundry.net import timing
+from rbfoundry.net.messages import Poll
+
+MOST_REPORTED = 24
+"""Of the changes, in one report. It must stay small enough for a disk that is nearly full."""
+_NUMBERED = re.compile(r"(.*)-([0-9]{1,9})(?:\.\w+)*")
+"""The name that a command gives its workers, and a number. The ledger adds an ending if two have one name."""
+
+
+class Peak:
+    """The highest count of the last `timing.AWAY` seconds."""
+
+    def __init__(self) -> None:
+        self._counted_at: dict[int, float] = {}
+
+    @property
+    def most(self) -> int:
+        return max(self._counted_at, default=0)
+
+    def note(self, count: int, now: float) -> None:
+        more = {one: at for one, at in self._counted_at.items() if one > count and now - at < timing.AWAY}
+        self._counted_at = more | {count: now}
+
+
+class Roster:
+    def __init__(self, workers: Workers) -> None:
+        self._workers = workers
+        self._names: set[str] = set()
+        self._unsaved: dict[str, bool] = {}
+        self._wanted: dict[str, int] = {}
+        """By the name of a command's workers, the number past which none of them is on the roster."""
+        self._is_known = False
+
+    def __len__(self) -> int:
+        return len(self._names)
+
+    @property
+    def absent(self) -> Collection[str]:
+        return self._names.difference(self._workers.usable)
+
+    def inherit(self, saved: Iterable[str]) -> None:
+        self._names, self._is_known = set(saved), True
+        for poll in filter(None, (worker.poll for worker in self._workers.values())):
+            self.heard(poll)
+
+    def heard(self, poll: Poll) -> None:
+        if not self._is_known:
+            return
+        name = poll.stamp.worker
+        if poll.wanted is not None and (own := _NUMBERED.fullmatch(name)):
+            self._cut_down(own[1], poll.wanted)
+        if poll.draining:
+            self._strike(name)
+        elif name not in self._names and name in self._workers.usable:
+            if absent := self.absent:
+                self._strike(min(absent))
+            self._names.add(name)
+            self._unsaved[name] = True
+
+    def news(self) -> dict[str, bool]:
+        """Whether each of some names is now on it."""
+        return dict(islice(self._unsaved.items(), MOST_REPORTED))
+
+    def saved(self, news: Mapping[str, bool]) -> None:
+        for name, is_on in news.items():
+            if self._unsaved.get(name) == is_on:
+                del self._unsaved[name]
+
+    def _cut_down(self, command: str, wanted: int) -> None:
+        if self._wanted.pop(command, None) != wanted:
+            named = (_NUMBERED.fullmatch(name) for name in self._names if name.startswith(command))
+            surplus = {one[0] for one in named if one and one[1] == command and int(one[2]) > wanted}
+            for name in surplus.difference(self._workers.usable):
+                self._strike(name)
+            if surplus & self._names:  # Those that are present speak for themselves, unless they stop first.
+                return
+        self._wanted[command] = wanted
+
+    def _strike(self, name: str) -> None:
+        if name in self._names:
+            self._names.remove(name)
+            self._unsaved[name] = False
