@@ -525,6 +525,22 @@ async def test_a_worker_and_a_coordinator_that_missed_all_five_moves_hear_from_a
     await beside(come_late(), present.run(first))
 
 
+@trial
+async def test_a_coordinator_that_was_cut_off_from_all_five_moves_asks_where_a_worker_points(rig, client):
+    rig.application = Catalog()
+    await start_settled(rig, client, *ALL)
+    listener = listen(Address("127.0.0.1", 0))
+    absent = Coordinator(1, Layout(rig.credentials, tuple(rig.addresses), (Address.of(listener),)))
+    await (directory := absent.catalog.ledger.directory).identify(absent.credentials)
+    await replace_all(rig, client)
+    (worker := Directory(rig.addresses)).begin_with(known := load_moves(rig.folders[0]))
+    worker.learn([worker.draft(0, rig.new_address())])  # No replica has heard of this one.
+    with closing(Channel(Address.of(listener), client.credentials, Role.COORDINATOR)) as channel:
+        found = until(client, lambda _: absent.read_at > 0)
+        await beside(found, absent.run(listener), worker.follow([channel]))
+    assert directory.known == known
+
+
 @pytest.mark.xfail(
     strict=True, raises=LedgerUnavailable, reason="none of the addresses that it knows answers"
 )

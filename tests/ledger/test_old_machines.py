@@ -324,6 +324,30 @@ def test_a_restored_ledger_is_younger_than_its_source_whatever_the_clock_says(tm
     assert birth_of(layout.new_origin(tmp_path)) > birth_of(ahead) > birth_of("1234567890123456")
 
 
+def chosen_beside_three_old_machines(earlier: str, later: str) -> str:
+    listed = tuple(Address("home", number) for number in ALL)
+    moves = [Directory(listed).draft(number - 1, Address("away", number)) for number in AWAY]
+    old, new = wire.Testimony(earlier, [], True, listed), wire.Testimony(later, moves, True, listed)
+    return choose(listed, {number - 1: old if number in AWAY else new for number in ALL}, None)
+
+
+def made_at(second: int, source=None) -> str:
+    with patch("time.time_ns", return_value=second * 10**9):
+        return layout.new_origin(source)
+
+
+def test_of_two_restores_the_later_is_chosen_though_their_source_was_made_on_a_fast_clock(tmp_path):
+    layout.write_label(tmp_path, layout.Label(meta=Meta(Identity(made_at(1000)))))
+    earlier, later = made_at(1, tmp_path), made_at(2, tmp_path)
+    assert chosen_beside_three_old_machines(earlier, later) == later
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only their clocks order unrelated ledgers")
+def test_of_two_formatted_ledgers_the_later_is_chosen_though_the_earlier_had_a_fast_clock():
+    earlier, later = made_at(1000), made_at(2)
+    assert chosen_beside_three_old_machines(earlier, later) == later
+
+
 @pytest.mark.parametrize("state", ["unreachable", "disk fault"])
 def test_status_advises_no_restore_while_a_disk_that_may_hold_more_is_unread(state):
     def health_with(second: ReplicaStatus):

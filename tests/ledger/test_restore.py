@@ -3,11 +3,16 @@
 import json
 import shutil
 import time
+from contextlib import closing
 
 import pytest
 
 from rbfoundry import api
 from rbfoundry.client import Client
+from rbfoundry.core.errors import InputError
+from rbfoundry.ledger.storage import folder as layout
+from rbfoundry.ledger.storage.restore import verify
+from rbfoundry.ledger.storage.volume import Volume
 from rbfoundry.replica import admin
 from tests.chaos.runs import rbfoundry_command
 
@@ -54,3 +59,18 @@ def test_no_token_from_before_a_restore_opens_the_ledger(tmp_path, monkeypatch):
     finally:
         for data in (old, new):
             rbfoundry_command("down", "--data", data)
+
+
+@pytest.mark.parametrize("is_floor_lost", [False, True])
+def test_a_set_aside_folder_that_gave_up_its_room_is_not_restored_as_an_empty_ledger(tmp_path, is_floor_lost):
+    """A power cut may leave `floor` as it was half a minute before."""
+    with closing(Volume(folder := layout.format_ledger(tmp_path / "data")[0])) as volume:
+        volume.settle()
+    verify(folder, last_entry=b"")
+    if is_floor_lost:
+        layout.write_floor(folder, 0)
+    aside = layout.set_aside(folder, "it is damaged", may_yield=True)
+    for file in layout.dispensable(folder, volume.meta.identity):
+        file.unlink()
+    with pytest.raises(InputError, match="cannot be restored"):
+        admin.restore(aside, tmp_path / "new")

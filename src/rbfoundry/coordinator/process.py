@@ -278,6 +278,7 @@ class Coordinator:
         if isinstance(message, m.Hello):
             return None
         if isinstance(message, ShareMoves):
+            await self.catalog.ledger.directory.check_hearsay(message.known, self.credentials)
             return await self.catalog.ledger.directory.tell(message)
         if peer.role is not _SENDERS[type(message)]:
             raise Refused(f"a {peer.role} may not send {type(message).__name__}")

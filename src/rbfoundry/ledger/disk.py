@@ -40,9 +40,15 @@ class Identity(NamedTuple):
 
 
 def birth_of(origin: str) -> int:
-    """Orders ledgers by age. A restored one is younger than its source. Up to format 6, all have 0."""
+    """In milliseconds. A restored ledger is younger than its source. Up to format 6, all have 0."""
     birth, dash, _ = origin.partition("-")
     return int(birth) if dash and birth.isdecimal() else 0
+
+
+def youth_of(origin: str) -> tuple[int, int]:
+    """Orders ledgers by age. Restores of one that was born in the future share a birth, and name the time."""
+    _, *time = origin.partition("-")[2].split("-")
+    return birth_of(origin), int(time[0]) if time and time[0].isdecimal() else 0
 
 
 class Entry(msgspec.Struct, array_like=True, frozen=True, gc=False):

@@ -12,7 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from rbfoundry.ledger.application import FORMAT_VERSION
-from rbfoundry.ledger.disk import QUORUM, REPLICAS, Identity, Position, birth_of
+from rbfoundry.ledger.disk import QUORUM, REPLICAS, Identity, Position, youth_of
 from rbfoundry.ledger.election import disks_needed, leader_of
 from rbfoundry.ledger.space import Room
 
@@ -151,7 +151,7 @@ def main_identity(replicas: Sequence[ReplicaStatus]) -> Identity | None:
     counts = Counter(identity.origin for identity, _ in disks)
     unread = REPLICAS - sum(bool(r.running or r.identity) for r in replicas)
     hopeful = {origin: count for origin, count in counts.items() if count + unread >= QUORUM}
-    origin = max(counts, key=lambda one: (hopeful.get(one, 0), birth_of(one), counts[one]))
+    origin = max(counts, key=lambda one: (hopeful.get(one, 0), youth_of(one), counts[one]))
     return max(identity for identity, _ in disks if identity.origin == origin)
 
 
@@ -361,7 +361,7 @@ def _best_source(replicas: Sequence[ReplicaStatus], holders: Sequence[ReplicaSta
     others = {r.identity.origin for r in replicas if r.identity and not r.blank} - {own}
     if not others:
         return f" Replica {best.number} has the latest log."
-    which = "the youngest" if birth_of(own) > max(map(birth_of, others)) else "one, which may not be the last"
+    which = "the youngest" if youth_of(own) > max(map(youth_of, others)) else "one, which may not be the last"
     return (
         f" The disks belong to several ledgers, and replica {best.number} has the latest log of {which}. "
         "Keep every folder until you have seen that a restored ledger holds your last records."

@@ -65,9 +65,11 @@ class AddressBook:
                 _log.info("replica %d is at %s", move.index + 1, self.address(move.index))
             self._changed()
 
+    def news_in(self, told: Whereabouts) -> list[Move]:
+        return _later(told.moves, self.moves) if self.ledger and told.ledger == self.ledger else []
+
     def hear(self, told: Whereabouts) -> None:
-        if self.ledger and told.ledger == self.ledger:
-            self.learn(told.moves)
+        self.learn(self.news_in(told))
 
     def begin_with(self, known: Whereabouts) -> None:
         """Drop whatever is known of another ledger."""

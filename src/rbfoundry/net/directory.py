@@ -16,7 +16,7 @@ from rbfoundry.ledger.timing import INSPECT_SECONDS, MOVES_RETRY_SECONDS, MOVES_
 from rbfoundry.net.address_book import AddressBook
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Address
-from rbfoundry.net.ledger_wire import ShareMoves, Testimony
+from rbfoundry.net.ledger_wire import ShareMoves, Testimony, Whereabouts
 from rbfoundry.net.lineage import Lineage
 from rbfoundry.net.transport import Channel, Refused, Unreachable
 from rbfoundry.system import timeouts
@@ -33,7 +33,7 @@ class Directory(AddressBook):
         self._rounds = 0
         self._askers: list[Channel] = []
         """To the listed addresses. They are kept, since each learns how long it takes to connect."""
-        self._stranger = asyncio.Event()
+        self._stranger, self._checking = asyncio.Event(), asyncio.Lock()
 
     def channels(self, credentials: Credentials) -> list[Channel]:
         """New ones to all five, which follow their moves."""
@@ -92,6 +92,17 @@ class Directory(AddressBook):
         pause lies between two moves, however quickly they come.
         """
         await asyncio.gather(*(self._follow(channel, retry or MOVES_RETRY_SECONDS) for channel in channels))
+
+    async def check_hearsay(self, told: Whereabouts, credentials: Credentials) -> None:
+        """Ask the replicas to which another process points. It may have followed moves that this one missed.
+
+        One that has yet to find its ledger asks none, since the caller's may be that from before a restore.
+        """
+        if (news := self.news_in(told)) and not self._checking.locked():
+            async with self._checking:
+                asking = (_ask(_channel(move.address, credentials), SILENT_SECONDS) for move in news)
+                for answer in await asyncio.gather(*asking):
+                    self.hear(answer)
 
     async def heed_callers(self, credentials: Credentials) -> None:
         """Moves can lead a replica away from all that know better, but those still call it."""

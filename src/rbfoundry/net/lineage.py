@@ -8,7 +8,7 @@ import logging
 from collections import Counter
 from collections.abc import Mapping, Sequence
 
-from rbfoundry.ledger.disk import QUORUM, birth_of
+from rbfoundry.ledger.disk import QUORUM, youth_of
 from rbfoundry.ledger.timing import CALLER_SECONDS
 from rbfoundry.net.address_book import AddressBook
 from rbfoundry.net.layout import Address
@@ -69,13 +69,13 @@ class Lineage:
         counts = Counter(ledger for ledger, _ in self._calls)
         callers = [caller for _, caller in self._calls.values()]
         if self._is_of_a_disk:
-            born = birth_of(self._book.ledger)
+            born = youth_of(self._book.ledger)
             callers = [
-                c for c in callers if c.listed and counts[c.ledger] >= QUORUM and birth_of(c.ledger) > born
+                c for c in callers if c.listed and counts[c.ledger] >= QUORUM and youth_of(c.ledger) > born
             ]
         return max(
             callers,
-            key=lambda c: (bool(c.listed), counts[c.ledger] >= QUORUM, birth_of(c.ledger)),
+            key=lambda c: (bool(c.listed), counts[c.ledger] >= QUORUM, youth_of(c.ledger)),
             default=None,
         )
 
@@ -132,4 +132,4 @@ def choose(listed: Sequence[Address], said: Mapping[int, Testimony], used: Where
     own = used.ledger if used else None
     if own in left:
         left = {ledger for ledger in left if ledger == own or len(accounted(ledger)) >= QUORUM}
-    return max(left, key=lambda one: (birth_of(one), one == own, len(answering(one)), one), default="")
+    return max(left, key=lambda one: (youth_of(one), one == own, len(answering(one)), one), default="")

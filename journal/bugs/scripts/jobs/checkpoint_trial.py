@@ -47,15 +47,15 @@ def saving(disk, every, spoil=true_copy):
 
         def save(self):
             """What a range has sent to itself must have arrived: it will not be sent again."""
-            for life, batch in self.take_batches(flush=[self._life]):
-                if life == self._life:
+            for life, batch in self.take_batches(flush=[self._incarnation]):
+                if life == self._incarnation:
                     self.insert(batch)
                 else:
                     self._sealed.append((life, batch))
-            for index, cell in self.cells.items():
+            for index, cell in self.partitions.items():
                 disk[self.layout, index] = Copy(
                     cell.store.states(0, len(cell.store)),
-                    ffi.new("Books *", cell.store.native.books),
+                    ffi.new("Counters *", cell.store.native.counters),
                     [cell.generated.copy(), cell.received.copy(), cell.struck.copy()],
                     copy.deepcopy({name: getattr(cell, name) for name in FIELDS}),
                 )
@@ -69,7 +69,7 @@ def saving(disk, every, spoil=true_copy):
                 return super().seed(cell)
             spoil(saved)
             cell.store.insert(saved.states)
-            cell.store.native.books = saved.books[0]
+            cell.store.native.counters = saved.books[0]
             cell.generated[:], cell.received[:], cell.struck[:] = saved.tallies
             vars(cell).update(copy.deepcopy(saved.fields))
             if cell.packed:

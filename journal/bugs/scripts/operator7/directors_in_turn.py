@@ -1,7 +1,7 @@
 """A sharded check loses director after director, and must end as a calm one does.
 
-The first is paused and later wakes, and its clock is a day ahead of the others'. Then each worker that directs
-is restarted once, as in a rolling restart. With --control nothing happens to them.
+The first is paused and later wakes, and its clock is a day ahead of the others'. Then each worker that
+directs is restarted once, as in a rolling restart. With --control nothing happens to them.
 """
 
 import signal

@@ -18,7 +18,7 @@ import msgspec
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.application import FORMAT_VERSION
-from rbfoundry.ledger.disk import QUORUM, REPLICAS, DiskUnusable, Identity, Meta, birth_of
+from rbfoundry.ledger.disk import QUORUM, REPLICAS, DiskUnusable, Identity, Meta, birth_of, youth_of
 from rbfoundry.system.birth import born_ns
 from rbfoundry.system.durable import make_folder, move, sync_path, write_file
 
@@ -228,11 +228,11 @@ def replica_folders(data: Path) -> list[Path]:
 
 def new_origin(source: Path | None = None) -> str:
     """It is younger than that of the folder `source`, whatever the clock says."""
-    births = [time.time_ns() // 1_000_000]
+    birth = now = time.time_ns() // 1_000_000
     with contextlib.suppress(DiskUnusable, OSError):  # A restore refuses such a source, and says why.
         if source and (label := read_label(source)) and label.meta.identity:
-            births.append(birth_of(label.meta.identity.origin) + 1)
-    return f"{max(births)}-{os.urandom(8).hex()}"
+            birth = max(now, birth_of(label.meta.identity.origin) + 1)
+    return f"{birth}-{os.urandom(8).hex()}" + (f"-{now}" if birth > now else "")
 
 
 def labels_of(data: Path) -> list[Label]:
@@ -248,7 +248,7 @@ def origin_of(data: Path) -> str:
     """That of the ledger with three of the folders under `data`, or else the youngest. Empty if none."""
     metas = (label.meta for label in labels_of(data))
     origins = [meta.identity.origin for meta in metas if meta.identity and not meta.blank]
-    return max(origins, key=lambda one: (origins.count(one) >= QUORUM, birth_of(one)), default="")
+    return max(origins, key=lambda one: (origins.count(one) >= QUORUM, youth_of(one)), default="")
 
 
 def _broken_links(data: Path) -> list[Path]:

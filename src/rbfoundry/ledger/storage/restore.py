@@ -92,8 +92,8 @@ def restore(
         for path in layout.own_files(source):
             _copy_content(path, folder / path.name)
         entries = verify(folder, last_entry, application)
-        if label.state and not entries:
-            raise DiskUnusable("it was emptied to make room for a copy, and never caught up")
+        if (label.state or label.home) and not entries:
+            raise DiskUnusable("it was emptied to make room for a copy, and holds no entry")
         sync_tree(folder)
         return label
 
