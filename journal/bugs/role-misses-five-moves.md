@@ -1,6 +1,6 @@
 # A role that missed the moves of all five replicas was stranded
 
-Status: fixed while a coordinator knows of them, open otherwise
+Status: fixed while a coordinator knows of them, or has run on and hears of them from another role. Otherwise no safe fix is possible
 
 Rank 2. Found by the cluster's fault tests.
 
@@ -8,10 +8,14 @@ Rank 2. Found by the cluster's fault tests.
 
 **Cause.** Only replicas told of moves, and it knew no replica's address.
 
-**Fix.** Each also keeps a call for news of moves waiting at the coordinators.
+**Fix.** Each also keeps a call for news of moves waiting at the coordinators. A coordinator that has missed them too asks the replicas to which such a caller points, and takes their word, not the caller's.
 
-**What remains.** If both coordinators missed them too, or a command is given only the old list, no address that the process knows leads to a replica. It needs the new list.
+**What remains.** Two cases need the new list.
+
+- No role but the replicas followed the moves, or a command has only the old list. No address that the process knows answers, and no replica knows its address. It sees the same wherever the five went.
+- Both coordinators start again on the old list, and so do not know their ledger. A worker then points to five other machines. It would do the same if the ledger had been restored at the old addresses, which are down for now, while the worker
+  and those machines ran on. Following it there would serve the ledger from before the restore.
 
 **Cost.** Two more waiting calls for each worker, renewed every 20 s.
 
-**Tests.** `test_a_worker_and_a_coordinator_that_missed_all_five_moves_hear_from_a_coordinator` in `tests/ledger/test_moves.py`. The one after it is expected to fail.
+**Tests.** `test_a_worker_and_a_coordinator_that_missed_all_five_moves_hear_from_a_coordinator` in `tests/ledger/test_moves.py`. The next has a coordinator that was cut off, and the last is expected to fail.

@@ -40,3 +40,15 @@ gave way to `test_a_check_whose_workers_all_restart_begins_again_and_ends_as_a_c
 
 The expected failure was then put back beside that test, because what can be built is no limit. Keeping only the finished ranges is no smaller change: a range is final only when all are, since any other may still send it states, and its border must be
 expanded again for each range that was lost. So its states would have to be kept too, and the pass would rest on files in the same way.
+
+## On the workers' own disks
+
+The trial was brought up to today's code, with the same results, and then given a disk for each worker. All four stop at 80%. Without copies, a check then takes 1.8 expansions a state.
+
+| Borders | They start together | They start a second apart, which is twice the simulator's limit on silence |
+|---|---|---|
+| Thin | 1.04 | 1.42 to 1.55 |
+| Thick | 1.79 to 1.80 | 1.80 to 1.85 |
+
+The first worker to return is dealt every range, and so computes the others' again. For the copies to help, the director would have to wait for absent workers, whose states can be recomputed without them.
+Thick borders, where faults can keep a check from ending, gain nothing either way. So the copies were again not kept. This is no proof that the bug cannot be fixed: one cut across all shards is still untried.

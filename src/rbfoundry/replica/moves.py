@@ -166,7 +166,7 @@ def require_witnesses(witnesses: Sequence[ReplicaStatus], needed: int = QUORUM) 
         raise InputError(
             f"nothing was moved: {needed} other replicas must hear of a move at their present addresses and "
             f"save it, and {who} would. Start the others where they were, on disks that work. If that "
-            "cannot be done, delete the folder at the old address, or make sure that it never starts again, "
+            "cannot be done, make sure that no folder which was left at the old address ever starts again, "
             "and add --old-folder-is-gone. Three that are left can start a rival ledger and lose records"
         )
 

@@ -6,11 +6,13 @@ Run it from the project's root, with that on PYTHONPATH. It takes about three mi
 
 import copy
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 
 from rbfoundry.check._native import ffi
 from rbfoundry.shard.holding import Holding
+from rbfoundry.shard.host import Host
 from rbfoundry.shard.job import open_space
 from testbed.known import source
 from testbed.shard.simulator import World
@@ -96,6 +98,29 @@ def work_with_one_restart(key, every):
     return round(holding.expanded / states, 2)
 
 
+def work_on_own_disks(key, seed, pause):
+    """Each worker reads only its own copies. All stop at once, and start again `pause` seconds apart."""
+    world = World(LARGER, 4, seed, slice_states=128, key=key)
+    holdings = {address: saving({}, 20) for address in world.addresses}
+
+    def start(address):
+        def open_shard(job):
+            world.holding_class = holdings[address]
+            return world._open_shard(job)
+
+        world.hosts[address] = Host(open_shard, world.timing)
+
+    def stop_all():
+        for turn, address in enumerate(world.addresses):
+            world.kill(address), world.after(turn * pause, partial(start, address))
+
+    for address in world.addresses:
+        start(address)
+    world.when(lambda: world.stored >= 0.8 * alone(LARGER).states, stop_all)
+    assert_like_one_process(world)
+    return round(sum(holding.expanded for holding in holdings.values()) / alone(LARGER).states, 2)
+
+
 def storms():
     loaded = 0
     for seed in range(25):
@@ -139,6 +164,9 @@ if __name__ == "__main__":
         print(
             f"{name} borders: {without} expansions a state without copies, and {with_copies} with", flush=True
         )
+        for pause in 0, 1:
+            work = [work_on_own_disks(key, seed, pause) for seed in range(3)]
+            print(f"  on the workers' own disks, started {pause} s apart: {work}", flush=True)
     print(f"200 storms ended as one process does, with {storms()} ranges loaded", flush=True)
     for spoil in true_copy, lose_frontier, call_finished:
         print(f"a wrong protocol, {spoil.__name__}: {outcomes(spoil)}")

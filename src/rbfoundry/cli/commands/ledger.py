@@ -95,7 +95,9 @@ def move(number: int, address: str, old_folder_is_gone: bool, **where: Any) -> N
         click.echo(f"Replica {number} is now at {new}. It counts toward the quorum once it has caught up.")
         if absent:
             click.echo(f"The others will tell {named(absent)}, which did not answer.")
-        click.echo("Delete the folder at its old address. Three that are left can start a rival ledger.")
+        click.echo(
+            "If it left a folder on another machine, delete that. Three such can start a rival ledger."
+        )
         listed = ",".join(str(channel.address) for channel in client.channels)
         click.echo(f"For later starts, set this on every machine:\n  RBFOUNDRY_REPLICAS={listed}")
 

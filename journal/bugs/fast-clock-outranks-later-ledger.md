@@ -1,0 +1,23 @@
+# A ledger that was made on a fast clock outranks a later one
+
+Status: fixed for two restores of such a ledger. Otherwise open, and no fix is possible
+
+Rank 1. Found by trying a lead from the testing of the ledger, on real processes.
+
+**How it shows.** [The script](scripts/operator7/fast_clock_outranks.py). A ledger is formatted on a clock that is a year ahead. A second is formatted with the same list and credentials, and three of its replicas move. The first one's three machines return.
+The two replicas that stayed set their disks aside and join the first ledger, and so does a coordinator that restarts. The second ledger's folders stay whole.
+
+With `--restored`, both ledgers are restored from the first on right clocks. The coordinator then chose the earlier restore, and served nothing.
+
+**Cause.** Where a list leads to two ledgers, the younger wins. A restored ledger is born a millisecond after its source at the earliest, so two restores of a source from the future had one birth.
+
+**Fix.** Such a ledger's name also ends in the time of its restore, which settles the tie (`youth_of` in `ledger/disk.py`).
+
+**Why the rest stays.** Ledger X answers at addresses 1 and 2 and has moved away from the others. Ledger Y answers at 3, 4 and 5, and has the later birth. Neither was made from the other.
+
+1. The clocks were right. Y replaced X, and replicas 1 and 2 were started on their earlier folders. That is two bad disks, so Y must win.
+2. Y's clock was ahead. X replaced Y, whose machines came back. X must win.
+
+All folders and messages can be the same in both. The command that made the later ledger saw nothing of the earlier one, so it could not have written their order down. New credentials for a new ledger prevent it.
+
+**Tests.** `test_of_two_restores_the_later_is_chosen_though_their_source_was_made_on_a_fast_clock` in `tests/ledger/test_old_machines.py`. The one after it is expected to fail.
