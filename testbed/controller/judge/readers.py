@@ -54,7 +54,9 @@ def old_history_arrives(record, correct):
             for member in correct
         }
         holders = [member for member in correct if any(map(record.programs[member].still_has, told[member]))]
-        must_wait = holders and any(_has_old(record.programs[member], number) for member in set(down) - record.liars)
+        must_wait = holders and any(
+            _has_old(record.programs[member], number) for member in set(down) - record.liars
+        )
         is_safe = number <= min(counts) and within_the_models(record, 1, 0, down) and not must_wait
         if is_safe or not newest.faults.allow(holders):
             for member in (each for each in correct if not told[each]):

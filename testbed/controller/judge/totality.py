@@ -119,7 +119,9 @@ def all_arrive(record, correct):
                 if not (
                     account.may_miss(batch)
                     or _was_skipped_before_a_wait(record, member, batch, correct)
-                    or _is_shut_out(record, line, correct, max(each.at for each in account.reports(batch.origin)))
+                    or _is_shut_out(
+                        record, line, correct, max(each.at for each in account.reports(batch.origin))
+                    )
                 ):
                     raise Violation("needless miss", f"{lack}, and which is neither old, flooded nor closed")
 

@@ -43,7 +43,6 @@ STILL_FAIL = {
     (hardship.simulate, 128): "the same",
     (simulate, 490000232): "not traced: a member stays behind",
     (hardship.simulate, 490000440): "not traced: a line is given up needlessly",
-    (outages.simulate, 490001548): "not traced: a member lacks old history",
     (outages.simulate, 490001692): "not traced: a line stays unconfirmed",
     (outages.simulate, 490002990): "not traced: a line stays unconfirmed",
     (outages.simulate, 362000115): "not traced: a member stays behind",
@@ -120,7 +119,22 @@ def test_every_promise_holds_through_the_worst_outages(first):
 
 
 @pytest.mark.parametrize(
-    "seed", [142, 349, 382, 445, 622, 7100465, 8810179, 332001028, 332001187, 332001276, 332001361, 332001958]
+    "seed",
+    [
+        142,
+        349,
+        382,
+        445,
+        622,
+        7100465,
+        8810179,
+        490001548,
+        332001028,
+        332001187,
+        332001276,
+        332001361,
+        332001958,
+    ],
 )
 def test_an_outage_that_once_failed(seed):
     assert outages.simulate(seed)

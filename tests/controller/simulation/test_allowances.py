@@ -1,0 +1,107 @@
+"""What the judge lets off, it lets off only so far."""
+
+import pytest
+
+from testbed.controller.judge.clocks import has_lost_time
+from testbed.controller.judge.faults import Faults
+from testbed.controller.judge.record import Health, Sent
+from tests.controller.simulation.story import Story
+
+
+def two_runs(*, back=3600, heard="", peers_back=0):
+    """Among three without liars, a signs, loses its folder, hears those peers and signs again."""
+    s = Story()
+    s.certify("abc", faults=Faults(((0, 1),)))
+    s.sign("a")
+    s.restart("a", kept_until=-1, clock_error=-back)
+    for peer in heard:
+        s.record.programs[peer].clock_errors.append((0, -peers_back))
+        s.a.incarnations[-1].heard[peer] = s.tick()
+    s.sign("a")
+    return s
+
+
+@pytest.mark.parametrize(
+    ("story", "is_lost"),
+    [
+        ({}, True),
+        ({"heard": "b"}, True),
+        ({"heard": "bc"}, False),
+        ({"heard": "bc", "peers_back": 3600}, True),
+        ({"back": 1}, False),
+    ],
+)
+def test_time_is_lost_only_behind_an_earlier_start_and_without_two_right_clocks(story, is_lost):
+    s = two_runs(**story)
+    assert has_lost_time(s.record, "a", *s.a.sent) == is_lost
+
+
+def test_a_clock_that_goes_back_later_excuses_nothing():
+    s = two_runs(back=0)
+    s.a.clock_errors.append((s.tick(), -3600))
+    assert not has_lost_time(s.record, "a", *s.a.sent)
+
+
+@pytest.mark.parametrize(("reunites", "loses"), [(False, False), (False, True), (True, True)])
+def test_a_pairs_old_key_is_lost_only_if_the_partner_fails_before_the_pair_is_whole(reunites, loses):
+    s = Story()
+    s.certify("ab")
+    s.certify("ad")
+    s.record.programs["d"].name = "b"
+    s.b.incarnations[-1].ended_at, s.b.incarnations[-1].left = s.tick(), True
+    s.record.reunions += [s.tick()] * reunites
+    s.restart("a", kept_until=-1 if loses else None)
+    assert s.record.is_lost("b") == (loses and not reunites)
+
+
+def test_an_image_beside_a_removed_holder_that_runs_on_excuses_no_loss():
+    s = Story()
+    s.sign("a")
+    s.certify("abd")
+    s.restart("a", kept_until=0)
+    s.certify("abd", closed_before=2)
+    s.correct, s.states = "abd", dict.fromkeys("abd", "up")
+    assert s.verdict() == "confirmed and lost in a closed epoch"
+
+
+def test_a_warning_names_only_the_members_that_it_lists():
+    s = Story()
+    text = "do not close yet: a broadcast waits for: b (removed, until closing), c"
+    s.record.healths.append(Health(1, "a", {}, warnings=(text, "overdue: a quorum lacks it")))
+    assert [s.record.names_any("a", each) for each in "abc"] == [False, True, True]
+
+
+@pytest.mark.parametrize(("ready", "promise"), [("b", "prefixes"), ("ab", None)])
+def test_a_liar_alone_cannot_make_a_member_refuse_lines_as_removed(ready, promise):
+    s = Story()
+    s.certify("abd")
+    s.record.liars, s.correct, s.states = {"b"}, "ad", dict.fromkeys("ad", "up")
+    s.record.readies[2, 0] = dict.fromkeys(ready, s.tick())
+    s.c.sent.append(Sent(s.tick(), 0, b"p", False, 0, None, 1, refused=True, refused_as_removed=True))
+    for member in "abd":
+        s.record.programs[member].ran[-1] = s.tick(), 2
+    assert s.verdict() == promise
+
+
+def test_what_a_liar_has_only_signed_brings_no_closed_batch_and_makes_nothing_old():
+    s = Story()
+    s.record.liars, s.correct = {"a"}, "bc"
+    s.certify("abc")
+    s.certify("abc", closed_before=2)
+    s.give("bc", batch := s.sign("a", number=1))
+    for _ in range(4):
+        batch = s.sign("a", batch, voters="")
+        del s.record.vouches[batch.hash]
+    assert s.record.first_recent_place(batch.lane) == ()
+    assert s.verdict() == "closing"
+
+
+def test_folders_that_are_lost_later_do_not_excuse_giving_up_a_closed_line():
+    s = Story()
+    s.give("abc", s.sign("a"))
+    s.certify("abc")
+    s.certify("abc", closed_before=2)
+    s.a.sent[0].confirmed_at, s.a.sent[0].failed_at = None, s.tick()
+    for member in "bc":
+        s.restart(member, kept_until=-1)
+    assert s.verdict() == "answered"
