@@ -9,6 +9,7 @@ import logging
 import time
 from collections.abc import Callable, Iterable, Sequence
 
+from rbfoundry.ledger.disk import Place
 from rbfoundry.net.layout import Address
 from rbfoundry.net.ledger_wire import Move, Whereabouts
 
@@ -36,6 +37,12 @@ class AddressBook:
     def versions(self) -> dict[int, int]:
         return {index: move.version for index, move in self._moves.items()}
 
+    @property
+    def places(self) -> list[Place]:
+        moved = {(move.index, move.address) for move in self.moves}
+        addresses = enumerate(map(self.address, range(len(self.listed))))
+        return [Place(str(at), self.versions.get(index, 0), (index, at) in moved) for index, at in addresses]
+
     def address(self, index: int) -> Address:
         moves, listed = (self.borrowed or self.known).moves, self.listed[index]
         move = max((move for move in moves if move.index == index), default=None)
@@ -58,9 +65,11 @@ class AddressBook:
                 _log.info("replica %d is at %s", move.index + 1, self.address(move.index))
             self._changed()
 
+    def news_in(self, told: Whereabouts) -> list[Move]:
+        return _later(told.moves, self.moves) if self.ledger and told.ledger == self.ledger else []
+
     def hear(self, told: Whereabouts) -> None:
-        if self.ledger and told.ledger == self.ledger:
-            self.learn(told.moves)
+        self.learn(self.news_in(told))
 
     def begin_with(self, known: Whereabouts) -> None:
         """Drop whatever is known of another ledger."""
