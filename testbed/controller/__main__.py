@@ -10,7 +10,7 @@ from multiprocessing import get_context
 
 import click
 
-from testbed.controller import fate, hardship, outages
+from testbed.controller import fate, hardship, outages, relapses
 from testbed.controller.judge.record import Violation
 from testbed.controller.mutants import MUTANTS, UNDONE, planted
 
@@ -59,8 +59,9 @@ def run(simulate, seeds, processes):
 @click.option("--frames", is_flag=True, help="Include every frame in the transcript.")
 @click.option("--hard", "kind", flag_value="hard", help="Add the troubles of hardship.py.")
 @click.option("--outages", "kind", flag_value="outages", help="Add those of outages.py too.")
+@click.option("--relapses", "kind", flag_value="relapses", help="And those of relapses.py.")
 def main(first, seeds, processes, show, mutant, frames, kind):
-    simulate = {"hard": hardship, "outages": outages}.get(kind, fate).simulate
+    simulate = {"hard": hardship, "outages": outages, "relapses": relapses}.get(kind, fate).simulate
     if mutant:
         click.get_current_context().with_resource(planted(mutant))
     if show is None:

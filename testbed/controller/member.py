@@ -21,6 +21,7 @@ class Backup(NamedTuple):
     at: float
     store: MemoryStore
     fingerprint: str = ""
+    files: tuple = ()
 
 
 class Member:
@@ -116,7 +117,7 @@ class Member:
 
     def backup(self):
         self._world.note(f"{self.label}'s folder is copied")
-        return Backup(self._timeline.now, self.store.copy(), self._fingerprint)
+        return Backup(self._timeline.now, self.store.copy(), self._fingerprint, self.files)
 
     def lose_folder(self, backup=None):
         if self.is_running:
@@ -128,6 +129,7 @@ class Member:
         self._is_empty = backup is None or self._world.restores_copies
         if backup:
             self._fingerprint = f"{backup.fingerprint} copy" if self._is_empty else backup.fingerprint
+            self.files = backup.files if self._world.restores_files else self.files
         self._kept_until = min(
             backup.at if backup else -1, inf if self._kept_until is None else self._kept_until
         )
@@ -225,6 +227,8 @@ class Member:
             elif type(message) is wire.Status and self._greeted[peer.label] == self.machine.epoch:
                 self._spoken[peer.label] = self.machine.epoch
                 self.program.facts.incarnations[-1].heard.setdefault(peer.label, self._timeline.now)
+            elif type(message) is wire.Saved:
+                self.program.facts.incarnations[-1].timed.setdefault(peer.label, self._timeline.now)
             elif type(message) is wire.Hello:
                 self._greeted[peer.label] = message.certificate, message.round
                 if peer.label not in self._world.liars:

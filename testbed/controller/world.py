@@ -56,6 +56,7 @@ class World:
         self.level = set()  # those that are known to have all of the closed epochs
         self.gives_first_start = True
         self.restores_copies = False  # and not images, which look like the folder that they were made of
+        self.restores_files = False  # with a folder
         self._payloads = 0
 
     @classmethod

@@ -16,7 +16,7 @@ def _shown(record, start, until, choose):
     """By peer that had spoken by then: when the start was, by that peer's clock."""
     return {
         peer: start.at + choose(_errors(record.programs[peer], start.at, until))
-        for peer, at in start.heard.items()
+        for peer, at in (start.heard | start.timed).items()
         if at <= until
     }
 

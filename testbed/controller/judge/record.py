@@ -123,6 +123,7 @@ class Incarnation:
     # By lane: when it had its origin's word on disk. By lane and run, if that was not yet informed.
     met: dict[tuple, float] = field(default_factory=dict)
     heard: dict[str, float] = field(default_factory=dict)  # by peer: when its first status came
+    timed: dict[str, float] = field(default_factory=dict)  # by peer: when it first showed its clock
 
 
 @dataclass

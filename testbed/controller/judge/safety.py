@@ -294,6 +294,19 @@ def _doubtful_until(incarnations, member, batch):
     return min(each.met.get(word, NEVER) for each in incarnations[doubts[-1] :] for word in words)
 
 
+def _may_pass_for_history(record, terms, batch):
+    """Whether a new member still lacked the closed epochs, and removed liars could pass for their holders.
+
+    The last holders send the same as their stolen keys would, until their own certificate is closed too.
+    """
+    return record.last_reunion(batch.at) < terms.at and any(
+        batch.place[0] < each.closed_before
+        and record.is_overrun(each)
+        and not set(terms.roster) <= set(each.roster)
+        for each in record.certificates_from(terms.closed_before)
+    )
+
+
 def closing_is_final(record):
     """Once every member has closed an epoch, nothing that is signed for it later is delivered.
 
@@ -313,7 +326,8 @@ def closing_is_final(record):
         open_batches = (batch for batch in record.batches.values() if batch.place[0] >= terms.closed_before)
         brought = record.brought_by(record.agreed(open_batches))
         for member, _, batch in record.lines():
-            if member in terms.roster and batch.at > closed_at and batch.hash not in brought:
+            is_late = member in terms.roster and batch.at > closed_at and batch.hash not in brought
+            if is_late and not _may_pass_for_history(record, terms, batch):
                 raise Violation(
                     "closing", f"{member} got {batch}, which was signed after its epoch was closed"
                 )
