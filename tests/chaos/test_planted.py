@@ -106,6 +106,54 @@ ON_NETWORKS = {
     ),
 }
 
+AFTER_SETBACKS = {
+    "going on without a dead liar": Bug(
+        "live/stage.py",
+        "        else:\n            self.statuses[node] =",
+        """        elif node in self.liars:
+            try:
+                self.statuses[node] = _decode_status(await self._call(request))
+            except NodeLost:
+                self.alive.discard(node)
+        else:\n            self.statuses[node] =""",
+        "kill",
+        17,
+        "a liar's log shows no lie",
+    ),
+    "reviving a withdrawn build's costs": Bug(
+        "catalog/plans.py",
+        "(builds.isdisjoint(meta.withdrawn) and era",
+        "(era",
+        "kill",
+        17,
+        "after the withdrawal: the plan from a is said to be",
+    ),
+    "reviving them by a restore": Bug(
+        "catalog/plans.py",
+        " and era == meta.restored_at)",
+        ")",
+        "kill",
+        17,
+        "after the restore: the plan from a is said to be",
+    ),
+    "passing over plans that await a new proof": Bug(
+        "catalog/starts.py",
+        "key := text.proofs[0].key):",
+        "key := text.proofs[0].key) and plans.proof_of(tables, digest):",
+        "kill",
+        17,
+        "lost their plans",
+    ),
+    "hiding a failed pricing": Bug(
+        "coordinator/search.py",
+        'what = "the pricing of the atlas\'s plans"',
+        "return",
+        "kill",
+        17,
+        "does not say that their pricing failed",
+    ),
+}
+
 IN_TRAINING = {
     "losing the open round at a restart": Bug(
         "learner/learner.py",
@@ -137,9 +185,9 @@ IN_TRAINING = {
 }
 
 
-@pytest.mark.parametrize("name", BUGS | ON_NETWORKS | IN_TRAINING)
+@pytest.mark.parametrize("name", BUGS | ON_NETWORKS | AFTER_SETBACKS | IN_TRAINING)
 def test_a_planted_bug_is_caught(name: str, tmp_path: Path) -> None:
-    bug = (BUGS | ON_NETWORKS | IN_TRAINING)[name]
+    bug = (BUGS | ON_NETWORKS | AFTER_SETBACKS | IN_TRAINING)[name]
     source = planted(tmp_path / "source", bug.file, bug.right, bug.wrong)
     code, report = run_until(
         bug.shows_in, tmp_path / "run", "--only", bug.fault, f"--rounds={bug.rounds}", source=source

@@ -419,6 +419,19 @@ def a_dearer_plan(history: h.History) -> None:
     change_plan(history, price=10**6)
 
 
+@shows_as(17, "though the ledger held")
+def a_plan_dearer_than_one_that_was_shown_beside_a_disputed_one(history: h.History) -> None:
+    earlier = planned(history).got
+    disputed = replace(earlier.plans[-1], key=min(Facts(history).contradicted))
+    earlier = replace(earlier, plans=(*earlier.plans, disputed))
+    history.events.append(h.PlansCall("networker", "read", "earlier", got=earlier))
+    last = planned(history)
+    history.events = [
+        one for one in history.events if not isinstance(one, h.PlansCall) or one is last or one.got is earlier
+    ]
+    change_plan(history, price=10**6)
+
+
 @shows_as(17, "that no run had confirmed")
 def plans_that_were_not_run(history: h.History) -> None:
     change_run(history)

@@ -1,9 +1,9 @@
 """The part of the rig inside a process: it notes each sync, and makes the disk or the clock go wrong.
 
-    python -m rbfoundry.chaos.conditions NOTES CONDITIONS COMMAND...
+    python -m rbfoundry.chaos.conditions NOTES CONDITIONS DEFECT COMMAND...
 
 The rig writes the conditions to a small file, which the process and its children have mapped. Only the wall
-clock moves, as on a real machine.
+clock moves, as on a real machine. DEFECT is one of defects.py, or empty.
 """
 
 import ctypes
@@ -88,5 +88,9 @@ if __name__ == "__main__":
     ctypes.CDLL(None).prctl(
         _PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL), 0, 0, 0
     )  # It dies with the rig.
-    watch(Path(sys.argv.pop(1)), Path(sys.argv.pop(1)))
+    watch(Path(sys.argv.pop(1)), shared_file := Path(sys.argv.pop(1)))
+    if defect := sys.argv.pop(1):
+        from rbfoundry.chaos.defects import suffer  # It loads the checkers, which other roles do without.
+
+        suffer(defect, shared_file)
     runpy.run_module("rbfoundry", run_name="__main__")

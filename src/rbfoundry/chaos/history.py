@@ -27,6 +27,9 @@ from rbfoundry.ledger.health import Health
 FORMAT = 4
 """A history is judged by the release that recorded it."""
 Action = Literal["submit", "read", "cancel"]
+Setback = Literal[
+    "start", "faulty build", "withdrawal", "restore", "failing pricing", "repaired pricing", "dying liar"
+]
 DiskState = Literal["new", "kept", "old", "empty"]
 
 
@@ -109,6 +112,18 @@ class Withdrawn(Event):
     withdrawal: api.Withdrawal
     requests: list[api.Request]
     atlas: api.Atlas
+
+
+class Answered(Event):
+    """A request of the small cluster. Unless it `is_new`, it had been answered before that setback.
+
+    `lies` has what each liar's own log shows of the live run of its plans.
+    """
+
+    after: Setback
+    is_new: bool
+    request: api.Request
+    lies: dict[int, list[str]]
 
 
 class Unlearned(Event):

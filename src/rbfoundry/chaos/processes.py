@@ -46,6 +46,8 @@ class Processes(abc.ABC):
             for name in names
         }
         self.images = images
+        self.defects: dict[str, str] = {}
+        """What each process is to have at its next start."""
         self._cleanup = cleanup
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
 
@@ -157,9 +159,10 @@ class Processes(abc.ABC):
     ) -> subprocess.Popen[bytes]:
         """A process with an `output` of its own also gets a pipe for its input."""
         disk = self.disks[name]
+        rigged = disk.notes, disk.conditions, self.defects.get(name, "")
         with self.log(name).open("ab") as log:
             self._processes[name] = subprocess.Popen(
-                [sys.executable, "-m", "rbfoundry.chaos.conditions", disk.notes, disk.conditions, *command],
+                [sys.executable, "-m", "rbfoundry.chaos.conditions", *rigged, *command],
                 stdin=subprocess.PIPE if output else subprocess.DEVNULL,
                 stdout=output or log,
                 stderr=log,

@@ -7,6 +7,8 @@ from functools import partial
 from pathlib import Path
 
 from rbfoundry.api import Engineer
+from rbfoundry.catalog.commands import GetChanges
+from rbfoundry.chaos.logs import bugs_in
 from rbfoundry.chaos.processes import Processes
 from rbfoundry.chaos.writers import connect
 from rbfoundry.client import Client
@@ -40,10 +42,23 @@ class Rig(Processes):
         self.layout = Layout(self._credentials, tuple(self._addresses[name] for name in REPLICAS), ())
         self.ledger = LedgerClient(self.layout.replicas, Credentials(self._credentials, Role.OPERATOR))
         self.catalog = connect(self.layout)
-        token = Tokens(self._credentials).issue(Engineer("rig", operator=True))
-        self.client = cleanup.enter_context(
+        self.client = self._log_in()
+
+    def _log_in(self, origin: str = "") -> Client:
+        token = Tokens(self._credentials).issue(Engineer("rig", operator=True), origin)
+        return self._cleanup.enter_context(
             Client([f"http://{site}" for site in self._sites.values()], token, patience=1)
         )
+
+    async def log_in_again(self) -> None:
+        """A restored ledger takes no earlier token."""
+        with contextlib.closing((catalog := connect(self.layout)).ledger):
+            self.client = self._log_in((await catalog.query(GetChanges(None, leading=False))).restored_as)
+
+    async def logged_bugs(self) -> list[str]:
+        """Ends every role first."""
+        await self.kill(self.everyone)
+        return [f"{name} logged {bug}" for name in self.everyone for bug in sorted(bugs_in(self.log(name)))]
 
     async def wire(self) -> None:
         for name in self.everyone:

@@ -10,12 +10,12 @@ from pathlib import Path
 from rbfoundry.chaos import rig as rigs
 from rbfoundry.chaos.faults import LEDGER_FAULTS, LedgerStriker
 from rbfoundry.chaos.history import Mark, Recorder, Restored, Stuck
-from rbfoundry.chaos.logs import bugs_in
 from rbfoundry.chaos.partial_cuts import PARTIAL_CUTS, CutStriker
 from rbfoundry.chaos.processes import NotRecovering
 from rbfoundry.chaos.record import Load, read_ledger, send_again
 from rbfoundry.chaos.rig import COORDINATORS, LEARNER, REPLICAS, Rig
 from rbfoundry.chaos.role_faults import RoleStriker
+from rbfoundry.chaos.setbacks import run_setbacks
 from rbfoundry.chaos.withdrawal import Withdrawer
 from rbfoundry.chaos.writers import connect
 from rbfoundry.core.errors import InputError
@@ -34,6 +34,7 @@ async def run_trial(
     """Returns the files of the history: the clients' calls, and the faults."""
     calls, strikes = folder / "history.jsonl", folder / "faults.jsonl"
     with contextlib.closing(Recorder(strikes, load.seed)) as log:
+        await run_setbacks(folder / "setbacks", log, load.seed, load.patience)
         async with rigs.running(folder, workers, images) as rig:
             options = f"--seed={load.seed}", f"--rate={load.rate}", f"--patience={load.patience}"
             recorder = rig.start_recorder(str(calls), *options)
@@ -59,10 +60,8 @@ async def run_trial(
                     await asyncio.wait_for(_restore_and_read(rig, backup, since, until, log), load.patience)
                 except (InputError, TimeoutError) as error:
                     log.add(Stuck(f"{backup.name} could not be restored: {error!r}"))
-            await rig.kill(rig.everyone)
-            for name in rig.everyone:
-                for bug in sorted(bugs_in(rig.log(name))):
-                    log.add(Stuck(f"{name} logged {bug}"))
+            for bug in await rig.logged_bugs():
+                log.add(Stuck(bug))
     return [calls, strikes]
 
 

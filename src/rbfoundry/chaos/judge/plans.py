@@ -5,8 +5,11 @@ from collections import defaultdict
 from collections.abc import Iterator
 from functools import cache
 
+from msgspec.structs import replace
+
 from rbfoundry import api
-from rbfoundry.chaos.history import AtlasCall, PlansCall, Restored, Withdrawn
+from rbfoundry.chaos.defects import FAULTY_BUILDS
+from rbfoundry.chaos.history import Answered, AtlasCall, PlansCall, Restored, Withdrawn
 from rbfoundry.chaos.judge.facts import Facts, as_written
 from rbfoundry.chaos.judge.findings import Finding
 from rbfoundry.core.errors import InputError
@@ -32,8 +35,9 @@ def plans_are_right(facts: Facts, finding: Finding) -> None:
     for call in calls:
         if call.id not in open_at or (call.got and not call.got.closed):
             open_at[call.id] = call.started
-        if call.got and facts.contradicted.isdisjoint(plan.key for plan in call.got.plans):
-            for origin, charges in _charges(call.got).items():
+        if call.got:
+            lasting = tuple(plan for plan in call.got.plans if plan.key not in facts.contradicted)
+            for origin, charges in _charges(replace(call.got, plans=lasting)).items():
                 held[origin][charges] = min(call.ended, held[origin].get(charges, math.inf))
     for request in views:
         finding.breaches += (f"request {request.id}: {wrong}" for wrong in _in_plans(request))
@@ -48,6 +52,9 @@ def plans_are_right(facts: Facts, finding: Finding) -> None:
     _tariffs_lose_nothing(facts, finding)
     _runs_are_shared(facts, finding, views)
     _doubted_plans_leave(facts, finding)
+    for one in facts.history.of(Answered):
+        finding.breaches += (f"after the {one.after}: {wrong}" for wrong in _after_a_setback(one))
+    finding.rests_on(len(facts.history.of(Answered)), "answers after setbacks", 0)
     finding.rests_on(len(keys), "plans shown")
     finding.rests_on(sum(map(_waits_for_run, answered.values())), "answers that waited for a live run")
     finding.rests_on(facts.faults("coordinator"), "faults of coordinators")
@@ -104,6 +111,27 @@ def _in_plans(request: api.Request) -> Iterator[str]:
             run.report["nodes"][liar] in run.report["prices"] for liar in run.report["liars"]
         ):
             yield "its live run names a fork, though no liar had a plan"
+
+
+def _after_a_setback(answered: Answered) -> Iterator[str]:
+    """The ledger has had sound plans for every origin from its first request on."""
+    request, wrong = answered.request, list(_in_plans(answered.request))
+    if answered.after == "faulty build":
+        yield from ["its plans have no false cost, so its withdrawal tests nothing"] * (not wrong)
+        return
+    yield from wrong
+    builds = {
+        build for one in request.plans for build in (one.proof.checker_build, one.proof.rechecker_build)
+    }
+    if not builds.isdisjoint(FAULTY_BUILDS):
+        yield "a plan is served on the faulty build's word"
+    if not all(answered.lies.values()):
+        yield "its live run is confirmed, though a liar's log shows no lie"
+    if answered.is_new and request.unserved:
+        if answered.after != "failing pricing":
+            yield f"{', '.join(request.unserved)} lost their plans"
+        elif not any("pricing" in warning for warning in request.warnings):
+            yield "it has no plans, and does not say that their pricing failed"
 
 
 @cache
