@@ -5,7 +5,12 @@ import re
 from pathlib import Path
 from unittest.mock import patch
 
+import pytest
+
 from rbfoundry import api
+from rbfoundry.controller.keys import Keys
+from rbfoundry.controller.signing_keys import PASSPHRASE
+from rbfoundry.core.errors import InputError
 from tests.fleet.desk import desk, edit  # noqa: F401
 from tests.fleet.test_dossier import check, write
 
@@ -28,3 +33,20 @@ def test_the_report_and_the_rollout_call_a_set_of_plans_the_same(desk):
     [file] = Path("fleet-report/plans").glob("*.json")
     assert file.name.startswith(logged)
     assert f"<code>{logged}" in Path("fleet-report/report.html").read_text()
+
+
+@pytest.mark.xfail(strict=True, reason="it looks like a log of 0.6.0")
+def test_an_edited_log_is_a_gap_though_it_has_lost_every_signature(desk):
+    desk.roll("--note", "order 2")
+    for change in ("order 2", "order 3"), ('"signature"', '"other"'):
+        edit("out/applied.log/000001.json", *change)
+    write(desk, code=20)
+
+
+@pytest.mark.xfail(strict=True, reason="the folders are copied out as they are")
+def test_a_passphrase_protects_the_controllers_keys_too(desk, monkeypatch):
+    monkeypatch.setenv(PASSPHRASE, "a long passphrase")
+    desk.roll()
+    monkeypatch.delenv(PASSPHRASE)
+    with pytest.raises(InputError):
+        Keys.load(next(Path("out/north").rglob("member.keys")))

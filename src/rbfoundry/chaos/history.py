@@ -117,7 +117,7 @@ class Withdrawn(Event):
 class Answered(Event):
     """A request of the small cluster. Unless it `is_new`, it had been answered before that setback.
 
-    `lies` has what each liar's own log shows of the live run of its plans.
+    `lies` has the faults that each liar's own log shows, in the live run of its plans.
     """
 
     after: Setback

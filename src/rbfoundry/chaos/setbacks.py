@@ -9,6 +9,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from rbfoundry import api
+from rbfoundry.catalog.records import BACKGROUND_AUDIT, task_id
 from rbfoundry.chaos import rig as rigs
 from rbfoundry.chaos.defects import FAULTY_BUILDS, Defect, death_note
 from rbfoundry.chaos.history import Answered, Recorder, Setback, Stuck
@@ -49,7 +50,9 @@ class _Setbacks(Steps):
         await self.recovered()
         early = await self._ask("start", [replace(first, installed=installed)])
 
-        # It only prices. An audit would find a false proof, and that dispute would end the plans for good.
+        # It must only price. A proof or an audit by it would bring a dispute, which ends the plans for good.
+        async with self._owed("the idle workers' audit had not been cancelled"):
+            await self._answered(rig.client.cancel_task, task_id(BACKGROUND_AUDIT))
         await self._restart_replicas(dict.fromkeys(REPLICAS, "faulty build"))
         early += await self._ask("faulty build", [second], "faulty build")
         await self._back_up()

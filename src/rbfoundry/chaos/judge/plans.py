@@ -125,7 +125,7 @@ def _after_a_setback(answered: Answered) -> Iterator[str]:
     }
     if not builds.isdisjoint(FAULTY_BUILDS):
         yield "a plan is served on the faulty build's word"
-    if not all(answered.lies.values()):
+    if any(set(faults) <= {"delay", "reordering"} for faults in answered.lies.values()):
         yield "its live run is confirmed, though a liar's log shows no lie"
     if answered.is_new and request.unserved:
         if answered.after != "failing pricing":
