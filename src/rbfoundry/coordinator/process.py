@@ -278,6 +278,7 @@ class Coordinator:
         if isinstance(message, m.Hello):
             return None
         if isinstance(message, ShareMoves):
+            await self.catalog.ledger.directory.check_hearsay(message.known, self.credentials)
             return await self.catalog.ledger.directory.tell(message)
         if peer.role is not _SENDERS[type(message)]:
             raise Refused(f"a {peer.role} may not send {type(message).__name__}")
@@ -311,7 +312,7 @@ class Coordinator:
                 self._plan_soon()
                 return scheduler.lend(message, time.monotonic())
             case m.CountHosts():
-                return scheduler.hosts_for(message.job)
+                return scheduler.awaited_hosts
             case m.Publish():
                 if self._learner.heard(message, len(scheduler.workers), time.monotonic()):
                     self._polls.release_all()
