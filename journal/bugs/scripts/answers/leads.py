@@ -2,6 +2,7 @@
 
 It prints what happened, and fails an assertion on a wrong answer.
 """
+# ruff: noqa: S101
 
 import asyncio
 import json
@@ -112,7 +113,6 @@ async def paused_pool(rig):
     await answer(rig, question("first"))
     roles = [one for one in psutil.Process().children() if "coordinator" in one.cmdline()]
     paused = max((one.children(recursive=True) for one in roles), key=len)
-    print([len(one.children(recursive=True)) for one in roles], flush=True)
     for one in paused:
         one.suspend()
     rig.client.patience, began = 120, time.monotonic()
