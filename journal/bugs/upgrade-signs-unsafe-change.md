@@ -1,0 +1,13 @@
+# An unsafe change is signed if it is also the upgrade from 0.5.0
+
+Status: open
+
+Rank 1. Found by the testing of the operator's tools, on real processes (`scripts/tools/upgrade_signs_unsafe_change.py`, with 0.5.0 as `RBF_OLD`).
+
+**How it showed.** A rollout of 0.5.0 has four controllers under `byzantine:1`. The inventory replaces three of them, and today's dry run and apply call that `changed`. All start as the message says.
+The three new controllers lack all 80 confirmed broadcasts and get no `missed`, and `fleet status` says `ok`. With one replaced, it gets them all.
+`keys --after` signs even the replacement of all four, which 0.5.0 refuses because "no member would stay to hand over the history".
+
+**Promise.** `keys` and the rollout refuse a change that could lose a confirmed broadcast. A member that joins later gets the old history from its peers, or a `missed`.
+
+**Cause.** `Decider._next` and `keys` pass `after=None` to `make_group` for an earlier release's group, so `check_change` never runs. A new member takes old history only from more holders than may lie, and says nothing if too few have it.
