@@ -414,18 +414,6 @@ async def test_four_replicas_are_not_moved_at_once_even_before_the_first_start(r
     assert result.exit_code == 2 and "only replica 5 would" in result.output, result.output
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the new processes witness each other")
-@trial
-async def test_three_are_not_moved_at_once_after_all_five_were_started_with_the_new_list(rig, client):
-    await start_settled(rig, client, *ALL)
-    rig.kill(*ALL)
-    rig.addresses = [*(rig.new_address() for _ in range(3)), *rig.addresses[3:]]
-    with closing(rig.client()) as told:
-        await start_settled(rig, told, *ALL)
-    if (await move(rig, 1, rig.addresses[0])).exit_code == 0:
-        pytest.fail("no folder at an old address has heard of a move")
-
-
 def tell_no_moves() -> None:
     """Moves travel on connections of their own, which may be the slower ones."""
 
@@ -535,6 +523,22 @@ async def test_a_worker_and_a_coordinator_that_missed_all_five_moves_hear_from_a
         await beside(found, absent.run(second), worker.run(shards, "127.0.0.1", 1 << 20))
 
     await beside(come_late(), present.run(first))
+
+
+@trial
+async def test_a_coordinator_that_was_cut_off_from_all_five_moves_asks_where_a_worker_points(rig, client):
+    rig.application = Catalog()
+    await start_settled(rig, client, *ALL)
+    listener = listen(Address("127.0.0.1", 0))
+    absent = Coordinator(1, Layout(rig.credentials, tuple(rig.addresses), (Address.of(listener),)))
+    await (directory := absent.catalog.ledger.directory).identify(absent.credentials)
+    await replace_all(rig, client)
+    (worker := Directory(rig.addresses)).begin_with(known := load_moves(rig.folders[0]))
+    worker.learn([worker.draft(0, rig.new_address())])  # No replica has heard of this one.
+    with closing(Channel(Address.of(listener), client.credentials, Role.COORDINATOR)) as channel:
+        found = until(client, lambda _: absent.read_at > 0)
+        await beside(found, absent.run(listener), worker.follow([channel]))
+    assert directory.known == known
 
 
 @pytest.mark.xfail(

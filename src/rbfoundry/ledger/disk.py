@@ -40,15 +40,31 @@ class Identity(NamedTuple):
 
 
 def birth_of(origin: str) -> int:
-    """Orders ledgers by age. A restored one is younger than its source. Up to format 6, all have 0."""
+    """In milliseconds. A restored ledger is younger than its source. Up to format 6, all have 0."""
     birth, dash, _ = origin.partition("-")
     return int(birth) if dash and birth.isdecimal() else 0
+
+
+def youth_of(origin: str) -> tuple[int, int]:
+    """Orders ledgers by age. Restores of one that was born in the future share a birth, and name the time."""
+    _, *time = origin.partition("-")[2].split("-")
+    return birth_of(origin), int(time[0]) if time and time[0].isdecimal() else 0
 
 
 class Entry(msgspec.Struct, array_like=True, frozen=True, gc=False):
     view: int
     body: bytes
     """Empty in the entry with which a leader opens its view."""
+
+
+class Place(NamedTuple):
+    """Where a replica is looked for."""
+
+    address: str
+    move: int
+    """The version of its latest move, or 0."""
+    is_sure: bool
+    """It rests on more than a list: that move leads there, or the ledger has run with the replica there."""
 
 
 class Meta(msgspec.Struct, frozen=True):
@@ -63,6 +79,8 @@ class Meta(msgspec.Struct, frozen=True):
     """What `oldest_era_at` gave then."""
     first_view: int | None = None
     """The view in which the disk was formatted or restored. Those up to format 6 did not say."""
+    places: tuple[Place, ...] = ()
+    """The five with which the disk last took part (`places.py`), if it has done so in format 7."""
 
     @property
     def is_unused(self) -> bool:

@@ -12,7 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from rbfoundry.ledger.application import FORMAT_VERSION
-from rbfoundry.ledger.disk import QUORUM, REPLICAS, Identity, Position, birth_of
+from rbfoundry.ledger.disk import QUORUM, REPLICAS, Identity, Position, youth_of
 from rbfoundry.ledger.election import disks_needed, leader_of
 from rbfoundry.ledger.space import Room
 
@@ -96,6 +96,10 @@ class ReplicaStatus(msgspec.Struct, frozen=True, tag=True):
     """It runs, but its certificate was refused."""
     unused: bool = False
     """Its disk has taken part in no election since it was formatted or restored."""
+    last_peers: tuple[str, ...] = ()
+    """The address at which its disk last knew each of the five."""
+    relisted: tuple[int, ...] = ()
+    """The numbers of those that it now looks for elsewhere, with no move."""
 
     @property
     def last(self) -> Position:
@@ -147,7 +151,7 @@ def main_identity(replicas: Sequence[ReplicaStatus]) -> Identity | None:
     counts = Counter(identity.origin for identity, _ in disks)
     unread = REPLICAS - sum(bool(r.running or r.identity) for r in replicas)
     hopeful = {origin: count for origin, count in counts.items() if count + unread >= QUORUM}
-    origin = max(counts, key=lambda one: (hopeful.get(one, 0), birth_of(one), counts[one]))
+    origin = max(counts, key=lambda one: (hopeful.get(one, 0), youth_of(one), counts[one]))
     return max(identity for identity, _ in disks if identity.origin == origin)
 
 
@@ -180,6 +184,12 @@ def copied(replicas: Sequence[ReplicaStatus]) -> list[ReplicaStatus]:
     """
     started = {r.identity for r in replicas if r.settled and r.identity and not r.blank}
     return [r for r in replicas if r.copied or (not r.settled and not r.blank and r.identity in started)]
+
+
+def relisted(replicas: Sequence[ReplicaStatus]) -> list[ReplicaStatus]:
+    """Those that a disk last knew at another address, and that no move has brought to this one."""
+    kin = [r for r in replicas if _same_origin(r.identity, main_identity(replicas))]
+    return [r for r in replicas if any(r.number in other.relisted for other in kin)]
 
 
 def coming_back(replicas: Sequence[ReplicaStatus]) -> list[ReplicaStatus]:
@@ -315,6 +325,14 @@ def _without_quorum(
             "put the missing folders in place, or make it again."
         )
         return f"{why} {advice}", start, False
+    elsewhere = [r for r in relisted(replicas) if r in holders]
+    if not down and len(holders) - len(elsewhere) < needed:
+        advice = (
+            f"The address of {named(elsewhere)} has changed with no move, and a start needs {needed} disks "
+            "with data where the ledger last knew them. If it has since run on other folders, start those "
+            'instead. Otherwise use its last list, or read "Moving a replica" in docs/recovery.md.'
+        )
+        return f"{why} {advice}", None, False
     if not down:
         return f"{why} All are running, and starting together. If this lasts, check their links.", None, False
     if faulty := [r for r in down if r not in silent]:
@@ -343,7 +361,7 @@ def _best_source(replicas: Sequence[ReplicaStatus], holders: Sequence[ReplicaSta
     others = {r.identity.origin for r in replicas if r.identity and not r.blank} - {own}
     if not others:
         return f" Replica {best.number} has the latest log."
-    which = "the youngest" if birth_of(own) > max(map(birth_of, others)) else "one, which may not be the last"
+    which = "the youngest" if youth_of(own) > max(map(youth_of, others)) else "one, which may not be the last"
     return (
         f" The disks belong to several ledgers, and replica {best.number} has the latest log of {which}. "
         "Keep every folder until you have seen that a restored ledger holds your last records."

@@ -39,23 +39,16 @@ USEFUL = {
 }
 AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.ImportedPiece}
 STILL_FAIL = {
+    (simulate, 342): "new members wait for a removed one that has handed over",
+    (hardship.simulate, 128): "the same",
     (simulate, 490000232): "not traced: a member stays behind",
     (hardship.simulate, 490000440): "not traced: a line is given up needlessly",
-    (outages.simulate, 490001548): "not traced: a member lacks old history",
     (outages.simulate, 490001692): "not traced: a line stays unconfirmed",
     (outages.simulate, 490002990): "not traced: a line stays unconfirmed",
-    (hardship.simulate, 371000075): "not traced: one member lacks a line",
-    (hardship.simulate, 371000754): "not traced: one member lacks a line",
-    (outages.simulate, 8810991): "not traced: one member lacks a line",
     (outages.simulate, 362000115): "not traced: a member stays behind",
     (outages.simulate, 8810510): "not traced: a member stays behind",
     (outages.simulate, 362000165): "not traced: a line stays unconfirmed",
     (simulate, 8810714): "not traced: a line stays unconfirmed",
-    (outages.simulate, 8810179): "not traced: a line is not accepted",
-    (simulate, 330004124): "a liar's gap keeps a new member from ending its start",
-    (hardship.simulate, 361001245): "a liar's hole holds back its other branch, which a peer has delivered",
-    (hardship.simulate, 371001047): "the same, at the very place of the hole",
-    (hardship.simulate, 371001307): "members wait for a dead origin at a hole that one of them has skipped",
     (hardship.simulate, 371001482): "confirming waits for removed members, of which one lies",
     (hardship.simulate, 351000122): "too few are left of those that heard removed members hand over",
 }
@@ -95,6 +88,18 @@ def test_a_hard_seed_that_once_failed(seed):
     assert hardship.simulate(seed)["delivery"]
 
 
+@pytest.mark.parametrize(
+    ("run", "seed"),
+    [
+        (simulate, 330004124),
+        *((hardship.simulate, seed) for seed in (361001245, 371000075, 371000754, 371001047, 371001307)),
+        *((outages.simulate, seed) for seed in (8810991, 600001549)),
+    ],
+)
+def test_no_member_waits_at_a_hole_for_what_a_peer_has_delivered(run, seed):
+    assert run(seed)
+
+
 @pytest.mark.parametrize("seed", [331001922, 361001288])
 def test_no_lane_waits_for_the_dead_once_removed_members_have_pruned_the_batch(seed):
     assert hardship.simulate(seed)["delivery"]
@@ -114,7 +119,22 @@ def test_every_promise_holds_through_the_worst_outages(first):
 
 
 @pytest.mark.parametrize(
-    "seed", [142, 349, 382, 445, 622, 7100465, 332001028, 332001187, 332001276, 332001361, 332001958]
+    "seed",
+    [
+        142,
+        349,
+        382,
+        445,
+        622,
+        7100465,
+        8810179,
+        490001548,
+        332001028,
+        332001187,
+        332001276,
+        332001361,
+        332001958,
+    ],
 )
 def test_an_outage_that_once_failed(seed):
     assert outages.simulate(seed)

@@ -1,0 +1,52 @@
+"""A dossier, a report and a rollout's log agree on what is evidence, and on what it is called."""
+# ruff: noqa: F811
+
+import re
+from pathlib import Path
+from unittest.mock import patch
+
+import pytest
+
+from rbfoundry import api
+from rbfoundry.controller.keys import Keys
+from rbfoundry.controller.signing_keys import PASSPHRASE
+from rbfoundry.core.errors import InputError
+from tests.fleet.desk import desk, edit  # noqa: F401
+from tests.fleet.test_dossier import check, write
+
+
+def test_a_dossier_whose_run_an_earlier_release_confirmed_has_a_gap(desk):
+    desk.roll()
+    edit("out/moor/record-1.json", "ledger_format", "drills")
+    with (
+        patch.object(api.LiveRun, "is_outdated", False),
+        patch("rbfoundry.fleet.dossier.version", return_value="0.6.0"),
+    ):
+        write(desk)
+    said = check(desk, code=20)
+    assert "1 of 2" in said and "may have lacked drills or faults" in said
+
+
+def test_the_report_and_the_rollout_call_a_set_of_plans_the_same(desk):
+    edit("net.toml", '"c"', '"C"')  # Its folder's name sorts elsewhere.
+    [logged] = re.findall(r"plans ([0-9a-f]{8})", desk.roll()["Moor"]["protocol"])
+    [file] = Path("fleet-report/plans").glob("*.json")
+    assert file.name.startswith(logged)
+    assert f"<code>{logged}" in Path("fleet-report/report.html").read_text()
+
+
+@pytest.mark.xfail(strict=True, reason="it looks like a log of 0.6.0")
+def test_an_edited_log_is_a_gap_though_it_has_lost_every_signature(desk):
+    desk.roll("--note", "order 2")
+    for change in ("order 2", "order 3"), ('"signature"', '"other"'):
+        edit("out/applied.log/000001.json", *change)
+    write(desk, code=20)
+
+
+@pytest.mark.xfail(strict=True, reason="the folders are copied out as they are")
+def test_a_passphrase_protects_the_controllers_keys_too(desk, monkeypatch):
+    monkeypatch.setenv(PASSPHRASE, "a long passphrase")
+    desk.roll()
+    monkeypatch.delenv(PASSPHRASE)
+    with pytest.raises(InputError):
+        Keys.load(next(Path("out/north").rglob("member.keys")))
