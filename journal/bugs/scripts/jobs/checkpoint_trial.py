@@ -6,11 +6,13 @@ Run it from the project's root, with that on PYTHONPATH. It takes about three mi
 
 import copy
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 
 from rbfoundry.check._native import ffi
 from rbfoundry.shard.holding import Holding
+from rbfoundry.shard.host import Host
 from rbfoundry.shard.job import open_space
 from testbed.known import source
 from testbed.shard.simulator import World
@@ -47,15 +49,15 @@ def saving(disk, every, spoil=true_copy):
 
         def save(self):
             """What a range has sent to itself must have arrived: it will not be sent again."""
-            for life, batch in self.take_batches(flush=[self._life]):
-                if life == self._life:
+            for life, batch in self.take_batches(flush=[self._incarnation]):
+                if life == self._incarnation:
                     self.insert(batch)
                 else:
                     self._sealed.append((life, batch))
-            for index, cell in self.cells.items():
+            for index, cell in self.partitions.items():
                 disk[self.layout, index] = Copy(
                     cell.store.states(0, len(cell.store)),
-                    ffi.new("Books *", cell.store.native.books),
+                    ffi.new("Counters *", cell.store.native.counters),
                     [cell.generated.copy(), cell.received.copy(), cell.struck.copy()],
                     copy.deepcopy({name: getattr(cell, name) for name in FIELDS}),
                 )
@@ -69,7 +71,7 @@ def saving(disk, every, spoil=true_copy):
                 return super().seed(cell)
             spoil(saved)
             cell.store.insert(saved.states)
-            cell.store.native.books = saved.books[0]
+            cell.store.native.counters = saved.books[0]
             cell.generated[:], cell.received[:], cell.struck[:] = saved.tallies
             vars(cell).update(copy.deepcopy(saved.fields))
             if cell.packed:
@@ -94,6 +96,29 @@ def work_with_one_restart(key, every):
     restart_all(world, 0.8 * states)
     assert_like_one_process(world)
     return round(holding.expanded / states, 2)
+
+
+def work_on_own_disks(key, seed, pause):
+    """Each worker reads only its own copies. All stop at once, and start again `pause` seconds apart."""
+    world = World(LARGER, 4, seed, slice_states=128, key=key)
+    holdings = {address: saving({}, 20) for address in world.addresses}
+
+    def start(address):
+        def open_shard(job):
+            world.holding_class = holdings[address]
+            return world._open_shard(job)
+
+        world.hosts[address] = Host(open_shard, world.timing)
+
+    def stop_all():
+        for turn, address in enumerate(world.addresses):
+            world.kill(address), world.after(turn * pause, partial(start, address))
+
+    for address in world.addresses:
+        start(address)
+    world.when(lambda: world.stored >= 0.8 * alone(LARGER).states, stop_all)
+    assert_like_one_process(world)
+    return round(sum(holding.expanded for holding in holdings.values()) / alone(LARGER).states, 2)
 
 
 def storms():
@@ -139,6 +164,9 @@ if __name__ == "__main__":
         print(
             f"{name} borders: {without} expansions a state without copies, and {with_copies} with", flush=True
         )
+        for pause in 0, 1:
+            work = [work_on_own_disks(key, seed, pause) for seed in range(3)]
+            print(f"  on the workers' own disks, started {pause} s apart: {work}", flush=True)
     print(f"200 storms ended as one process does, with {storms()} ranges loaded", flush=True)
     for spoil in true_copy, lose_frontier, call_finished:
         print(f"a wrong protocol, {spoil.__name__}: {outcomes(spoil)}")
