@@ -81,7 +81,10 @@ def _could_not_wait(record, member, start, earlier, later):
 
 
 def confirmed_in_order(record):
-    """Confirmed lines of one lane come in the order in which they were sent, whatever was lost between."""
+    """Confirmed lines of one lane come in the order in which they were sent, whatever was lost between.
+
+    The later one may be of an earlier certificate, to which members went back. Its model counts too.
+    """
     ranks, latest = {sent.line: rank for rank, (_, sent, _) in enumerate(_confirmed(record))}, {}
     for member, event, batch in record.lines():
         if event.kind == DELIVERY and event.line in ranks:
@@ -89,7 +92,7 @@ def confirmed_in_order(record):
             if ranks[event.line] >= ranks[later.line]:
                 latest[member, batch.lane] = event
             elif not record.programs[member].lost_between(later.at, event.at) and within_the_models(
-                record, batch.place[0], batch.at
+                record, min(batch.place[0], record.batches[later.line.batch].place[0]), batch.at
             ):
                 text = f"{member} got {record.tell(event.line)} after {record.tell(later.line)}"
                 raise Violation("confirmed and reversed", text)

@@ -43,7 +43,7 @@ def old_history_arrives(record, correct):
     """What all had at the upgrade is owed like a confirmed line, and so is what an honest set still has.
 
     Such broadcasts bear no signature, so fewer holders cannot be told from liars that have made them up.
-    While those that are left are that few, a member must wait for a holder that is down.
+    If the faults have left that few, a member must wait for a holder that is down, or go without.
     """
     first, newest = record.certificates[1], record.certificates[max(record.certificates)]
     counts = [record.programs[member].converted for member in first.roster]
@@ -54,9 +54,10 @@ def old_history_arrives(record, correct):
             for member in correct
         }
         holders = [member for member in correct if any(map(record.programs[member].still_has, told[member]))]
-        must_wait = holders and any(
-            _has_old(record.programs[member], number) for member in set(down) - record.liars
-        )
+        others = [
+            member for member, each in record.honest() if member not in correct and _has_old(each, number)
+        ]
+        must_wait = holders and (not others or not set(others).isdisjoint(down))
         is_safe = number <= min(counts) and within_the_models(record, 1, 0, down) and not must_wait
         if is_safe or not newest.faults.allow(holders):
             for member in (each for each in correct if not told[each]):
