@@ -78,6 +78,7 @@ class Member:
         incarnation = facts.Incarnation(timeline.now, first_start=first_start, kept_until=self._kept_until)
         incarnation.empty, incarnation.was_told_first = self._is_empty, first_start
         incarnation.clock_error = self.clock_error
+        incarnation.known = max(self.files[0].latest.number, self.machine.epoch[0])
         kept = self.program.facts.told if self._kept_until is None else 0
         self.program.facts.told = max(kept, self.files[0].latest.number)
         self.program.facts.has_short_history |= self.limits.history_bytes < Limits().history_bytes

@@ -47,6 +47,7 @@ def order_across_folders(record):
 
     The later one is a risk if it is never confirmed and could not wait. The earlier one is a risk if it was
     never confirmed, and was signed where a quorum may all fail, so that no other disk need know of it.
+    So it is if its run had met too few of an earlier group, to which the later run has gone back.
     Neither run then sees the other, and only their clocks say which came first.
     """
     for member, earlier, later, losses in _outranked(record):
@@ -55,6 +56,9 @@ def order_across_folders(record):
         terms = [record.certificates[record.batches[each.line.batch].place[0]] for each in (earlier, later)]
         hurried = later.confirmed_at is None and _could_not_wait(record, member, losses[-1], earlier, later)
         traceless = earlier.confirmed_at is None and not terms[0].faults.quorums_survive(terms[0].roster)
+        if earlier.confirmed_at is None and losses[-1].known < terms[0].number > terms[1].number:
+            met = {member, *record.programs[member].incarnations[earlier.incarnation].timed}
+            traceless |= not terms[1].faults.is_lasting(terms[1].roster, met)
         first = min(each.number for each in terms)
         unknowable = hurried or traceless or not within_the_models(record, first, earlier.at)
         if not (unknowable and has_lost_time(record, member, earlier, later)):
@@ -178,7 +182,10 @@ def confirmed_is_counted(record, correct):
 
 
 def confirmed_comes_once(record):
-    """A line that was confirmed before a member lost its folder is no `delivery` there a second time."""
+    """A line that was confirmed before a member lost its folder is no `delivery` there a second time.
+
+    If its origin has gone back to an earlier certificate, only that one's model tells it whom to ask.
+    """
     confirmed = {sent.line: sent for _, sent, _ in _confirmed(record)}
     seen = {}
     for member, event, batch in record.lines():
@@ -187,7 +194,11 @@ def confirmed_comes_once(record):
         if earlier and sent and event.kind == DELIVERY:
             since = record.programs[member].incarnations[earlier.incarnation + 1 : event.incarnation + 1]
             could_know = all(sent.confirmed_at < each.at for each in since)
-            if could_know and within_the_models(record, batch.place[0], batch.at):
+            starts = (
+                each for each in record.programs[batch.origin].losses() if batch.at < each.at < event.at
+            )
+            first = min([batch.place[0], *(each.known for each in starts)])
+            if could_know and within_the_models(record, first, batch.at):
                 raise Violation(
                     "confirmed twice", f"{record.tell(event.line)} is a second delivery at {member}"
                 )

@@ -110,6 +110,7 @@ class Incarnation:
     at: float
     after: int | None = None
     clock_error: float = 0
+    known: float = inf  # the newest certificate that it then had in its files, or ran
     first_start: bool = False  # and enough peers have answered to deny it
     was_told_first: bool = False
     kept_until: float | None = None  # if its folder was lost: when the copy was made, or -1 for an empty one
