@@ -1,6 +1,6 @@
 # An unsafe change is signed if it is also the upgrade from 0.5.0
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the testing of the operator's tools, on real processes (`scripts/tools/upgrade_signs_unsafe_change.py`, with 0.5.0 as `RBF_OLD`).
 
@@ -11,3 +11,7 @@ The three new controllers lack all 80 confirmed broadcasts and get no `missed`, 
 **Promise.** `keys` and the rollout refuse a change that could lose a confirmed broadcast. A member that joins later gets the old history from its peers, or a `missed`.
 
 **Cause.** `Decider._next` and `keys` pass `after=None` to `make_group` for an earlier release's group, so `check_change` never runs. A new member takes old history only from more holders than may lie, and says nothing if too few have it.
+
+**Fix.** Both call `check_upgrade`, which applies `check_change` with members matched by name. Old history counts like a closed epoch, so enough must stay to outvote the liars about it.
+
+**Tests.** `test_an_upgrade_is_checked_like_any_change` and the next, in `tests/controller/certificates/test_lineage.py`.

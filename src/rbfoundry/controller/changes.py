@@ -50,7 +50,7 @@ def check_quorums(adversary: Adversary, network: Network) -> None:
             )
 
 
-def check_change(before: Certificate, after: Certificate) -> None:
+def check_change(before: Certificate, after: Certificate, *, upgrades: bool = False) -> None:
     """Refuse a change that could lose a confirmed broadcast. A member with a new key counts as leaving."""
     staying = {member.name for member in before.members if member.key in after.index}
     leaving = set(before.names) - staying
@@ -67,11 +67,12 @@ def check_change(before: Certificate, after: Certificate) -> None:
             f"{who} would leave at once, and could take a confirmed broadcast with them. "
             f"Remove {_safe_removal(before, after)} in this epoch, and the rest in later ones"
         )
-    # A new member believes a closed epoch only from members that cannot all be lying.
-    if after.closed_before and len(staying) < after.n and _may_leave_only_liars(after, staying):
+    # A new member believes a closed epoch, or an earlier release's, only from members that cannot all lie.
+    past = "the earlier release's history" if upgrades else "the closed epochs" * bool(after.closed_before)
+    if past and len(staying) < after.n and _may_leave_only_liars(after, staying):
         raise UnsafeChange(
             f"only {len(staying)} members would stay, which is too few to convince new ones of "
-            "the closed epochs. First add the new members under the present model, and make the rest of the "
+            f"{past}. First add the new members under the present model, and make the rest of the "
             "change when they are up"
         )
 

@@ -13,7 +13,7 @@ from rbfoundry.controller.certificate import Certificate
 from rbfoundry.controller.changes import UnsafeChange, check_change
 from rbfoundry.controller.group import Group as Certified
 from rbfoundry.controller.group import Keys, make_group
-from rbfoundry.controller.upgrade.groups import UPGRADE_STEPS, key_sets
+from rbfoundry.controller.upgrade.groups import UPGRADE_STEPS, check_upgrade, key_sets
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import mask
@@ -298,6 +298,7 @@ class Decider:
                 monitor=self.status_key.public,
                 follows=key_sets(before),
             )
+            check_upgrade(before, roster.certificate)
         except UnsafeChange as error:
             raise UnsafeChange(
                 f"{error}. If controllers were only renamed, restore the names. Or move "

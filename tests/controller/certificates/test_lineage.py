@@ -1,16 +1,19 @@
 """An earlier release's folder goes on only in its own group."""
 
 import json
-from contextlib import closing
+from contextlib import closing, nullcontext
 from pathlib import Path
 
 import pytest
 
 from rbfoundry.cli.commands.node import load_member
+from rbfoundry.controller.changes import UnsafeChange
 from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.disk import OLDEST_FORMAT, Disk, format_of
 from rbfoundry.controller.machine.log import Log
+from rbfoundry.controller.upgrade.groups import EarlierGroup, EarlierMember, check_upgrade
 from rbfoundry.core.errors import InputError
+from testbed.certificates import Operator
 from testbed.ports import reserved_ports
 from tests.controller.certificates.commands import follow, run
 from tests.controller.certificates.test_upgrade import recorded, unpack
@@ -35,6 +38,29 @@ async def start(files):
     given = load_member(Path("bracha.bundle"), Path(files, "group.json"), Path(files, "c.keys"))
     async with Controller(*given, Path("c")):
         pass
+
+
+@pytest.mark.parametrize(
+    ("names", "refusal"),
+    [
+        ("abcg", None),
+        ("abfg", "would leave at once"),
+        ("efgh", "no member would stay"),
+        ("abcdefg", "too few"),
+    ],
+)
+def test_an_upgrade_is_checked_like_any_change(names, refusal):
+    before = EarlierGroup("g", 1, ("byzantine:1",), tuple(EarlierMember(name, "?") for name in "abcd"))
+    first = Operator().certify(names, [f"byzantine:{len(names) // 3}"])
+    with pytest.raises(UnsafeChange, match=refusal) if refusal else nullcontext():
+        check_upgrade(before, first)
+
+
+def test_keys_signs_no_upgrade_that_replaces_most_members():
+    unpack("0.5.0")
+    change = "--remove", "c", "--remove", "d", "e=127.0.0.1:1", "f=127.0.0.1:2", "--bundle", "bracha.bundle"
+    assert "would leave at once" in follow("next", "now", *change, code=2)
+    assert not Path("next").exists()
 
 
 async def test_a_folder_of_0_4_0_refuses_another_group(sign):

@@ -38,9 +38,7 @@ USEFUL = {
     "plans that differ",
 }
 AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.ImportedPiece}
-STILL_FAIL = {
-    (hardship.simulate, 490000440): "not traced: a line is given up needlessly",
-}
+STILL_FAIL = {}
 
 
 def reach(run, first, count=SEEDS_IN_A_TEST):

@@ -17,7 +17,13 @@ from rbfoundry.controller.group import Group, Keys, Member, make_group, save_gro
 from rbfoundry.controller.keyring import OPERATOR_KEY, AlreadySigned, Keyring, Record
 from rbfoundry.controller.keys import key_from_hex
 from rbfoundry.controller.signing_keys import read_public_key, signing_key
-from rbfoundry.controller.upgrade.groups import UPGRADE_STEPS, EarlierGroup, key_sets, load_any_group
+from rbfoundry.controller.upgrade.groups import (
+    UPGRADE_STEPS,
+    EarlierGroup,
+    check_upgrade,
+    key_sets,
+    load_any_group,
+)
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.network import Network
 from rbfoundry.core.network_file import read_network
@@ -130,6 +136,7 @@ def command(
         operator=signing_key(next_key) if next_key else None,
         follows=key_sets(last),
     )
+    check_upgrade(last, group.certificate)
     check_servable(group.certificate)
     try:
         with record.adding(group.chain, discard=discard) if record else nullcontext():

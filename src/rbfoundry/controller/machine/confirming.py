@@ -5,6 +5,7 @@ The window waits only for the first. `confirmed` also takes a settled run, and t
 
 import math
 from collections import OrderedDict
+from itertools import takewhile
 from typing import NamedTuple
 
 import msgspec
@@ -16,7 +17,7 @@ from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.lane import Lane, Record
 from rbfoundry.controller.machine.settling import Settling
-from rbfoundry.controller.machine.wire import NOWHERE, Receipt, Ref, pack
+from rbfoundry.controller.machine.wire import NOWHERE, ForkedReceipt, Place, Receipt, Ref, pack
 from rbfoundry.core.errors import InputError
 
 ENDED = "the member stopped before enough peers had told it its past"
@@ -179,6 +180,17 @@ class Confirming:
             for batches in list(window.stable.values()):
                 while batches and self._conclude(window, *next(iter(batches.items()))):
                     pass
+                if batches:
+                    self._conclude_past_skips(window, batches)
+
+    def _conclude_past_skips(self, window: Window, batches: OrderedDict[Ref, _Batch]) -> None:
+        """A batch that a member has skipped may wait for an absent one, which those after it do not need."""
+        first = next(iter(batches)).place
+        skips = {each.skipped for _, each in self._receipts(window.lane) if each.skipped >= first}
+        for skipped in sorted(skips):
+            for ref in _after(skipped, batches):
+                if not self._conclude(window, ref, batches[ref]):
+                    break
 
     def give_up_all(self) -> None:
         for each in self._open():
@@ -239,7 +251,7 @@ class Confirming:
             context.effects.confirmed += [line_id(ref, index) for index in range(batch.lines)]
             return True
         quorums = context.running.quorums
-        skipped = sum(bit for bit, receipt in self._receipts(lane) if ref.place <= receipt.skipped)
+        skipped = sum(bit for bit, receipt in self._receipts(lane) if self._has_skipped(lane, receipt, ref))
         if (
             (self._chains.record(lane, ref) is None and not self._has_receipts_coming(batch, skipped))
             or not quorums.is_lasting(quorums.everyone & ~skipped)
@@ -284,10 +296,16 @@ class Confirming:
         covering = {receipt for receipt in {each for _, each in receipts} if self._covers(lane, receipt, ref)}
         return self._context.running.bit | sum(bit for bit, receipt in receipts if receipt in covering)
 
+    def _has_skipped(self, lane: Lane, receipt: Receipt, ref: Ref) -> bool:
+        stretches = receipt.stretches if isinstance(receipt, ForkedReceipt) else ()
+        return ref.place <= receipt.skipped and not any(
+            after < ref.place and self._chains.descends(lane, last, ref) for after, last in stretches
+        )
+
     def _covers(self, lane: Lane, receipt: Receipt, ref: Ref) -> bool:
         chains = self._chains
         if ref.place <= receipt.skipped:
-            return False
+            return not self._has_skipped(lane, receipt, ref)
         if any(top and chains.descends(lane, top, ref) for top in receipt.ends()):
             return True
         if receipt.delivered and receipt.delivered > ref and self._are_one_run(lane, ref, receipt.delivered):
@@ -304,13 +322,14 @@ class Confirming:
         return bool(held and record and held.header.size - record.header.size < self._context.share)
 
     def _are_one_run(self, lane: Lane, stable: Ref, later: Ref) -> bool:
-        """A run's batches that wait form one chain, even once they have been pruned."""
-        window = self.windows[lane.urgent]
-        unstable = window.unstable.get(later)
-        return any(
-            stable in batches and (later in batches or (unstable and unstable.run == run))
-            for run, batches in window.stable.items()
-            if self._settling.is_mine(run)
+        """This run's batches form one chain, under all its numbers, even once they have been pruned."""
+        window, is_mine = self.windows[lane.urgent], self._settling.is_mine
+        waiting = [batches for run, batches in window.stable.items() if is_mine(run)]
+        unstable, record = window.unstable.get(later), self._chains.record(lane, later)
+        return any(stable in batches for batches in waiting) and bool(
+            any(later in batches for batches in waiting)
+            or (unstable and is_mine(unstable.run))
+            or (record and record.signed_here and is_mine(record.header.run))
         )
 
     def _fail(self, window: Window, ref: Ref, batch: _Batch, reason: str) -> None:
@@ -365,6 +384,10 @@ class Confirming:
         self.expect(lane, ref, record, stable)
         self.find(line_id(ref, 0))  # which raises if it has just been given up
         return False
+
+
+def _after(place: Place, batches: OrderedDict[Ref, _Batch]) -> list[Ref]:
+    return [*takewhile(lambda ref: ref.place > place, reversed(batches))][::-1]
 
 
 _own_rows: msgspec.msgpack.Decoder[tuple[int, Ref] | str] = msgspec.msgpack.Decoder(tuple[int, Ref] | str)

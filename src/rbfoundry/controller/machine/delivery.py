@@ -18,7 +18,7 @@ from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.losses import Losses
 from rbfoundry.controller.machine.pacing import SURE_RATE
 from rbfoundry.controller.machine.tasks import Aside, Step, Task
-from rbfoundry.controller.machine.wire import MAX_COUNT, Header, Join, Ref
+from rbfoundry.controller.machine.wire import MAX_COUNT, MAX_TIPS, Header, Join, Ref
 
 _STRIDE = 256  # batches between the waypoints of a long chain
 _LINE_BYTES = 4096  # this many bytes count as one more broadcast
@@ -237,6 +237,8 @@ class Deliveries:
     def _skip(self, lane: Lane, ref: Ref, lines: int, run: int) -> None:
         state, count = lane.state, lane.lacks(ref, lines, run)
         self._log.add_missed(lane, count)
+        if state.last and state.last.place > state.skipped:
+            state.stretches = [*state.stretches, (state.skipped, state.last)][-MAX_TIPS:]
         if ref.place > state.delivered:
             state.last = None
         state.skipped = ref.place

@@ -61,6 +61,7 @@ class LaneState(msgspec.Struct, array_like=True, gc=False):
     hole: tuple[Ref, Ref] | None = (
         None  # the highest batch that was lacking before a window, and that window's end
     )
+    stretches: list[tuple[Place, Ref]] = []  # `skipped` and `last`, as they were before its last skips
 
 
 class Lane:

@@ -38,7 +38,7 @@ class Doubt(msgspec.Struct, array_like=True):
     through: int = 0  # every event up to this number
     lanes: bool = False  # and every batch at or before its lane's bound, or in a lane that has none
     bounds: dict[int, Place] = {}
-    keys: int | None = None  # once all lanes have bounds: keys with this number or higher are new
+    keys: int | None = None  # how many it knew of when all had bounds. A lost folder may have known more
     unsure: dict[int, Word] = {}  # the lanes whose origins did not know their past when they gave the bound
 
     @property

@@ -102,7 +102,7 @@ class Readers:
         if doubt.unsure | unsure != doubt.unsure:
             doubt.unsure |= unsure
             self.positions.save(run)
-        if doubt.is_open and run.end not in self._doubting:
+        if doubt.lanes and run.end not in self._doubting:
             self._doubting = [*self._doubting, run.end][-_MOST_DOUBTING:]
             rows.write_note(context.store, "doubting", self._doubting)
         return run
@@ -140,7 +140,7 @@ class Readers:
             self.bounds[id] = self._seen[id]
         self._told.clear()
         for run in filter(None, map(self.positions.find, self._doubting)):  # their programs may come back
-            if self.positions.last_of(run).doubt.is_open:
+            if self.positions.last_of(run).doubt.lanes:
                 self._narrow(run)
         for reader in self._readers:
             self._update(reader)
@@ -297,8 +297,6 @@ class Reader:
     def _doubts(self, entry: Lines, header: Header) -> bool:
         doubt = self.tail.doubt
         if not doubt.lanes:
-            return False
-        if not self._blind and doubt.keys is not None and entry.lane >> 1 >= doubt.keys:
             return False
         bound = doubt.bounds.get(entry.lane)
         if (word := doubt.unsure.get(entry.lane)) and not word.shows_new(header.run, entry.ref.place):

@@ -36,8 +36,9 @@ class Receipts:
             if (lane := self._context.lanes.get(2 * link.peer.number + urgent)) and lane in self._latest:
                 state, latest = lane.state, self._latest[lane][1]
                 held = None if latest == state.last else latest
-                fields = urgent, held, state.old_before, state.last, self._skipped(lane)
-                receipt = ForkedReceipt(*fields, forks) if (forks := self._forks(lane)) else Receipt(*fields)
+                fields = urgent, held, state.old_before, state.last, (skipped := self._skipped(lane))
+                further = self._forks(lane), tuple(state.stretches if skipped == state.skipped else ())
+                receipt = ForkedReceipt(*fields, *further) if any(further) else Receipt(*fields)
                 if receipt != link.told_receipts[urgent]:
                     link.told_receipts[urgent] = receipt
                     frame.add(pack(receipt))

@@ -66,6 +66,7 @@ class Settling:
         last = self._last = rows.read_note(context.store, "run", _Note, _Note(fingerprint=fingerprint))
         self._note = last
         self._nonce, self._numbers = context.world.random_bytes(16), set[int]()
+        self._step = 1 + int.from_bytes(self._nonce[:2])  # two runs that pass a number must differ
         self._answers: dict[bytes, _Answer] = {}
         self._quorums: dict[int, Quorums] = {}
         self._since = max(last.settled, context.joined)  # no earlier certificate can hide anything
@@ -88,7 +89,7 @@ class Settling:
         elif last.suspect or (empty and not first_start):
             self._hold_back()
         self._started_at, self._clock = context.now, context.clock()
-        self._claim(max(self._clock, last.number + 1, FIRST_RUN))
+        self._claim(max(self._clock, last.number + self._step, FIRST_RUN))
         self._is_usable = True  # each peer saves it before its status, and no start ends without a quorum's
 
     def _save(self, **changes: object) -> None:
@@ -198,7 +199,7 @@ class Settling:
         if number > self._last.number:
             self.suspect()
         if self.number <= number and self.number < MAX_COUNT:
-            self._claim(number + 1)
+            self._claim(number + self._step)
 
     def suspect(self) -> None:
         """The key has run on another folder, or on a later state of this one."""

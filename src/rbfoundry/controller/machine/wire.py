@@ -433,6 +433,8 @@ class Receipt(_Message, frozen=True, tag=23):
 
 class ForkedReceipt(Receipt, frozen=True, tag=24):
     forks: Annotated[tuple[Ref, ...], Meta(max_length=MAX_TIPS)]  # the heads that the sender has delivered
+    # Before its last skips, it had delivered each of these batches with its ancestors after that place.
+    stretches: Annotated[tuple[tuple[Place, Ref], ...], Meta(max_length=MAX_TIPS)] = ()
 
     def ends(self) -> tuple[Ref | None, ...]:
         return self.delivered, *self.forks

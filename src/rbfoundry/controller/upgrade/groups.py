@@ -1,9 +1,12 @@
 """Reads the group files of releases 0.1.0 to 0.5.0, which had no certificates, so that a first can follow."""
 
+from hashlib import sha256
 from pathlib import Path
 
 import msgspec
 
+from rbfoundry.controller.certificate import Certificate, Entry
+from rbfoundry.controller.changes import check_change
 from rbfoundry.controller.files import format_of, read_json
 from rbfoundry.controller.group import Group
 from rbfoundry.core.model import Model
@@ -49,6 +52,19 @@ def key_sets(group: Group | EarlierGroup | None) -> tuple[str, ...]:
     if not isinstance(group, EarlierGroup) or not group.key_set:
         return ()
     return (*(each.key_set for each in group.earlier), group.key_set)[-_MOST_KEY_SETS:]
+
+
+def check_upgrade(before: Group | EarlierGroup | None, first: Certificate) -> None:
+    """Refuse an unsafe change in an upgrade. All keys are new then, so a member stays if its name does."""
+    if not isinstance(before, EarlierGroup):
+        return
+    keys = dict(zip(first.names, first.keys, strict=True))
+    members = tuple(
+        Entry(name, keys.get(name) or sha256(name.encode()).digest(), f"localhost:{port}", None)
+        for port, name in enumerate(before.names, 1)
+    )
+    stand_in = msgspec.structs.replace(first, members=members, faults=before.faults, layout=None)
+    check_change(stand_in, first, upgrades=True)
 
 
 def load_any_group(path: Path) -> Group | EarlierGroup:

@@ -1,0 +1,42 @@
+"""Seeds in which a line got a wrong verdict or none, or was a `delivery` twice."""
+
+from contextlib import suppress
+
+import pytest
+
+from testbed.controller import hardship, relapses
+from testbed.controller.judge.record import Violation
+from testbed.controller.world import World
+
+
+def test_a_line_that_a_member_delivered_before_it_skipped_is_not_given_up():
+    assert hardship.simulate(490000440)["missed"]
+
+
+def test_a_pruned_line_is_confirmed_by_receipts_for_a_later_number_of_its_run():
+    assert hardship.simulate(600321549)["missed"]
+
+
+def test_a_skipped_line_that_waits_for_a_liar_holds_up_no_later_one():
+    run = hardship.Hardship(600332795)
+    with suppress(Violation):
+        run.run()
+    assert run.world["f"].health().unconfirmed == 1
+
+
+def test_two_runs_from_one_image_take_different_numbers_though_the_clock_is_behind():
+    world, numbers = World.running("pair"), set()
+    image = world["a"].backup()
+    world.cut("a")
+    world["a"].clock_error = -3600
+    for _ in range(2):
+        world.lose_folder("a", image)
+        world.start("a")
+        numbers.add(world["a"].machine.settling.number)
+    assert len(numbers) == 2
+    assert hardship.simulate(600314878)["an empty folder"]
+
+
+@pytest.mark.parametrize("seed", [23, 536])
+def test_a_key_that_only_a_lost_folder_knew_gives_no_second_delivery(seed):
+    assert relapses.simulate(seed)["replayed"]
