@@ -11,7 +11,7 @@ with one list, and the ledger stays down. With 0.6.0, three moves start it.
 
 **Cause.** `require_witnesses` refuses each move, and the saved moves override the list that it advises instead (`Move.leads`).
 
-**Fix.** `move --old-folder-is-gone` takes the operator's word in place of witnesses, and the refusal advises that. The script needs this option on its last moves.
+**Fix.** `move --old-folder-is-gone` takes the operator's word in place of witnesses, and the refusal advises that. The script gives this option with its last moves.
 
 **What was ruled out.** Allowing the move unasked once all five run on one list brings the rival back, since the three folders at the closed site know of no later move.
 Deleting the files of moves would let any returning folder teach the old moves again.

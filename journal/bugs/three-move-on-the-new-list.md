@@ -27,5 +27,5 @@ A folder of 0.6.0 or earlier names no addresses, so copies that are made during 
 
 **Cost.** After a change of the list with no move, a cold start waits for `ledger move` if changed addresses and empty disks total three or more. `status` says so. `meta` and three messages have one more field, and the format stays 7.
 
-**Tests.** `tests/ledger/test_new_lists.py`, and `simulate_new_lists` in `testbed/ledger/operations.py` with a planted error for each of the three rules. 600 seeds pass.
+**Tests.** `tests/ledger/test_new_lists.py`, and `simulate_new_lists` in `testbed/ledger/operations.py` with a planted error for each of the three rules. 2,000 seeds pass.
 The expected failure had the ledger run on the three new addresses and then asked for a refusal, by which time the rival exists. The first of the new tests asks for the same refusal, and that the ledger does not run.

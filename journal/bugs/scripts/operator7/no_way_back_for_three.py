@@ -3,6 +3,7 @@ first addresses. `move` refuses, and what it advises instead leaves the ledger d
 override the list. --control brings them to addresses that were never used.
 """
 
+import itertools
 import subprocess
 import time
 
@@ -26,8 +27,8 @@ def scenario(site):
     site.relist(), site.start(*FIVE)
     if until(lambda: site.current() == 5, 20):
         return False, "the new list was enough"
-    for n in THREE * 2:
-        done = site.run("ledger", "move", n, f"{site.hosts[n]}:7421", check=False)
+    for options, n in itertools.product([[], ["--old-folder-is-gone"]], THREE):
+        done = site.run("ledger", "move", n, f"{site.hosts[n]}:7421", *options, check=False)
         site.say(done.returncode, done.stdout, done.stderr)
     if until(lambda: site.current() == 5, 20):
         return False, "the moves brought it back"
