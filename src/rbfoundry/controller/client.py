@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from rbfoundry.controller import messages
 from rbfoundry.controller.config import check_payload
 from rbfoundry.controller.events import Event, Health, NotConfirmed, as_of
-from rbfoundry.controller.input import LOOK_SECONDS, READ_BYTES, Arrivals, whole_lines
+from rbfoundry.controller.input import LOOK_SECONDS, PIECE, READ_BYTES, UNDATED, Input, whole_lines
 from rbfoundry.controller.messages import Accepted, Answer, Confirmed, Error, Refused, Reply, Request, Send
 from rbfoundry.core.errors import InputError
 
@@ -87,12 +87,9 @@ class NodeClient:
         confirm: bool = False,
     ) -> Generator[Answer, None, None]:
         """Like `send_all`, for an open file or pipe. A line has its earliest possible time."""
-        arrivals, exchange = (
-            Arrivals(descriptor, time.time()),
-            _Exchange(urgent, expires_in, confirm, self._timeout),
-        )
-        reads = whole_lines(descriptor, lambda: arrivals.count(os.read(descriptor, READ_BYTES)))
-        failure = None
+        source, exchange = Input(descriptor), _Exchange(urgent, expires_in, confirm, self._timeout)
+        is_piece = exchange.begins_inside_a_line = source.open(time.time())
+        arrivals, reads, failure = source.arrivals, whole_lines(descriptor, source.read), None
         with self._connect() as (connection, _):
             while True:
                 yield from exchange.step(connection, descriptor)
@@ -100,7 +97,10 @@ class NodeClient:
                 if exchange.has_room and select.select([descriptor], [], [], 0)[0]:
                     try:
                         for line in next(reads):
-                            exchange.waiting.append((decode(line), arrivals.of_next_line()))
+                            exchange.waiting.append(
+                                (line if is_piece else decode(line), arrivals.of_next_line())
+                            )
+                            is_piece = False
                     except (StopIteration, InputError) as end:
                         failure = end if isinstance(end, InputError) else None
                         break
@@ -166,7 +166,7 @@ class _Exchange:
         self._lines, self._requests, self._unconfirmed = lines, 0, 0
         self._unanswered: dict[int, tuple[int, bytes]] = {}  # lines and payloads, by request
         self._unwritten, self._unread = bytearray(), bytearray()
-        self._silent_seconds = 0.0
+        self._silent_seconds, self.begins_inside_a_line = 0.0, False
 
     @property
     def is_busy(self) -> bool:
@@ -214,6 +214,10 @@ class _Exchange:
             payload, made = self.waiting.popleft()
             self._lines += 1
             try:
+                if self.begins_inside_a_line and self._lines == 1:
+                    raise InputError(PIECE)
+                if made is None and self._expires_in is not None:
+                    raise InputError(UNDATED)
                 request = _send(payload, self._urgent, self._expires_in, self._confirm, made)
             except InputError as error:
                 yield Refused(self._lines, str(error))

@@ -1,9 +1,12 @@
 """A process's input, and whether an earlier incarnation left off in the middle of one of its lines.
 
-A pipe or an open file may outlive the node, and what has been read is gone. The rest of a line is no line.
+A pipe or an open file may outlive its reader, and what has been read is gone. The rest of a line is no line.
+So a reader tags the open pipe itself, with the number of the signal that nobody asks it to send. A pipe that
+is opened anew has no tag, so a node also keeps a mark in its folder.
 
 A FIFO loses its bytes once every process has closed it, and its next line is then whole. Its name does not
-show that, but its capacity does, which goes back to the default. So the node keeps a FIFO wider than that.
+show that, but its capacity does, which goes back to the default. So the node keeps a FIFO wider than that,
+and a reader without a folder does while it is inside a line.
 """
 
 import codecs
@@ -11,6 +14,7 @@ import fcntl
 import os
 import re
 import select
+import signal
 import stat
 import termios
 import threading
@@ -29,8 +33,12 @@ from rbfoundry.core.errors import InputError
 MAX_LINE_BYTES = 2 * MAX_PAYLOAD  # longer ones are cut, and are still too long in base64
 LOOK_SECONDS = 0.05  # between two looks at an idle input. A line may count as this much older than it is.
 READ_BYTES = 64 << 10
+PIECE = "this may be only the end of a line that an earlier run was reading when it stopped"
+UNDATED = "it has an expiry, and was written at an unknown time before this run started"
 
 _DEFAULT_CAPACITY = 16 * os.sysconf("SC_PAGESIZE")
+_INSIDE_CAPACITY = 2 * _DEFAULT_CAPACITY
+_INSIDE, _BETWEEN = signal.SIGURG, signal.SIGIO
 _WIDENED = b"widened"
 _CLOSE_SECONDS = 1.0  # A read blocks only if another process shares the input.
 
@@ -101,37 +109,51 @@ class Input:
     It need not outlast a boot. One thread opens and reads, and another closes.
     """
 
-    def __init__(self, descriptor: int, mark: Path, *, is_timed: bool = False) -> None:
+    def __init__(self, descriptor: int, mark: Path | None = None, *, is_timed: bool = False) -> None:
         self._look_seconds = LOOK_SECONDS if is_timed else None
         self._descriptor, self._path, self._mark, self._pipe = descriptor, mark, -1, b""
         self._reading = threading.Lock()
         self._is_inside_a_line = self._is_closed = self._is_named = False
         self.arrivals = Arrivals(descriptor, None)
 
-    def open(self) -> bool:
-        """Returns whether the input may begin inside a line."""
+    def open(self, began: float | None = None) -> bool:
+        """Returns whether the input may begin inside a line.
+
+        `began` is the time of what a file, socket or terminal holds already, if this is its first reader.
+        """
         os.read(self._descriptor, 0)  # `select` would wait for ever on one that is open only for writing
-        status = os.fstat(self._descriptor)
-        if stat.S_ISREG(status.st_mode):
-            offset = os.lseek(self._descriptor, 0, os.SEEK_CUR)
-            return offset > 0 and os.pread(self._descriptor, 1, offset - 1) != b"\n"
-        if stat.S_ISFIFO(status.st_mode) or stat.S_ISSOCK(status.st_mode):
-            try:
-                self._pipe = name_of_pipe(self._descriptor)
-                self._mark = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600)
-                marked = os.pread(self._mark, MARK_BYTES, 0).rstrip(b" ")
-                is_new = os.pread(self._mark, MARK_BYTES, MARK_BYTES).rstrip(b" ") != self._pipe
-                os.pwrite(self._mark, marked.ljust(MARK_BYTES) + self._pipe.ljust(MARK_BYTES), 0)
-            except OSError as error:
-                raise MarkFailed(error) from error
-            self._is_named = is_named_pipe(self._descriptor)
-            if is_new and stat.S_ISFIFO(status.st_mode) and not self._is_named:
+        status, is_inside = os.fstat(self._descriptor), False
+        if stat.S_ISREG(status.st_mode) and (offset := os.lseek(self._descriptor, 0, os.SEEK_CUR)):
+            began, is_inside = None, os.pread(self._descriptor, 1, offset - 1) != b"\n"
+        elif stat.S_ISFIFO(status.st_mode) or stat.S_ISSOCK(status.st_mode):
+            self._pipe, self._is_named = name_of_pipe(self._descriptor), is_named_pipe(self._descriptor)
+            tag = fcntl.fcntl(self._descriptor, fcntl.F_GETSIG)
+            is_new, is_inside = self._open_mark()
+            is_inside |= tag == _INSIDE
+            if tag or self._is_named or not is_new:
+                began = None
+            elif stat.S_ISFIFO(status.st_mode):
                 self.arrivals = Arrivals(self._descriptor, status.st_atime)  # when an unread pipe was made
-            is_inside = marked == self._pipe or (marked == self._pipe + _WIDENED and self._is_wide())
-            self._widen()
+                return is_inside
             self._note(is_inside)
-            return is_inside
-        return False
+        self.arrivals = Arrivals(self._descriptor, began)
+        return is_inside
+
+    def _open_mark(self) -> tuple[bool, bool]:
+        """Whether the pipe is new to the mark, and whether it may have been left inside a line."""
+        if self._path is None:
+            return True, self._is_named and self._capacity() == _INSIDE_CAPACITY
+        try:
+            self._mark = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600)
+            marked, last = (os.pread(self._mark, MARK_BYTES, at).rstrip(b" ") for at in (0, MARK_BYTES))
+            if self._is_named and not last and self._capacity() == WIDE_PIPE_BYTES:
+                marked = marked or self._pipe + _WIDENED  # by a node whose folder has been lost
+            os.pwrite(self._mark, marked.ljust(MARK_BYTES) + self._pipe.ljust(MARK_BYTES), 0)
+        except OSError as error:
+            raise MarkFailed(error) from error
+        is_inside = marked == self._pipe or (marked == self._pipe + _WIDENED and self._is_wide())
+        self._widen()
+        return last != self._pipe, is_inside
 
     def read(self) -> bytes:
         """Some bytes, or none at the end. Raises CancelledError once it is closed."""
@@ -164,8 +186,11 @@ class Input:
         self._note(self._is_inside_a_line)
         return data
 
+    def _capacity(self) -> int:
+        return fcntl.fcntl(self._descriptor, fcntl.F_GETPIPE_SZ)
+
     def _is_wide(self) -> bool:
-        return fcntl.fcntl(self._descriptor, fcntl.F_GETPIPE_SZ) != _DEFAULT_CAPACITY
+        return self._capacity() != _DEFAULT_CAPACITY
 
     def _widen(self) -> bool:
         """Returns whether the input is a FIFO that can be told from one that was opened anew."""
@@ -175,8 +200,14 @@ class Input:
         return self._is_named and self._is_wide()
 
     def _note(self, is_inside_a_line: bool) -> None:
+        if self._pipe:
+            fcntl.fcntl(self._descriptor, fcntl.F_SETSIG, _INSIDE if is_inside_a_line else _BETWEEN)
+        if self._is_named and self._path is None:
+            with suppress(OSError):  # It holds too much, so the next reader refuses a line needlessly.
+                capacity = _INSIDE_CAPACITY if is_inside_a_line else _DEFAULT_CAPACITY
+                fcntl.fcntl(self._descriptor, fcntl.F_SETPIPE_SZ, capacity)
         try:
-            if self._pipe:
+            if self._mark >= 0:
                 mark = self._pipe + _WIDENED * self._widen() if is_inside_a_line else b""
                 os.pwrite(self._mark, mark.ljust(MARK_BYTES), 0)
         except OSError as error:

@@ -10,7 +10,15 @@ from contextlib import suppress
 from rbfoundry.controller.config import MAX_PAYLOAD
 from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.feed import Feed, Marks
-from rbfoundry.controller.input import MAX_LINE_BYTES, Input, MarkFailed, TornLine, whole_lines
+from rbfoundry.controller.input import (
+    MAX_LINE_BYTES,
+    PIECE,
+    UNDATED,
+    Input,
+    MarkFailed,
+    TornLine,
+    whole_lines,
+)
 from rbfoundry.controller.messages import Accepted, Answer, Refused, Verdict
 from rbfoundry.controller.printer import Printer
 from rbfoundry.core.errors import InputError
@@ -119,9 +127,7 @@ class Intake:
     def _take_line(self, line: bytes) -> None:
         written = self._input.arrivals.of_next_line()
         if self._begins_inside_a_line and not self._feed.lines:
-            self._feed.refuse(
-                "this may be only the end of a line that the node was reading when it last stopped"
-            )
+            self._feed.refuse(PIECE)
         elif len(line) >= MAX_LINE_BYTES - 1:
             self._feed.refuse(f"the line is too long: expected a payload of at most {MAX_PAYLOAD:,} bytes")
         else:
@@ -136,6 +142,6 @@ class Intake:
         if self._marks.expiry_of(payload) is None:
             self._feed.add(payload, False, None, self._confirm)
         elif written is None:
-            self._feed.refuse("it has an expiry, and was written at an unknown time before the node started")
+            self._feed.refuse(UNDATED)
         else:
             self._feed.add(payload, False, None, self._confirm, round(written * 1e9))

@@ -1,0 +1,86 @@
+"""An input outlives its reader, and the next reader has no folder that tells where the first left off."""
+
+import os
+import socket
+import time
+from asyncio import to_thread
+from contextlib import closing
+
+import pytest
+
+from rbfoundry.controller.input import Input, is_named_pipe
+from rbfoundry.controller.messages import Accepted, Refused
+from tests.controller.runtime.pair import Pair
+
+
+@pytest.fixture(params=["pipe", "socket", "fifo", "file"])
+def ends(request, tmp_path):
+    """What gives each reader its descriptor, and the writer's."""
+    path = tmp_path / "input"
+    if request.param == "fifo":
+        os.mkfifo(path)
+        opened = [os.open(path, os.O_RDWR)]
+    elif request.param == "file":
+        opened = [os.open(path, os.O_WRONLY | os.O_CREAT), os.open(path, os.O_RDONLY)]
+    else:
+        opened = (
+            [*reversed(os.pipe())] if request.param == "pipe" else [s.detach() for s in socket.socketpair()]
+        )
+
+    def reading():
+        if request.param == "fifo":
+            opened.append(os.open(path, os.O_RDONLY))
+        return opened[-1]
+
+    yield reading, opened[0]
+    for descriptor in opened:
+        os.close(descriptor)
+
+
+async def answers(pair, descriptor, count, **options):
+    with closing(pair.client.send_lines(descriptor, **options)) as stream:
+        return [type(await to_thread(next, stream)) for _ in range(count)]
+
+
+@pytest.mark.parametrize("begun", [b"", b"set feeder"])
+def test_a_node_on_another_folder_knows_a_begun_line(tmp_path, ends, begun):
+    reading, writing = ends
+    os.write(writing, b"one\n" + begun)
+    assert not (first := Input(reading(), tmp_path / "lost")).open()
+    first.read()
+    assert Input(reading(), tmp_path / "empty").open() == bool(begun or is_named_pipe(writing))
+
+
+@pytest.mark.parametrize("begun", [b"", b"set feeder"])
+async def test_a_second_send_refuses_only_the_rest_of_a_begun_line(tmp_path, ends, begun):
+    reading, writing = ends
+    async with Pair(tmp_path) as pair:
+        await pair.serve("--first-start")
+        os.write(writing, b"one\n" + begun)
+        assert await answers(pair, reading(), 1) == [Accepted]
+        os.write(writing, b"7=open\nthree\n")
+        assert await answers(pair, reading(), 2) == [Refused if begun else Accepted, Accepted]
+
+
+async def test_a_command_that_has_waited_for_a_second_send_is_not_fresh(tmp_path, ends):
+    reading, writing = ends
+    async with Pair(tmp_path) as pair:
+        await pair.serve("--first-start")
+        os.write(writing, b"one\n")
+        assert await answers(pair, reading(), 1) == [Accepted]
+        os.write(writing, b"stale\n")
+        with closing(pair.client.send_lines(reading(), expires_in=60)) as stream:
+            assert isinstance(await to_thread(next, stream), Refused)
+            os.write(writing, b"fresh\n")
+            assert isinstance(await to_thread(next, stream), Accepted)
+
+
+def test_a_line_in_a_pipe_that_nobody_has_read_is_as_old_as_the_pipe():
+    reading, writing = os.pipe()
+    os.write(writing, b"pulse\n")
+    written = time.time()
+    for _ in range(2):
+        (source := Input(reading)).open(time.time() + 1)
+    source.read()
+    assert source.arrivals.of_next_line() <= written
+    os.close(reading), os.close(writing)
