@@ -65,6 +65,8 @@ class Network(rig.Group):
         full = {*map(frozenset, itertools.combinations(members, 2))}
         pairs = full if links == "all" else pairs_of(members, links)
         if links == "all":
+            if self.links == "all":  # a removed member can also reach the new ones
+                self.wires |= {*map(frozenset, itertools.combinations({*members, *self.members}, 2))}
             await super().certify(members, fault, *more)
         else:
             stem = self._bundles.setdefault((*members, fault, links), f"net-{len(self._bundles)}")
@@ -84,7 +86,9 @@ class Network(rig.Group):
         links = (
             f"{{ between = {sorted(pair)}, price = 10, delay = 5 }}" for pair in sorted(map(sorted, pairs))
         )
-        sites = (f"{site} = {[m for m in members if m[0] == site]}" for site in {m[0]: 0 for m in members})
+        sites = (
+            f"site-{site} = {[m for m in members if m[0] == site]}" for site in {m[0]: 0 for m in members}
+        )
         lines = ["lan = { price = 1, delay = 1 }", f"links = [{', '.join(links)}]", "[sites]", *sites]
         (self.folder / f"{stem}.toml").write_text("\n".join(lines))
         where = f"--network {stem}.toml --fault {fault}"

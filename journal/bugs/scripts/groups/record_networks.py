@@ -24,6 +24,7 @@ parser.add_argument("--light", default="kill,term,pause,cut,slow,clock,power", h
 parser.add_argument("--heavy", default="wipe,old,replace,rekey,close,site,turn,resize")
 parser.add_argument("--lose", type=int, default=1, help="how many folders of neighbours a wipe takes at once")
 parser.add_argument("--earlier", help="the command of release 0.6.0, which takes the first steps")
+parser.add_argument("--stale", action="store_true", help="only one old member gets each epoch's files")
 O = parser.parse_args()  # noqa: E741
 dice, numbers = random.Random(O.seed), itertools.count()
 sent, logs, losses, broken, done = {}, defaultdict(list), defaultdict(list), Counter(), Counter()
@@ -189,15 +190,25 @@ async def change(g, kind, name):
     elif kind == "shape":
         O.shape = "ring" if O.shape == "all" else "all"
     more = {"rekey": ["--new-key", name], "close": ["--close"]}.get(kind, [])
+    if kind == "move":
+        address = g._relays.pop(name)
+        more = [f"{name}=127.0.0.1:{await g._relay('*', name)}"]
     try:
         await g.certify(members, None, *more, links=links_of(members))
     except rig.CannotRun as error:
         return g.say("refused:", error)
     leaving.update({name} if kind == "rekey" else {*before} - {*members})
     g.say("epoch", g.epoch, *members)
-    await g.give_files([m for m in members if m not in leaving], reload=False)
-    async with hold(told := dice.choice([m for m in before if m not in leaving])):
+    told = dice.choice([m for m in before if m not in leaving])
+    await g.give_files({*members} - leaving - ({*before} - {told} if O.stale else set()), reload=False)
+    async with hold(told):
         g.tell(told, signal.SIGHUP)
+        await asyncio.sleep(0.5 * O.stale)
+    if kind == "move":
+        async with hold(name):
+            await g.stop(name, signal.SIGTERM)
+            address.close()
+            await g.start(name)
     for new in (m for m in members if m not in before):
         async with hold(new):
             install(g, new)
