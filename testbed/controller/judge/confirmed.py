@@ -5,6 +5,7 @@ A line is let off only where no protocol could do better. Each such case says wh
 
 from itertools import combinations
 
+from testbed.controller.judge.clocks import has_lost_time
 from testbed.controller.judge.record import DELIVERY, MISSED, Violation
 
 
@@ -46,6 +47,7 @@ def order_across_folders(record):
 
     The later one is a risk if it is never confirmed and could not wait. The earlier one is a risk if it was
     never confirmed, and was signed where a quorum may all fail, so that no other disk need know of it.
+    So it is if its run had met too few of an earlier group, to which the later run has gone back.
     Neither run then sees the other, and only their clocks say which came first.
     """
     for member, earlier, later, losses in _outranked(record):
@@ -54,9 +56,12 @@ def order_across_folders(record):
         terms = [record.certificates[record.batches[each.line.batch].place[0]] for each in (earlier, later)]
         hurried = later.confirmed_at is None and _could_not_wait(record, member, losses[-1], earlier, later)
         traceless = earlier.confirmed_at is None and not terms[0].faults.quorums_survive(terms[0].roster)
+        if earlier.confirmed_at is None and losses[-1].known < terms[0].number > terms[1].number:
+            met = {member, *record.programs[member].incarnations[earlier.incarnation].timed}
+            traceless |= not terms[1].faults.is_lasting(terms[1].roster, met)
         first = min(each.number for each in terms)
         unknowable = hurried or traceless or not within_the_models(record, first, earlier.at)
-        if not (record.has_lost_time(member) and unknowable):
+        if not (unknowable and has_lost_time(record, member, earlier, later)):
             raise _older_wins(record, earlier, later, "across a lost folder")
 
 
@@ -80,7 +85,10 @@ def _could_not_wait(record, member, start, earlier, later):
 
 
 def confirmed_in_order(record):
-    """Confirmed lines of one lane come in the order in which they were sent, whatever was lost between."""
+    """Confirmed lines of one lane come in the order in which they were sent, whatever was lost between.
+
+    The later one may be of an earlier certificate, to which members went back. Its model counts too.
+    """
     ranks, latest = {sent.line: rank for rank, (_, sent, _) in enumerate(_confirmed(record))}, {}
     for member, event, batch in record.lines():
         if event.kind == DELIVERY and event.line in ranks:
@@ -88,7 +96,7 @@ def confirmed_in_order(record):
             if ranks[event.line] >= ranks[later.line]:
                 latest[member, batch.lane] = event
             elif not record.programs[member].lost_between(later.at, event.at) and within_the_models(
-                record, batch.place[0], batch.at
+                record, min(batch.place[0], record.batches[later.line.batch].place[0]), batch.at
             ):
                 text = f"{member} got {record.tell(event.line)} after {record.tell(later.line)}"
                 raise Violation("confirmed and reversed", text)
@@ -107,25 +115,12 @@ def within_the_models(record, number, since, down=()):
         if (roster, terms.faults) == (set(newest.roster), newest.faults):
             faulty = set()
         else:
-            until = min((at for at in record.reunions if at > max(following.at, since)), default=record.now)
+            until = record.next_reunion(max(following.at, since))
             lost = (member for member in roster if record.programs[member].lost_between(since, until))
             faulty = {*lost, *down} & roster
         if not terms.faults.allow(record.liars & roster, faulty):
             return False
     return True
-
-
-def _is_gone(record, member, batch):
-    """Whether it is down, or is a removed member that the batch's closing has rightly given up.
-
-    A closing is the operator's word that the removed members have stopped. If one has not, the others must
-    still see that they need it. They cannot if a holder runs on an old image, which looks like a restart.
-    """
-    program, removal, closed_at = record.programs[member], record.removal(member), record.closed_at(batch)
-    if record.is_lost(member) or not (removal and removal.at <= closed_at <= record.now):
-        return record.is_lost(member)
-    losses = (loss for peer, each in record.honest() if record.has_had(peer, batch) for loss in each.losses())
-    return program.was_down(closed_at) or any(batch.at <= x.at <= closed_at and not x.empty for x in losses)
 
 
 def _lacking(record, correct):
@@ -139,7 +134,7 @@ def _lacking(record, correct):
         ]
         if not members:
             continue
-        down = [member for member in record.programs if _is_gone(record, member, batch)]
+        down = list(filter(record.is_lost, record.programs))
         if within_the_models(record, batch.place[0], batch.at, down):
             for member in members:
                 yield member, batch, f"{member} lacks {record.tell(sent.line)}, which {origin} confirmed"
@@ -187,7 +182,10 @@ def confirmed_is_counted(record, correct):
 
 
 def confirmed_comes_once(record):
-    """A line that was confirmed before a member lost its folder is no `delivery` there a second time."""
+    """A line that was confirmed before a member lost its folder is no `delivery` there a second time.
+
+    If its origin has gone back to an earlier certificate, only that one's model tells it whom to ask.
+    """
     confirmed = {sent.line: sent for _, sent, _ in _confirmed(record)}
     seen = {}
     for member, event, batch in record.lines():
@@ -196,7 +194,11 @@ def confirmed_comes_once(record):
         if earlier and sent and event.kind == DELIVERY:
             since = record.programs[member].incarnations[earlier.incarnation + 1 : event.incarnation + 1]
             could_know = all(sent.confirmed_at < each.at for each in since)
-            if could_know and within_the_models(record, batch.place[0], batch.at):
+            starts = (
+                each for each in record.programs[batch.origin].losses() if batch.at < each.at < event.at
+            )
+            first = min([batch.place[0], *(each.known for each in starts)])
+            if could_know and within_the_models(record, first, batch.at):
                 raise Violation(
                     "confirmed twice", f"{record.tell(event.line)} is a second delivery at {member}"
                 )
