@@ -39,18 +39,7 @@ USEFUL = {
 }
 AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.ImportedPiece}
 STILL_FAIL = {
-    (simulate, 342): "new members wait for a removed one that has handed over",
-    (hardship.simulate, 128): "the same",
-    (simulate, 490000232): "not traced: a member stays behind",
     (hardship.simulate, 490000440): "not traced: a line is given up needlessly",
-    (outages.simulate, 490001692): "not traced: a line stays unconfirmed",
-    (outages.simulate, 490002990): "not traced: a line stays unconfirmed",
-    (outages.simulate, 362000115): "not traced: a member stays behind",
-    (outages.simulate, 8810510): "not traced: a member stays behind",
-    (outages.simulate, 362000165): "not traced: a line stays unconfirmed",
-    (simulate, 8810714): "not traced: a line stays unconfirmed",
-    (hardship.simulate, 371001482): "confirming waits for removed members, of which one lies",
-    (hardship.simulate, 351000122): "too few are left of those that heard removed members hand over",
 }
 
 
@@ -98,6 +87,18 @@ def test_a_hard_seed_that_once_failed(seed):
 )
 def test_no_member_waits_at_a_hole_for_what_a_peer_has_delivered(run, seed):
     assert run(seed)
+
+
+@pytest.mark.parametrize(
+    ("run", "seed"),
+    [
+        *((simulate, seed) for seed in (342, 8810714, 490000232)),
+        *((hardship.simulate, seed) for seed in (128, 351000122, 371001482)),
+        *((outages.simulate, seed) for seed in (8810510, 362000115, 362000165, 490001692, 490002990)),
+    ],
+)
+def test_nobody_waits_for_a_removed_member_that_has_handed_over(run, seed):
+    assert run(seed)["`Will` sent"]
 
 
 @pytest.mark.parametrize("seed", [331001922, 361001288])
