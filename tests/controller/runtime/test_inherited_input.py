@@ -46,7 +46,8 @@ async def answers(pair, descriptor, count, **options):
 def test_a_node_on_another_folder_knows_a_begun_line(tmp_path, ends, begun):
     reading, writing = ends
     os.write(writing, b"one\n" + begun)
-    assert not (first := Input(reading(), tmp_path / "lost")).open()
+    first = Input(reading(), tmp_path / "lost")
+    assert not first.open()
     first.read()
     assert Input(reading(), tmp_path / "empty").open() == bool(begun or is_named_pipe(writing))
 
