@@ -72,4 +72,5 @@ def scenario(fleet):
     return wrong
 
 
-main(scenario)
+if __name__ == "__main__":
+    main(scenario)

@@ -1,0 +1,12 @@
+# After an upgrade, a member that is behind calls a correct one a liar
+
+Status: open
+
+Rank 2. Found by the testing of upgrades, on real processes. `scripts/tools/folders_walk.py --abrupt` showed it with four members of 0.3.0, and `scripts/tools/upgrade_blames_correct_member.py` repeats it with 0.5.0 as `RBF_OLD`.
+
+**How it showed.** Two members had stopped before the rest, at different points. At the first start of today's release, `a` says that "b has sent a broadcast that no earlier release can have delivered, and is ignored until the next epoch", and its `faults_left` falls by one.
+That happened in three of seven starts, and in none of eight with only one member behind.
+
+**Promise.** `liar` means that a member sent what no correct one can. A member that was behind gets the old history from its peers.
+
+**Cause.** By the code, `Imported.on_ask` works out the page after a cursor twice, for the list and for the payloads. If the server fetches more of an earlier lane in between, the second page is that lane's. `on_piece` then finds another origin than was listed, and raises `Malformed`.
