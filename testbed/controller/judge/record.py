@@ -110,6 +110,7 @@ class Incarnation:
     at: float
     after: int | None = None
     clock_error: float = 0
+    known: float = inf  # the newest certificate that it then had in its files, or ran
     first_start: bool = False  # and enough peers have answered to deny it
     was_told_first: bool = False
     kept_until: float | None = None  # if its folder was lost: when the copy was made, or -1 for an empty one
@@ -123,6 +124,7 @@ class Incarnation:
     # By lane: when it had its origin's word on disk. By lane and run, if that was not yet informed.
     met: dict[tuple, float] = field(default_factory=dict)
     heard: dict[str, float] = field(default_factory=dict)  # by peer: when its first status came
+    timed: dict[str, float] = field(default_factory=dict)  # by peer: when it first showed its clock
 
 
 @dataclass
