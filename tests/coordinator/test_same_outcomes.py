@@ -11,6 +11,7 @@ from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.origins import submission
 from rbfoundry.catalog.records import LiveJob, PlanJob, ProveJob, ReproveJob, ResizeJob
+from rbfoundry.coordinator.search import Phase
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.cost import cost
 from rbfoundry.language.parse import parse
@@ -96,7 +97,7 @@ def outcome(request, factor):
 
 
 @cache
-def outcomes(seed, *troubles):
+def outcomes(seed, *troubles, in_runs=False):
     """Of each question when it closed, which must still hold once all is calm."""
     world, questions, random, said = Busy(), Random(seed), Random(f"{seed} {troubles}"), {}
     for name in (f"r{number}" for number in range(QUESTIONS)):
@@ -106,9 +107,13 @@ def outcomes(seed, *troubles):
             submission(name, "ada", asked) if asked.is_on_network else c.Submit(name, "ada", asked, None)
         )
         moments = {random.randrange(*span) for span in pairwise((0, 1, 5, 9, 24)) if random.random() < 0.5}
+        is_due = in_runs
         for tick in range(600):
             if world.request(name).closed:
                 break
+            waiting = world.scheduler.searches.requests.get(name)
+            if is_due and waiting and waiting.phase is Phase.CONFIRMING:
+                moments, is_due = moments | {tick}, False
             if tick in moments and (kinds := [one for one in troubles if one != "tariff"]):
                 world.strike(random.choice(kinds))
             world.run(TICK)
@@ -118,8 +123,13 @@ def outcomes(seed, *troubles):
     return list(said.values())
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", [*range(12), 66, 75, 84])
 def test_no_question_loses_its_outcome(seed):
     kinds = "failover", "restart", "restore", "tariff"
     for troubles in *((kind,) for kind in kinds), kinds:
         assert outcomes(seed, *troubles) == outcomes(seed), troubles
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_nor_if_each_also_meets_trouble_in_its_live_run(seed):
+    assert outcomes(seed, "failover", "restart", "restore", in_runs=True) == outcomes(seed)

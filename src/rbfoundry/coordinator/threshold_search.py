@@ -4,8 +4,9 @@ A request waits for four things in turn, and `assess` finds out where each stand
 
 1. Search, until its front is optimal, its own `--time` is up, or its time limit is over (time_limits.py).
 2. The proofs of the candidates that it is owed. It waits however long they take for one that would be its
-   only protocol. So it does for one that fits, was found in its time and needs no shards. Any other is
-   allowed so much computing, and time in the queue for a worker is none.
+   only protocol. So it does for one that was found in its time and needs no shards, if that fits, or if
+   nothing fits and the search has checked it. Any other is allowed so much computing, and time in the
+   queue for a worker is none.
 3. The protocols of other sizes that might do better, each resized and proved.
 4. The live run of its winner.
 """
@@ -216,9 +217,7 @@ class ThresholdSearch(Search[ThresholdWaiter]):
             question = waiter.record.question
             winner = self._winner(question)
             lefts = [(self._search_left(waiter, goal), goal) for goal in goals(question, self._best)]
-            again = self._lost.seconds_left(
-                question, question.admits, bool(winner), self.record.effort.seconds
-            )
+            again = self._left_for_lost(question, winner)
             lefts.append((again, question))
             resizes = [resize for resize in untried if question.admits(resize.messages, resize.steps)]
             if (left := max(seconds for seconds, _ in lefts)) > 0:
@@ -246,6 +245,12 @@ class ThresholdSearch(Search[ThresholdWaiter]):
                 )
             if waiter.phase is not Phase.READY and waiter.decided_at is not None:
                 needs.closing_since = min(needs.closing_since, waiter.decided_at)
+
+    def _left_for_lost(self, question: Question, winner: Proven | None) -> float:
+        """An answer without a winner names the nearest miss, so that is sought again too, for a while."""
+        searched = self.record.effort.seconds
+        fitting = self._lost.seconds_left(question, question.admits, bool(winner), searched)
+        return max(fitting, self._lost.seconds_left(question, lambda *costs: not winner, True, searched))
 
     def _note_unproven(self) -> None:
         proven = [(entry.messages, entry.steps) for entry in self.entries]
@@ -368,7 +373,7 @@ class ThresholdSearch(Search[ThresholdWaiter]):
                 slight = winner is not None and _gain(question, entry, winner) <= SLIGHT_GAIN
                 return waited < grace and not (slight and grace == timing.SLIGHT_GRACE)
             has_turn = one.checked or one.resized or one.held or entry in in_line
-            is_due = fits and waiter.searched and not one.large
+            is_due = (fits or (winner is None and one.checked)) and waiter.searched and not one.large
             return has_turn and (is_due or one.computed_since(waiter.in_time.get(entry, {})) < grace)
 
         return [one.entry for one in self.candidates if one.owed and is_awaited(one)]
