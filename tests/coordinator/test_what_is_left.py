@@ -1,11 +1,14 @@
 """Audits across a withdrawal, ids that several engineers use, and cells that no request may have."""
 
+from contextlib import nullcontext
+
 import pytest
 from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.records import AuditJob
+from rbfoundry.catalog.records import AuditJob, task_id
+from rbfoundry.catalog.runs import live_job_id
 from rbfoundry.core.model import Model
 from rbfoundry.ledger.application import Rejected
 from rbfoundry.net.messages import JobReport
@@ -85,3 +88,16 @@ def test_the_atlas_has_no_cell_for_uniform_against_liars_alone():
         frozenset(faults),
         frozenset(faults[1:]),
     }
+
+
+@pytest.mark.parametrize(("seconds", "waits"), [(None, True), (1, True), (600, False)])
+def test_the_live_run_of_a_protocol_is_not_cancelled_while_a_request_waits_for_it(seconds, waits):
+    (world := World(4)).offer(piece := evidence("bracha"))
+    world.submit("quick", seconds=0)
+    world.submit("patient", seconds=seconds)
+    world.run(30)
+    assert ("patient" in world.overview().confirming) == waits
+    cancel = c.CancelTask(task_id(run := live_job_id(piece.verdict.key)), OLGA, run)
+    with pytest.raises(Rejected, match="request patient is waiting") if waits else nullcontext():
+        world.do(cancel)
+    assert any(job.id == run for job in world.jobs) == waits

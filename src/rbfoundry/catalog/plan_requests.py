@@ -25,6 +25,7 @@ ATLAS_PAGE = 16
 NETWORKS = "networks/"
 """The `after` that asks the atlas for its networks alone."""
 RETRACTED = "a plan of this answer has since been disputed or withdrawn, or awaits a new proof: ask again"
+_UNSAFE = "The installed plan from {} has no proof under these faults, and may be unsafe."
 
 
 def begun(tables: Tables, origins: Origins) -> Origins:
@@ -60,12 +61,6 @@ def answered(tables: Tables, record: RequestRecord) -> RequestRecord:
     plan_runs.order(tables, record)
     if origins := record.origins:
         gains = history.of_plans(tables, record, origins) if record.effort.seconds else ()
-        unproven = (
-            f"The installed plan from {one.name} has no proof under these faults, and may be unsafe."
-            for one in origins.each
-            if one.installed and not plans.proof_of(tables, one.installed[0])
-        )
-        origins = replace(origins, warnings=(*origins.warnings, *unproven))
         given_up = (why for name in origins.by_problem() for why in problems.load(tables, name).given_up)
         record = replace(record, origins=origins, history=gains, given_up=tuple(dict.fromkeys(given_up)))
         starts.note_shown(tables, origins, is_new=True)
@@ -170,11 +165,21 @@ def view(tables: Tables, record: RequestRecord, origins: Origins) -> api.Request
         plans=tuple(shown),
         unserved=unserved,
         lower_bounds={one.name: one.lower_bound for one in origins.each},
-        warnings=origins.warnings,
+        warnings=_warnings(tables, record, origins),
         fronts=_fronts(tables, record, as_closed=record.closed),
         offers=record.offers,
         history=history.of_plans(tables, record, origins),
     )
+
+
+def _warnings(tables: Tables, record: RequestRecord, origins: Origins) -> tuple[str, ...]:
+    """An installed plan's proof may fall and come back. Release 0.6.0 saved that warning with the answer."""
+    is_answered = record.closed and record.outcome != "impossible"
+    about = {
+        _UNSAFE.format(one.name): one.installed[0] for one in origins.each if one.installed and is_answered
+    }
+    unproven = (warning for warning, digest in about.items() if not plans.proof_of(tables, digest))
+    return *(warning for warning in origins.warnings if warning not in about), *unproven
 
 
 def _fronts(tables: Tables, record: RequestRecord, as_closed: bool = False) -> tuple[api.PlanFront, ...]:

@@ -22,6 +22,7 @@ from rbfoundry.catalog.preferences import goals, winner_of
 from rbfoundry.catalog.records import (
     BACKGROUND_AUDIT,
     Indexed,
+    LiveJob,
     OffersJob,
     RequestRecord,
     SearchRecord,
@@ -29,7 +30,7 @@ from rbfoundry.catalog.records import (
     other_sizes,
     task_id,
 )
-from rbfoundry.catalog.resizing import untried
+from rbfoundry.catalog.resizing import bounds, untried
 from rbfoundry.catalog.tables import EVERYONE, Tables, place
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem
@@ -220,6 +221,24 @@ class Requests:
         if record.offers_job:
             jobs.dequeue(self._tables, record.offers_job)
         return self._close(replace(record, reason="the request was cancelled"), "cancelled")
+
+    def waiting_for(self, job: LiveJob) -> str | None:
+        """An open request whose winner it runs, unless that one still has a `--time` to search for."""
+        for name, request_id in self._tables.open.items():
+            if f"/{job.model.n:02}/" not in name or job.model.fault not in name:
+                continue
+            question = (record := self._tables.requests[request_id]).question
+            entry, problem = self._winner(question), question.problem()
+            winner = (
+                entry and needs_live_run(question) and self._fronts.found(entry.digest, question.models())
+            )
+            if winner and any(proof.key == job.key for proof in winner.proofs):
+                costs = [(one.messages, one.steps) for one in self._admitted(question)]
+                is_optimal = all(one in costs for one in bounds(problem.thresholds) if question.admits(*one))
+                searched = self._search(problem).effort - record.searched
+                if is_optimal or searched.seconds >= (question.seconds or 0):
+                    return request_id
+        return None
 
     def _needs_no_search(self, question: api.Question, search: SearchRecord) -> bool:
         costs = [(entry.messages, entry.steps) for entry in self._admitted(question)]

@@ -109,6 +109,12 @@ class PlanWaiter(Waiter):
     def wants_speed(self) -> bool:
         return self.record.question.prefer == "fastest"
 
+    def owe_installed(self) -> None:
+        sources = {plan.ranks[0]: plan.source for plan in self.record.question.installed or ()}
+        owed = {(one.source, one.order) for one in self.installed}
+        own = ((sources[one.name], one.installed[1]) for one in self.origins if one.installed)
+        self.installed += [Candidate(*spelling, None, note=None) for spelling in own if spelling not in owed]
+
     def fits(self, *costs: int) -> bool:
         return self.limits.admit(Charges(*costs))
 
@@ -187,10 +193,7 @@ class PlanSearch(Search[PlanWaiter]):
             record, began, inherited, request, origins, question.limits, aim_of(question), pricing
         )
         self.waiters[record.id] = waiter
-        sources = {plan.ranks[0]: plan.source for plan in question.installed or ()}
-        waiter.installed = [
-            Candidate(sources[o.name], o.installed[1], None, note=None) for o in origins if o.installed
-        ]
+        waiter.owe_installed()
 
     def _pricing(self, record: RequestRecord, origins: list[Origin], again: str = "") -> PriceJob:
         question, nodes = record.question, record.origins.nodes if record.origins else ()
@@ -214,8 +217,9 @@ class PlanSearch(Search[PlanWaiter]):
     def learn(self, state: PlanState, generation: int) -> None:
         self.front = [(entry.charges, (source, entry.order)) for entry, source in state.front]
         self._offered = [(one.charges, one.arrival) for one, _ in state.front if one.digest in state.offered]
-        if self._is_known and generation != self.record.generation:  # The cheapest start may have gone.
+        if self._is_known and generation != self.record.generation:  # Any start may have gone.
             for waiter in self.waiters.values():
+                waiter.owe_installed()
                 self._price_again(waiter, generation, ())
         self.record = current(self.record if self._is_known else state.record, generation)
         if not self._is_known:  # If all that a search had found was lost unproven, it starts again.

@@ -214,6 +214,9 @@ class Scheduler:
         if report.setback:
             self.placing.hand_back(worker, job_id, report)
             return True
+        if isinstance(job, ProblemJob) and self.searches.is_outdated(report):
+            self.placing.take(worker, job_id)
+            return True
         if isinstance(job, ProblemJob):
             self.searches.reported(job, report)
         if report.done and isinstance(job, ProblemJob | AuditJob):

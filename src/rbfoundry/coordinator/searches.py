@@ -52,7 +52,7 @@ class Searches:
         self.effort_is_due = False
         """A find may answer a `--first` request, which its proof closes if the effort is saved by then."""
         self._backlog, self._shares = backlog, shares
-        self._version = self.generation = 0
+        self._version = self._doubted_at = self.generation = 0
         self._is_listing = False
         self._attempts: dict[str, int] = {}
         self._awaited: set[ProblemId] = set()
@@ -80,6 +80,8 @@ class Searches:
             yield
         is_doubted = changes.fresh or changes.generation != self.generation
         self.generation = changes.generation
+        if is_doubted:
+            self._doubted_at = self._version
         self.atlas.update(changes, is_doubted)
         for search in self.active.values() if is_doubted or changes.cancelled else ():
             if is_doubted and isinstance(search, PlanSearch):
@@ -192,6 +194,10 @@ class Searches:
         else:
             self._review_soon(search)
         return is_news
+
+    def is_outdated(self, report: JobReport) -> bool:
+        """Whether what its job saved may have fallen since. Its absence would then be taken for a failure."""
+        return report.done and not report.undecided and 0 < report.version < self._doubted_at
 
     def reported(self, job: ProblemJob, report: JobReport) -> None:
         if search := self.active.get(job.problem_id if isinstance(job, NetworkJob) else job.problem.id):

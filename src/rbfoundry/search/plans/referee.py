@@ -31,7 +31,7 @@ from rbfoundry.search.tidy import arranged
 _LEAST_HOLD, _HOLD_SHARE, _MOST_HOLD = 0.03, 0.02, 2.0  # seconds of search, and a share of its age
 _PLACEMENT_HOLD = 0.0003  # more for each placement, since the check takes that much longer
 _CHECK_SECONDS, _CHECK_STATES = 0.7, 2_000_000
-_MOST_STRETCH = 4  # of that time, on a busy machine
+_MOST_STRETCH = 4  # of that time, from one try to the next on a busy machine
 _MANY_PLACEMENTS = 1000  # with more, even a plain plan may need longer
 
 
@@ -127,10 +127,7 @@ class PlanReferee:
         is_first = any(self.cheapest(limits)[0] == math.inf for limits in improved)
         messages, steps = reckoned = cost(protocol, problem.adversary)
         check = partial(self._check, protocol, problem.adversary, max_states=_CHECK_STATES, cost=reckoned)
-        began, verdict = time.thread_time(), check(seconds=_CHECK_SECONDS)
-        stretch = _CHECK_SECONDS / max(time.thread_time() - began, _CHECK_SECONDS / _MOST_STRETCH)
-        if verdict.reason is Reason.TIME_LIMIT and stretch > 1.3:  # It had only a part of a core.
-            verdict = check(seconds=_CHECK_SECONDS * stretch)
+        verdict = _within_cpu_time(check)
         is_verified = verdict.outcome is Outcome.VERIFIED
         may_be_slow = is_first or not is_new or len(problem.adversary.placements) > _MANY_PLACEMENTS
         if verdict.outcome is Outcome.FAILED or steps is None or not (is_verified or may_be_slow):
@@ -147,6 +144,17 @@ class PlanReferee:
             for limits in self.targets
             if limits._replace(budget=None).admit(charged) and _rank(charged) < self.cheapest(limits)
         ]
+
+
+def _within_cpu_time(check: Callable[..., Verdict]) -> Verdict:
+    """The checker goes by the clock, so a try that had only a part of a core is followed by a longer one."""
+    seconds = _CHECK_SECONDS
+    while True:
+        began, verdict = time.thread_time(), check(seconds=seconds)
+        stretch = _CHECK_SECONDS / max(time.thread_time() - began, _CHECK_SECONDS / _MOST_STRETCH)
+        if verdict.reason is not Reason.TIME_LIMIT or stretch <= 1.3:
+            return verdict
+        seconds *= stretch
 
 
 def _rank(charged: Charges) -> tuple[float, float]:
