@@ -33,13 +33,14 @@ class Upgraded(Networked):
 
     def report(self, name, order):
         report = super().report(name, order)
-        is_held = self.is_late and isinstance(order.job, PlanJob | ProveJob)
-        return JobReport(order.handed, awaited=order.awaited) if is_held else report
+        if self.is_late and isinstance(order.job, PlanJob | ProveJob):
+            self.withdraw()  # The scheduler reads of the proof and the withdrawal at once, before the report.
+            return JobReport(order.handed, awaited=order.awaited)
+        return report
 
     def withdraw(self):
         self.build = None
         self.do(c.Withdraw("old", "olga"))
-        self.run(0)
         self.is_late = False
 
 
@@ -71,8 +72,6 @@ def test_it_keeps_a_find_whose_proof_is_saved_before_and_reported_after(on_netwo
         world.submit("r", seconds=1)
         world.run(0)
         world.find(committee(7, core=4))
-    world.run(2)
-    world.withdraw()
     world.run(20)
     assert world.request("r").answer.outcome == "found"
 

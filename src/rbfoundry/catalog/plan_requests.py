@@ -61,6 +61,8 @@ def answered(tables: Tables, record: RequestRecord) -> RequestRecord:
     plan_runs.order(tables, record)
     if origins := record.origins:
         gains = history.of_plans(tables, record, origins) if record.effort.seconds else ()
+        if tables.format < 7:
+            origins = replace(origins, warnings=_warnings(tables, origins))
         given_up = (why for name in origins.by_problem() for why in problems.load(tables, name).given_up)
         record = replace(record, origins=origins, history=gains, given_up=tuple(dict.fromkeys(given_up)))
         starts.note_shown(tables, origins, is_new=True)
@@ -165,19 +167,18 @@ def view(tables: Tables, record: RequestRecord, origins: Origins) -> api.Request
         plans=tuple(shown),
         unserved=unserved,
         lower_bounds={one.name: one.lower_bound for one in origins.each},
-        warnings=_warnings(tables, record, origins),
+        warnings=_warnings(tables, origins)
+        if record.closed and outcome != "impossible"
+        else origins.warnings,
         fronts=_fronts(tables, record, as_closed=record.closed),
         offers=record.offers,
         history=history.of_plans(tables, record, origins),
     )
 
 
-def _warnings(tables: Tables, record: RequestRecord, origins: Origins) -> tuple[str, ...]:
+def _warnings(tables: Tables, origins: Origins) -> tuple[str, ...]:
     """An installed plan's proof may fall and come back. Release 0.6.0 saved that warning with the answer."""
-    is_answered = record.closed and record.outcome != "impossible"
-    about = {
-        _UNSAFE.format(one.name): one.installed[0] for one in origins.each if one.installed and is_answered
-    }
+    about = {_UNSAFE.format(one.name): one.installed[0] for one in origins.each if one.installed}
     unproven = (warning for warning, digest in about.items() if not plans.proof_of(tables, digest))
     return *(warning for warning in origins.warnings if warning not in about), *unproven
 
