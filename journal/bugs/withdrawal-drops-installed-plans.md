@@ -1,6 +1,6 @@
 # A withdrawal makes an open request replace its installed plans, and call them unsafe
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the testing of the cluster.
 
@@ -11,3 +11,7 @@ The answer replaced six of nine installed plans by others of the same price. Of 
 
 **Cause.** `PlanSearch._prune` takes a plan out of `waiter.installed` once it is indexed, and only `join` fills that list. After `doubt`, the request is priced again, but its installed plans are not proved again in its turn.
 It closes while their repeated proofs wait behind the atlas's, and `plan_requests.answered` saves the warning with the answer.
+
+**Fix.** After any dispute, withdrawal or restore, an open request has its installed plans indexed again in its own turn. The warning is worked out at each read, so it comes and goes with the proof.
+
+**Tests.** tests/coordinator/test_open_in_doubt.py.

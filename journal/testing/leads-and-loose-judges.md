@@ -22,12 +22,4 @@ The testing of the fixes for 0.7.0 left these. None has been followed to its end
 
 ## Requests
 
-- After an upgrade from 0.3.0, `atlas` calls `byzantine:1,uniform` optimal, while the request says that it is not proved to be uniform.
-- An engineer's open audit keeps the ranges of a re-checker that has since been withdrawn.
-- An operator with an ended task cannot cancel another engineer's open task of that id.
 - No switch of the learner's guard has met a fault. The cluster's recorder cancels no tasks.
-
-## Fleet
-
-- `check-dossier` accepts a dossier of 0.6.0 whose live run had too few drills.
-- The report and the rollout give one set of plans two ids.
