@@ -1,6 +1,6 @@
 # After an upgrade, a member that is behind calls a correct one a liar
 
-Status: open
+Status: fixed
 
 Rank 2. Found by the testing of upgrades, on real processes. `scripts/tools/folders_walk.py --abrupt` showed it with four members of 0.3.0, and `scripts/tools/upgrade_blames_correct_member.py` repeats it with 0.5.0 as `RBF_OLD`.
 
@@ -10,3 +10,7 @@ That happened in three of seven starts, and in none of eight with only one membe
 **Promise.** `liar` means that a member sent what no correct one can. A member that was behind gets the old history from its peers.
 
 **Cause.** By the code, `Imported.on_ask` works out the page after a cursor twice, for the list and for the payloads. If the server fetches more of an earlier lane in between, the second page is that lane's. `on_piece` then finds another origin than was listed, and raises `Malformed`.
+
+**Fix.** The request for payloads names the lane that was listed. A page of another lane, which pruning can still cause, is no proof of a lie, and nothing is taken from it.
+
+**Test.** `test_a_peer_that_gets_an_earlier_lane_between_its_list_and_its_page_is_no_liar`.

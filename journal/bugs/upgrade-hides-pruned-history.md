@@ -1,6 +1,6 @@
 # What the peers pruned before an upgrade is never reported as missed
 
-Status: open
+Status: fixed
 
 Rank 2. Found in the testing of upgrades, by reading the code, and shown on real processes.
 
@@ -13,3 +13,9 @@ A program that asks for the settings again on `missed` is never told to.
 **Cause.** `Import.add` counts only the broadcasts that are still in the folder, so `imported_total`, which `HasImported` carries, leaves out those that the earlier release had pruned. The converted log knows their number, as its own first `Missed`.
 
 **Script.** `scripts/groups/upgrade_hides_pruned_history.py`, also with `--empty`.
+
+**Fix.** A member also tells how many the earlier release had pruned, and the last such id of each lane. A peer that lacks one of those ids, or began empty, counts the difference. Counts alone would raise false reports, since repeats used up positions.
+
+**Cost.** Two more fields on the wire. Release 0.1.0 kept no such ids, so its gaps are reported only to an empty folder. A folder that 0.6.0 converted has no count.
+
+**Test.** `test_what_the_peers_had_pruned_before_the_upgrade_is_reported_once`.

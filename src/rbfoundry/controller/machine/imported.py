@@ -68,6 +68,7 @@ class Imported:
         self._saved = rows.read_note(context.store, "levelling", _Saved, _Saved())
         self._readings: dict[Peer, _Reading] = {}
         self._asking: set[Link] = set()
+        self._gone: dict[bytes, int] = {}  # by key: how many more it had pruned, if this member lacks any
         self._leavers: set[Link] = set()
         self._pages: dict[Link, bytes] = {}  # the one that each is being sent
         self._announced = log.imported_total
@@ -79,8 +80,8 @@ class Imported:
 
     def on_common(self, link: Link) -> None:
         self._break_off(link)
-        if total := self._log.imported_total:
-            link.say(HasImported(total))
+        if self._log.imported_total:
+            link.say(self._log.imported_offer())
 
     def on_disconnect(self, link: Link) -> None:
         self._break_off(link)
@@ -120,6 +121,7 @@ class Imported:
 
     def on_total(self, link: Link, message: HasImported) -> None:
         self._judge_anew()
+        self._note_gone(link.peer, message)
         reading = self._readings.get(link.peer)
         if reading is None or (reading.total != message.total and link not in self._asking):
             self._readings[link.peer] = _Reading(message.total)
@@ -134,6 +136,16 @@ class Imported:
                 self._context.levels_changed = True
                 self._progressed_at = min(self._progressed_at, self._context.now)
                 peer.link.say(AskImported(reading.cursor))
+
+    def _note_gone(self, peer: Peer, message: HasImported) -> None:
+        """Level members' counts may differ, so only an id shows a lack. Release 0.1.0 kept none."""
+        context, log = self._context, self._log
+        if (self._is_new and message.gone) or not all(
+            log.may_have_delivered((origin, urgent), id) or log.has_earlier(origin, id)
+            for origin, urgent, id in message.last_gone
+        ):
+            self._gone[peer.key] = max(message.gone - log.gone_total, 0)
+            self._report_at = min(self._report_at, context.now + context.timing.overdue)
 
     def _judge_anew(self) -> None:
         """Those who have listed a broadcast may be an honest set under the next certificate."""
@@ -196,6 +208,8 @@ class Imported:
         reading.wanted = {digest for digest in lacking if self._is_attested(link.peer, digest)}
         reading.page_end, reading.data = page.end, bytearray()
         if reading.wanted:
+            # The peer may get broadcasts of an earlier lane meanwhile, and then announces a new total.
+            reading.cursor = max(reading.cursor, page.end._replace(number=0))
             link.say(AskImported(reading.cursor, 0))
         elif page.listed:
             self._turn_page(link, reading)
@@ -236,8 +250,7 @@ class Imported:
             raise Malformed("a page of history that cannot be read") from None
         for event in events:
             digest = _digest(event, reading.page_end.urgent)
-            is_sound = _ID.fullmatch(event.id) and _VERSION.fullmatch(event.version)
-            if not is_sound or event.origin != reading.page_end.origin:
+            if not (_ID.fullmatch(event.id) and _VERSION.fullmatch(event.version)):
                 raise Malformed("a broadcast that no earlier release can have delivered")
             if digest in reading.wanted and not log.has_earlier(event.origin, bytes.fromhex(event.id)):
                 log.add_earlier(event, reading.page_end.urgent)
@@ -257,8 +270,9 @@ class Imported:
         if total != self._announced:
             self._announced = total
             for link in context.common_links():
-                link.say(HasImported(total))
-        if (count := self._honest_total(saved.read) - total - saved.reported) > 0:
+                link.say(self._log.imported_offer())
+        had = {key: its + self._gone.get(key, 0) for key, its in saved.read.items()}
+        if (count := self._honest_total(had) - total - saved.reported) > 0:
             self._log.add_missed_earlier(count)
             context.alarm(f"{count:,} broadcasts from before the upgrade are gone from its peers")
             saved.reported += count

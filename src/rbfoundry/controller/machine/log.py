@@ -15,7 +15,7 @@ from rbfoundry.controller.machine.batches import FORMER_BYTES
 from rbfoundry.controller.machine.lane import Lane, Record
 from rbfoundry.controller.machine.positions import Doubt, Positions
 from rbfoundry.controller.machine.store import Store
-from rbfoundry.controller.machine.wire import ANSWER_BYTES, MAX_HEADERS, Cursor, Ref, pack
+from rbfoundry.controller.machine.wire import ANSWER_BYTES, MAX_HEADERS, Cursor, HasImported, Ref, pack
 
 _RECENT = 96  # entries that are also in memory
 # No more than an earlier release counted beside a payload, so that what fitted in a history then still does.
@@ -73,6 +73,7 @@ class Log:
             len(marks) // _MARK_BYTES for _, marks in store.scan(rows.FORMER)
         )
         self._pruned = rows.read_note(store, "pruned ids", dict[FormerLane, bytes], {})
+        self.gone_total = rows.read_note(store, "gone total", int, 0)  # pruned or skipped before the upgrade
         self._recent: dict[int, Entry] = {}  # by their first number
 
     def add_batch(self, lane: Lane, ref: Ref, record: Record) -> int:
@@ -123,6 +124,10 @@ class Log:
     def may_have_delivered(self, lane: FormerLane, id: bytes) -> bool:
         """The same, or whether the earlier release had pruned that lane as far as this id."""
         return id <= self._pruned.get(lane, b"") or self.has_imported(lane[0], id)
+
+    def imported_offer(self) -> HasImported:
+        last_gone = tuple((*lane, id) for lane, id in self._pruned.items() if id)
+        return HasImported(self.imported_total, self.gone_total, last_gone[:MAX_HEADERS])
 
     def has_earlier(self, origin: str, id: bytes) -> bool:
         """Whether the history had it at the upgrade, or a peer has supplied it since."""
@@ -194,6 +199,7 @@ class Import:
         self._unlisted: defaultdict[FormerLane, list[tuple[int, int]]] = defaultdict(list)
         self._runs = [(0, 0, 0)]  # each with the numbers before its first and of its last, and its offset
         self._former: defaultdict[bytes, bytearray] = defaultdict(bytearray)
+        self._gone = 0
 
     def add(self, event: Delivery | Replayed | Missed, urgent: bool) -> None:
         """In the order of their positions, which they keep. A `Missed` with no origin has `count` of them."""
@@ -207,7 +213,9 @@ class Import:
         else:
             self._runs.append((last, last + count, event.position - count - last))
         self._store.put(_key(last + count), pack(Whole(count, event)))
-        if not isinstance(event, Missed):
+        if isinstance(event, Missed):
+            self._gone += event.count
+        else:
             key, mark = _former(event.origin, bytes.fromhex(event.id))
             self._former[key] += mark
             lane, size = (event.origin, urgent), len(event.payload) + _IMPORTED_OVERHEAD
@@ -239,4 +247,5 @@ class Import:
             self._list(lane)
         rows.write_note(self._store, "log", self._runs[-1][1])
         rows.write_note(self._store, "imported", dict(self._bytes))
+        rows.write_note(self._store, "gone total", self._gone)
         rows.write_note(self._store, "handled", done)

@@ -1,0 +1,61 @@
+"""Members level an earlier release's history while it changes, and learn what that release had pruned."""
+
+import pytest
+
+from rbfoundry.controller.events import Delivery, Missed, Replayed
+from rbfoundry.controller.machine.log import Import
+from rbfoundry.controller.machine.store import MemoryStore
+from tests.controller.machine.rig import Rig
+from tests.controller.machine.test_imported import converted, missed, replayed
+
+
+def pruned(gone, last, blanks=0):
+    """An earlier release spent `blanks` of its positions on repeats."""
+    log = Import(store := MemoryStore())
+    if gone:
+        log.note_pruned({("a", False): gone.to_bytes(24)})
+        log.add(Missed(gone + blanks, None, gone + blanks), False)
+    for number in range(gone + 1, last + 1):
+        log.add(Delivery(number + blanks, "a", f"{number:048x}", b"%d" % number, False, "0", 0.0), False)
+    log.finish(last + blanks)
+    return store
+
+
+@pytest.mark.parametrize(
+    ("own", "lacks"), [(None, [60]), ((0, 20), [40]), ((10, 20), [40]), ((0, 70), []), ((80, 100), [])]
+)
+def test_what_the_peers_had_pruned_before_the_upgrade_is_reported_once(own, lacks):
+    rig = Rig("abcd", "byzantine:1", "bracha")
+    for name in "abc":
+        rig.start(name, pruned(60, 100, blanks=0 if lacks else 5))
+    rig.start("d", pruned(*own) if own else None)
+    rig.connect("abcd")
+    rig.run(30)
+    assert missed(rig, "d") == lacks
+    rig.restart("d")
+    rig.connect("abcd")
+    rig.run(30)
+    assert (missed(rig, "d"), missed(rig, "b")) == (lacks, [])
+
+
+def test_a_liars_word_that_it_had_pruned_more_counts_for_nothing():
+    rig = Rig("abcd", "byzantine:1", "bracha")
+    for name, store in zip("abcd", [pruned(900, 901), pruned(60, 100), pruned(60, 100), None], strict=True):
+        rig.start(name, store)
+    rig.connect("abcd")
+    rig.run(30)
+    assert [missed(rig, name) for name in "bcd"] == [[], [], [60]]
+
+
+@pytest.mark.parametrize("steps", range(12))
+def test_a_peer_that_gets_an_earlier_lane_between_its_list_and_its_page_is_no_liar(steps):
+    rig = Rig()
+    rig.start("a", converted([("b", b"listed", False)]))
+    rig.start("b")
+    rig.connect("ab")
+    for _ in range(steps):
+        rig.step()
+    rig["a"].log.add_earlier(Replayed(0, "a", "99" * 24, b"fetched", "0", 0.0), False)
+    rig.run(30)
+    assert rig["b"].health().members["a"] != "liar"
+    assert b"listed" in replayed(rig, "b")
