@@ -1,6 +1,6 @@
 # Replacing a device that never ran leaves the whole group behind
 
-Status: open
+Status: open; no fix is possible without the operator's word
 
 Rank 2. Found in the testing of the fixes to removals, by reading the code, and shown on real processes.
 
@@ -13,6 +13,7 @@ and warn that the group is outside its proof, and that confirmed broadcasts may 
 
 **Why it stays.** One lost folder gives the same view. Let a and c run and confirm before b is installed. Then a loses its folder, c is cut off, and b starts. Only c has the confirmed broadcasts, so `up` would invite a closing that loses them.
 Only the operator can tell the two apart, with `--first-start` or `rbfoundry attest`. Broadcasts are delivered meanwhile.
+A rollout cannot give that word for the operator: the folder that it writes is also the one that is copied to a replaced device, where `--first-start` would be false.
 
 **Test.** `test_a_new_group_without_first_start_is_up_once_a_member_that_never_ran_is_replaced` is expected to fail.
 

@@ -1,6 +1,6 @@
 # After a restore with old files, a newer key's broadcasts are `delivery` events again
 
-Status: fixed
+Status: fixed, if a member that only the lost folder had met is in reach
 
 Rank 1. Found by the simulator (`--relapses`, seeds 23 and 536).
 
@@ -8,8 +8,8 @@ Rank 1. Found by the simulator (`--relapses`, seeds 23 and 536).
 
 **Cause.** Once all known keys had spoken, a series took every further key for new.
 
-**Fix.** Each lane is doubted until its own origin has spoken. The last 32 series go on getting those bounds while no program reads them.
+**Fix.** If a peer has met this member and the folder does not remember it, no key known by then counts as new. Doubting every new key was tried, and made a new member's first lines `replayed` at members that had lost nothing.
 
-**Cost.** What a new member sent while this one was down can come as `replayed`, although the program never had it.
+**Cost.** After such a restore, what a new member sent while this one was down can come as `replayed`, although the program never had it.
 
 **Test.** `test_a_key_that_only_a_lost_folder_knew_gives_no_second_delivery` in `tests/controller/simulation/test_verdicts.py`.

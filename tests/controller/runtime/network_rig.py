@@ -13,7 +13,7 @@ class NetworkRig(Rig):
         super().__init__(folder, "eager", self.problem.ranks, "crash:1", **{"timing": timing} | limits)
         self.new_plans()
 
-    def new_plans(self, pins=True):
+    def new_plans(self, pins=True, close=False):
         self.bundle, problem = self._plans, self.problem
         addresses = {name: self.listen(name) for name in self.names}
         self.operator.certify(
@@ -22,6 +22,7 @@ class NetworkRig(Rig):
             self.bundle if pins else None,
             addresses=addresses,
             network=problem.network,
+            close=close,
         )
 
     def relays(self, one, other):

@@ -65,11 +65,20 @@ async def test_a_new_member_calls_a_removed_one_that_nobody_else_can_tell(tmp_pa
         await until(lambda: rig.payloads("d", kind=Replayed) == numbered(5))
 
 
-async def test_a_removed_member_stops_though_only_one_of_its_neighbours_runs(tmp_path):
+@pytest.mark.parametrize("closes", [False, True])
+async def test_a_removed_member_stops_though_only_one_of_its_neighbours_runs(tmp_path, closes):
     async with NetworkRig(tmp_path) as rig:
         await rig.send("d", numbered(5))
         await rig.settle()
         await rig.stop("c")
+        for close in (False, True) * closes:
+            rig.new_plans(close=close)
+            await rig.nodes["a"].reconfigure(*rig.files("a"))
+            await until(
+                lambda: (
+                    {rig.nodes[name].machine.epoch[0] for name in "abd"} == {rig.operator.chain.latest.number}
+                )
+            )
         rig.nodes["d"].links.blocked.add("b")
         rig.nodes["d"].links.drop("b")
         rig.new_epoch("eager", "abc")

@@ -6,6 +6,7 @@ import pytest
 from rbfoundry.controller.machine import wire
 from rbfoundry.controller.machine.health import UNTOLD
 from rbfoundry.controller.machine.wills import WILL, will_text
+from testbed.controller.liar import Manners
 from testbed.controller.world import World
 from tests.controller.simulation.situations import liar_in
 from tests.controller.simulation.test_starts import fate, restart
@@ -100,6 +101,25 @@ def test_a_bad_will_convicts_only_the_member_that_shows_it(signer, will):
     liar_in(world, "c").say("a", signed(world, signer, will))
     world.run(5)
     assert (world.shows("a", "c"), world.shows("b", "a"), has_taken(world, "a", "d")) == ("liar", "up", False)
+
+
+def test_a_will_whose_heads_have_yet_to_arrive_outlasts_a_restart():
+    world = World.running("liar-4")
+    world.send("a")
+    will = wire.Will(3, [(0, world["a"].machine.context.own_lane(False).state.highest)], [], 0)
+    world.cut("d")
+    world.cut("e", "ab")
+    liar = liar_in(world, "c")
+    world.change("liar-4", "abce")
+    liar.say("e", signed(world, "d", will))
+    world.run(1)
+    assert not has_taken(world, "e", "d")
+    restart(world, "e")
+    liar.manners = Manners()
+    world.mend("e", "ab")
+    world.reset("c")
+    world.run(30)
+    assert has_taken(world, "e", "d")
 
 
 def test_a_closing_frees_the_wills():

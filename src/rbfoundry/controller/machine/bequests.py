@@ -195,9 +195,11 @@ class Bequests:
         """Returns whether members that cannot all fail have it all."""
         context, epoch = self._context, self._context.running
         heads = [head for head in offer.headers or () if not self._is_closed(head[1])]
-        holders = self._holdings.holders_of_past() if self._has_past(offer) else epoch.quorums.everyone
+        holders, takers = epoch.quorums.everyone, self._holdings.takers_of(leaver)
+        if self._has_past(offer):  # after a closing with a member away, nobody may be sure to have all of it
+            holders = self._holdings.holders_of_past() | takers
         if not epoch.quorums.has_liars:  # this member's word has then told them of the handover
-            holders &= self._holdings.takers_of(leaver)
+            holders &= takers
         for head in heads:
             holders &= sum(peer.bit for peer in self._holders.setdefault(head, set()))
         if not epoch.quorums.may_all_fail(epoch.bit | holders):

@@ -39,6 +39,7 @@ class Readers:
         self.offered = log.last  # the last event that the program with the bookmark may have had
         self.given = log.last  # the same for any program
         self.at_start = log.last
+        self.lost_keys = rows.read_note(context.store, "lost keys", int, 0)  # a lost folder may have known
         self._readers: WeakKeyDictionary[Reader, None] = WeakKeyDictionary()
         self.amid_batches: WeakKeyDictionary[Reader, None] = WeakKeyDictionary()  # the latest to read is last
         self._covered = 0  # every reader has positions for more than so many events
@@ -102,10 +103,15 @@ class Readers:
         if doubt.unsure | unsure != doubt.unsure:
             doubt.unsure |= unsure
             self.positions.save(run)
-        if doubt.lanes and run.end not in self._doubting:
+        if doubt.is_open and run.end not in self._doubting:
             self._doubting = [*self._doubting, run.end][-_MOST_DOUBTING:]
             rows.write_note(context.store, "doubting", self._doubting)
         return run
+
+    def doubt_all_keys(self) -> None:
+        """A peer has met this member, and this folder does not remember it. So no key is sure to be new."""
+        self.lost_keys = len(self.context.numbered)
+        rows.write_note(self.context.store, "lost keys", self.lost_keys)
 
     def is_settled(self, lane: int) -> bool:
         return lane in self.bounds
@@ -140,7 +146,7 @@ class Readers:
             self.bounds[id] = self._seen[id]
         self._told.clear()
         for run in filter(None, map(self.positions.find, self._doubting)):  # their programs may come back
-            if self.positions.last_of(run).doubt.lanes:
+            if self.positions.last_of(run).doubt.is_open:
                 self._narrow(run)
         for reader in self._readers:
             self._update(reader)
@@ -297,6 +303,9 @@ class Reader:
     def _doubts(self, entry: Lines, header: Header) -> bool:
         doubt = self.tail.doubt
         if not doubt.lanes:
+            return False
+        is_new_key = doubt.keys is not None and entry.lane >> 1 >= max(doubt.keys, self._readers.lost_keys)
+        if is_new_key and not self._blind:
             return False
         bound = doubt.bounds.get(entry.lane)
         if (word := doubt.unsure.get(entry.lane)) and not word.shows_new(header.run, entry.ref.place):

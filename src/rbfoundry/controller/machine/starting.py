@@ -97,6 +97,8 @@ class Starting:
         """The first on a connection."""
         context, readers, peer = self._context, self._readers, link.peer
         if peer.key not in self.identity.met:
+            if hello.met:
+                readers.doubt_all_keys()
             self.identity.met[peer.key] = hello.folder
             rows.write_note(context.store, "identity", [self.identity])
         met = hello.met

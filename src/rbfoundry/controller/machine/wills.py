@@ -2,7 +2,7 @@
 
 It holds nothing new after its removal, so the will answers for it once it has stopped. A member that has all
 that a will lists needs nobody's word for the handover, and one correct peer is enough to bring it the will.
-A stolen key may sign any number of wills, so a member keeps and passes on only the first that it has in full.
+A stolen key may sign any number of wills, so a member passes on only the first that it has in full.
 """
 
 from collections.abc import Iterable
@@ -10,6 +10,7 @@ from dataclasses import dataclass
 
 import msgspec
 
+from rbfoundry.controller.keys import KEY_BYTES
 from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.bequests import Bequests, Head
 from rbfoundry.controller.machine.claims import Claims, check_claim
@@ -20,7 +21,8 @@ from rbfoundry.controller.machine.settling import Settling
 from rbfoundry.controller.machine.wire import Malformed, Will, pack
 
 WILL = b"will"  # the purpose for which it is signed
-_ROW = rows.NOTE + b"will "
+_ROW = rows.NOTE + b"will "  # and its key
+_OPEN_ROW = rows.NOTE + b"open will "  # its key, and that of the peer that has shown it
 
 
 def will_text(group: bytes, will: Will) -> bytes:
@@ -45,6 +47,10 @@ class Wills:
         self._kept = {key for key, _ in context.store.scan(_ROW)}
         self._open: dict[Peer, dict[Peer, _Open]] = {}  # by the removed member, and by who has shown it
         self._closed_before = 0
+        for keys, data in context.store.scan(_OPEN_ROW):
+            will = msgspec.msgpack.decode(data, type=Will)
+            if shower := context.peers.get(keys[KEY_BYTES:]):
+                self._read(context.peers[keys[:KEY_BYTES]], shower, will)
 
     def make(self, heads: list[Head], imported: int) -> None:
         """At a removed member."""
@@ -84,11 +90,16 @@ class Wills:
             return
         if not any(each.will == will for each in self._open.get(leaver, {}).values()):
             self._check(leaver, will)
+        context.store.put(_OPEN_ROW + leaver.key + link.peer.key, pack(will))
+        self._read(leaver, link.peer, will)
+
+    def _read(self, leaver: Peer, shower: Peer, will: Will) -> None:
+        context = self._context
         for kept in will.claims:
-            self._settling.learn(self._claims.on_kept(link, kept))
+            self._settling.learn(self._claims.on_kept(shower.link, kept))
         own = [head for head in will.heads if head[0] >> 1 == context.number]
         others = [head for head in will.heads if head[0] >> 1 != context.number]
-        self._open.setdefault(leaver, {})[link.peer] = _Open(will, own, others)
+        self._open.setdefault(leaver, {})[shower] = _Open(will, own, others)
 
     def _check(self, leaver: Peer, will: Will) -> None:
         """All of it, or a peer could find fault with what this member passes on."""
@@ -111,12 +122,17 @@ class Wills:
             for key in sorted(filter(self._is_closed, self._kept)):
                 self._kept.remove(key)
                 context.store.put(_ROW + key, None)
-            self._open = {peer: each for peer, each in self._open.items() if not self._is_closed(peer.key)}
+            for leaver in [peer for peer in self._open if self._is_closed(peer.key)]:
+                self._drop_open(leaver)
         for leaver in [peer for peer in self._open if peer.key in context.former()]:
             if done := next((each for each in self._open[leaver].values() if self._has(leaver, each)), None):
-                del self._open[leaver]
+                self._drop_open(leaver)
                 self._keep(leaver.key, done.will)
                 self._holdings.on_taken(leaver)
+
+    def _drop_open(self, leaver: Peer) -> None:
+        del self._open[leaver]
+        rows.clear(self._context.store, _OPEN_ROW + leaver.key)
 
     def _has(self, leaver: Peer, open: _Open) -> bool:
         for heads in open.own, open.others:
