@@ -122,6 +122,7 @@ UNDONE = {
     "early-is-not-judged": [first("confirming:Confirming._judge", "return")],
     "never-suspect": [first("settling:Settling.suspect", "return")],
     "sign-at-any-place": [Patch("joining:Joining.base", "(*epoch, slot) > floor", "True")],
+    "a-blocked-origin-never-asks": [first("joining:Joining.watch", "return")],
     "sign-in-a-closed-epoch": [first("settling:Settling.may_sign.fget", "return self._is_usable")],
     "any-quorum-confirms": [first("quorums:Quorums.is_lasting", "return self.is_quorum(members)")],
     "first-start-is-believed": [first("reader:Readers.doubt_first_start", "return")],

@@ -36,6 +36,12 @@ CAUGHT = {
     "sign-at-any-place": (
         starts.test_an_alarm_goes_above_a_past_that_cannot_be_fetched_while_the_rest_waits_for_it,
     ),
+    "a-blocked-origin-never-asks": (
+        joins.test_a_later_member_gets_both_branches_before_what_follows_them,
+        1,
+        1,
+        False,
+    ),
     "sign-in-a-closed-epoch": (starts.test_nothing_is_signed_in_an_epoch_that_is_known_to_be_closed, False),
     "any-quorum-confirms": (starts.test_a_pair_confirms_only_with_both_also_across_a_restart,),
     "first-start-is-believed": (
@@ -82,9 +88,59 @@ CAUGHT = {
 }
 
 
+def failure(name):
+    """The broken promise, or the source of the scenario's own assertion."""
+    run, *arguments = CAUGHT[name]
+    with planted(name), pytest.raises((Violation, AssertionError, struct.error)) as caught:
+        run(*arguments)
+    if caught.type is AssertionError or getattr(caught.value, "promise", "") == "waiting":
+        entry = next(each for each in reversed(caught.traceback) if each.path.parent.name == "simulation")
+        return " ".join(str(entry.statement).split())
+    return str(caught.value)
+
+
+# A part of each failure, so that a run which fails for another reason catches nothing.
+REASONS = {
+    "turn-when-there-is-room": "older wins in one run:",
+    "version-without-run": "versions:",
+    "always-informed": 'fate(world, lines[-1]) == "waits"',
+    "confirm-unsettled": '(fate(world, early), world.got("c")) == ("accepted", [early])',
+    "early-is-not-judged": "older wins across a lost folder:",
+    "never-suspect": 'fate(world, lines[-1]) == "waits"',
+    "sign-at-any-place": "before < after",
+    "a-blocked-origin-never-asks": "answered:",
+    "sign-in-a-closed-epoch": 'sent(world, "a", line).line is None',
+    "any-quorum-confirms": 'UNHELD + "b" in world["a"].health().warnings',
+    "first-start-is-believed": "confirmed twice:",
+    "nobody-looks-new": 'world.send("a", gap=30) == world.got("b")',
+    "own-clock-only": 'by_version(world, "b") == lines',
+    "no-joins": 'world.got("d") == lines',
+    "early-fork-is-confirmed": "confirmed and reversed:",
+    "uninformed-word-is-final": "confirmed twice:",
+    "the-removed-have-answered": 'fate(world, lines[-1]) == ("confirmed" if has_left else "waits")',
+    "claims-stay-home": "older wins across a lost folder:",
+    "up-with-a-gap": 'len(world.got("b")[before:]) >= len(lines) - 10',
+    "new-key-overtakes": 'world.got("c") == lines',
+    "only-heads-are-awaited": 'world.got("b")[before:] == lines',
+    "silence-is-evidence": '(sorted(world.got("c")), world.missed("c")) == (sorted(lines), [])',
+    "skip-alone": "totality:",
+    "one-hole-ends-a-fill": 'world.got("c")[-200:] == lines[-200:]',
+    "leave-at-once": '[(world.got(label), world.missed(label)) for label in away + "d"] == [(lines, [])]',
+    "up-without-the-removed": 'health.UNINHERITED + "b" in world["a"].machine.health().warnings',
+    "leave-with-the-past": '(world.got("e"), world.missed("e")) == (lines, [])',
+    "wait-for-those-that-left": '(world.got("e"), world.missed("e")) == (payloads(world, *chain), [("d",',
+    "runs-are-counted-as-one": '[accounted(world, label, "b") for label in "ce"] == [13] * 2',
+    "old-history-stays-home": "old history:",
+    "totals-are-trusted": 'lane_of(world, "a", "d").state.kept_bytes <= 2 * SHARE',
+    "redialling-earns-credit": 'world.run_until(lambda: lines[-1] in world.got("c"), seconds, step=0.1)',
+    "rounds-without-end": "'I' format requires 0 <= number <= 4294967295",
+    "files-are-not-paced": '8 < len(world.got("a")) < 20',
+    "walk-past-a-skip": "needless miss:",
+}
+
+
 @pytest.mark.parametrize("name", UNDONE)
 def test_a_run_passes_with_the_rule_and_fails_without(name):
     run, *arguments = CAUGHT[name]
     run(*arguments)
-    with planted(name), pytest.raises((Violation, AssertionError, struct.error)):
-        run(*arguments)
+    assert REASONS[name] in failure(name)
