@@ -11,7 +11,7 @@ _FROM_THE_REMOVED = (
     wire.Batch,
     wire.Served,
     wire.Ping,
-    wire.Kept,
+    wire.Will,
     wire.Holding,
     wire.ImportedList,
     wire.ImportedPiece,
@@ -36,8 +36,6 @@ class Dispatching(Linking):
             self.bequests.on_offer(link, message)
         elif not link.is_former or isinstance(message, _FROM_THE_REMOVED):
             self._dispatch(link, message)
-        if self.leaving and isinstance(message, Hello):
-            self.leaving.on_hello(link)
 
     def _dispatch(self, link: Link, message: Message) -> None:
         context = self.context
@@ -76,6 +74,8 @@ class Dispatching(Linking):
                 self.claims.on_claimed(link, message)
             case wire.Kept():
                 self.settling.learn(self.claims.on_kept(link, message))
+            case wire.Will():
+                self.wills.on_will(link, message)
             case wire.Saved():
                 self.settling.on_saved(link, message)
             case wire.CaughtUp():
