@@ -144,6 +144,9 @@ REASONS = {
     "rounds-without-end": "'I' format requires 0 <= number <= 4294967295",
     "files-are-not-paced": '8 < len(world.got("a")) < 20',
     "walk-past-a-skip": "needless miss:",
+    "the-removed-have-been-told": '{fate(world, line), fate(world, later)} != {"confirmed"}',
+    "wills-stay-home": '(fate(world, lines[-1]), world.got("e"), world.all_are_up()) == ("confirmed",',
+    "a-start-ends-for-good": '[world.shows(label, "a") for label in "abc"] == ["recovering"] * 3',
 }
 
 
