@@ -230,6 +230,9 @@ class Member:
                 self.program.facts.incarnations[-1].heard.setdefault(peer.label, self._timeline.now)
             elif type(message) is wire.Saved:
                 self.program.facts.incarnations[-1].timed.setdefault(peer.label, self._timeline.now)
+            elif type(message) is wire.Will and peer.label not in self._world.liars:
+                given = self._world.record.wills.setdefault(self._world.tap.labels[message.key], [])
+                given.append((self.label, self._timeline.now))
             elif type(message) is wire.Hello:
                 self._greeted[peer.label] = message.certificate, message.round
                 if peer.label not in self._world.liars:

@@ -93,6 +93,11 @@ class World:
                 not each.is_running or each.crash_in or each.sync_seconds > SOUND_SYNC_SECONDS
                 for each in members
             )
+            or any(  # it looks dead until it has been dialled
+                self.now < each.program.facts.incarnations[-1].at + self.network.redial_seconds
+                for each in members
+                if self.record.joined(each.label) > 1
+            )
         )
 
     def run(self, seconds):

@@ -7,7 +7,7 @@ from testbed.controller.judge.record import Violation
 def _absent(record, correct):
     """A liar may be silent, so it is absent. So is a removed member that stopped before it could leave."""
     newest = record.certificates[max(record.certificates)]
-    return {*newest.roster, *filter(record.is_lost, record.programs)} - set(correct)
+    return {*newest.roster, *filter(record.looks_cut_off, record.programs)} - set(correct)
 
 
 def _awaited(record, member, correct):

@@ -46,6 +46,18 @@ def _awaits_a_holder(record, member, correct):
     return any(record.awaited_place(member, lane, correct) for lane in lanes)
 
 
+def _may_have_more(record, removed, member):
+    """One that has left does if it had something which the member lacks. Other checks judge that lack."""
+    its, own = record.programs[removed], record.programs[member]
+    numbers = range(1, max(each.converted for each in record.programs.values()) + 1)
+    got, reported = {each.line for each in own.events}, {each.origin for each in own.events if not each.line}
+    return (
+        record.looks_cut_off(removed)
+        or any(its.has_old(each) and not own.has_old(each) for each in numbers)
+        or any(each.line and each.line not in got and each.origin not in reported for each in its.events)
+    )
+
+
 def _awaits_a_removed_member(record, member):
     """Whether it names one that has not handed over, and may be the last holder of a confirmed line.
 
@@ -59,7 +71,9 @@ def _awaits_a_removed_member(record, member):
             for peer, each in record.programs.items()
             if each.lost_between(since, record.now) or each.was_blank_since(since)
         }
-        away = {peer for peer in terms.roster if record.removal(peer) and record.is_lost(peer)}
+        away = {
+            peer for peer in terms.roster if record.removal(peer) and _may_have_more(record, peer, member)
+        }
         unsure = away | forgetful | record.liars if member in forgetful else away
         if record.names_any(member, away) and terms.faults.is_lasting(terms.roster, unsure):
             return True
@@ -99,7 +113,7 @@ def removed_members_leave(record, correct):
     if set(correct) != set(record.certificates[max(record.certificates)].roster):
         return
     for member, program in record.honest():
-        runs_on = record.removal(member) and any(each.ended_at is None for each in program.incarnations[-1:])
+        runs_on = record.removal(member) and program.runs
         if (
             runs_on
             and not _is_abandoned(record, member, correct)

@@ -34,11 +34,6 @@ def old_history_comes_once(record):
             raise Violation("old history", f"{member} got a broadcast of an earlier release twice")
 
 
-def _has_old(program, number):
-    times = [each.at for each in program.imported if each.payload == b"%d" % number]
-    return any(map(program.still_has, [0] * (number <= program.converted) + times))
-
-
 def old_history_arrives(record, correct):
     """What all had at the upgrade is owed like a confirmed line, and so is what an honest set still has.
 
@@ -55,7 +50,7 @@ def old_history_arrives(record, correct):
         }
         holders = [member for member in correct if any(map(record.programs[member].still_has, told[member]))]
         others = [
-            member for member, each in record.honest() if member not in correct and _has_old(each, number)
+            member for member, each in record.honest() if member not in correct and each.has_old(number)
         ]
         must_wait = holders and (not others or not set(others).isdisjoint(down))
         is_safe = number <= min(counts) and within_the_models(record, 1, 0, down) and not must_wait

@@ -152,6 +152,15 @@ class Program:
     def is_down(self):
         return self.was_down(inf)
 
+    @property
+    def runs(self):
+        return any(each.ended_at is None for each in self.incarnations[-1:])
+
+    def has_old(self, number):
+        """Whether its folder has that broadcast of an earlier release."""
+        times = [each.at for each in self.imported if each.payload == b"%d" % number]
+        return any(map(self.still_has, [0] * (number <= self.converted) + times))
+
     def was_down(self, at):
         """Whether it had never started, or had last been stopped by force."""
         last = next((each for each in reversed(self.incarnations) if each.at <= at), None)
@@ -207,6 +216,7 @@ class Record:
     vouches: dict[bytes, dict[str, float]] = field(default_factory=dict)  # when each member first did
     receipts: dict[bytes, dict[str, float]] = field(default_factory=dict)  # when each first said it holds it
     readies: dict[tuple, dict[str, float]] = field(default_factory=dict)  # by epoch: when each signed for it
+    wills: dict[str, list[tuple[str, float]]] = field(default_factory=dict)  # by key: who got it, and when
     healths: list[Health] = field(default_factory=list)
     rests: list[float] = field(default_factory=list)  # when the group was last judged to be at rest
     reunions: list[float] = field(default_factory=list)  # the rests at which no honest member was away
@@ -318,6 +328,15 @@ class Record:
 
     def is_lost(self, member):
         return self.programs[member].is_down or self.has_left_in_vain(member)
+
+    def looks_cut_off(self, member):
+        """Whether it is lost, or has left and all that were given its will have failed. Both look alike."""
+        given = self.wills.get(member, ())
+        is_forgotten = given and not any(
+            heir not in self.liars and self.programs[heir].runs and self.programs[heir].still_has(at)
+            for heir, at in given
+        )
+        return self.is_lost(member) or bool(is_forgotten and not self.programs[member].runs)
 
     def has_left_in_vain(self, member):
         """Whether its folder was thrown away, and all to whom it could hand over have failed.

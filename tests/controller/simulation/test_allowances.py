@@ -105,3 +105,14 @@ def test_folders_that_are_lost_later_do_not_excuse_giving_up_a_closed_line():
     for member in "bc":
         s.restart(member, kept_until=-1)
     assert s.verdict() == "answered"
+
+
+@pytest.mark.parametrize(("failed", "is_awaited"), [("", False), ("a", False), ("ab", True)])
+def test_a_member_that_has_left_may_be_awaited_only_if_nobody_has_its_will(failed, is_awaited):
+    s = Story()
+    s.certify("abd")
+    s.record.wills["c"] = [(heir, s.tick()) for heir in "ab"]
+    s.c.incarnations[-1].ended_at, s.c.incarnations[-1].left = s.tick(), True
+    for member in failed:
+        s.restart(member, kept_until=-1)
+    assert (s.record.looks_cut_off("c"), s.record.is_lost("c")) == (is_awaited, False)

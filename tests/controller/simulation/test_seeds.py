@@ -6,7 +6,7 @@ from typing import get_args
 import pytest
 
 from rbfoundry.controller.machine import wire
-from testbed.controller import hardship, outages
+from testbed.controller import hardship, outages, relapses
 from testbed.controller.fate import simulate
 from testbed.controller.judge.record import Violation
 
@@ -139,6 +139,11 @@ def test_every_promise_holds_through_the_worst_outages(first):
 )
 def test_an_outage_that_once_failed(seed):
     assert outages.simulate(seed)
+
+
+@pytest.mark.parametrize("first", [0, 100])
+def test_every_promise_holds_when_members_go_back_to_old_files(first):
+    assert {"an old folder", "a new member"} <= set(reach(relapses.simulate, first, 100))
 
 
 # A change of `fate.py` or of the machine may give these seeds other stories.
