@@ -1,7 +1,7 @@
 """Once the group is at rest, each line has had its answers, or waits for members that are away."""
 
 from testbed.controller.judge.clocks import may_doubt_its_clock
-from testbed.controller.judge.record import Violation
+from testbed.controller.judge.record import Line, Violation
 
 
 def _absent(record, correct):
@@ -24,6 +24,17 @@ def confirmation_awaits(record, member, correct):
         return set(newest.roster) - set(correct)
     settled = any(each.confirmed_at is not None for each in program.sent_by_this_run())
     return _uninformed(record, member, correct) | (set() if settled else _awaited(record, member, correct))
+
+
+def holding_awaits(record, batch, correct):
+    """The absent members, if correct ones have skipped the batch so that no lasting set can have it.
+
+    An absent one may be a slow holder. To give up on a skip would let a liar deny any line its confirmation.
+    """
+    newest, line = record.certificates[max(record.certificates)], Line(batch.hash, 0)
+    holders, absent = record.holders(line) & set(correct), set(newest.roster) - set(correct)
+    lasts = [newest.faults.is_lasting(newest.roster, each) for each in (holders, holders | absent)]
+    return absent if lasts == [False, True] else set()
 
 
 def _uninformed(record, member, correct):
@@ -99,6 +110,13 @@ def _may_fail(record, member, sent):
     return (has_aged or closed_at <= sent.failed_at) and not has_lasted
 
 
+def _line_awaits(record, member, sent, correct):
+    if sent.line is None:
+        return _awaited(record, member, correct)
+    batch = record.batches[sent.line.batch]
+    return confirmation_awaits(record, member, correct) or holding_awaits(record, batch, correct)
+
+
 def all_are_answered(record, correct):
     """What a correct member was given since it last started is refused, or accepted and confirmed.
 
@@ -111,17 +129,14 @@ def all_are_answered(record, correct):
         elif each.failed_at is not None:
             if not _may_fail(record, member, each):
                 raise Violation("answered", f"{member} has needlessly given up {each.payload[:30]}")
-        elif not confirmation_awaits(record, member, correct):
+        elif not _line_awaits(record, member, each, correct):
             raise Violation("answered", f"{member} neither confirms nor gives up {each.payload[:30]}")
 
 
 def waits_are_named(record, correct):
     """While a line waits to be accepted or confirmed, a warning names a member that holds up that step."""
-    waits = {
-        (member, bool(each.line)) for member, each in _unconfirmed(record, correct) if not each.failed_at
-    }
-    for member, is_accepted in sorted(waits):
-        awaited = (confirmation_awaits if is_accepted else _awaited)(record, member, correct)
+    for member, each in _unconfirmed(record, correct):
+        awaited = each.failed_at is None and _line_awaits(record, member, each, correct)
         if awaited and not record.names_any(member, awaited):
             raise Violation("unnamed wait", f"{member} does not say that it waits for {sorted(awaited)}")
 

@@ -1,6 +1,6 @@
 """The promises about what health shows."""
 
-from testbed.controller.judge.answers import confirmation_awaits, may_doubt_its_past
+from testbed.controller.judge.answers import confirmation_awaits, holding_awaits, may_doubt_its_past
 from testbed.controller.judge.record import MISSED, Violation
 
 UP, LIAR = "up", "liar"
@@ -98,7 +98,9 @@ def all_is_well(record, correct):
             if peer not in record.liars and (state == UP) != (peer in correct):
                 raise Violation("health", f"at rest, {member} shows {peer} as {state}")
         if health.unconfirmed and not confirmation_awaits(record, member, correct):
-            raise Violation("health", f"at rest, {member} has {health.unconfirmed} unconfirmed lines")
+            own = (each for each in record.batches.values() if each.origin == member)
+            if health.unconfirmed > sum(each.count for each in own if holding_awaits(record, each, correct)):
+                raise Violation("health", f"at rest, {member} has {health.unconfirmed} unconfirmed lines")
 
 
 def _is_abandoned(record, member, correct):
