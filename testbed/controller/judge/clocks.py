@@ -46,6 +46,11 @@ def _had_reached(record, member, count, time):
     )
 
 
+def has_fallen_behind(record, member, earlier, later):
+    start = record.programs[member].incarnations[later.incarnation]
+    return _had_reached(record, member, earlier.incarnation + 1, start.at + start.clock_error)
+
+
 def has_lost_time(record, member, earlier, later):
     """Whether the later line's start was behind the earlier one's, and its peers could not put it right.
 
@@ -62,7 +67,7 @@ def has_lost_time(record, member, earlier, later):
         if its > own + SKEW_SECONDS and not _had_reached(record, member, count, its)
     } - record.liars
     is_put_right = 2 * len(right) > len(shown) and _outvote_one_clock(terms.faults, right)
-    return _had_reached(record, member, count, own) and not is_put_right
+    return has_fallen_behind(record, member, earlier, later) and not is_put_right
 
 
 def may_doubt_its_clock(record, member, sent, until):

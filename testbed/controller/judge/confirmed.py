@@ -5,7 +5,7 @@ A line is let off only where no protocol could do better. Each such case says wh
 
 from itertools import combinations
 
-from testbed.controller.judge.clocks import has_lost_time
+from testbed.controller.judge.clocks import has_fallen_behind, has_lost_time
 from testbed.controller.judge.record import DELIVERY, MISSED, Violation
 
 
@@ -60,8 +60,11 @@ def order_across_folders(record):
             met = {member, *record.programs[member].incarnations[earlier.incarnation].timed}
             traceless |= not terms[1].faults.is_lasting(terms[1].roster, met)
         first = min(each.number for each in terms)
-        unknowable = hurried or traceless or not within_the_models(record, first, earlier.at)
-        if not (unknowable and has_lost_time(record, member, earlier, later)):
+        if within_the_models(record, first, earlier.at):
+            may_lose = (hurried or traceless) and has_lost_time(record, member, earlier, later)
+        else:
+            may_lose = has_fallen_behind(record, member, earlier, later)
+        if not may_lose:
             raise _older_wins(record, earlier, later, "across a lost folder")
 
 
