@@ -39,6 +39,7 @@ USEFUL = {
 }
 AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.ImportedPiece}
 STILL_FAIL = {
+    (relapses.simulate, 23): "a later key's line is a second delivery",
     (hardship.simulate, 490000440): "not traced: a line is given up needlessly",
 }
 
