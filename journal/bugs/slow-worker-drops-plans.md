@@ -1,6 +1,6 @@
 # A very slow worker drops right plans, and the answer is `none-found`
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the testing of the cluster.
 
@@ -11,3 +11,9 @@ With 2% of a core, it is `none-found` after 8 CPU-seconds in four runs of four, 
 
 **Cause.** `PlanReferee.judge_plan` in `search/plans/referee.py` gives its check 0.7 s by the wall clock, and stretches that at most fourfold. If it runs out, and any plan is known, even one over the budget, the candidate is treated as refuted.
 The CPU time still counts as search. By the code, a default search would then be `spent`, so later requests would be refused at once. That was not run.
+
+**Fix.** The check is repeated with more time until one try has had its CPU time. With 2% of a core, the script now finds the plan of 659 after 4.4 CPU-seconds, in three runs of three.
+
+The search's other limits by the clock decide no outcome. Without a network, a find whose check runs out is handed over unchecked. The rest only shorten texts, pick failures to save, or end a slice. A search is `spent` only after its CPU time.
+
+**Test.** tests/search/test_starved.py.

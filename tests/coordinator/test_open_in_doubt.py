@@ -13,11 +13,14 @@ from rbfoundry.catalog.records import (
     ProveJob,
     ReproveJob,
     ResizeJob,
+    task_id,
 )
+from rbfoundry.ledger.application import Rejected
 from rbfoundry.net.messages import JobReport
-from tests.catalog.bench import committee, rebuilt
+from tests.catalog.bench import LIAR, committee, proved, rebuilt
 from tests.coordinator.test_networks import DEAR, GOOD, LOCAL, Networked
 from tests.coordinator.test_outcomes_last import hold
+from tests.coordinator.test_preferences import SHORT, SLOW
 
 
 class Upgraded(Networked):
@@ -87,3 +90,20 @@ def test_a_replaced_plan_is_called_unsafe_only_until_it_is_proved_again():
     world.quick += (ReproveJob,)
     world.run(5)
     assert world.request("r") == replace(ended, warnings=())
+
+
+@pytest.mark.parametrize("seconds", [0, 1])
+def test_it_waits_for_the_new_proof_of_the_simplest_text(seconds):
+    (world := Upgraded()).offer(proved(SHORT, LIAR))
+    world.withdraw()
+    world.offer(proved(SLOW, LIAR))
+    world.submit("r", prefer="simplest", seconds=seconds)
+    world.submit("cheapest", seconds=seconds)
+    world.run(5)
+    assert world.request("cheapest").closed
+    [job] = (job.id for job in world.jobs if isinstance(job, ReproveJob))
+    with pytest.raises(Rejected, match="request r is waiting"):
+        world.do(c.CancelTask(task_id(job), api.Engineer("olga", operator=True), job))
+    world.quick += (ReproveJob,)
+    world.run(5)
+    assert world.request("r").answer.winner.source == SHORT

@@ -24,6 +24,7 @@ from rbfoundry.catalog.records import (
     Indexed,
     LiveJob,
     OffersJob,
+    ReproveJob,
     RequestRecord,
     SearchRecord,
     aim_of,
@@ -32,6 +33,7 @@ from rbfoundry.catalog.records import (
 )
 from rbfoundry.catalog.resizing import bounds, untried
 from rbfoundry.catalog.tables import EVERYONE, Tables, place
+from rbfoundry.catalog.withdrawals import reproof_id
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem
 
@@ -222,23 +224,43 @@ class Requests:
             jobs.dequeue(self._tables, record.offers_job)
         return self._close(replace(record, reason="the request was cancelled"), "cancelled")
 
-    def waiting_for(self, job: LiveJob) -> str | None:
-        """An open request whose winner it runs, unless that one still has a `--time` to search for."""
-        for name, request_id in self._tables.open.items():
-            if f"/{job.model.n:02}/" not in name or job.model.fault not in name:
-                continue
-            question = (record := self._tables.requests[request_id]).question
-            entry, problem = self._winner(question), question.problem()
-            winner = (
-                entry and needs_live_run(question) and self._fronts.found(entry.digest, question.models())
-            )
-            if winner and any(proof.key == job.key for proof in winner.proofs):
-                costs = [(one.messages, one.steps) for one in self._admitted(question)]
-                is_optimal = all(one in costs for one in bounds(problem.thresholds) if question.admits(*one))
-                searched = self._search(problem).effort - record.searched
-                if is_optimal or searched.seconds >= (question.seconds or 0):
+    def waiting_for(self, job: LiveJob | ReproveJob) -> str | None:
+        """An open request without a network that cannot close before this job has ended."""
+        for model in [job.model] if isinstance(job, LiveJob) else job.models:
+            for name, request_id in self._tables.open.items():
+                is_alike = f"/{model.n:02}/" in name and model.fault in name
+                if is_alike and self._waits_for(self._tables.requests[request_id], job):
                     return request_id
         return None
+
+    def _waits_for(self, record: RequestRecord, job: LiveJob | ReproveJob) -> bool:
+        """One that still has a `--time` to search for may get another winner, and so needs no run yet."""
+        question, problem = record.question, record.question.problem()
+        if isinstance(job, ReproveJob):
+            return job.id in self._proofs_of_simpler(question)
+        entry = self._winner(question)
+        winner = entry and needs_live_run(question) and self._fronts.found(entry.digest, question.models())
+        if not (winner and any(proof.key == job.key for proof in winner.proofs)):
+            return False
+        costs = [(one.messages, one.steps) for one in self._admitted(question)]
+        is_optimal = all(one in costs for one in bounds(problem.thresholds) if question.admits(*one))
+        return is_optimal or (self._search(problem).effort - record.searched).seconds >= (
+            question.seconds or 0
+        )
+
+    def _proofs_of_simpler(self, question: api.Question) -> list[str]:
+        """The jobs that may bring back a text which it prefers. A search redoes only cheaper ones' proofs."""
+        tables, problem = self._tables, question.problem()
+        is_choosy = tables.format >= 7 and question.prefer == "simplest" and not question.first
+        if not (is_choosy and tables.meta.generation and (winner := self._winner(question))):
+            return []
+        simpler = (
+            reproof_id(one.digest, model)
+            for one in self._fronts.indexed(problem)
+            if one.lines < winner.lines and question.admits(one.messages, one.steps)
+            for model in question.models()
+        )
+        return [job_id for job_id in simpler if tables.meta.reviewing or tables.jobs.get(job_id)]
 
     def _needs_no_search(self, question: api.Question, search: SearchRecord) -> bool:
         costs = [(entry.messages, entry.steps) for entry in self._admitted(question)]
@@ -256,6 +278,8 @@ class Requests:
         problem, models = question.problem(), question.models()
         hopeful = [c for c in self._fronts.resizes(problem) if question.admits(c.messages, c.steps)]
         if hopeful and untried(hopeful, set(self._search(problem).resized)):
+            return False
+        if self._proofs_of_simpler(question):
             return False
         entry = self._winner(question)
         winner = self._fronts.found(entry.digest, models) if entry else None

@@ -74,9 +74,11 @@ def review(tables: Tables) -> None:
         standing = {proof.model for proof in record.proofs if proof_stands(tables, proof)}
         doubted = {proof.model for proof in record.proofs if not is_disputed(tables, proof.key)}
         for model in sorted(model for model in doubted - standing if isinstance(model, Model)):
-            jobs.enqueue(
-                tables, ReproveJob(f"reprove/{name}/{model.n}/{model.fault}", record.source, (model,))
-            )
+            jobs.enqueue(tables, ReproveJob(reproof_id(name, model), record.source, (model,)))
+
+
+def reproof_id(digest: str, model: Model) -> str:
+    return f"reprove/{digest}/{model.n}/{model.fault}"
 
 
 def preview(

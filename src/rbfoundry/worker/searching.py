@@ -10,6 +10,7 @@ import secrets
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable
+from operator import le
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 from rbfoundry.api import Effort
@@ -147,8 +148,8 @@ class Searching(ABC, Generic[A]):
         self._session.tally.update(proposed=effort.proposed, checked=effort.checked)
         self._effort += effort
         self._last_failure = next((r.key for r in saved if r.outcome == "failed"), self._last_failure)
-        self._finds = [*self._finds, *finds][-MOST_FINDS:]
-        self._unheard = [*self._unheard, *finds][-MOST_FINDS:]
+        self._finds = _to_repeat(self._finds, finds)
+        self._unheard = _to_repeat(self._unheard, finds)
         if (
             finds or not self._begun
         ):  # Other problems may be waiting to hear that this one is not done at once.
@@ -207,6 +208,23 @@ class WorkerPlanSearch(Searching[PlanAdvice]):
 
     def _is_settled(self) -> bool:
         return self._searcher is not None and self._searcher.settled
+
+
+def _to_repeat(earlier: list[Find], new: list[Find]) -> list[Find]:
+    """The latest, and any older one that they do not make up for, since it is never found again."""
+    if not new:
+        return earlier
+    finds = [*earlier, *new]
+    older = enumerate(finds[:-MOST_FINDS], 1)
+    kept = [one for after, one in older if not any(_replaces(other, one) for other in finds[after:])]
+    return [*kept, *finds[-MOST_FINDS:]]
+
+
+def _replaces(later: Find, find: Find) -> bool:
+    def costs(one: Find) -> list[int]:
+        return [cost or 0 for cost in one.charges or (one.messages, one.steps)]
+
+    return later.checked >= find.checked and all(map(le, costs(later), costs(find)))
 
 
 def _seed(order: SearchOrder) -> int:
