@@ -267,7 +267,7 @@ class _Client:
         except (ConnectionError, ControllerStopped):
             pass
         except OSError as error:
-            self._give_up(InputError(f"the node has no room for a slow reader's events: {error}"))
+            self._give_up(ConnectionError(f"the node has no room for a slow reader's events: {error}"))
 
     async def _write_events(self, events: list[Event]) -> None:
         """Empties the list, so that a client that stalls keeps none of them in memory."""
@@ -281,8 +281,8 @@ class _Client:
             self._is_spooling = False
             self.flush()
 
-    def _give_up(self, error: InputError) -> None:
-        self.reply(Error(str(error)))
+    def _give_up(self, error: InputError | ConnectionError) -> None:
+        self.reply(Error(str(error), busy=isinstance(error, ConnectionError)))
         self._reader.set_exception(ConnectionAbortedError())
         if self.following:
             self.following.cancel()

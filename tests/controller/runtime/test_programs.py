@@ -34,6 +34,7 @@ from rbfoundry.core.errors import InputError
 from testbed.ports import reserved_ports
 from tests.controller.runtime.pair import WATCHED, Pair, answers, connect, ended, read_until, verdicts
 from tests.controller.runtime.rig import PATIENCE_SECONDS, Rig, numbered, until
+from tests.controller.runtime.test_confirming import socket_of
 
 
 async def test_a_stream_from_a_queue_loses_no_payload_to_a_restart_or_to_its_own_end(tmp_path):
@@ -365,3 +366,13 @@ async def test_the_oldest_of_too_many_left_broadcasts_are_dropped_in_one_pass_wi
         await listener._make_room()
     controller.sending.withdraw.assert_called_once_with(set(range(100 - 32)))
     controller.alarm.assert_called_once()
+
+
+async def test_a_reader_that_finds_no_room_is_not_told_that_its_position_is_wrong(tmp_path):
+    async with Rig(tmp_path, "eager", "ab", "crash:0") as rig, socket_of(rig.nodes["a"]) as path:
+        await rig.send("b", [b"alarm"])
+        with (
+            patch("rbfoundry.controller.spool.Spool._hold", side_effect=OSError("its disk is nearly full")),
+            pytest.raises(ConnectionError, match="no room"),
+        ):
+            await to_thread(next, NodeClient(path).follow())
