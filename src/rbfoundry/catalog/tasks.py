@@ -125,7 +125,7 @@ def _cancel_background(tables: Tables, subject: str, by: api.Engineer) -> api.Ta
     elif isinstance(job, PlansLiveJob) and tables.format >= 7:  # Requests with the same plans share a run.
         others = (tables.requests[name] for name in tables.open.values("network/"))
         waiting = next((one.id for one in others if one.origins and one.origins.run == subject), None)
-    elif isinstance(job, LiveJob) and tables.format >= 7:
+    elif isinstance(job, LiveJob | ReproveJob) and tables.format >= 7:
         waiting = Requests(tables, Fronts.remembered(tables)).waiting_for(job)
     if waiting:
         raise api.Conflict(f"request {waiting} is waiting for {name}: cancel the request first")
