@@ -81,7 +81,7 @@ class Claims:
     def _may_run(self, peer: Peer) -> bool:
         return bool(peer.bit) or peer.key in self._context.chain.latest.index
 
-    def on_kept(self, link: Link, kept: Kept) -> list[Claim]:
+    def on_kept(self, link: Link | None, kept: Kept) -> list[Claim]:
         """Returns those of this member's own key."""
         context = self._context
         if (lane := context.lane(2 * kept.key)).own:
