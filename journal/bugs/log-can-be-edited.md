@@ -1,6 +1,6 @@
 # A rollout's log could be edited, and its passphrase guessed
 
-Status: fixed, but for the two parts at the end
+Status: fixed, but for the controllers' keys
 
 Rank 2, in 0.6.0. Found by a reading of the limits.
 
@@ -10,7 +10,8 @@ Rank 2, in 0.6.0. Found by a reading of the limits.
 
 **Test.** `test_an_edited_run_is_named_by_the_log_and_is_a_gap` in `tests/fleet/test_statements.py`, and `test_a_guess_at_a_passphrase_takes_many_rounds_of_bcrypt`.
 
-**Still open.** Each has an expected failure in `tests/fleet/test_evidence.py`, and neither fix was tried in code.
+**A log that had lost every signature** passed for one of 0.6.0, and its dossier was complete. The key's record now marks each epoch whose run was signed, and a run that has lost its signature is a gap.
+The test is in `tests/fleet/test_evidence.py`. It costs one synced file for each epoch. Whoever can write beside the key can delete the marks, so keep the key outside the rollout.
+A mark in the certificate could not be deleted, but controllers that still run 0.6.0 refuse a certificate with an unknown field.
 
-- A log that has lost every signature passes for one of 0.6.0. A mark beside the key would help only where the key is kept outside the rollout. One in each certificate would always, but controllers must then read a new format.
-- The passphrase does not cover the controllers' keys. Locking them needs a step that unlocks each folder as it is copied out.
+**Still open.** The passphrase does not cover the controllers' keys. Locking them needs a new step that unlocks each folder as it is copied out. The same file has an expected failure.

@@ -12,6 +12,6 @@ Rank 3. Found by the testing of the fixes for fleets.
 
 **Script.** `scripts/fleet2/unsigned_run_passes.py`.
 
-**Fix.** Each run signs a digest of the one before. A log that has lost every signature looks like one of 0.6.0, and `fleet log` and the dossier say that it is not signed.
+**Fix.** Each run signs a digest of the one before. A log that has lost every signature looks like one of 0.6.0, and `fleet log` and the dossier say that it is not signed. The key's record [now tells them apart](log-can-be-edited.md).
 
 **Test.** `test_a_later_run_shows_that_the_first_was_edited_and_lost_its_signature`.

@@ -2,6 +2,7 @@
 # ruff: noqa: F811
 
 import re
+import shutil
 from pathlib import Path
 from unittest.mock import patch
 
@@ -35,12 +36,17 @@ def test_the_report_and_the_rollout_call_a_set_of_plans_the_same(desk):
     assert f"<code>{logged}" in Path("fleet-report/report.html").read_text()
 
 
-@pytest.mark.xfail(strict=True, reason="it looks like a log of 0.6.0")
-def test_an_edited_log_is_a_gap_though_it_has_lost_every_signature(desk):
+@pytest.mark.parametrize("goes_on", [False, True])
+def test_an_edited_log_is_a_gap_though_it_has_lost_every_signature(desk, goes_on):
     desk.roll("--note", "order 2")
     for change in ("order 2", "order 3"), ('"signature"', '"other"'):
         edit("out/applied.log/000001.json", *change)
-    write(desk, code=20)
+    if goes_on:
+        desk.roll("--renew", "North")
+    assert "run 1 of the log has lost its signature" in write(desk, code=20)
+    check(desk, code=20)
+    shutil.rmtree("out/foundry.key.signed/logged")  # As release 0.6.0 left it.
+    write(desk)
 
 
 @pytest.mark.xfail(strict=True, reason="the folders are copied out as they are")

@@ -129,6 +129,7 @@ def _with_epoch(entry: Entry, folder: Path, signer: Signer, dossier: Dossier, sh
                 doubts.append(f"{file} is unlike the others")
     if (signed := epochs.continued(roster, signer).epoch) > roster.epoch:
         doubts.append(f"the key has signed its epoch {signed}, which the rollout's folder lacks")
+    doubts += _unsigned_runs(roster, signer, dossier.log)
     trusts = {trust_in(show(proof.key)) for proof in bundle.proofs}
     if trusts != {"verified"}:
         unknown = "the ledger has no proof of its protocol, so it cannot say whether that still stands"
@@ -146,6 +147,15 @@ def _with_epoch(entry: Entry, folder: Path, signer: Signer, dossier: Dossier, sh
         proofs = tuple(_proved_again(proofs, fallen, standing)) if request else standing
     dossier.proofs[name := sha256(msgspec.json.encode((digests[-1], proofs))).hexdigest()[:16]] = proofs
     return Entry(entry.group, entry.rows, digests[0], digests[1], request, name, tuple(doubts))
+
+
+def _unsigned_runs(roster: Roster, signer: Signer, log: dict[int, Applied]) -> Iterator[str]:
+    """A run that was cut short may name an epoch that a later one wrote, so the last to name it counts."""
+    if isinstance(roster, Certified) and not all(run.signature for run in log.values()):
+        for one in (one for one in roster.chain if signer.log_mark(one).exists()):
+            number = next((at for at in reversed(log) if is_logged_in({at: log[at]})(one)), None)
+            if number is not None and not log[number].signature:
+                yield f"run {number} of the log has lost its signature"
 
 
 def _stands(proof: api.Proof, report: api.KeyReport | None) -> bool:

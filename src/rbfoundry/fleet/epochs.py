@@ -16,7 +16,7 @@ from jinja2 import Environment, PackageLoader, StrictUndefined
 from msgspec.structs import replace
 
 from rbfoundry.controller.bundle import Bundle, load_bundle, save_bundle
-from rbfoundry.controller.certificate import Chain
+from rbfoundry.controller.certificate import Certificate, Chain
 from rbfoundry.controller.files import pretty, write_json
 from rbfoundry.controller.group import GROUP_FILE, Group, Keys
 from rbfoundry.controller.keyring import OPERATOR_KEY, Keyring, Record
@@ -47,6 +47,10 @@ class Signer(NamedTuple):
     @property
     def public(self) -> str:
         return self.stands_for or public_key(self.key).hex()
+
+    def log_mark(self, certificate: Certificate) -> Path:
+        """It exists if the epoch's run was signed. A log without signatures looks like one of 0.6.0."""
+        return self.record.folder / "logged" / certificate.digest.hex()
 
 
 def key_path(folder: Path, key_file: Path | None) -> Path:

@@ -28,6 +28,7 @@ from rbfoundry.fleet.records import Applied, State, Step, logged, write_record
 from rbfoundry.fleet.results import Result
 from rbfoundry.fleet.status.credential import STATUS_KEY, key_for, write_credential
 from rbfoundry.fleet.status.objections import Ask, Heard, against_first, against_next, staleness
+from rbfoundry.system.durable import write_file
 
 
 class Change(NamedTuple):
@@ -140,6 +141,7 @@ class Rollout:
                 self._told.append(
                     epochs.write_epoch(self.folder, epoch.roster, epoch.keys, bundle, self.signer, epoch.why)
                 )
+                write_file(self.signer.log_mark(epoch.roster.certificate), b"")
         write_credential(self.folder, self._status_key)
 
     def mark_reported(self) -> None:
