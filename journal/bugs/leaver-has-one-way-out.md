@@ -1,0 +1,13 @@
+# A removed member is stranded if its shortest way to the group is dead
+
+Status: open
+
+Rank 1. Found by the testing of the fixes for removals, on real processes (`scripts/wills/leaver_has_one_way_out.py`).
+
+**How it showed.** On a ring of seven, d dies, and d to g are removed. e accepts an alarm while it is cut off for three seconds, and f and g stop meanwhile.
+The alarm does not reach the group, e is never told, and a, b and c confirm nothing, since d and e are untold. With no cut, e's broadcasts arrive, but e never stops.
+At 35dcdcca the alarm was lost too, but the group confirmed, and with no cut e stopped.
+
+**Promise.** A removed member "relays for removed neighbours that have no link to the group, and waits up to two minutes for one that is away".
+
+**Cause.** `Exits` keeps only the shortest ways. e and f are equally far from the group, so f does not count e as `behind`, and e's only way leads through d.
