@@ -39,6 +39,7 @@ class Readers:
         self.offered = log.last  # the last event that the program with the bookmark may have had
         self.given = log.last  # the same for any program
         self.at_start = log.last
+        self.lost_keys = rows.read_note(context.store, "lost keys", int, 0)  # a lost folder may have known
         self._readers: WeakKeyDictionary[Reader, None] = WeakKeyDictionary()
         self.amid_batches: WeakKeyDictionary[Reader, None] = WeakKeyDictionary()  # the latest to read is last
         self._covered = 0  # every reader has positions for more than so many events
@@ -106,6 +107,11 @@ class Readers:
             self._doubting = [*self._doubting, run.end][-_MOST_DOUBTING:]
             rows.write_note(context.store, "doubting", self._doubting)
         return run
+
+    def doubt_all_keys(self) -> None:
+        """A peer has met this member, and this folder does not remember it. So no key is sure to be new."""
+        self.lost_keys = len(self.context.numbered)
+        rows.write_note(self.context.store, "lost keys", self.lost_keys)
 
     def is_settled(self, lane: int) -> bool:
         return lane in self.bounds
@@ -298,7 +304,8 @@ class Reader:
         doubt = self.tail.doubt
         if not doubt.lanes:
             return False
-        if not self._blind and doubt.keys is not None and entry.lane >> 1 >= doubt.keys:
+        is_new_key = doubt.keys is not None and entry.lane >> 1 >= max(doubt.keys, self._readers.lost_keys)
+        if is_new_key and not self._blind:
             return False
         bound = doubt.bounds.get(entry.lane)
         if (word := doubt.unsure.get(entry.lane)) and not word.shows_new(header.run, entry.ref.place):

@@ -1,0 +1,15 @@
+# After a restore with old files, a newer key's broadcasts are `delivery` events again
+
+Status: fixed, if a member that only the lost folder had met is in reach
+
+Rank 1. Found by the simulator (`--relapses`, seeds 23 and 536).
+
+**How it showed.** A member went back to an image with its old `group.json`, and heard from every key that it knew. After a restart it learned of a newer key, whose broadcasts the lost folder had delivered.
+
+**Cause.** Once all known keys had spoken, a series took every further key for new.
+
+**Fix.** If a peer has met this member and the folder does not remember it, no key known by then counts as new. Doubting every new key was tried, and made a new member's first lines `replayed` at members that had lost nothing.
+
+**Cost.** After such a restore, what a new member sent while this one was down can come as `replayed`, although the program never had it.
+
+**Test.** `test_a_key_that_only_a_lost_folder_knew_gives_no_second_delivery` in `tests/controller/simulation/test_verdicts.py`.
