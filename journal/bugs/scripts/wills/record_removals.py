@@ -2,6 +2,7 @@
 
 Give the name of a case. It fails if a step waits for good, or a member lacks what a running one accepted.
 In "pair-dead" and "three-dead-f2", confirming waits for the close, as documented.
+In the control nobody is dead, and at most one key is renewed.
 """
 
 import asyncio
@@ -40,6 +41,8 @@ CASES = {  # members, links, fault; removed, renewed, dead; the links afterwards
 async def scenario(g):
     members, g.links, fault, removed, renewed, dead, links = CASES[sys.argv[1]]
     members, removed, renewed, dead = (each.split() for each in (members, removed, renewed, dead))
+    if rig.CONTROL:
+        renewed, dead = renewed[:1], []
     failed, sent = [], []
 
     async def step(what, holds, seconds=30):
