@@ -1,6 +1,6 @@
 # A row of dashes parts no groups, and some split budgets still pass
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the testing of the fixes for inventories (`scripts/wills/inventory_rules_and_numbers.py`).
 
@@ -10,3 +10,7 @@ An unquoted `1,200` is a clear budget of 1 with 200 steps, if two of three rows 
 **Promise.** Nothing in an inventory is passed over.
 
 **Cause.** `Table._rows_above_gaps` takes a rule for an ordinary row. `_split_numbers` needs bare digits, and counts split numbers themselves as filling the next column.
+
+**Fix.** Any row that is no entry widens a gap. A pair that is implausible as two values is a question in any column, with any words around it.
+
+**Test.** The last two in `tests/fleet/test_layouts.py`.

@@ -268,3 +268,17 @@ def test_empty_rows_that_could_part_no_group_are_no_question(tmp_path, gap_after
 def test_a_split_number_that_fills_an_empty_column(tmp_path):
     rows = "Ashby,5,1 crash,90,,", "Moor,5,1 crash,1,200,", "Weir,5,1 crash,90,,"
     assert read(tmp_path, lines("Group,Controllers,Failure kind,Budget,Max steps,", *rows)).groups[1].problem
+
+
+def test_a_row_of_dashes_parts_a_group_as_an_empty_one_does(tmp_path):
+    rows = *in_room("Moor", range(20, 27), "R1"), "---,---,---,---,---", *in_room("Moor", range(30, 35), "R1")
+    assert keys(read(tmp_path, lines(f"{LISTED},Room", *rows))) == [("group", "Moor")]
+
+
+@pytest.mark.parametrize("split", ["1,200", "<=1,200", "1,200 max", "10,000"])
+@pytest.mark.parametrize("other", ["90,4", "1,500"])
+def test_a_split_number_among_rows_that_fill_the_next_column(tmp_path, split, other):
+    rows = f"Ashby,5,1 crash,{other}", f"Moor,5,1 crash,{split}", "Weir,5,1 crash,90,4"
+    groups = read(tmp_path, lines("Group,Controllers,Failure kind,Budget,Max steps", *rows)).groups
+    assert groups[1].problem
+    assert not groups[2].problem

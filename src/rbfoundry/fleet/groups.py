@@ -81,7 +81,7 @@ def _in_whole_blocks(table: Table) -> Iterator[Doubt]:
         are_spread = column is not None and 2 * sum(map(bool, lesser.values())) > len(lesser)
         for group, (first, *_) in listed.items():
             if group not in sized and lesser[group] >= max(whole * are_spread, _SMALLEST):
-                what = "an empty row or a repeated header" if column is None else quoted(table.title(column))
+                what = "a gap or a repeated header" if column is None else quoted(table.title(column))
                 text = f"The group {quoted(first.name)} is parted by {what}, so it may be two groups."
                 yield Doubt(("group", first.name), first.place(), text, _ONE_GROUP, [group])
 

@@ -72,12 +72,12 @@ class Table:
         return bisect_left(self.repeats, above.row.number) < bisect_left(self.repeats, below.row.number)
 
     def parts(self, above: "Entry", below: "Entry") -> bool:
-        """Whether its header stands between two entries, or more empty rows than between most."""
+        """Whether its header stands between two entries, or more other rows than between most."""
         return self.has_header_between(above, below) or above.row.number in self._rows_above_gaps
 
     @cached_property
     def _rows_above_gaps(self) -> set[int]:
-        gaps = {above.number: below.number - above.number for above, below in pairwise(self.sheet.rows)}
+        gaps = {above: below - above for above, below in pairwise(entry.row.number for entry in self.entries)}
         usual = median_low(gaps.values() or [1])
         return {number for number, gap in gaps.items() if gap > usual}
 
