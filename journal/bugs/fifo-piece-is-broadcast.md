@@ -1,6 +1,6 @@
 # A restored node broadcasts the second half of a line from a named pipe
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the testing of the fixes for inputs, on real processes (`scripts/wills/fifo_piece_is_broadcast.py`).
 
@@ -10,3 +10,7 @@ The same happens with a sound folder if `rbfoundry send` reads after a node, or 
 **Promise.** A node refuses the rest of a line that it was reading when it stopped, and `send` refuses pieces in the same way.
 
 **Cause.** A FIFO that is opened anew has no tag. `Input._open_mark` doubts a wide pipe only if the mark is empty, so it believes an old one. And `send` and the node each know only their own capacity.
+
+**Fix.** Every reader doubts a pipe that another has widened. Only a node's own latest mark clears that doubt, and the mark's time of birth tells it from a copy.
+
+**Test.** `test_a_begun_line_is_known_whichever_reader_left_it`.

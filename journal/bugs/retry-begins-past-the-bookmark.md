@@ -9,3 +9,7 @@ Rank 2. Found by the testing of the fixes for embedded readers (`scripts/wills/r
 **Promise.** "A new task begins at the bookmark."
 
 **Cause.** `Bookmark.place_of` leaves out a lent hold whenever some hold is vacant, and `is_lent` is never cleared.
+
+**What was tried.** With no lent holds, the retry gets all five. But a program with one reader makes the very same calls if it reads once in its main task, and then under `wait_for` in a loop. It would get the whole log again in every turn, and `test_tasks_that_read_in_turn_go_on_from_each_other_and_after_a_restart` fails. Release 0.6.0 served that program, and skipped in the other for good. So the change was not kept.
+
+**Test.** `test_a_reader_that_tries_again_in_a_new_task_after_another_has_read_and_ended`, expected to fail.

@@ -29,6 +29,7 @@ from pathlib import Path
 from rbfoundry.controller.config import MAX_PAYLOAD
 from rbfoundry.controller.output import MARK_BYTES, WIDE_PIPE_BYTES, name_of_pipe
 from rbfoundry.core.errors import InputError
+from rbfoundry.system.birth import born_ns
 
 MAX_LINE_BYTES = 2 * MAX_PAYLOAD  # longer ones are cut, and are still too long in base64
 LOOK_SECONDS = 0.05  # between two looks at an idle input. A line may count as this much older than it is.
@@ -111,7 +112,7 @@ class Input:
 
     def __init__(self, descriptor: int, mark: Path | None = None, *, is_timed: bool = False) -> None:
         self._look_seconds = LOOK_SECONDS if is_timed else None
-        self._descriptor, self._path, self._mark, self._pipe = descriptor, mark, -1, b""
+        self._descriptor, self._path, self._pipe = descriptor, mark, b""
         self._reading = threading.Lock()
         self._is_inside_a_line = self._is_closed = self._is_named = False
         self.arrivals = Arrivals(descriptor, None)
@@ -140,20 +141,33 @@ class Input:
         return is_inside
 
     def _open_mark(self) -> tuple[bool, bool]:
-        """Whether the pipe is new to the mark, and whether it may have been left inside a line."""
+        """Whether the pipe is new to the mark, and whether it may have been left inside a line.
+
+        Each start makes the mark anew and writes its time of birth into it, which tells it from a copy.
+        """
+        capacity = self._capacity() if self._is_named else 0
         if self._path is None:
-            return True, self._is_named and self._capacity() == _INSIDE_CAPACITY
+            return True, capacity in (_INSIDE_CAPACITY, WIDE_PIPE_BYTES)
         try:
-            self._mark = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600)
-            marked, last = (os.pread(self._mark, MARK_BYTES, at).rstrip(b" ") for at in (0, MARK_BYTES))
-            if self._is_named and not last and self._capacity() == WIDE_PIPE_BYTES:
-                marked = marked or self._pipe + _WIDENED  # by a node whose folder has been lost
-            os.pwrite(self._mark, marked.ljust(MARK_BYTES) + self._pipe.ljust(MARK_BYTES), 0)
+            self._path.touch(0o600)
+            old = self._path.read_bytes()
+            marked, last = old[:MARK_BYTES].rstrip(b" "), old[MARK_BYTES:].rstrip(b" ")
+            is_inside = (
+                marked == self._pipe
+                or (marked == self._pipe + _WIDENED and self._is_wide())
+                or capacity == _INSIDE_CAPACITY
+                or (capacity == WIDE_PIPE_BYTES and not last.endswith(b"%d" % born_ns(self._path)))
+            )
+            (draft := self._path.with_suffix(".new")).unlink(missing_ok=True)
+            draft.touch(0o600)
+            draft.write_bytes(
+                (self._pipe * is_inside).ljust(MARK_BYTES) + self._pipe + b"%d" % born_ns(draft)
+            )
+            draft.rename(self._path)
         except OSError as error:
             raise MarkFailed(error) from error
-        is_inside = marked == self._pipe or (marked == self._pipe + _WIDENED and self._is_wide())
         self._widen()
-        return last != self._pipe, is_inside
+        return not last.startswith(self._pipe), is_inside
 
     def read(self) -> bytes:
         """Some bytes, or none at the end. Raises CancelledError once it is closed."""
@@ -195,7 +209,7 @@ class Input:
     def _widen(self) -> bool:
         """Returns whether the input is a FIFO that can be told from one that was opened anew."""
         with suppress(OSError):  # The user may have no more room for pipes.
-            if self._is_named and not self._is_wide():
+            if self._is_named and self._capacity() in (_DEFAULT_CAPACITY, _INSIDE_CAPACITY):
                 fcntl.fcntl(self._descriptor, fcntl.F_SETPIPE_SZ, WIDE_PIPE_BYTES)
         return self._is_named and self._is_wide()
 
@@ -207,8 +221,9 @@ class Input:
                 capacity = _INSIDE_CAPACITY if is_inside_a_line else _DEFAULT_CAPACITY
                 fcntl.fcntl(self._descriptor, fcntl.F_SETPIPE_SZ, capacity)
         try:
-            if self._mark >= 0:
+            if self._pipe and self._path:
                 mark = self._pipe + _WIDENED * self._widen() if is_inside_a_line else b""
-                os.pwrite(self._mark, mark.ljust(MARK_BYTES), 0)
+                with self._path.open("r+b", buffering=0) as file:
+                    file.write(mark.ljust(MARK_BYTES))
         except OSError as error:
             raise MarkFailed(error) from error

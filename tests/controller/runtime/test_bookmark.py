@@ -206,3 +206,13 @@ async def test_no_reader_skips_whatever_the_others_do(tmp_path, seed):
             [ended], _ = await asyncio.wait([done, task], return_when=asyncio.FIRST_COMPLETED)
             ended.result()
         await asyncio.gather(*map(end, list(tasks)))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the second task's successor")
+async def test_a_reader_that_tries_again_in_a_new_task_after_another_has_read_and_ended(tmp_path):
+    async with Rig(tmp_path, "eager", "ab", "crash:0") as rig:
+        rig.stop_reading("a")
+        await rig.send("b", commands := numbered(6))
+        await read_up_to(rig.nodes["a"], commands[0])
+        await asyncio.create_task(read_up_to(rig.nodes["a"], commands[4]))
+        assert await asyncio.create_task(read_up_to(rig.nodes["a"], commands[5])) == commands

@@ -85,3 +85,19 @@ def test_a_line_in_a_pipe_that_nobody_has_read_is_as_old_as_the_pipe():
     source.read()
     assert source.arrivals.of_next_line() <= written
     os.close(reading), os.close(writing)
+
+
+@pytest.mark.parametrize("ends", ["pipe", "socket", "fifo"], indirect=True)
+@pytest.mark.parametrize(("first", "second"), [("node", "send"), ("send", "node"), ("node", "restored")])
+def test_a_begun_line_is_known_whichever_reader_left_it(tmp_path, ends, first, second):
+    (reading, writing), mark = ends, tmp_path / "mark"
+    Input(reading(), mark).open()
+    backup = mark.read_bytes()
+    (source := Input(reading(), None if first == "send" else mark)).open()
+    os.write(writing, b"one\nset feeder")
+    source.read()
+    if second == "restored":
+        time.sleep(0.02)  # a file's time of birth is coarse
+        Input(reading(), mark).open()
+        mark.write_bytes(backup)
+    assert Input(reading(), None if second == "send" else mark).open()
