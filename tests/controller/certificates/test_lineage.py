@@ -62,7 +62,7 @@ async def test_without_key_sets_to_compare_other_addresses_need_the_operators_wo
     await start("next")
 
 
-@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0", "0.5.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
 def test_a_converted_folder_knows_how_far_each_lane_was_pruned(release):
     unpack(release)
     kept = {event.get("id") for event in recorded("b")}

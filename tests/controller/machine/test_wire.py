@@ -51,6 +51,7 @@ def busy_group():
         *(kind(6, ref) for kind in (wire.Probe, wire.Covered, wire.More, wire.Cancel, wire.Served)),
         *(wire.Fetch(6, ref, 5, (1, 0, 0), bodies) for bodies in (False, True)),
         wire.Again(6, 0, 9),
+        wire.Piece(False, b"more"),
         wire.Voted(rig["d"].context.own_lane(False).state.highest_header, 3),
         wire.Receipt(False, ref, (1, 0, 0), ref, (1, 0, 0)),
         wire.ForkedReceipt(False, ref, (1, 0, 0), ref, (1, 0, 0), (ref,)),

@@ -12,7 +12,6 @@ from rbfoundry.controller.machine.batches import era
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.fetching import Fetching
-from rbfoundry.controller.machine.imported import Imported
 from rbfoundry.controller.machine.lane import Lane, Record
 from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.losses import Losses
@@ -50,9 +49,8 @@ class Deliveries:
         fetching: Fetching,
         log: Log,
         losses: Losses,
-        imported: Imported,
     ) -> None:
-        self._losses, self._imported = losses, imported
+        self._losses = losses
         self.await_turn: Callable[[Lane], Iterable[bool]] = lambda _: ()  # the first step of each delivery
         self._context, self._chains, self._fetching, self._log = context, chains, fetching, log
 
@@ -92,7 +90,7 @@ class Deliveries:
         """What is delivered must be in the handover, so no delivery outlives its epoch."""
         for lane in self._context.lanes.values():
             lane.tasks.close()
-            lane.gaps, lane.ancestor, lane.awaited = [], None, ()
+            lane.gaps, lane.ancestor, lane.awaited, lane.due_back = [], None, (), ()
             lane.walks = lane.unserved = False
 
     def advance(self, lane: Lane) -> None:
@@ -107,7 +105,6 @@ class Deliveries:
     ) -> Generator[Step, None, None]:
         while lane.tasks.stalled and (yield from self._is_behind(lane, head, bool(when_stable))):
             yield Aside.BEHIND
-        yield from self._imported.await_turn(lane)
         yield from self.await_turn(lane)
         lane.walks = True
         end = Join(head, header.lines if header else 1)

@@ -6,6 +6,7 @@ from rbfoundry.controller.machine.linking import Linking
 from rbfoundry.controller.machine.outbox import Link
 from rbfoundry.controller.machine.wire import Hello, Message, Status
 
+_PIECES = wire.Batch, wire.Piece
 _TO_THE_REMOVED = wire.Fetch, wire.Cancel, wire.Ping, wire.Received, wire.Certified, wire.FetchBundle
 _FROM_THE_REMOVED = (
     wire.Batch,
@@ -20,6 +21,8 @@ _FROM_THE_REMOVED = (
 
 class Dispatching(Linking):
     def dispatch(self, link: Link, message: Message) -> None:
+        if isinstance(message, _PIECES):
+            message = link.expand(message)
         if isinstance(message, Hello):
             link.greeted_under = message.certificate
         if self.leaving:

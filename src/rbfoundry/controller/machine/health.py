@@ -1,10 +1,11 @@
 """Says how many more faults the group can take, and warns when it may be outside the proof."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from hashlib import sha256
 
 from rbfoundry.controller.events import Health
+from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.confirming import Confirming
 from rbfoundry.controller.machine.context import Context
@@ -31,6 +32,7 @@ UNSETTLED = "this member confirms nothing until it is attested, or more of these
 UNHELD = "the members that hold a broadcast could all fail, so its confirmation waits for: "
 UNSHARED = "this member has a broadcast that a quorum still lacks"
 STALLED = "this member lacks broadcasts that its peers have, and has not been able to fetch or skip them"
+FETCHING = "this member lacks broadcasts that its peers have, and is still fetching them"
 AWAITED = "some broadcasts are held up until it can fetch earlier ones from a member that may have them: "
 UNINHERITED = "do not close yet: confirmed broadcasts may be left only at these removed members: "
 HUNG = "this member's disk has not finished a write, so it can accept and deliver nothing"
@@ -87,6 +89,9 @@ class Watch:
         self._since: dict[str, float] = {}  # when each condition that must last was first seen
         self._raised: set[str] = set()
         self._missed_at = -math.inf
+        if clock := rows.read_note(context.store, "missed at", int, 0):
+            self._missed_at = context.now - max(0, context.clock() - clock) / 1e6
+            self._raised.add(MISSED)
         self._margin: Margin | None = None
 
     def health(self) -> Health:
@@ -133,7 +138,8 @@ class Watch:
         sends = context.has_quorum() and self.has_backlog()
         ahead = (link.peer.bit for link in context.links if link.started and self.is_filling_for(link))
         fills = context.running.quorums.is_honest(sum(ahead))
-        return "behind" if hangs or outdated or sends or fills or self._lacks(context.timing.stall) else "up"
+        lacks = any(self._lacking(context.timing.stall))
+        return "behind" if hangs or outdated or sends or fills or lacks else "up"
 
     def gaps(self) -> list[Lane]:
         """The lanes in which it vouches for a batch, and has not delivered or skipped all before its window.
@@ -186,24 +192,25 @@ class Watch:
                 return "behind"
         return "up" if link.level else "behind"
 
-    def _lacks(self, seconds: float) -> bool:
-        """Whether it has long lacked a batch for which an honest set of the connected peers vouches."""
+    def _lacking(self, seconds: float) -> Iterator[Lane]:
+        """The lanes in which it has long lacked a batch for which an honest set in reach vouches."""
         context = self._context
         due, is_honest = context.now - seconds, context.running.quorums.is_honest
         present = sum(link.peer.bit for link in context.links)
         for lane in context.lanes.values():
             if lane.has_had_gap(context.now - context.timing.overdue) and context.others_have_filled(lane):
-                return True
-        return any(
-            tally.lacking_since <= due and is_honest(tally.counted[ref] & present)
-            for tally in self._vouching.tallies.values()
-            for ref in tally.lacking
-        ) or any(
-            named.since <= due and is_honest(named.vouchers & present)
-            for lane, waiting in self._handovers.named.items()
-            for ref, named in waiting.items()
-            if not lane.is_in_gap(ref)
-        )
+                yield lane
+        for lane, tally in self._vouching.tallies.items():
+            if tally.lacking_since <= due and any(
+                is_honest(tally.counted[ref] & present) for ref in tally.lacking
+            ):
+                yield lane
+        for lane, waiting in self._handovers.named.items():
+            if any(
+                named.since <= due and is_honest(named.vouchers & present) and not lane.is_in_gap(ref)
+                for ref, named in waiting.items()
+            ):
+                yield lane
 
     def _has_missed_lately(self) -> bool:
         """What was gone before this member joined is no loss. A further loss raises the alarm again."""
@@ -213,6 +220,7 @@ class Watch:
             if context.now >= self._missed_at + context.timing.overdue:
                 self._raised.discard(MISSED)
             self._missed_at = context.now
+            rows.write_note(context.store, "missed at", context.clock())
         lanes.clear()
         return context.now < self._missed_at + _MISSED_SECONDS
 
@@ -246,7 +254,9 @@ class Watch:
             and max(next(iter(tally.unsettled.values())), tally.settled_at) <= due
             for lane, tally in self._vouching.tallies.items()
         )
-        awaited = sorted({name for lane in lanes if lane.has_had_gap(due) for name in lane.awaited})
+        waits = (lane.awaited if lane.has_had_gap(due) else lane.due_back for lane in lanes)
+        awaited = sorted({name for names in waits for name in names})
+        lacking = list(self._lacking(context.timing.overdue)) if context.epoch else []
         removed = sorted(peer.name for peer in self._holdings.awaited())
         conditions = {
             OUTSIDE: faults_left < 0,
@@ -254,7 +264,8 @@ class Watch:
             OVERDUE: self._confirming.waiting_since <= due,
             **dict.fromkeys(self._own_waits(due), True),
             UNSHARED: unshared,
-            STALLED: bool(context.epoch) and self._lacks(context.timing.overdue),
+            STALLED: any(lane.fetched_at <= due for lane in lacking),
+            FETCHING: any(lane.fetched_at > due for lane in lacking),
             AWAITED + ", ".join(awaited): bool(awaited),
             UNINHERITED + ", ".join(removed): bool(removed),
             HUNG: self.syncing_since <= due,

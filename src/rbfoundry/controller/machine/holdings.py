@@ -133,6 +133,10 @@ class Holdings:
         """Whether it has had everything since its folder was new or lost."""
         return bool(self._own.whole) and not self._own.forgot
 
+    @property
+    def has_forgotten(self) -> bool:
+        return self._own.forgot
+
     def holders_of_past(self) -> int:
         return self._peers(self._covers_past)
 

@@ -46,6 +46,7 @@ class _Saved(msgspec.Struct, array_like=True):
     reported: int = 0
     certificate: int = 0  # under whose model the lists were judged
     began_empty: bool = False  # the folder had none of this history when it first asked for it
+    offered: int = 0  # the most that an honest set has said that it has had
 
 
 class _Reading:
@@ -128,8 +129,8 @@ class Imported:
             is_heard = peer.link and (peer.link.common or peer.link in self._leavers)
             if is_unread and peer.link and is_heard and peer.link not in self._asking:
                 self._asking.add(peer.link)
-                if self._is_new and not self._saved.began_empty:
-                    self._saved.began_empty = True
+                if self._is_new and self._saved.offered < self._honest_total():
+                    self._saved.began_empty, self._saved.offered = True, self._honest_total()
                     rows.write_note(self._context.store, "levelling", self._saved)
                 self._context.levels_changed = True
                 self._progressed_at = min(self._progressed_at, self._context.now)
@@ -145,6 +146,11 @@ class Imported:
                 for peer, reading in self._readings.items():
                     if peer.link not in self._asking:
                         self._readings[peer] = _Reading(reading.total)
+
+    @property
+    def is_unfinished(self) -> bool:
+        """Whether a new folder has been offered more than it has since fetched or reported."""
+        return self._log.imported_total + self._saved.reported < self._saved.offered
 
     def await_turn(self, lane: Lane) -> Iterator[bool]:
         """A step of a delivery: on a new folder, a lane's first comes after its origin's old broadcasts."""

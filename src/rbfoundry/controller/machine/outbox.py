@@ -10,7 +10,17 @@ from collections import deque
 from msgspec import Raw
 
 from rbfoundry.controller.machine.effects import Traffic
-from rbfoundry.controller.machine.wire import MAX_MESSAGES, EpochId, Message, Receipt, Ref, pack
+from rbfoundry.controller.machine.wire import (
+    MAX_MESSAGES,
+    Batch,
+    EpochId,
+    Malformed,
+    Message,
+    Piece,
+    Receipt,
+    Ref,
+    pack,
+)
 
 FRAME_BYTES = 64 << 10  # a frame takes no more messages once it is this long
 MOST_QUEUED_BYTES = 1 << 20  # past this the connection is closed, and the next one starts afresh
@@ -41,6 +51,7 @@ class Peer:
         self.refused = False
         self.rate, self.rate_at = math.inf, -math.inf  # at which it last served, in bytes a second, and when
         self.slow_at = -math.inf  # when it last failed to make progress as a source
+        self.slow_bytes = 0  # how much it then served in a stall
         self.shunned_until = -math.inf  # it has twice failed to serve history, and is not asked for more
         self.bequest: list[tuple[int, Ref]] = []  # the lanes and heads that it named after its removal
         self.is_taken = False  # it has been removed, and some member has got all that it held
@@ -71,6 +82,7 @@ class Link:
         self.told_receipts: list[Receipt | None] = [None, None]  # and this member's, for its lanes
         self.status_due = False
         self.pinged: int | None = None  # the nonce that it waits to get back
+        self._unfinished: dict[bool, Batch] = {}  # by urgency: the last piece, if its body goes on
         self.begin_epoch(common=False)
 
     def begin_epoch(self, common: bool) -> None:
@@ -81,6 +93,16 @@ class Link:
         self.down = 0
         self.filling: list[int] = []
         self.told_level = False  # what this member's last status said
+
+    def expand(self, piece: Batch | Piece) -> Batch:
+        """Every piece that arrives passes through here, in order."""
+        if isinstance(piece, Piece):
+            if (last := self._unfinished.pop(piece.urgent, None)) is None:
+                raise Malformed("a piece of no body")
+            piece = Batch(last.header, last.length, last.offset + len(last.data), piece.data)
+        if piece.offset + len(piece.data) < piece.length:
+            self._unfinished[bool(piece.header.lane & 1)] = piece
+        return piece
 
     def say(self, message: Message) -> None:
         data = pack(message)

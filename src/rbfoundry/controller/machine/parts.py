@@ -52,7 +52,7 @@ from rbfoundry.controller.machine.settling import Settling
 from rbfoundry.controller.machine.sources import Sources
 from rbfoundry.controller.machine.starting import Starting, load_identity
 from rbfoundry.controller.machine.store import Store
-from rbfoundry.controller.machine.succession import await_earlier_keys
+from rbfoundry.controller.machine.succession import Turns
 from rbfoundry.controller.machine.voting import Voting
 from rbfoundry.controller.machine.vouching import Vouching
 from rbfoundry.controller.machine.wire import Ref
@@ -87,13 +87,14 @@ class Parts:
         self.sources, self.serving = Sources(context, chains), Serving(context, chains)
         self.fetching = Fetching(context, chains, self.sources)
         self.losses = Losses(context, self.log, Rivals(context, chains))
-        self.deliveries = Deliveries(context, chains, self.fetching, self.log, self.losses, self.imported)
+        self.deliveries = Deliveries(context, chains, self.fetching, self.log, self.losses)
         self.pruning = Pruning(context, chains, self.log)
         self.vouching = self.vouching_class(context, chains, self.deliveries, self.fetching, self._confirm)
         self.handovers = Handovers(
             context, chains, self.deliveries, self.fetching, self.losses, self._confirm
         )
-        self.deliveries.await_turn = partial(await_earlier_keys, context, chains, self.handovers)
+        turns = Turns(context, chains, self.handovers, self.imported, self._has_forgotten)
+        self.deliveries.await_turn = turns.await_turn
         self.voting = self.voting_class(context, chains, self.fetching, self.serving, self.vouching)
         parts = chains, self.fetching, self.vouching, self.handovers, self.settling
         joining = partial(Joining, context, *parts)
@@ -134,6 +135,9 @@ class Parts:
 
     def _confirm(self, lane: Lane, stable: Ref) -> None:
         self.confirming.on_stable(lane, stable)
+
+    def _has_forgotten(self) -> bool:
+        return self.holdings.has_forgotten and not self.settling.is_attested
 
     def save(self) -> None:
         self.voting.save()

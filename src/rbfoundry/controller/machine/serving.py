@@ -20,7 +20,18 @@ from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.outbox import Frame, Link
 from rbfoundry.controller.machine.skipping import denial
-from rbfoundry.controller.machine.wire import Answer, Batch, Cancel, Fetch, Ping, Received, Ref, Served, pack
+from rbfoundry.controller.machine.wire import (
+    Answer,
+    Batch,
+    Cancel,
+    Fetch,
+    Piece,
+    Ping,
+    Received,
+    Ref,
+    Served,
+    pack,
+)
 
 _MOST_WAITING = 1024  # for one link; past it the oldest is dropped, and whoever wants it asks again
 _LEAST_WINDOW, _MOST_WINDOW = 2 << 10, 2 << 20
@@ -35,7 +46,7 @@ _AT_ONCE = 0.002  # seconds
 _TARGET = 0.05  # seconds by which bodies may lengthen the round trip, or by a quarter if that is more
 _LONGEST_SENDING = 0.3  # seconds for the least window, which it takes at about 56 kbit/s
 
-_Queue = dict[tuple[int, Ref], Iterator[Batch | Served]]
+_Queue = dict[tuple[int, Ref], Iterator[Batch | Piece | Served]]
 
 
 class _Sent(NamedTuple):
@@ -128,7 +139,7 @@ class Serving:
         elif (lane.id, ref) not in flow.queues[lane.urgent]:
             self._add(link, lane, ref, self._pushed(flow, lane, ref))
 
-    def _pushed(self, flow: _Flow, lane: Lane, ref: Ref) -> Iterator[Batch]:
+    def _pushed(self, flow: _Flow, lane: Lane, ref: Ref) -> Iterator[Batch | Piece]:
         for piece in self._pieces(flow, lane, ref, 0):
             if ref.epoch != self._context.running.id or lane.is_old(ref):  # the peer would throw it away
                 return
@@ -198,14 +209,14 @@ class Serving:
         if size:
             frame.add(pack(self._ping(flow, size)))
 
-    def _add(self, link: Link, lane: Lane, ref: Ref, messages: Iterator[Batch | Served]) -> None:
+    def _add(self, link: Link, lane: Lane, ref: Ref, messages: Iterator[Batch | Piece | Served]) -> None:
         queue = self._flows[link].queues[lane.urgent]
         queue[lane.id, ref] = messages
         if len(queue) > _MOST_WAITING:
             del queue[next(iter(queue))]
         link.wake()
 
-    def _answer(self, flow: _Flow, lane: Lane, fetch: Fetch) -> Iterator[Batch | Served]:
+    def _answer(self, flow: _Flow, lane: Lane, fetch: Fetch) -> Iterator[Batch | Piece | Served]:
         ref: Ref | None = fetch.ref
         offset, left = fetch.offset, fetch.most
         while ref and left > 0 and (record := self._chains.record(lane, ref)):
@@ -225,12 +236,13 @@ class Serving:
             denial(self._context, self._chains, lane, ref) if ref == fetch.ref else Answer.SENT,
         )
 
-    def _pieces(self, flow: _Flow, lane: Lane, ref: Ref, offset: int) -> Iterator[Batch]:
+    def _pieces(self, flow: _Flow, lane: Lane, ref: Ref, offset: int) -> Iterator[Batch | Piece]:
         if record := self._chains.record(lane, ref):
             body = self._bodies.get((lane.id, ref)) or memoryview(self._chains.body(lane, ref) or b"")
             self._bodies[lane.id, ref] = body
-            at = min(offset, len(body) - 1)
+            at = first = min(offset, len(body) - 1)
             while at < len(body):
                 size = min(self._context.limits.piece_bytes, flow.portion)
-                yield Batch(record.header, len(body), at, bytes(body[at : at + size]))
+                data = bytes(body[at : at + size])
+                yield Batch(record.header, len(body), at, data) if at == first else Piece(lane.urgent, data)
                 at += size

@@ -58,6 +58,7 @@ class Search:
         self.size = MAX_COUNT  # the running total at the batch that it wants is at most this
         self.got = 0  # bytes from this source
         self.timed = 0, 0.0  # those, and the time, when its rate was last measured
+        self.recent, self.judged_at = 0, 0.0  # the bytes since it was chosen or last found slow, and when
         self.until = 0.0  # when its credit runs out
         self.served: dict[Peer, int] = {}  # the bytes from each source that has been left, or _LACKS
         self.denials: dict[Peer, tuple[Ref, Answer]] = {}  # what each last said that it lacks
@@ -101,8 +102,7 @@ class Sources:
             search.broken[search.link.peer] = search.got, search.until - context.now
             self.leave(search)
         if search.link and context.now >= search.until:
-            search.served[search.link.peer], search.link.peer.slow_at = search.got, context.now
-            self.leave(search)
+            self._on_slow(search, search.link.peer)
         if search.link and search.asked and search.expected == ref:
             return True
         if self._is_coming(search, ref):
@@ -121,7 +121,7 @@ class Sources:
             )
             if isinstance(choice, bool):
                 return choice
-            link = choice
+            link, search.recent, search.judged_at = choice, 0, context.now
             if broken := search.broken.pop(link.peer, None):
                 search.got, search.until = broken[0], context.now + broken[1]
                 search.timed = search.got, context.now
@@ -133,6 +133,21 @@ class Sources:
         search.link, search.asked, search.expected, search.allowed = link, ref, ref, search.most
         self._asked.setdefault(link, {})[search] = None
         return True
+
+    def _on_slow(self, search: Search, peer: Peer) -> None:
+        """A change of source wastes what is in flight, so it stays if the others have lately been as slow."""
+        context, stall = self._context, self._context.timing.stall
+        got = search.recent * stall / max(context.now - search.judged_at, stall)
+        search.recent, search.judged_at = 0, context.now
+        others = [one for one in (search.holders or {}) | search.lent if one.link and one is not peer]
+        is_no_worse = all(
+            context.now < one.slow_at + _MEMORY * stall and 0 < one.slow_bytes <= 3 * got for one in others
+        )
+        if others and is_no_worse and not search.lane.urgent and search.is_patient():
+            search.until = context.now + stall
+        else:
+            search.served[peer], peer.slow_at, peer.slow_bytes = search.got, context.now, int(got)
+            self.leave(search)
 
     def _borrow(self, peer: Peer, lane: Lane, ref: Ref) -> None:
         """Let the peer go on from the longest part of the body that any has sent."""
@@ -267,7 +282,9 @@ class Sources:
 
     def _await(self, lane: Lane, ref: Ref, denials: dict[Peer, Answer]) -> None:
         removed = skipping.may_bequeath(self._context, lane, ref, denials)
+        present = (link.peer for link in self._context.links if not (link.peer.liar or link.peer in denials))
         lane.unserved = True
+        lane.is_on_offer = self._context.running.quorums.is_honest(sum(peer.bit for peer in present))
         lane.awaited = (
             *(peer.name for peer in self._context.running.peers if peer not in denials),
             *(f"{peer.name} (removed, until closing)" for peer in removed if peer not in denials),
@@ -313,7 +330,7 @@ class Sources:
         if partial := self._partial.get(link.peer, {}).get((lane, ref)):  # no one body earns credit for ever
             most = min(most, max(partial.began, mine[0].timed[1]) + _PATIENCE * context.timing.stall)
         for search in waiting[waiting.index(mine[0]) :]:  # those behind it are waiting for their turn
-            search.got += size
+            search.got, search.recent = search.got + size, search.recent + size
             search.until = max(search.until, min(search.until + size / context.limits.progress_bytes, most))
             if most < context.now + context.timing.stall:
                 search.overran.add(link.peer)

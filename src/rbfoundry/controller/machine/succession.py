@@ -1,15 +1,17 @@
 """Rule 5 across a change of key: a lane's first delivery comes after what the name's earlier keys have left.
 
 An earlier key may have been stolen. So a member waits only for what was handed over before it began to wait.
-A new key is also the cure for a lane that is stuck, so it does not wait for an absent holder.
+A new key is also the cure for a lane that is stuck, so it does not wait for a holder that may be dead.
+The history from before release 0.6.0 comes before all keys.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.handover import Handovers
 from rbfoundry.controller.machine.holdings import is_believed
+from rbfoundry.controller.machine.imported import Imported
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.outbox import Peer
 from rbfoundry.controller.machine.wire import NOWHERE, Ref
@@ -17,10 +19,56 @@ from rbfoundry.controller.machine.wire import NOWHERE, Ref
 _LOOKS = 8  # in the time of one retry
 
 
+class Turns:
+    def __init__(
+        self,
+        context: Context,
+        chains: Chains,
+        handovers: Handovers,
+        imported: Imported,
+        has_forgotten: Callable[[], bool],
+    ) -> None:
+        self._context, self._chains, self._handovers = context, chains, handovers
+        self._imported, self._has_forgotten = imported, has_forgotten
+
+    def await_turn(self, lane: Lane) -> Iterator[bool]:
+        """The first step of each delivery."""
+        while lane.state.delivered == NOWHERE:
+            yield from self._imported.await_turn(lane)
+            yield from await_earlier_keys(self._context, self._chains, self._handovers, lane)
+            if not self._due_back(lane):
+                return
+            while absent := self._due_back(lane):
+                lane.due_back = tuple(peer.name for peer in absent)
+                lane.wake(self._context.now + self._context.timing.retry)
+                yield True
+            lane.due_back = ()
+
+    def _due_back(self, lane: Lane) -> list[Peer]:
+        """The absent peers, if they may hold what comes first and the model says that one will return.
+
+        A lost folder counts as a fault. An origin that is in reach is not held up, since it may send alarms.
+        """
+        context, epoch = self._context, self._context.running
+        absent = [peer for peer in epoch.peers if not (peer.link and peer.link.handed_over)]
+        away = sum(peer.bit for peer in absent)
+        if lane.own or context.peers[lane.key].bit & ~away or not self._has_forgotten():
+            return []
+        if epoch.quorums.may_all_fail(away | epoch.bit) or epoch.quorums.is_lasting(
+            epoch.quorums.everyone - away
+        ):
+            return []
+        ids = _earlier_lanes(context, lane)
+        is_unsure = bool(ids) and any(peer.handed_over_in != epoch.id or peer.link for peer in absent)
+        lacks = any(
+            not self._chains.has_passed(earlier, ref)
+            for earlier in filter(None, map(context.lanes.get, ids))
+            for ref in _ends(context, self._handovers, earlier)
+        )
+        return absent if is_unsure or lacks or self._imported.is_unfinished else []
+
+
 def await_earlier_keys(context: Context, chains: Chains, handovers: Handovers, lane: Lane) -> Iterator[bool]:
-    """A step of a delivery."""
-    if lane.state.delivered != NOWHERE:
-        return
     since = context.now
     for id in _earlier_lanes(context, lane):
         while not context.is_handed_over() or _expects_handover(context, since):
@@ -31,10 +79,16 @@ def await_earlier_keys(context: Context, chains: Chains, handovers: Handovers, l
 
 
 def _expects_handover(context: Context, since: float) -> bool:
-    """A quorum need not include a holder. Other peers get as long as a holder would to dial again."""
+    """A quorum need not include a holder. An honest set that is connected will hand over, however slowly.
+
+    The others may be dead or lying, and get as long as a holder would to dial again.
+    """
     epoch, patience = context.running, context.timing.stall + context.timing.redial
     silent = [peer for peer in epoch.peers if not (peer.link and peer.link.handed_over)]
-    return not epoch.quorums.is_enough(epoch.quorums.everyone - sum(peer.bit for peer in silent)) and any(
+    if epoch.quorums.is_enough(epoch.quorums.everyone - sum(peer.bit for peer in silent)):
+        return False
+    speaking = sum(peer.bit for peer in silent if peer.link and peer.link.common and not peer.liar)
+    return epoch.quorums.is_honest(speaking) or any(
         context.now < (since if peer.link else min(since, peer.away_since)) + patience
         for peer in silent
         if peer.link or peer.handed_over_in != epoch.id  # what it named is kept until it returns
@@ -68,7 +122,8 @@ def _await(
     """A holder is absent only if a quorum is in reach without it, and it has had the time to dial again."""
     timing, due = context.timing, context.now
     while not chains.has_passed(earlier, ref):
-        if not context.is_handed_over() or (handovers.is_coming(earlier, ref) and not earlier.awaited):
+        is_served = earlier.is_on_offer or not earlier.awaited
+        if not context.is_handed_over() or (is_served and handovers.is_coming(earlier, ref)):
             due = context.now + timing.stall + timing.redial
         elif context.now >= due:
             return

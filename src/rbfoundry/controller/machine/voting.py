@@ -403,6 +403,8 @@ class Voting:
         for instance in done:
             self._drop(instance)
         slots.base = base
+        for peer, refs in slots.recalled.items():
+            slots.recalled[peer] = {ref: types for ref, types in refs.items() if ref.slot >= base}
 
     def _drop(self, instance: Instance) -> None:
         slots, lane = instance.slots, instance.lane

@@ -222,6 +222,13 @@ class Batch(_Message, frozen=True, tag=8):
     data: bytes
 
 
+class Piece(_Message, frozen=True, tag=50):
+    """Goes on from the last unfinished `Batch` of this urgency on the connection, without its header."""
+
+    urgent: bool
+    data: bytes
+
+
 class Answer(IntEnum):
     LACKS = 0
     GONE = 1  # the sender has pruned the batch, or has skipped or conceded its place
@@ -435,6 +442,7 @@ Message = (
     | More
     | Fetch
     | Batch
+    | Piece
     | Served
     | Hello
     | Ask

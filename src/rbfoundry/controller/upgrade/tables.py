@@ -15,7 +15,15 @@ from typing import Any
 import msgspec
 
 from rbfoundry.controller.machine.lineage import Lineage
-from rbfoundry.controller.upgrade.history import Blank, Broadcast, Gap, History, redo_records, version_of
+from rbfoundry.controller.upgrade.history import (
+    TAG_BYTES,
+    Blank,
+    Broadcast,
+    Gap,
+    History,
+    redo_records,
+    version_of,
+)
 
 _NEW, _LATE, _REPLAYED, _REPEAT, _MISSED, _UNSURE = range(6)
 _INLINE_BYTES = 512
@@ -49,6 +57,7 @@ def read_tables(db: sqlite3.Connection, path: Path, version: int) -> History:
                 later_version = version_of(time, _full_id(origin, tag, payload))
                 yield Broadcast(entry, origin, tag.hex(), later_version, time, payload, is_new, kind == _LATE)
 
+    pruned = notes.get("pruned", {}) if version > 1 else _pruned_bounds(db)
     return History(
         owner=(notes["epoch"][0], notes["epoch"][1]) if "epoch" in notes else None,
         entries=entries,
@@ -58,8 +67,20 @@ def read_tables(db: sqlite3.Connection, path: Path, version: int) -> History:
         undelivered=Counter(origin for (origin,) in held),
         unconfirmed=[(payload, False, tag) for tag, payload in sorted(map(tuple, outgoing))],
         lineage=Lineage(notes["epoch"][2] if "epoch" in notes else 0),
-        pruned=tuple(((origin, False), tag) for origin, tag in notes.get("pruned", {}).items()),
+        pruned=tuple(((origin, False), tag) for origin, tag in pruned.items()),
     )
+
+
+def _pruned_bounds(db: sqlite3.Connection) -> dict[str, bytes]:
+    """Release 0.1.0 saved only whose broadcasts it had pruned, oldest first.
+
+    One that it kept, and that was not late, has a higher tag than those. Without one, any may be gone.
+    """
+    first = "SELECT min(tag) FROM log WHERE origin = ? AND kind = ?"
+    return {
+        origin: db.execute(first, (origin, _NEW)).fetchone()[0] or b"\xff" * TAG_BYTES
+        for (origin,) in db.execute("SELECT DISTINCT origin FROM streams WHERE floor > 0")
+    }
 
 
 def _full_id(origin: str, tag: bytes, payload: bytes) -> bytes:
