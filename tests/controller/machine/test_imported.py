@@ -165,3 +165,23 @@ def test_the_old_history_still_comes_first_if_fetching_it_is_interrupted(trouble
     rig.connect("abcd")
     rig.run(30)
     assert rig.got("d").index(b"later") == len(whole)
+
+
+@pytest.mark.parametrize("trouble", ["cut", "restart"])
+def test_in_a_pair_the_old_history_comes_first_however_long_its_holder_is_away(trouble):
+    whole = settings(8000)
+    rig = upgraded(whole)
+    rig["a"].broadcast(b"later")
+    rig.run(5)
+    rig.events["b"].clear()
+    rig.start("b")
+    rig.connect("ab")
+    while not rig["b"].context.lane(0).tasks:
+        rig.now += 0.1
+        rig.step()
+    assert len(rig.got("b")) < len(whole)
+    getattr(rig, trouble)("b")
+    rig.run(100)
+    rig.connect("ab")
+    rig.run(30)
+    assert rig.got("b").index(b"later") == len(whole)

@@ -231,6 +231,20 @@ def test_a_member_keeps_a_lock_that_only_an_absent_peer_knows_of():
     assert {vote.batch for vote in world.record.votes if vote.sender == "b"} == {first.ref.hash}
 
 
+def test_votes_that_were_handed_back_are_forgotten_with_their_slots():
+    """Or they would use up the peer's room for later ones."""
+    world = World.running("liar-4")
+    world.send("a", 5)
+    world.reset("b")
+    world.run(0.1)
+    machine = world["b"].machine
+    recalled = machine.voting.slots(machine.context.lane(world.tap.lane("a"))).recalled
+    world.rest()
+    world.run(4)
+    assert recalled
+    assert not any(recalled.values())
+
+
 def test_a_vote_that_a_liar_hands_back_is_not_cast():
     world = World.running("liar-4")
     liar = liar_in(world, "a", quiet=False)

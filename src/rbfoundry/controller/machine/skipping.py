@@ -49,7 +49,10 @@ def has_evidence(context: Context, lane: Lane, ref: Ref, size: int, denials: dic
     ):
         return True
     gone = [peer for peer, answer in denials.items() if answer is Answer.GONE]  # with the removed members
-    if is_believed(context, gone) and denials.keys() >= {*may_bequeath(context, lane, ref, denials)}:
+    if is_believed(context, gone) and (
+        denials.keys() >= {*may_bequeath(context, lane, ref, denials)}
+        or _is_beyond_history(context, lane, size)
+    ):
         return True
     first = max(ref.certificate, running.certificate.closed_before)
     passed = (each for each in context.chain.after(first - 1) if each.number <= running.id[0])

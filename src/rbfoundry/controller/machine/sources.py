@@ -9,7 +9,7 @@ next goes on where the last stopped, and only one sends a batch at a time.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from hashlib import sha256
 
 from rbfoundry.controller.machine import skipping
@@ -128,6 +128,7 @@ class Sources:
         self.leave(search)
         if search.bodies:
             self._borrow(link.peer, search.lane, ref)
+            above = max([above, *self._begun_before(search.lane, ref)])
         offset, search.asked_at = self._progress(link, search.lane, ref), context.now
         link.say(Fetch(search.lane.id, ref, offset, above, search.bodies, search.most))
         search.link, search.asked, search.expected, search.allowed = link, ref, ref, search.most
@@ -148,6 +149,11 @@ class Sources:
         else:
             search.served[peer], peer.slow_at, peer.slow_bytes = search.got, context.now, int(got)
             self.leave(search)
+
+    def _begun_before(self, lane: Lane, ref: Ref) -> list[Place]:
+        """An answer that ran on into one of these unfinished bodies would send it from its start."""
+        begun = (each for bodies in self._partial.values() for its, each in bodies if its is lane)
+        return [each.place for each in begun if each.place < ref.place]
 
     def _borrow(self, peer: Peer, lane: Lane, ref: Ref) -> None:
         """Let the peer go on from the longest part of the body that any has sent."""
@@ -263,14 +269,14 @@ class Sources:
         away = [max(peer.away_since, context.quorum_since) for peer in epoch.peers if peer.link is None]
         is_patient = away and context.now < max(away) + patience and search.waited < patience
         if is_gone and not (retries or is_patient):
+            for peer in slow:
+                peer.shunned_until = context.now + _MEMORY * timing.stall
             if skipping.concede(context, lane, ref, denials):
-                for peer in slow:
-                    peer.shunned_until = context.now + _MEMORY * timing.stall
                 lane.awaited = ()
                 return False
-            self._await(lane, ref, denials)
+            self._await(lane, ref, denials, epoch.peers)
         elif not is_gone:
-            self._await(lane, ref, denials)
+            self._await(lane, ref, denials, context.peers.values())
         if retries:
             search.second_round, search.served, search.look_at = is_gone, {}, math.inf
             return self._best(search, links, ref) or True
@@ -280,7 +286,8 @@ class Sources:
         search.until = search.look_at
         return True
 
-    def _await(self, lane: Lane, ref: Ref, denials: dict[Peer, Answer]) -> None:
+    def _await(self, lane: Lane, ref: Ref, denials: dict[Peer, Answer], needed: Iterable[Peer]) -> None:
+        """Those whose answers are `needed` are asked again, though they have been slow."""
         removed = skipping.may_bequeath(self._context, lane, ref, denials)
         present = (link.peer for link in self._context.links if not (link.peer.liar or link.peer in denials))
         lane.unserved = True
@@ -289,7 +296,7 @@ class Sources:
             *(peer.name for peer in self._context.running.peers if peer not in denials),
             *(f"{peer.name} (removed, until closing)" for peer in removed if peer not in denials),
         )
-        for peer in self._context.peers.values():
+        for peer in needed:
             peer.shunned_until = -math.inf
 
     def leave(self, search: Search) -> None:
@@ -408,10 +415,13 @@ class Sources:
         bodies[lane, ref], partial.touched = partial, self._context.now
 
     def sweep(self) -> None:
+        """While a lane is being fetched, its unfinished bodies may yet have their turn."""
         stale = self._context.now - _MEMORY * self._context.timing.stall
         for bodies in self._partial.values():
             for key in [
-                key for key, partial in bodies.items() if partial.touched < stale or self._is_stored(*key)
+                key
+                for key, partial in bodies.items()
+                if max(partial.touched, key[0].fetched_at) < stale or self._is_stored(*key)
             ]:
                 del bodies[key]
 

@@ -1,0 +1,53 @@
+"""No timer puts a new key's lines before the old key's, while their holder is in reach or must return."""
+
+import pytest
+
+from rbfoundry.controller.machine import health
+from testbed.controller.network import Throttle
+from testbed.controller.world import World
+
+
+def a_refills(rate, **settings):
+    """On an empty folder, a holds the line of b's new key, and is fetching those of the old one."""
+    world = World.running("pair", **settings)
+    lines = world.send("b", 20, 50_000, confirm=True)
+    world.change(roster=["a", "b2"])
+    world.rest()
+    lines += world.send("b2", gap=5)
+    world.lose_folder("a")
+    world.throttle(["b2"], "a", Throttle(rate))
+    world.start("a")
+    lanes = world["a"].machine.context.lanes
+    world.run_until(lambda: 4 in lanes and lanes[4].tasks)
+    return world, lines
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_long_cut_does_not_reverse_the_keys_at_a_member_that_has_lost_its_folder(restarts):
+    world, lines = a_refills(100_000)
+    world.cut("a")
+    if restarts:
+        world.crash("a")
+        world.start("a")
+    world.run(100)
+    assert health.AWAITED + "b" in world["a"].health().warnings
+    world.rest()
+    assert world.got("a")[-len(lines) :] == lines
+
+
+def test_the_operator_can_end_that_wait():
+    world, lines = a_refills(100_000)
+    world.crash(["b2"])
+    world.run(100)
+    assert world.got("a").count(lines[-1]) == 1
+    world["a"].machine.attest()
+    world["a"].wake()
+    world.run(30)
+    assert world.got("a").count(lines[-1]) == 2
+
+
+def test_a_slow_holder_of_a_long_history_does_not_reverse_the_keys():
+    world, lines = a_refills(8000, share=100_000)
+    world.run(300)
+    world.rest()
+    assert world.got("a")[-len(lines) :] == lines
