@@ -51,6 +51,7 @@ class Search:
         self.link: Link | None = None  # the source
         self.asked: Ref | None = None  # the request that it is answering
         self.expected: Ref | None = None  # the batch that comes next in that answer
+        self.left_to: tuple[Ref, Search] | None = None  # only one, or a liar's jobs could take turns for ever
         self.cancelled: Ref | None = None  # the last that its origin has been told not to send as well
         self.allowed = 0  # how many more bytes the answer may have
         self.most, self.asked_at = ANSWER_BYTES, 0.0  # of the last request
@@ -201,7 +202,9 @@ class Sources:
             if other is search or other.expected != ref or other.lane is not search.lane or not other.bodies:
                 continue
             if search.holders is None or other.holders is None:  # it must find each slow source itself
-                if max(other.served.values(), default=_LACKS) == _LACKS:
+                is_first = not search.left_to or search.left_to[0] != ref or search.left_to[1] is other
+                if is_first and max(other.served.values(), default=_LACKS) == _LACKS:
+                    search.left_to = ref, other
                     return True
                 continue
             if other.last_resort and search.holders.keys() - other.holders.keys():
