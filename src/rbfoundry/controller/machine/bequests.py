@@ -42,6 +42,7 @@ class _Offer:
         self.imported = 0
         self.heed_at = heed_at  # until then, members that have the past may yet connect
         self.heeded = False  # about the past
+        self.is_witness = False  # its list of the history from before 0.6.0 is read
         self.named_in: Epoch | None = None
         self.name_at = self.ask_at = -math.inf
         self.answer: Taken | None = None
@@ -130,7 +131,9 @@ class Bequests:
                 context.wake(offer.heed_at)
             else:
                 offer.heeded, offer.named_in = True, None
-                self._imported.inherit(link, offer.imported)
+        if not offer.is_witness and (offer.heeded or (offer.imported and self._imported.needs_witnesses)):
+            offer.is_witness = True
+            self._imported.inherit(link, offer.imported)
         if offer.named_in is not context.epoch or context.now >= offer.name_at:
             offer.named_in, offer.name_at = context.epoch, context.now + context.timing.retry
             for (id, ref), header in (offer.headers or {}).items():
@@ -143,11 +146,13 @@ class Bequests:
             self._holdings.on_taken(link.peer)
 
     def _has_old_history(self, leaver: Link, offer: _Offer) -> bool:
-        return not self._imported.is_reading(leaver) if offer.heeded else self._has_read_holders()
+        return not self._imported.is_reading(leaver) if offer.is_witness else self._has_read_holders()
 
     def has_imported(self, total: int) -> bool:
         """Whether it has no need of a removed member with so many broadcasts from before release 0.6.0."""
-        return total <= self._log.imported_total or self._has_read_holders()
+        return total <= self._log.imported_total or (
+            self._has_read_holders() and not self._imported.needs_witnesses
+        )
 
     def _has_read_holders(self) -> bool:
         context, is_reading = self._context, self._imported.is_reading

@@ -46,6 +46,7 @@ class _Saved(msgspec.Struct, array_like=True):
     reported: int = 0
     certificate: int = 0  # under whose model the lists were judged
     began_empty: bool = False  # the folder had none of this history when it first asked for it
+    claimed: int = 0  # the most that any member has said that it has had
     offered: int = 0  # the most that an honest set has said that it has had
 
 
@@ -121,12 +122,17 @@ class Imported:
 
     def on_total(self, link: Link, message: HasImported) -> None:
         self._judge_anew()
+        if link.peer.bit and message.total > self._saved.claimed:
+            self._saved.claimed = message.total
+            rows.write_note(self._context.store, "levelling", self._saved)
         reading = self._readings.get(link.peer)
         if reading is None or (reading.total != message.total and link not in self._asking):
             self._readings[link.peer] = _Reading(message.total)
-        for peer, reading in self._readings.items() if self._honest_total() else ():
+        for peer, reading in self._readings.items():
             is_unread = self._saved.read.get(peer.key) != reading.total
-            is_heard = peer.link and (peer.link.common or peer.link in self._leavers)
+            is_heard = peer.link and (
+                peer.link in self._leavers or (peer.link.common and self._honest_total())
+            )
             if is_unread and peer.link and is_heard and peer.link not in self._asking:
                 self._asking.add(peer.link)
                 if self._is_new and self._saved.offered < self._honest_total():
@@ -146,6 +152,12 @@ class Imported:
                 for peer, reading in self._readings.items():
                     if peer.link not in self._asking:
                         self._readings[peer] = _Reading(reading.total)
+
+    @property
+    def needs_witnesses(self) -> bool:
+        """Whether this member joined later, and too few stand behind what some member says that it has."""
+        context, has = self._context, max(self._log.imported_total, self._honest_total())
+        return self._is_new and context.joined > context.chain.first.number and has < self._saved.claimed
 
     @property
     def is_unfinished(self) -> bool:
@@ -184,7 +196,8 @@ class Imported:
     def _honest_total(self, totals: dict[bytes, int] | None = None) -> int:
         """The most broadcasts that an honest set has had."""
         context, peers = self._context, []
-        totals = {peer.key: each.total for peer, each in self._readings.items()} if totals is None else totals
+        if totals is None:  # a removed member may have stopped since its list was read
+            totals = self._saved.read | {peer.key: each.total for peer, each in self._readings.items()}
         for key in sorted(totals, key=totals.__getitem__, reverse=True):
             peers.append(context.peers[key])
             if is_believed(context, peers):

@@ -8,6 +8,7 @@ from rbfoundry.controller.machine.tasks import Tasks
 from rbfoundry.controller.machine.wire import EVERYWHERE, MAX_COUNT, NOWHERE, Header, Place, Ref
 
 _KEPT_RUNS = 8
+_TRICKLE_BYTES = 32 << 10  # four seconds at 64 kbit/s
 
 
 class Record(msgspec.Struct, array_like=True, gc=False):
@@ -77,12 +78,12 @@ class Lane:
         self.piled_bytes = 0  # of the later batches that have been kept since, and wait behind it
         self.awaited: tuple[str, ...] = ()  # the peers without whose answer it may not skip
         self.due_back: tuple[str, ...] = ()  # its first delivery waits until one of these returns
-        self.is_on_offer = False  # an honest set of the awaited is in reach, so an answer will come
         self.unserved = False  # it has just asked in vain for a batch of a gap
         self.walks = False  # it is in the middle of batches that must not be pruned
         self.progressed_at = -math.inf  # when fetching last made progress
         self._fetched = 0  # bytes since then
-        self.fetched_at = -math.inf  # when it last got any
+        self.fetched_at = -math.inf  # the same, by the measure of the slowest link
+        self._trickled = 0
         self.pushed_at = -math.inf  # when it last sent a piece of an own batch that a quorum still lacked
         self.follow_at = -math.inf  # rule 8: when one member's word is next enough
         self.steps = 0  # how many more rows it may work through in this tick
@@ -143,8 +144,9 @@ class Lane:
 
     def note_progress(self, size: int, enough: int, now: float) -> None:
         self._fetched += size
-        if size:
-            self.fetched_at = now
+        self._trickled += size
+        if self._trickled >= _TRICKLE_BYTES:
+            self._trickled, self.fetched_at = 0, now
         if self._fetched >= enough:
             self._fetched, self.progressed_at = 0, now
 

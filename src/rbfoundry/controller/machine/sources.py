@@ -292,9 +292,7 @@ class Sources:
     def _await(self, lane: Lane, ref: Ref, denials: dict[Peer, Answer], needed: Iterable[Peer]) -> None:
         """Those whose answers are `needed` are asked again, though they have been slow."""
         removed = skipping.may_bequeath(self._context, lane, ref, denials)
-        present = (link.peer for link in self._context.links if not (link.peer.liar or link.peer in denials))
         lane.unserved = True
-        lane.is_on_offer = self._context.running.quorums.is_honest(sum(peer.bit for peer in present))
         lane.awaited = (
             *(peer.name for peer in self._context.running.peers if peer not in denials),
             *(f"{peer.name} (removed, until closing)" for peer in removed if peer not in denials),

@@ -120,14 +120,22 @@ def _await(
     context: Context, chains: Chains, handovers: Handovers, lane: Lane, earlier: Lane, ref: Ref
 ) -> Iterator[bool]:
     """A holder is absent only if a quorum is in reach without it, and it has had the time to dial again."""
-    timing, due = context.timing, context.now
+    patience = context.timing.stall + context.timing.redial
+    due = context.now + patience * handovers.is_coming(earlier, ref)
     while not chains.has_passed(earlier, ref):
-        is_served = earlier.is_on_offer or not earlier.awaited
-        if not context.is_handed_over() or (is_served and handovers.is_coming(earlier, ref)):
-            due = context.now + timing.stall + timing.redial
+        if not context.is_handed_over() or (
+            handovers.is_coming(earlier, ref) and _is_moving(context, earlier)
+        ):
+            due = context.now + patience
         elif context.now >= due:
             return
         yield _wait(context, lane)
+
+
+def _is_moving(context: Context, lane: Lane) -> bool:
+    """Whether it waits for nobody, or for an honest set in reach, which will serve or deny the batch."""
+    present = (link.peer for link in context.links if link.peer.name in lane.awaited and not link.peer.liar)
+    return not lane.awaited or context.running.quorums.is_honest(sum(peer.bit for peer in present))
 
 
 def _wait(context: Context, lane: Lane) -> bool:
