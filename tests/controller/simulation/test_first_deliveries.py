@@ -51,3 +51,24 @@ def test_a_slow_holder_of_a_long_history_does_not_reverse_the_keys():
     world.run(300)
     world.rest()
     assert world.got("a")[-len(lines) :] == lines
+
+
+@pytest.mark.parametrize("after", [0.5, 2, 4, 6])
+@pytest.mark.parametrize("close", [False, True])
+def test_a_restart_while_it_catches_up_does_not_reverse_the_keys(close, after):
+    world = World.running("pair")
+    lines = world.send("a", size=1_000_000) + world.send("a")
+    world.change(roster=["a2", "b"])
+    world.rest()
+    lines += world.send("a2")
+    world.change(close=close)
+    world.rest()
+    world.lose_folder("b")
+    world.throttle(["a2"], "b", Throttle(125_000))
+    world.start("b")
+    world.run(after)
+    world.stop("b")
+    world.start("b")
+    world.run(30)
+    world.rest()
+    assert world.got("b")[-3:] == lines

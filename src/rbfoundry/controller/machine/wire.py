@@ -368,6 +368,8 @@ class HasImported(_Message, frozen=True, tag=30):
     """The sender has had so many broadcasts from before release 0.6.0, and may since have pruned some."""
 
     total: Count
+    gone: Count = 0  # about how many more the earlier release had pruned or skipped
+    last_gone: Annotated[tuple[tuple[str, bool, bytes], ...], Meta(max_length=MAX_HEADERS)] = ()  # by lane
 
 
 class AskImported(_Message, frozen=True, tag=31):
@@ -440,6 +442,8 @@ class Receipt(_Message, frozen=True, tag=23):
 
 class ForkedReceipt(Receipt, frozen=True, tag=24):
     forks: Annotated[tuple[Ref, ...], Meta(max_length=MAX_TIPS)]  # the heads that the sender has delivered
+    # Before its last skips, it had delivered each of these batches with its ancestors after that place.
+    stretches: Annotated[tuple[tuple[Place, Ref], ...], Meta(max_length=MAX_TIPS)] = ()
 
     def ends(self) -> tuple[Ref | None, ...]:
         return self.delivered, *self.forks
