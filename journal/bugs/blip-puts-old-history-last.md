@@ -20,6 +20,6 @@ It gets `open` and then `closed`. Without the break the order is right.
 
 **Fix.** A source whose link has ended is awaited until a quorum has been in reach for ten seconds. The folder remembers that it began empty, so the wait outlasts a restart. A first delivery also waits until a removed member has been heard about the past.
 
-**What stays.** A holder that stays away may be dead, so the later broadcasts then go first. One member of a pair is a quorum, so there a break of over ten seconds still changes the order. Versions are right.
+**What stays.** A holder that stays away may be dead, so the later broadcasts then go first. Versions are right. Where the model says that a holder will return, [no timer ends the wait](timers-order-a-names-past.md).
 
 **Tests.** `test_the_old_history_still_comes_first_if_fetching_it_is_interrupted` and `test_a_removed_members_old_history_comes_before_its_later_broadcasts`.

@@ -11,7 +11,7 @@ Rank 3. Found by a reading of the controller, on release 0.6.0.
 **Tried, and undone.** It was a `delivery` only where that history was whole, or reached back before it. A member that had pruned only another lane then got a new alarm
 as `replayed`, which `test_a_group_goes_on_from_an_earlier_releases_data_folders` caught.
 
-**Fix.** Releases 0.2.0 to 0.5.0 saved the highest id that they had pruned in each lane. The conversion keeps those, and a broadcast at or below its lane's is `replayed`. Release 0.1.0 saved none, so its pruned broadcasts can still come twice.
+**Fix.** Releases 0.2.0 to 0.5.0 saved the highest id that they had pruned in each lane. The conversion keeps those, and a broadcast at or below its lane's is `replayed`. Release 0.1.0 saved only whose broadcasts it had pruned. There the bound is the origin's lowest kept id that was not late. If it kept none, all that the origin sends again is `replayed`.
 
 Such broadcasts keep a version below all that a later run reads, so a restored copy cannot revive an old setting.
 

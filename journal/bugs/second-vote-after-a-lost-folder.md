@@ -15,6 +15,10 @@ A false one can therefore only make it abstain where the origin has signed a riv
 **What stays.** A vote that only absent peers have counted cannot be handed back, and they may be dead. A start that shows no sign of age believes only an honest set, or a liar could make any restarted member abstain.
 Abstaining until the next round would cover the first case, but each lost folder would then use up one of the few rounds that are granted among liars.
 
+In the test that still fails, the member is on an old image, one peer lies and the only witness is away. It sees the same as on a sound folder beside one dead peer, with a correct origin's first batch, for which it must vote. So no rule can tell the two apart, and the first has more faults than the model allows.
+
+**A further fault.** Votes that had been handed back were kept for the whole epoch. After 128 from one peer in a lane, further ones were ignored. They now go with their slots.
+
 **Cost.** One more kind of message, which carries a header for each open slot when a connection begins.
 
-**Test.** `test_a_restarted_member_never_contradicts_its_lock` in `tests/controller/simulation/test_patient_liars.py`. The test after it shows what stays, and is expected to fail.
+**Test.** `test_a_restarted_member_never_contradicts_its_lock` in `tests/controller/simulation/test_patient_liars.py`. `test_a_member_keeps_a_lock_that_only_an_absent_peer_knows_of` shows what stays, and is expected to fail.

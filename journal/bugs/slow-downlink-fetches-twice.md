@@ -1,6 +1,6 @@
 # A member on a slow downlink never catches up
 
-Status: partly fixed
+Status: fixed for files at up to 80% of the link
 
 Rank 2. Found by the simulator's tests of slow links.
 
@@ -12,6 +12,10 @@ target, and it threw away what the origin sent meanwhile.
 **Fix.** A source goes on from the longest part that any has sent. If such a mixed body is wrong, nobody is blamed, and those peers' parts are kept apart for a minute. One search fetches a batch, and may ask the holders of those
 that wait for it. The origin's copy is cancelled, a slow target is kept, and later batches are stored.
 
-**Still open.** Headers on pieces of 2 KB take an eighth of such a link, and changes of source a little more. So a member catches up while payloads take 70% of it, but hardly at 80%.
+Only the first piece of a body now carries its header. A source is kept while the others have lately been as slow. An answer stops short of a body that has been begun, and such bodies are kept while their lane is being fetched.
 
-**Tests.** The last two in `tests/controller/simulation/test_traffic.py`. One case is expected to fail.
+**Still open.** About 7% of such a link goes on pieces that come twice, when a fetch meets the origin's own sending. A member catches up with files of 40 KB at 80%, but not at 90%, nor with payloads of 4 KB at 80%.
+
+**Cost.** One more kind of message.
+
+**Tests.** The last two in `tests/controller/simulation/test_traffic.py`. The case at 90% is expected to fail.

@@ -4,6 +4,7 @@ import pytest
 
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine import wire
+from testbed.controller import hardship, outages, relapses
 from testbed.controller.world import World
 from tests.controller.simulation.situations import SHARE, payloads, short
 from tests.controller.simulation.test_skipping import asks_for_headers, lane_of, past_liar
@@ -66,3 +67,18 @@ def test_one_members_word_ends_a_wait_only_for_what_is_beyond_the_history(histor
     assert world.got("d") == (lines[-4:] if history == 1 else [])
     world.rest()
     assert world.got("d") == (lines[-4:] if history == 1 else lines)
+
+
+ONCE_FAILED = {
+    "a removed member's word did not count beyond the history": (hardship, 600326670),
+    "silent removed members were asked again at each hole": (outages, 600335059),
+    "two jobs took turns in keeping a search from asking": (outages, 600316092),
+    "a new member took itself for one that had lost its folder": (outages, 610000627),
+    "the holders of the old history left unread": (relapses, 960),
+}
+
+
+@pytest.mark.parametrize("fault", ONCE_FAILED)
+def test_a_seed_in_which_a_member_once_lacked_history(fault):
+    kind, seed = ONCE_FAILED[fault]
+    assert kind.simulate(seed)

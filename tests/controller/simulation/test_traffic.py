@@ -222,7 +222,14 @@ def test_a_member_on_a_slow_downlink_keeps_up_with_most_of_its_rate():
     assert len(world.got("d")) == len(lines)
 
 
-@pytest.mark.parametrize(("size", "load"), [(4000, 0.6), (40_000, 0.7), (40_000, 0.8)])
+CRAWLS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/slow-downlink-fetches-twice.md"
+)
+
+
+@pytest.mark.parametrize(
+    ("size", "load"), [(4000, 0.6), (40_000, 0.7), (40_000, 0.8), pytest.param(40_000, 0.9, marks=CRAWLS)]
+)
 def test_a_member_on_a_slow_downlink_catches_up_under_load(size, load):
     """It gets four times as long as the spare rate takes for what it has missed."""
     world = World.running("liar-4")

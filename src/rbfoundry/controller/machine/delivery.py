@@ -244,7 +244,7 @@ class Deliveries:
     def _deliver_one(self, lane: Lane, ref: Ref) -> None:
         chains, state = self._chains, lane.state
         record = chains.record(lane, ref)
-        if record is None or record.entry or lane.is_skipped(ref):  # overtaken, or given up meanwhile
+        if record is None or chains.has_passed(lane, ref):  # overtaken, or given up meanwhile
             return
         record.held, record.entry = True, self._log.add_batch(lane, ref, record)
         if parent := record.header.parent:

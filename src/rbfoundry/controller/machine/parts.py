@@ -139,7 +139,7 @@ class Parts:
         self.confirming.on_stable(lane, stable)
 
     def _has_forgotten(self) -> bool:
-        return self.holdings.has_forgotten and not self.settling.is_attested
+        return self.holdings.has_forgotten and not (self.settling.passes_for_new or self.settling.is_attested)
 
     def save(self) -> None:
         self.voting.save()

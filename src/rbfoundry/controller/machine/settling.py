@@ -251,6 +251,10 @@ class Settling:
             self._save(sound=sound)
 
     @property
+    def passes_for_new(self) -> bool:
+        return self._note.new
+
+    @property
     def looks_new(self) -> bool:
         """Whether peers have answered, and none knows of another folder. It then sends early."""
         return self._note.new and bool(self._answers)
