@@ -1,6 +1,6 @@
 # A restart while catching up reverses a name's keys
 
-Status: open
+Status: fixed
 
 Rank 1. Found in the testing of groups on networks, by two recorders on real processes.
 
@@ -12,7 +12,10 @@ although a holder is in reach. In the recorded runs the versions were right. Wit
 
 **Promise.** Each origin's broadcasts come in its order. The rules except only the case in which no holder is in reach.
 
-**Cause.** In the first case probably `succession._await`. It begins with `due = context.now`, so it gives up at once if `earlier.awaited` is set. A delivery that `Listing.load` resumes sets that before any peer has connected.
-The pair's cause is not known. There the new key's broadcast comes within a second of the start, so no timer has run out.
+**Cause.** The wait took a holder for absent whenever the old key's lane had asked in vain, which a resumed delivery does before any peer has connected. It then gave up at once.
+
+**Fix.** The wait goes on while an honest set of those that the lane awaits is [in reach](timers-order-a-names-past.md), and a batch that is on its way always gets the time to dial again. Both scripts pass. The pair's case was not traced apart from the first.
+
+**Test.** `test_a_restart_while_it_catches_up_does_not_reverse_the_keys` in `tests/controller/simulation/test_first_deliveries.py`.
 
 **Scripts.** `scripts/groups/restart_reverses_keys.py` and `scripts/groups/restart_reverses_keys_in_a_pair.py`.
