@@ -1,0 +1,14 @@
+# Workers that return from draining take absent ones off the roster
+
+Status: open
+
+Rank 2. Found by the testing of the fix for [long-absent workers](check-forgets-long-absent-workers.md).
+
+**How it showed.** Two machines have two workers each. Machine b is down, and was never drained. Machine a is drained for a few seconds, and its `drain` file is deleted.
+Ten minutes later a check ends `inconclusive`, though it is verified once b is back. Without the drain it waits for b.
+
+**Promise.** For a worker that was not drained, a check "waits until there are as many workers again". Cluster trouble never becomes a job's result.
+
+**Cause.** `Roster.heard` strikes a draining worker, and takes it for a new one when it returns. It then gets an absent worker's place, so the roster shrinks from four to two.
+
+**Script.** `scripts/places/undrained_workers_oust_the_absent.py`. It takes twelve minutes.
