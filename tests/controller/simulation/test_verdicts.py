@@ -7,6 +7,7 @@ import pytest
 from testbed.controller import hardship, relapses
 from testbed.controller.judge.record import Violation
 from testbed.controller.world import World
+from tests.controller.simulation.test_starts import by_version, restart
 
 
 def test_a_line_that_a_member_delivered_before_it_skipped_is_not_given_up():
@@ -40,3 +41,22 @@ def test_two_runs_from_one_image_take_different_numbers_though_the_clock_is_behi
 @pytest.mark.parametrize("seed", [23, 536])
 def test_a_key_that_only_a_lost_folder_knew_gives_no_second_delivery(seed):
     assert relapses.simulate(seed)["replayed"]
+
+
+def test_an_image_that_all_of_its_earlier_group_answers_still_takes_their_time():
+    world = World.running("liar-4")
+    image, files = world["a"].backup(), world["a"].files
+    world.cut("bcd", "aef")
+    world.run(60)
+    restart(world, "a")
+    world.change("crash-3", "aef")
+    lines = world.send("a", gap=5)
+    world.lose_folder("a", image)
+    world["a"].files, world["a"].clock_error = files, -3600
+    world.cut("a", "ef")
+    world.mend("a", "bcd")
+    world.start("a")
+    lines += world.send("a", gap=5)
+    world.mend()
+    world.run(30)
+    assert by_version(world, "e") == lines

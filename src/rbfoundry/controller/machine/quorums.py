@@ -44,13 +44,6 @@ class Quorums:
         """Whether they are a quorum of which one must survive. Nothing is more lasting than everyone."""
         return members == self.everyone or (self.is_quorum(members) and not self.may_all_fail(members))
 
-    @property
-    def always_last(self) -> bool:
-        """Whether every quorum is a lasting set."""
-        if self._placements:
-            return all(self.is_lasting(self.everyone & ~one.faulty) for one in self._placements)
-        return self._n > 2 * self._most_faults
-
     def is_enough(self, answered: int, witnesses: int = 0) -> bool:
         """Whether these include a member of every quorum that has neither lied nor forgotten, or are all.
 

@@ -292,8 +292,7 @@ class Settling:
             showing = sum(link.peer.bit for link in context.links if self._is_ahead(link.peer.key))
             is_sure = not any(self._uninformed())
             self.informed = is_sure or is_first or (self._attested and not quorums.is_honest(showing))
-            if not (is_sure and all(each.always_last for _, each in self._open())):
-                self._keep_time()
+            self._keep_time()
         self._is_usable |= quorums.is_quorum(self._savers(running))
         if self.informed and not any(self._unsaved()):
             self.settled, self._attested = running.number, False
