@@ -46,6 +46,18 @@ def _had_reached(record, member, count, time):
     )
 
 
+def _has_seen_it_go_back(record, peer, member, index, until):
+    """Whether the peer has kept running since it answered an earlier start, whose clock was further ahead."""
+    runs, starts = record.programs[member].incarnations, record.programs[peer].incarnations
+    since = max(each.at for each in starts if each.at <= until)
+    return any(
+        since <= each.at
+        and peer in each.timed
+        and each.clock_error - runs[index].clock_error > each.timed[peer] - each.at + 2 * SKEW_SECONDS
+        for each in runs[:index]
+    )
+
+
 def has_fallen_behind(record, member, earlier, later):
     start = record.programs[member].incarnations[later.incarnation]
     return _had_reached(record, member, earlier.incarnation + 1, start.at + start.clock_error)
@@ -55,7 +67,8 @@ def has_lost_time(record, member, earlier, later):
     """Whether the later line's start was behind the earlier one's, and its peers could not put it right.
 
     They can if most of those that have spoken are past that time, and are too many to be liars beside one
-    fast clock. Otherwise the start sees what one with a right clock may see, and that one must not follow.
+    fast clock, or an honest set has seen the member's go back. Otherwise the start sees what one with a right
+    clock may see, and that one must not follow.
     """
     start, batch = record.programs[member].incarnations[later.incarnation], record.batches[later.line.batch]
     own, count = start.at + start.clock_error, earlier.incarnation + 1
@@ -66,7 +79,11 @@ def has_lost_time(record, member, earlier, later):
         for peer, its in shown.items()
         if its > own + SKEW_SECONDS and not _had_reached(record, member, count, its)
     } - record.liars
-    is_put_right = 2 * len(right) > len(shown) and _outvote_one_clock(terms.faults, right)
+    knowing = {
+        peer for peer in right if _has_seen_it_go_back(record, peer, member, later.incarnation, batch.at)
+    }
+    is_believed = _outvote_one_clock(terms.faults, right) or not terms.faults.allow(knowing)
+    is_put_right = 2 * len(right) > len(shown) and is_believed
     return has_fallen_behind(record, member, earlier, later) and not is_put_right
 
 

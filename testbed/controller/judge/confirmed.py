@@ -110,7 +110,7 @@ def within_the_models(record, number, since, down=()):
 
     A run keeps within the newest model by itself. It does not ask whether an earlier group could bear what
     befalls its members later, when they may not yet have passed on what they hold. They have done so once
-    the next group has been whole and at rest, unless they were `down`. A removal is no fault.
+    the next group has been whole and at rest, unless they were `down` by then. A removal is no fault.
     """
     passed = record.certificates_from(number)
     for terms, following in zip(passed, [*passed[1:], None], strict=True):
@@ -120,7 +120,12 @@ def within_the_models(record, number, since, down=()):
         else:
             until = record.next_reunion(max(following.at, since))
             lost = (member for member in roster if record.programs[member].lost_between(since, until))
-            faulty = {*lost, *down} & roster
+            away = (
+                each
+                for each in down
+                if record.programs[each].was_down(until) or record.has_left_in_vain(each)
+            )
+            faulty = {*lost, *away} & roster
         if not terms.faults.allow(record.liars & roster, faulty):
             return False
     return True
