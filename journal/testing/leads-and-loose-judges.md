@@ -6,9 +6,8 @@ The testing of the fixes for 0.7.0 left these. None has been followed to its end
 
 [The others have been narrowed](narrower-allowances.md). These are left:
 
-- `has_lost_time` demands a correction only from two right clocks. It does not demand one from a single peer that has kept running, which the product makes and `test_clocks.py` checks.
 - `has_left_in_vain` excuses a pair's confirmed lines if the old key's folder is thrown away and the partner fails before the pair is whole. `keys` could refuse that change instead.
-- `within_the_models` counts a removed member that is down in the end as a fault of its groups, even if it went down after a later group was whole.
+- `_was_skipped_before_a_wait` also excuses an old line that the member has neither got nor skipped. Only the count of `missed` then shows it.
 - `Member` reads the machine's `started` and `epoch` to decide when an origin's word must count.
 
 ## Controllers

@@ -8,8 +8,9 @@ This follows [the review of the judges](review-of-the-judges.md), and replaces i
 | Allowance | Before | Now |
 |---|---|---|
 | `_is_gone` | A closing gave up a removed holder that was down for a moment, or if any holder ran on an image | Taken out |
+| `within_the_models` | A member that was down in the end counted against every earlier group | Only if it was down when the next group was first whole |
 | `is_lost` | A pair's replaced key was lost for ever | Only if it has left, its folder is thrown away, and every other member fails before the group is whole |
-| `has_lost_time`, and with it `_could_not_wait` | Any clock that ever went back or ran ahead | The later start must be behind an earlier one, and not have heard enough right clocks. Hard seed 7100161 then caught `own-clock-only` |
+| `has_lost_time`, and with it `_could_not_wait` | Any clock that ever went back or ran ahead | The later start must be behind an earlier one, and not have heard enough right clocks, or peers that saw its own go back. Hard seed 7100161 then caught `own-clock-only` |
 | `waits_are_named` | Any member of either wait. The article "a" also passed for member a | A member that holds up the line's next step, in a warning's list of names |
 | `_may_fail` | Too few holders in the end, so later losses excused it | Too few at the closing, at the verdict and in the end. The closing must come first |
 | `_may_be_refused` | Any liar in the next group | A quorum has really signed `Ready` |
@@ -33,6 +34,7 @@ Each was decided from one seed, which is named with its kind of run.
 | Relapses 609 | The same | `behind` while the member really lacks something that the removed one had |
 | Hard 600344711 | No `unconfirmed` without a fault | That a new member looks dead until it has been dialled |
 | Hard 600332795 | A verdict on a line that a correct member had skipped | A wait for absent members, for that line alone, if they would complete a lasting set |
+| Plain 600368089 | That a first start count a peer which had gone on to the next epoch | That a status counts only within one epoch, as the rules say |
 | Relapses 116, 707 | Order from a run that had gone back to an earlier certificate | Only what that certificate's model and members can give |
 
 ## Old files

@@ -273,7 +273,8 @@ class Member:
         A liar that has made a move of its own may have given itself away, so its word need not count.
         """
         incarnation = self.program.facts.incarnations[-1]
-        spoken = {peer for peer in self.links if self._spoken.get(peer) == self.machine.epoch}
+        epoch = self.machine.epoch  # a status counts only while both are in it
+        spoken = {peer for peer in self.links if self._spoken.get(peer) == self._greeted.get(peer) == epoch}
         absent = set(terms.roster) - spoken - {self.label}
         has_waited = self._timeline.now >= incarnation.at + self.limits.timing.recovery
         if not absent or (has_waited and terms.faults.allow(crashers=absent)):
