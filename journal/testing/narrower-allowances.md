@@ -35,6 +35,8 @@ Each was decided from one seed, which is named with its kind of run.
 | Hard 600344711 | No `unconfirmed` without a fault | That a new member looks dead until it has been dialled |
 | Hard 600332795 | A verdict on a line that a correct member had skipped | A wait for absent members, for that line alone, if they would complete a lasting set |
 | Plain 600368089 | That a first start count a peer which had gone on to the next epoch | That a status counts only within one epoch, as the rules say |
+| Outages 600388646, 600396727 | That a word count at once | That a member listens only between syncs, and that one which knows of its removal keeps no origin's word |
+| Relapses 600406138 | That a further reader know a repeat which the first could not | The same `delivery` at both, which `once` judges |
 | Relapses 116, 707 | Order from a run that had gone back to an earlier certificate | Only what that certificate's model and members can give |
 
 ## Old files

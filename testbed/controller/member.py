@@ -254,7 +254,7 @@ class Member:
         self._wake_at = inf
         was_syncing = self._syncing
         commits = machine.tick()
-        if self._listens and machine.epoch[0]:
+        if self._listens and machine.epoch in self.program.facts.entered and not was_syncing:
             self._record_doubt(self._world.record.certificates[machine.epoch[0]])
         if commits:
             if was_syncing:
@@ -277,11 +277,15 @@ class Member:
         spoken = {peer for peer in self.links if self._spoken.get(peer) == self._greeted.get(peer) == epoch}
         absent = set(terms.roster) - spoken - {self.label}
         has_waited = self._timeline.now >= incarnation.at + self.limits.timing.recovery
-        if not absent or (has_waited and terms.faults.allow(crashers=absent)):
-            self._listens = False
-            liars = self._world.liars.values()
-            absent |= {each.label for each in liars if each.moved_at.get(self.label, -1) >= incarnation.at}
-            incarnation.first_start = not terms.faults.may_hide(terms.roster, absent)
+        liars = self._world.liars.values()
+        moved = {each.label for each in liars if each.moved_at.get(self.label, -1) >= incarnation.at}
+        unsure = absent | moved & set(terms.roster)
+        may_end, must_end = (
+            not each or (has_waited and terms.faults.allow(crashers=each)) for each in (absent, unsure)
+        )
+        if may_end:
+            incarnation.first_start = not terms.faults.may_hide(terms.roster, unsure)
+            self._listens = incarnation.first_start and not must_end
 
     def _committed(self, machine):
         self._syncing = True
@@ -346,7 +350,9 @@ class Member:
                 incarnation.shown[batch.lane] = max(batch.place, incarnation.shown.get(batch.lane, ()))
 
     def _record_words(self):
-        for lane in self._met:
+        removal = self._world.record.removal(self.label) if self._met else None
+        is_leaving = removal and self.program.facts.told >= removal.number
+        for lane in () if is_leaving else self._met:
             self.program.facts.incarnations[-1].met.setdefault(lane, self._timeline.now)
         self._met = []
 

@@ -5,10 +5,14 @@ from testbed.controller.judge.record import DELIVERY, MISSED, Violation
 
 
 def further_readers_get_no_repeat(record):
-    """Each gets a line once, and as a `delivery` only if it is new since that reader began."""
+    """Each gets a line once, and as a `delivery` only if it is new since that reader began.
+
+    `once` judges a line that looks new to the first reader too.
+    """
     for member, program in record.honest():
         for reading in program.further:
             earlier, seen = {event.line for event in program.events[: reading.before]}, set()
+            earlier -= {each.line for each in program.events[reading.before :] if each.kind == DELIVERY}
             for event in (each for each in reading.events if each.line):
                 if event.line in seen or (event.kind == DELIVERY and event.line in earlier):
                     raise Violation("readers", f"a reader of {member} got {record.tell(event.line)} again")
