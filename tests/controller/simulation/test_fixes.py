@@ -121,7 +121,7 @@ REASONS = {
     "any-quorum-confirms": 'UNHELD + "b" in world["a"].health().warnings',
     "first-start-is-believed": "confirmed twice:",
     "nobody-looks-new": 'world.send("a", gap=30) == world.got("b")',
-    "own-clock-only": 'by_version(world, "b") == lines',
+    "own-clock-only": "older wins across a lost folder:",
     "no-joins": 'world.got("d") == lines',
     "early-fork-is-confirmed": "confirmed and reversed:",
     "uninformed-word-is-final": "confirmed twice:",
