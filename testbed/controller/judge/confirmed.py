@@ -5,7 +5,7 @@ A line is let off only where no protocol could do better. Each such case says wh
 
 from itertools import combinations
 
-from testbed.controller.judge.clocks import has_lost_time
+from testbed.controller.judge.clocks import has_fallen_behind, has_lost_time
 from testbed.controller.judge.record import DELIVERY, MISSED, Violation
 
 
@@ -60,8 +60,11 @@ def order_across_folders(record):
             met = {member, *record.programs[member].incarnations[earlier.incarnation].timed}
             traceless |= not terms[1].faults.is_lasting(terms[1].roster, met)
         first = min(each.number for each in terms)
-        unknowable = hurried or traceless or not within_the_models(record, first, earlier.at)
-        if not (unknowable and has_lost_time(record, member, earlier, later)):
+        if within_the_models(record, first, earlier.at):
+            may_lose = (hurried or traceless) and has_lost_time(record, member, earlier, later)
+        else:
+            may_lose = has_fallen_behind(record, member, earlier, later)
+        if not may_lose:
             raise _older_wins(record, earlier, later, "across a lost folder")
 
 
@@ -107,7 +110,7 @@ def within_the_models(record, number, since, down=()):
 
     A run keeps within the newest model by itself. It does not ask whether an earlier group could bear what
     befalls its members later, when they may not yet have passed on what they hold. They have done so once
-    the next group has been whole and at rest, unless they were `down`. A removal is no fault.
+    the next group has been whole and at rest, unless they were `down` by then. A removal is no fault.
     """
     passed = record.certificates_from(number)
     for terms, following in zip(passed, [*passed[1:], None], strict=True):
@@ -117,7 +120,12 @@ def within_the_models(record, number, since, down=()):
         else:
             until = record.next_reunion(max(following.at, since))
             lost = (member for member in roster if record.programs[member].lost_between(since, until))
-            faulty = {*lost, *down} & roster
+            away = (
+                each
+                for each in down
+                if record.programs[each].was_down(until) or record.has_left_in_vain(each)
+            )
+            faulty = {*lost, *away} & roster
         if not terms.faults.allow(record.liars & roster, faulty):
             return False
     return True

@@ -5,10 +5,14 @@ from testbed.controller.judge.record import DELIVERY, MISSED, Violation
 
 
 def further_readers_get_no_repeat(record):
-    """Each gets a line once, and as a `delivery` only if it is new since that reader began."""
+    """Each gets a line once, and as a `delivery` only if it is new since that reader began.
+
+    `once` judges a line that looks new to the first reader too.
+    """
     for member, program in record.honest():
         for reading in program.further:
             earlier, seen = {event.line for event in program.events[: reading.before]}, set()
+            earlier -= {each.line for each in program.events[reading.before :] if each.kind == DELIVERY}
             for event in (each for each in reading.events if each.line):
                 if event.line in seen or (event.kind == DELIVERY and event.line in earlier):
                     raise Violation("readers", f"a reader of {member} got {record.tell(event.line)} again")
@@ -34,11 +38,6 @@ def old_history_comes_once(record):
             raise Violation("old history", f"{member} got a broadcast of an earlier release twice")
 
 
-def _has_old(program, number):
-    times = [each.at for each in program.imported if each.payload == b"%d" % number]
-    return any(map(program.still_has, [0] * (number <= program.converted) + times))
-
-
 def old_history_arrives(record, correct):
     """What all had at the upgrade is owed like a confirmed line, and so is what an honest set still has.
 
@@ -55,7 +54,7 @@ def old_history_arrives(record, correct):
         }
         holders = [member for member in correct if any(map(record.programs[member].still_has, told[member]))]
         others = [
-            member for member, each in record.honest() if member not in correct and _has_old(each, number)
+            member for member, each in record.honest() if member not in correct and each.has_old(number)
         ]
         must_wait = holders and (not others or not set(others).isdisjoint(down))
         is_safe = number <= min(counts) and within_the_models(record, 1, 0, down) and not must_wait
