@@ -1,6 +1,6 @@
 # A cheaper find with a slow proof is left out of the answer
 
-Status: fixed, but open for a find behind four that need shards. For those four it is a limit, and the answer says so
+Status: fixed, but open for a plan behind one that needs shards. For proofs that need shards it is a limit, and the answer says so
 
 Rank 2. Found by a reading of the project's own records.
 
@@ -46,5 +46,7 @@ That allowance is gone again: a timer should not decide what an answer holds. Th
 On networks such a plan was also dropped without a word. Its proof is now awaited for as long as it stays on one worker, and a warning tells of one that did not. Each such proof costs a minute before it is known to need shards, and a search may have 64 finds, so after the first the rest keep the allowance.
 The tests are `test_a_default_answer_holds_a_cheaper_find_that_one_worker_can_prove` and its twin for plans in test_networks.py.
 
-Still open: four finds on shards take all of a problem's turns, so a fifth that one worker could prove is left out. A turn for each would cost a minute apiece, for up to 32 finds, and was not tried.
-`test_a_find_that_one_worker_can_prove_is_in_the_answer_though_cheaper_ones_need_shards` in test_open_limits.py is expected to fail.
+A find that one worker could prove also got no turn behind four cheaper ones on shards, or behind one on a crowded cluster. Proofs on shards now hold up no other, and at most four keep their shards.
+That costs a minute for each of up to 32 finds that turn out to need them. Four real searches at n=32 before the change and four with it took 22 to 105 s, and left no proof on shards. The tests are in test_behind_shards.py.
+
+Still open: on a network the shared allowance remains, so a plan whose proof takes longer than that is left out, with a warning. Without it, 64 finds could hold a request for an hour. That file has an expected failure.

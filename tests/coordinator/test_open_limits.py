@@ -1,16 +1,12 @@
 """What requests do where no rule could do better. Each has a file in journal/bugs."""
 
-import pytest
-
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.records import ProveJob
 from rbfoundry.coordinator.retries import LONGEST_RETRY_SECONDS
 from rbfoundry.net import timing
-from rbfoundry.net.messages import Find, JobReport
 from tests.catalog.bench import evidence
 from tests.coordinator.test_closing import EVERYTHING
-from tests.coordinator.test_tasks import FAIR, TWO_STEP, with_a_find_left_out
+from tests.coordinator.test_tasks import with_a_find_left_out
 from tests.coordinator.world import TICK, World
 
 
@@ -37,25 +33,3 @@ def test_an_answer_names_a_cheaper_find_whose_proof_needs_shards_until_that_is_p
     world.run(timing.CALM + TICK)
     assert (world.request("r").unproven, world.request("r").cheaper.messages) == (None, 30)
     assert world.costs("r") == [(48, 2)]
-
-
-@pytest.mark.parametrize(
-    "large", [3, pytest.param(4, marks=pytest.mark.xfail(strict=True, reason="its proof gets no turn"))]
-)
-def test_a_find_that_one_worker_can_prove_is_in_the_answer_though_cheaper_ones_need_shards(large):
-    class Sharding(World):
-        def report(self, name, order):
-            if isinstance(order.job, ProveJob) and order.job.source.startswith("large"):
-                computed = self.computed[name, order.handed]
-                return JobReport(
-                    order.handed, awaited=order.awaited, computed=computed, progress={"shards": 2}
-                )
-            return super().report(name, order)
-
-    (world := Sharding(8, EVERYTHING)).submit("r", seconds=3)
-    world.run(0)
-    world.find(TWO_STEP)
-    world.finds["byzantine:1/07"] = tuple(Find(f"large {at}", 25 + at, 2, False) for at in range(large))
-    world.find(FAIR, checked=False)
-    world.run(60)
-    assert world.costs("r") == [(30, 2)]

@@ -107,8 +107,10 @@ class Candidates:
             one.owed |= wanted(one.entry.messages, one.entry.steps)
 
     def advance(self, digest: str, computed: float, handed: int = 0, on_shards: bool = False) -> None:
-        """`handed` names the try."""
+        """`handed` names the try. One that proves to need shards goes back in line if several have them."""
         if one := self._all.get(digest):
+            if on_shards and not one.large:
+                one.started &= sum(other.started and other.large for other in self) < MOST_PROOFS
             one.computed, one.large = max(one.computed, computed), one.large or on_shards
             one.tries[handed] = max(one.tries.pop(handed, 0.0), computed)
             if len(one.tries) > MOST_TRIES:
@@ -156,6 +158,8 @@ class Candidates:
         for one in sorted((one for one in self if one.owed and not (one.started or one.held)), key=_cost):
             # Requests wait for resized texts, whose proofs have a limit. Unchecked finds may take minutes.
             ahead = [other for other in chosen if other.resized or other.checked or not one.resized]
+            if not one.large:  # Those on shards may take days.
+                ahead = [other for other in ahead if not other.large]
             if one.checked or one.entry.digest in sole:
                 ahead = [other for other in ahead if other.computed < SLOW_SECONDS]
             rivals = [other for other in ahead if other.checked or not one.checked]
