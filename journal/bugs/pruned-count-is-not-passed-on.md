@@ -1,6 +1,6 @@
 # What was pruned before an upgrade goes unreported once the converted folders are gone
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the testing of the fixes for upgrades, on real processes (`scripts/wills/pruned_count_is_not_passed_on.py`).
 
@@ -9,3 +9,7 @@ Rank 1. Found by the testing of the fixes for upgrades, on real processes (`scri
 **Promise.** What is older than the history is reported as `missed`.
 
 **Cause.** Only a conversion writes `gone_total`. A member that has learned the count from a peer does not pass it on.
+
+**Fix.** A member saves its peers' counts, and adds what it lacks to its own.
+
+**Test.** `test_the_count_outlasts_all_converted_folders`.

@@ -59,3 +59,33 @@ def test_a_peer_that_gets_an_earlier_lane_between_its_list_and_its_page_is_no_li
     rig.run(30)
     assert rig["b"].health().members["a"] != "liar"
     assert b"listed" in replayed(rig, "b")
+
+
+def three(stores):
+    rig = Rig("abc", "crash:1")
+    for name, store in zip("abc", stores, strict=True):
+        rig.start(name, store)
+    rig.connect("abc")
+    rig.run(30)
+    return rig
+
+
+def lose_folder(rig, name, seconds):
+    rig.events[name].clear()
+    rig.start(name)
+    rig.connect("abc")
+    rig.run(seconds)
+
+
+@pytest.mark.parametrize("seconds", [2, 30])
+def test_the_count_outlasts_all_converted_folders(seconds):
+    rig = three(pruned(60, 100) for _ in "abc")
+    for name in "abc":
+        lose_folder(rig, name, seconds)
+    rig.run(30)
+    assert [(len(replayed(rig, name)), missed(rig, name)) for name in "abc"] == [(40, [60])] * 3
+
+
+def test_what_a_member_had_pruned_and_has_fetched_again_counts_once():
+    lose_folder(rig := three([pruned(60, 100), pruned(60, 100), pruned(0, 70)]), "c", 30)
+    assert (len(replayed(rig, "c")), missed(rig, "c")) == (100, [])

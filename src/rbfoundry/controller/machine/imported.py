@@ -48,6 +48,7 @@ class _Saved(msgspec.Struct, array_like=True):
     began_empty: bool = False  # the folder had none of this history when it first asked for it
     claimed: int = 0  # the most that any member has said that it has had
     offered: int = 0  # the most that an honest set has said that it has had
+    had: dict[bytes, int] = {}  # by key: its total with those that are gone, if this member lacks any of them
 
 
 class _Reading:
@@ -70,7 +71,6 @@ class Imported:
         self._saved = rows.read_note(context.store, "levelling", _Saved, _Saved())
         self._readings: dict[Peer, _Reading] = {}
         self._asking: set[Link] = set()
-        self._gone: dict[bytes, int] = {}  # by key: how many more it had pruned, if this member lacks any
         self._leavers: set[Link] = set()
         self._pages: dict[Link, bytes] = {}  # the one that each is being sent
         self._announced = log.imported_total
@@ -83,7 +83,7 @@ class Imported:
     def on_common(self, link: Link) -> None:
         self._break_off(link)
         if self._log.imported_total:
-            link.say(self._log.imported_offer())
+            link.say(self._log.imported_offer(self._lacking()))
 
     def on_disconnect(self, link: Link) -> None:
         self._break_off(link)
@@ -151,7 +151,8 @@ class Imported:
             log.may_have_delivered((origin, urgent), id) or log.has_earlier(origin, id)
             for origin, urgent, id in message.last_gone
         ):
-            self._gone[peer.key] = max(message.gone - log.gone_total, 0)
+            self._saved.had[peer.key] = max(message.total + message.gone, self._saved.had.get(peer.key, 0))
+            rows.write_note(context.store, "levelling", self._saved)
             self._report_at = min(self._report_at, context.now + context.timing.overdue)
 
     def _judge_anew(self) -> None:
@@ -215,6 +216,12 @@ class Imported:
             if is_believed(context, peers):
                 return totals[key]
         return 0
+
+    def _lacking(self) -> int:
+        """How many more an honest set has had, of those whose lists have been read."""
+        saved, log = self._saved, self._log
+        had = {key: max(total, saved.had.get(key, 0) - log.gone_total) for key, total in saved.read.items()}
+        return max(self._honest_total(had) - log.imported_total, 0)
 
     def on_list(self, link: Link, page: ImportedList) -> None:
         if not self._expects(link):
@@ -289,9 +296,8 @@ class Imported:
         if total != self._announced:
             self._announced = total
             for link in context.common_links():
-                link.say(self._log.imported_offer())
-        had = {key: its + self._gone.get(key, 0) for key, its in saved.read.items()}
-        if (count := self._honest_total(had) - total - saved.reported) > 0:
+                link.say(self._log.imported_offer(self._lacking()))
+        if (count := self._lacking() - saved.reported) > 0:
             self._log.add_missed_earlier(count)
             context.alarm(f"{count:,} broadcasts from before the upgrade are gone from its peers")
             saved.reported += count

@@ -125,9 +125,10 @@ class Log:
         """The same, or whether the earlier release had pruned that lane as far as this id."""
         return id <= self._pruned.get(lane, b"") or self.has_imported(lane[0], id)
 
-    def imported_offer(self) -> HasImported:
+    def imported_offer(self, lacking: int) -> HasImported:
+        """`lacking` counts those of which only its peers have told it."""
         last_gone = tuple((*lane, id) for lane, id in self._pruned.items() if id)
-        return HasImported(self.imported_total, self.gone_total, last_gone[:MAX_HEADERS])
+        return HasImported(self.imported_total, self.gone_total + lacking, last_gone[:MAX_HEADERS])
 
     def has_earlier(self, origin: str, id: bytes) -> bool:
         """Whether the history had it at the upgrade, or a peer has supplied it since."""
@@ -143,6 +144,9 @@ class Log:
         store.put(_imported_key(lane) + number.to_bytes(8), pack([(number, size)]))
         self.imported_bytes[lane] = self.imported_bytes.get(lane, 0) + size
         self.imported_total += 1
+        if self.gone_total and self.may_have_delivered(lane, bytes.fromhex(event.id)):
+            self.gone_total -= 1
+            rows.write_note(store, "gone total", self.gone_total)
         rows.write_note(store, "imported", self.imported_bytes)
         rows.write_note(store, "imported total", self.imported_total)
 

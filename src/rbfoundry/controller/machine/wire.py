@@ -368,7 +368,7 @@ class HasImported(_Message, frozen=True, tag=30):
     """The sender has had so many broadcasts from before release 0.6.0, and may since have pruned some."""
 
     total: Count
-    gone: Count = 0  # about how many more the earlier release had pruned or skipped
+    gone: Count = 0  # about how many more there were, which it has not had since the upgrade
     last_gone: Annotated[tuple[tuple[str, bool, bytes], ...], Meta(max_length=MAX_HEADERS)] = ()  # by lane
 
 
