@@ -97,8 +97,14 @@ class Operator:
 
     def _status(self, index: int) -> ReplicaStatus:
         machine = self._sites.running[self._places[index]].machine
-        relisted = tuple(other + 1 for other in machine.places.relisted)
-        return ReplicaStatus(index + 1, "recovering", identity=machine.disk.meta.identity, relisted=relisted)
+        return ReplicaStatus(
+            index + 1,
+            "recovering",
+            identity=machine.disk.meta.identity,
+            head_view=machine.log.last.view,
+            relisted=tuple(other + 1 for other in machine.places.relisted),
+            returned=tuple(other + 1 for other in machine.places.returned),
+        )
 
     def _announce(self, index: int, witnesses: list[int]) -> bool:
         """What `ledger move` does."""
@@ -142,11 +148,13 @@ class Operator:
     def relist(self) -> None:
         """Three go elsewhere in one or more stops, each ended by a start on the new list. Moves may follow.
 
-        Then the old machines start beside two empty disks, on the first list.
+        Then the old machines start beside two empty or old disks, on the first list.
         """
         sites, chance = self._sites, self._chance
-        waiting = chance.sample(self._movable, QUORUM)
+        waiting, images = chance.sample(self._movable, QUORUM), {index: [Folder()] for index in self._staying}
         while waiting and self._is_at_rest():
+            for index, earlier in images.items():
+                earlier.append(sites.folders[index].copy(chance))
             going = [waiting.pop() for _ in range(chance.randint(1, len(waiting)))]
             wiped = going[: chance.randint(0, MAX_BAD_DISKS)]
             for index in going:
@@ -164,7 +172,7 @@ class Operator:
                 self.settle()
                 sites.counts["starts on a new list"] += 1
         sites.is_strict, self._listed = False, self._home
-        self._leave_two_empty_disks_to_old_machines()
+        self._leave_to_old_machines({index: chance.choice(earlier) for index, earlier in images.items()})
 
     def restore(self) -> None:
         """At the first addresses, or with three moved at once. Those that had moved may run on."""
@@ -218,18 +226,18 @@ class Operator:
     def leave_it_to_old_machines(self) -> None:
         """Those that moved are down, and the two that stayed lose their disks."""
         self._sites.is_strict = False
-        self._leave_two_empty_disks_to_old_machines()
+        self._leave_to_old_machines({index: Folder() for index in self._staying})
         self._start(*self._movable)
         self.settle()
         self._stop_the_others()
         self._sites.is_strict = True
 
-    def _leave_two_empty_disks_to_old_machines(self) -> None:
+    def _leave_to_old_machines(self, bad: dict[int, Folder]) -> None:
         sites = self._sites
         for index in EVERYONE:
             self._leave(index)
-        for index in self._staying:
-            sites.folders[index] = Folder()
+        for index, folder in bad.items():
+            sites.folders[index] = folder
         self._start(*self._staying)
         for left in self._left:
             if left.folder.disk.meta.origin == sites.ledger:

@@ -79,3 +79,11 @@ def test_a_command_that_starts_again_with_fewer_workers_gives_up_only_its_own():
 
 def test_a_row_that_holds_counts_for_each_check_still_opens():
     assert decode(encode((4, 3, {"ada": 4}, ("w3",))), Staff) == Staff(4, 3)
+
+
+@pytest.mark.parametrize("successor", ["a", "c"])
+def test_workers_that_follow_drained_ones_take_no_absent_ones_place(successor):
+    world = Machines(a=2, b=2)
+    world.stop("b"), world.start("a", 2, drained=True), world.stop("a")
+    world.fail_over(), world.start(successor, 2)
+    assert world.awaited_in_the_end() == 4

@@ -4,8 +4,17 @@ import shutil
 from contextlib import closing
 
 from testbed.ledger.rig import ALL, read
-from tests.ledger.test_moves import move, until_running
-from tests.ledger.test_processes import PATIENCE, assert_silent, fill, rig, start_settled, trial, until
+from tests.ledger.test_moves import move, replace_machine, start_elsewhere, until_running
+from tests.ledger.test_processes import (
+    PATIENCE,
+    assert_silent,
+    fill,
+    leader_of,
+    rig,
+    start_settled,
+    trial,
+    until,
+)
 
 __all__ = ["rig"]
 
@@ -68,7 +77,7 @@ async def test_three_folders_that_were_left_one_by_one_with_no_move_start_no_led
         saved = await run_and_stop(rig, saved)
     last, (rig.addresses, rig.folders) = (rig.addresses, rig.folders), first
     rig.wipe(4, 5)
-    await assert_no_start(rig, "replicas 1, 2 has changed with no move")
+    await assert_no_start(rig, "an earlier address for replicas 1, 2")
     rig.kill(*ALL)
     rig.addresses, rig.folders = last
     await run_and_stop(rig, saved)
@@ -92,4 +101,58 @@ async def test_a_list_that_was_changed_by_restarts_in_turn_outlasts_two_lost_dis
 async def test_a_copy_of_the_whole_ledger_starts_at_five_other_addresses(rig, client):
     saved = await run_and_stop(rig, {})
     copy_elsewhere(rig, *ALL)
+    await run_and_stop(rig, saved)
+
+
+@trial
+async def test_so_it_does_if_one_is_moved_before_that_start(rig, client):
+    saved = await run_and_stop(rig, {})
+    copy_elsewhere(rig, *ALL), rig.start(1, 2, 3, 4)
+    with closing(rig.client()) as told:
+        await until_running(told, 1, 2, 3, 4)
+        assert (await move(rig, 5, start_elsewhere(rig, 5))).exit_code == 0
+        assert await read(told, saved) == saved
+
+
+@trial
+async def test_two_moves_and_then_three_copies_are_no_copy_of_the_whole_ledger(rig, client):
+    await start_settled(rig, client, *ALL)
+    listed = list(rig.addresses)
+    for number in 4, 5:
+        listed[number - 1] = await replace_machine(rig, number)
+        assert await client.settle(PATIENCE)
+    rig.kill(*ALL)
+    rig.addresses = listed
+    copy_elsewhere(rig, *THREE)
+    await assert_no_start(rig, "replicas 1, 2, 3 has changed with no move")
+
+
+@trial
+async def test_an_old_disk_neither_helps_left_folders_to_start_nor_holds_up_the_ledger(rig, client):
+    saved, first = await run_and_stop(rig, {}), (rig.addresses, rig.folders)
+    rig.copy_disk(4)
+    for numbers in (1,), (2, 3):
+        copy_elsewhere(rig, *numbers)
+        saved = await run_and_stop(rig, saved)
+    last, (rig.addresses, rig.folders) = (rig.addresses, rig.folders), first
+    rig.put_back_old_disk(4), rig.wipe(5)
+    await assert_no_start(rig, "an earlier address for replica 1")
+    rig.kill(*ALL)
+    rig.addresses, rig.folders = last
+    await run_and_stop(rig, saved)
+
+
+@trial
+async def test_a_mistyped_address_at_which_nothing_answered_holds_up_no_later_start(rig, client):
+    await start_settled(rig, client, *ALL)
+    saved, listed = await fill(client, "saved", 5), rig.addresses
+    wrong, misled = [number for number in ALL if number != await leader_of(client)][:2]
+    rig.addresses = [*listed[: wrong - 1], rig.new_address(), *listed[wrong:]]
+    rig.kill(misled), rig.start(misled)
+    await until(client, lambda health: any(r.recovered and r.relisted for r in health.replicas))
+    rig.kill(*ALL)
+    rig.addresses = listed
+    rig.start(misled)
+    assert not (await until_running(client, misled)).replicas[misled - 1].returned
+    rig.kill(misled)
     await run_and_stop(rig, saved)

@@ -342,6 +342,16 @@ def test_of_two_restores_the_later_is_chosen_though_their_source_was_made_on_a_f
     assert chosen_beside_three_old_machines(earlier, later) == later
 
 
+def test_a_restore_of_such_a_restore_comes_after_it_and_before_a_later_one(tmp_path):
+    def restored(source: str, second: int) -> str:
+        layout.write_label(tmp_path, layout.Label(meta=Meta(Identity(source))))
+        return made_at(second, tmp_path)
+
+    first = restored(source := made_at(1000), 2)
+    for earlier, later in itertools.pairwise([source, first, restored(first, 1), restored(source, 3)]):
+        assert chosen_beside_three_old_machines(earlier, later) == later
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only their clocks order unrelated ledgers")
 def test_of_two_formatted_ledgers_the_later_is_chosen_though_the_earlier_had_a_fast_clock():
     earlier, later = made_at(1000), made_at(2)

@@ -268,10 +268,10 @@ def _report(tables: Tables, command: c.Report) -> int:
     if command.staff is not None and command.staff != tables.staff.get(""):
         tables.staff.put("", command.staff)
     for name, is_on in command.roster.items():
-        if is_on:
-            tables.roster.put(name, True)
-        else:
+        if is_on is None:
             tables.roster.delete(name)
+        else:
+            tables.roster.put(name, is_on)
     for problem_id, record in command.searches.items():
         problems.save(tables, problem_id, record)
     served = Requests(tables, proven := Fronts.remembered(tables))

@@ -48,7 +48,7 @@ def read(tables: Tables, query: GetChanges) -> Changes:
     page = _Page(tables, changes)
     page.add("audit", BACKGROUND_AUDIT)
     if fresh:
-        changes.roster = [name for name, _ in tables.roster.items()]
+        changes.roster = dict(tables.roster.items())
         changes.recent = tables.recent.get("") or []
         for audit_id in meta.auditing:
             page.add("audit", audit_id)

@@ -168,7 +168,7 @@ class Tables:
     cancelled = _Declared[str]("cancelled")  # the id of background work: its subject
     leases = _Declared[Lease]("lease")  # by worker
     staff = _Declared[Staff]("staff")  # "": as last reported
-    roster = _Declared[bool]("roster")  # the name of a worker that the cluster is meant to have
+    roster = _Declared[bool]("roster")  # by worker: whether the cluster is still meant to have it
     builds = _Declared[api.Build]("build")
     converted = _Declared[Conversion]("conversion")  # by format
     recounted = _Declared[int]("recounted")  # problem: its requests, as far as the conversion has got

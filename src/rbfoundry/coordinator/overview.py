@@ -125,7 +125,7 @@ def _worker_warnings(scheduler: Scheduler, present: list[WorkerRecord], now: flo
         yield f"{_some(scheduler.silent)} are silent and get no work: they may be paused or cut off"
     if scheduler.reservations.lacks_workers and (absent := scheduler.roster.absent):
         yield (
-            f"a sharded check waits for {_some(absent)}. If they are gone for good, add as many others, or "
+            f"a sharded check waits for {_some(absent)}. If they are gone for good, "
             'read "Draining workers" in docs/deploy.md'
         )
     if scheduler.strays:

@@ -1,12 +1,13 @@
 """The workers that the cluster is meant to have. Pure: it is told the time.
 
 A check or a proof that fills its shards waits for that many, however long some have been away. A worker joins
-at its first poll, in the place of an absent one if there is one. Otherwise only the operator takes one off:
-by draining it, or by starting its command with fewer workers. The ledger holds the names.
+at its first poll. The operator takes one off by draining it, or by starting its command with fewer workers,
+and its place is then vacant. Only if none is vacant does a new worker take an absent one's place, which keeps
+machines that return under new names from swelling the roster. The ledger holds the places.
 """
 
 import re
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Mapping
 from itertools import islice
 
 from rbfoundry.coordinator.workers import Workers
@@ -38,7 +39,9 @@ class Roster:
     def __init__(self, workers: Workers) -> None:
         self._workers = workers
         self._names: set[str] = set()
-        self._unsaved: dict[str, bool] = {}
+        self._vacant: set[str] = set()
+        """Each place has the name of the worker that was taken off it."""
+        self._unsaved: dict[str, bool | None] = {}
         self._wanted: dict[str, int] = {}
         """By the name of a command's workers, the number past which none of them is on the roster."""
         self._is_known = False
@@ -50,8 +53,9 @@ class Roster:
     def absent(self) -> Collection[str]:
         return self._names.difference(self._workers.usable)
 
-    def inherit(self, saved: Iterable[str]) -> None:
-        self._names, self._is_known = set(saved), True
+    def inherit(self, saved: Mapping[str, bool]) -> None:
+        self._names = {name for name, is_on in saved.items() if is_on}
+        self._vacant, self._is_known = saved.keys() - self._names, True
         for poll in filter(None, (worker.poll for worker in self._workers.values())):
             self.heard(poll)
 
@@ -64,18 +68,21 @@ class Roster:
         if poll.draining:
             self._strike(name)
         elif name not in self._names and name in self._workers.usable:
-            if absent := self.absent:
-                self._strike(min(absent))
+            if places := self._vacant or self.absent:
+                place = name if name in places else min(places)
+                self._vacant.discard(place)
+                self._names.discard(place)
+                self._unsaved[place] = None
             self._names.add(name)
             self._unsaved[name] = True
 
-    def news(self) -> dict[str, bool]:
-        """Whether each of some names is now on it."""
+    def news(self) -> dict[str, bool | None]:
+        """Whether each of some names is now on it, or None if another has its place."""
         return dict(islice(self._unsaved.items(), MOST_REPORTED))
 
-    def saved(self, news: Mapping[str, bool]) -> None:
+    def saved(self, news: Mapping[str, bool | None]) -> None:
         for name, is_on in news.items():
-            if self._unsaved.get(name) == is_on:
+            if (name, is_on) in self._unsaved.items():
                 del self._unsaved[name]
 
     def _cut_down(self, command: str, wanted: int) -> None:
@@ -91,4 +98,5 @@ class Roster:
     def _strike(self, name: str) -> None:
         if name in self._names:
             self._names.remove(name)
+            self._vacant.add(name)
             self._unsaved[name] = False

@@ -40,13 +40,13 @@ class Identity(NamedTuple):
 
 
 def birth_of(origin: str) -> int:
-    """In milliseconds. A restored ledger is younger than its source. Up to format 6, all have 0."""
+    """In milliseconds, and never before a restored ledger's source. Up to format 6, all have 0."""
     birth, dash, _ = origin.partition("-")
     return int(birth) if dash and birth.isdecimal() else 0
 
 
 def youth_of(origin: str) -> tuple[int, int]:
-    """Orders ledgers by age. Restores of one that was born in the future share a birth, and name the time."""
+    """Orders ledgers by age. All restored from one born in the future share a birth, and name the time."""
     _, *time = origin.partition("-")[2].split("-")
     return birth_of(origin), int(time[0]) if time and time[0].isdecimal() else 0
 
@@ -65,6 +65,8 @@ class Place(NamedTuple):
     """The version of its latest move, or 0."""
     is_sure: bool
     """It rests on more than a list: that move leads there, or the ledger has run with the replica there."""
+    left: tuple[str, ...] = ()
+    """The addresses at which the disk has known it before."""
 
 
 class Meta(msgspec.Struct, frozen=True):

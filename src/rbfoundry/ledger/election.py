@@ -88,8 +88,11 @@ def disks_needed(*, is_first: bool) -> int:
 
 
 def disks_in_place(everyone: Collection[Report | Vote]) -> int:
-    """How many hold data, at the addresses where all of these last knew them."""
-    relisted = {index for one in everyone for index in one.relisted}
+    """How many hold data, where the ledger last knew them. 0 if they may be what it has left behind."""
+    if any(one.returned for one in everyone):
+        return 0
+    latest = max(one.last.view for one in everyone)
+    relisted = {index for one in everyone if one.last.view == latest for index in one.relisted}
     return sum(not one.blank and one.header.sender not in relisted for one in everyone)
 
 

@@ -100,6 +100,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True, tag=True):
     """The address at which its disk last knew each of the five."""
     relisted: tuple[int, ...] = ()
     """The numbers of those that it now looks for elsewhere, with no move."""
+    returned: tuple[int, ...] = ()
+    """Those of them that it looks for at an address which they had left."""
 
     @property
     def last(self) -> Position:
@@ -187,9 +189,11 @@ def copied(replicas: Sequence[ReplicaStatus]) -> list[ReplicaStatus]:
 
 
 def relisted(replicas: Sequence[ReplicaStatus]) -> list[ReplicaStatus]:
-    """Those that a disk last knew at another address, and that no move has brought to this one."""
+    """Those that the ledger last knew at another address, and that no move has brought to this one."""
     kin = [r for r in replicas if _same_origin(r.identity, main_identity(replicas))]
-    return [r for r in replicas if any(r.number in other.relisted for other in kin)]
+    latest = max((r.head_view for r in kin), default=0)
+    numbers = {number for r in kin for number in (r.relisted if r.head_view == latest else r.returned)}
+    return [r for r in replicas if r.number in numbers]
 
 
 def coming_back(replicas: Sequence[ReplicaStatus]) -> list[ReplicaStatus]:
@@ -325,6 +329,13 @@ def _without_quorum(
             "put the missing folders in place, or make it again."
         )
         return f"{why} {advice}", start, False
+    if not down and (back := [r for r in replicas if any(r.number in other.returned for other in replicas)]):
+        advice = (
+            f"The list has an earlier address for {named(back)}, so these folders may have been left behind. "
+            "Start the ledger with its last list and folders. To go back to an address on purpose, read "
+            '"Moving a replica" in docs/recovery.md.'
+        )
+        return f"{why} {advice}", None, False
     elsewhere = [r for r in relisted(replicas) if r in holders]
     if not down and len(holders) - len(elsewhere) < needed:
         advice = (

@@ -337,7 +337,7 @@ class Machine:
             self.status = Status.RECOVERED
             self._following.acknowledged = -1
         if self.status is Status.RECOVERED:
-            self.places.save(unsure=self._unfound())
+            self.places.save(unfound=self._unfound())
         if self.leadership is not None:
             self.commit = max(self.commit, self.leadership.committed())
             self._outbox.extend(self.leadership.appends(self._header(), self.commit, self.basis))
@@ -511,7 +511,7 @@ class Machine:
             self._reports.clear()
         if granted and elect.cold:
             self.places.save(unsure=self.places.relisted)
-        condition = self.disk.meta.blank, self.places.relisted
+        condition = self.disk.meta.blank, self.places.relisted, self.places.returned, self.log.last
         vote = Vote(self._header(), candidate.incarnation, elect.round, granted, *condition)
         self._outbox.append((candidate.sender, vote))
 
@@ -625,7 +625,7 @@ class Machine:
 
     def _report(self, to_incarnation: int) -> Report:
         condition = self.disk.meta.blank, self._leaderless(), self.lag is Lag.LITTLE
-        known = self._answered_by(), self.basis, self.places.relisted
+        known = self._answered_by(), self.basis, self.places.relisted, self.places.returned
         return Report(self._header(), to_incarnation, self.log.last, *condition, *known)
 
     def _unfound(self) -> frozenset[int]:

@@ -7,7 +7,7 @@ import msgspec
 
 from rbfoundry.ledger.application import FORMAT_VERSION
 from rbfoundry.ledger.claims import NO_CLAIMS, NO_ELECTORS, Claims, Electors
-from rbfoundry.ledger.disk import REPLICAS, Entry, Identity, Position
+from rbfoundry.ledger.disk import REPLICAS, START, Entry, Identity, Position
 from rbfoundry.ledger.space import Room
 
 
@@ -64,6 +64,7 @@ class Report(_Message, frozen=True):
     basis: bytes = b""
     relisted: frozenset[int] = frozenset()
     """The replicas that the sender's disk last knew at other addresses (`places.py`)."""
+    returned: frozenset[int] = frozenset()
 
 
 class Elect(_Message, frozen=True):
@@ -82,6 +83,8 @@ class Vote(_Message, frozen=True):
     granted: bool
     blank: bool
     relisted: frozenset[int] = frozenset()
+    returned: frozenset[int] = frozenset()
+    last: Position = START
 
 
 class Append(_Message, frozen=True):

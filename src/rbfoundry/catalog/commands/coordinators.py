@@ -44,8 +44,8 @@ class Report(Command[int], frozen=True):
     generation: int | None = None
     """The one in which it decided. A later dispute may have taken the answers, so then nothing closes."""
     is_reading: bool = False
-    roster: dict[str, bool] = field(default_factory=dict)
-    """Workers that the cluster is now meant to have, or no longer."""
+    roster: dict[str, bool | None] = field(default_factory=dict)
+    """Workers that the cluster is now meant to have, or no longer. None drops the name."""
 
 
 class Submit(Command[api.Request], frozen=True):

@@ -282,8 +282,8 @@ class Changes(Struct):
     plans: dict[ProblemId, PlanState] = {}
     lineage: str = ""
     is_reading: bool = False
-    roster: list[str] = []
-    """In a fresh page, the workers that the cluster is meant to have."""
+    roster: dict[str, bool] = {}
+    """In a fresh page, whether the cluster is still meant to have each worker."""
 
 
 class GetChanges(Query[Changes], frozen=True):

@@ -18,7 +18,7 @@ import msgspec
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.application import FORMAT_VERSION
-from rbfoundry.ledger.disk import QUORUM, REPLICAS, DiskUnusable, Identity, Meta, birth_of, youth_of
+from rbfoundry.ledger.disk import QUORUM, REPLICAS, DiskUnusable, Identity, Meta, youth_of
 from rbfoundry.system.birth import born_ns
 from rbfoundry.system.durable import make_folder, move, sync_path, write_file
 
@@ -229,10 +229,13 @@ def replica_folders(data: Path) -> list[Path]:
 def new_origin(source: Path | None = None) -> str:
     """It is younger than that of the folder `source`, whatever the clock says."""
     birth = now = time.time_ns() // 1_000_000
+    ending = ""
     with contextlib.suppress(DiskUnusable, OSError):  # A restore refuses such a source, and says why.
         if source and (label := read_label(source)) and label.meta.identity:
-            birth = max(now, birth_of(label.meta.identity.origin) + 1)
-    return f"{birth}-{os.urandom(8).hex()}" + (f"-{now}" if birth > now else "")
+            born, restored = youth_of(label.meta.identity.origin)
+            if born >= now:
+                birth, ending = born if restored else born + 1, f"-{max(now, restored + 1)}"
+    return f"{birth}-{os.urandom(8).hex()}{ending}"
 
 
 def labels_of(data: Path) -> list[Label]:
