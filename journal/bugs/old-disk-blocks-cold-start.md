@@ -1,6 +1,6 @@
 # One old disk blocks a cold start after a change of the list
 
-Status: open
+Status: fixed
 
 Found by the testing of the fix for [changed lists](three-move-on-the-new-list.md). The ledger starts at 35dcdcca, before that fix.
 
@@ -13,3 +13,7 @@ Moving replicas 1 and 2 to their present addresses, with `--old-folder-is-gone`,
 **Cause.** `disks_in_place` takes the union of all five disks' `relisted`. So the old disk's addresses overrule those of four disks that have run since.
 
 **Script.** `scripts/places/old_disk_blocks_cold_start.py`, also with `--two`.
+
+**Fix.** Only disks whose logs end in the latest view say who is relisted.
+
+**Test.** `test_an_old_disk_neither_helps_left_folders_to_start_nor_holds_up_the_ledger` in `tests/ledger/test_new_lists.py`.

@@ -11,3 +11,8 @@ Found by the testing of the fix for [long-absent workers](check-forgets-long-abs
 **Cause.** `Roster.heard` gives away a place only at the newcomer's first poll, when the silent worker still counts as present.
 
 **Script.** `scripts/places/quick_replacement_swells_roster.py`. It takes thirteen minutes.
+
+**Why it stays.** Between two polls of one worker, a coordinator sees the same whether that worker stopped and was then replaced, or a worker was added and the first then paused. In the second case the cluster has had both,
+and a check that ended without the paused one would be `inconclusive` because of a fault. Counting a late poll as absence would narrow the window and not close it, and was not tried. So the check waits, `status` names the worker, and draining it from another machine ends the wait.
+
+**Test.** `test_a_worker_that_is_replaced_before_it_is_missed_is_not_awaited` in `tests/coordinator/test_roster.py` is expected to fail.

@@ -1,6 +1,6 @@
 # A restore of a restore outranks a later restore of their source
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the testing of the fix for [two restores of a ledger from a fast clock](fast-clock-outranks-later-ledger.md).
 
@@ -12,3 +12,7 @@ The two that stayed set their disks aside, and a coordinator that restarts refus
 **Cause.** The births are B+1, B+2 and B+1. `youth_of` compares the times of the restores only between equal births, although both names hold one.
 
 **Script.** `scripts/places/restore_of_a_restore_outranks.py`.
+
+**Fix.** All that descend from a ledger born in the future share one birth. The times of their restores order them, and each time is later than its source's.
+
+**Test.** `test_a_restore_of_such_a_restore_comes_after_it_and_before_a_later_one` in `tests/ledger/test_old_machines.py`.

@@ -87,3 +87,10 @@ def test_workers_that_follow_drained_ones_take_no_absent_ones_place(successor):
     world.stop("b"), world.start("a", 2, drained=True), world.stop("a")
     world.fail_over(), world.start(successor, 2)
     assert world.awaited_in_the_end() == 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like one that paused just afterwards")
+def test_a_worker_that_is_replaced_before_it_is_missed_is_not_awaited():
+    world = Machines(a=1, b=1)
+    world.silent.add("b-1"), world.start("c", 1)
+    assert world.awaited_in_the_end() == 2
