@@ -624,9 +624,9 @@ class Machine:
         return Header(self.index, self.incarnation, self.disk.meta.identity, self.view, self.status, *known)
 
     def _report(self, to_incarnation: int) -> Report:
-        condition = self.disk.meta.blank, self._leaderless(), self.lag is Lag.LITTLE
+        blank, leaderless, fit = self.disk.meta.blank, self._leaderless(), self.lag is Lag.LITTLE
         known = self._answered_by(), self.basis, self.places.relisted, self.places.returned
-        return Report(self._header(), to_incarnation, self.log.last, *condition, *known)
+        return Report(self._header(), to_incarnation, self.log.last, blank, leaderless, fit, *known)
 
     def _unfound(self) -> frozenset[int]:
         """The other relisted replicas, until they answer at their new addresses."""
