@@ -37,6 +37,7 @@ Each was decided from one seed, which is named with its kind of run.
 | Plain 600368089 | That a first start count a peer which had gone on to the next epoch | That a status counts only within one epoch, as the rules say |
 | Outages 600388646, 600396727 | That a word count at once | That a member listens only between syncs, and that one which knows of its removal keeps no origin's word |
 | Relapses 600406138 | That a further reader know a repeat which the first could not | The same `delivery` at both, which `once` judges |
+| Hard 600419123 | That a full memory for waiting batches also hold a share | `unconfirmed` once that memory is full during a fault |
 | Relapses 116, 707 | Order from a run that had gone back to an earlier certificate | Only what that certificate's model and members can give |
 
 ## Old files

@@ -100,8 +100,9 @@ def _may_fail(record, member, sent):
         if is_beside or may_doubt_its_clock(record, member, sent, sent.failed_at):
             return True
     sizes = [each.size for each in record.lane(batch.lane) if batch.at < each.at <= sent.failed_at]
-    has_aged = sum(sizes) >= record.share and record.is_troubled(batch.at, sent.failed_at)
-    if has_aged and (program.has_short_history or len(sizes) >= record.most_waiting):
+    is_troubled = record.is_troubled(batch.at, sent.failed_at)
+    has_aged = is_troubled and sum(sizes) >= record.share
+    if (has_aged and program.has_short_history) or (is_troubled and len(sizes) >= record.most_waiting):
         return True
     terms = record.certificates[max(number for at, number in program.ran if at <= sent.failed_at)]
     closed_at = record.closed_at(batch)
