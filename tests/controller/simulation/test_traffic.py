@@ -228,7 +228,7 @@ CRAWLS = pytest.mark.xfail(
 
 
 @pytest.mark.parametrize(
-    ("size", "load"), [(4000, 0.6), (40_000, 0.7), pytest.param(40_000, 0.8, marks=CRAWLS)]
+    ("size", "load"), [(4000, 0.6), (40_000, 0.7), (40_000, 0.8), pytest.param(40_000, 0.9, marks=CRAWLS)]
 )
 def test_a_member_on_a_slow_downlink_catches_up_under_load(size, load):
     """It gets four times as long as the spare rate takes for what it has missed."""

@@ -46,6 +46,9 @@ class _Saved(msgspec.Struct, array_like=True):
     reported: int = 0
     certificate: int = 0  # under whose model the lists were judged
     began_empty: bool = False  # the folder had none of this history when it first asked for it
+    claimed: int = 0  # the most that any member has said that it has had
+    offered: int = 0  # the most that an honest set has said that it has had
+    had: dict[bytes, int] = {}  # by key: its total with those that are gone, if this member lacks any of them
 
 
 class _Reading:
@@ -68,7 +71,6 @@ class Imported:
         self._saved = rows.read_note(context.store, "levelling", _Saved, _Saved())
         self._readings: dict[Peer, _Reading] = {}
         self._asking: set[Link] = set()
-        self._gone: dict[bytes, int] = {}  # by key: how many more it had pruned, if this member lacks any
         self._leavers: set[Link] = set()
         self._pages: dict[Link, bytes] = {}  # the one that each is being sent
         self._announced = log.imported_total
@@ -81,7 +83,7 @@ class Imported:
     def on_common(self, link: Link) -> None:
         self._break_off(link)
         if self._log.imported_total:
-            link.say(self._log.imported_offer())
+            link.say(self._log.imported_offer(self._lacking()))
 
     def on_disconnect(self, link: Link) -> None:
         self._break_off(link)
@@ -121,17 +123,22 @@ class Imported:
 
     def on_total(self, link: Link, message: HasImported) -> None:
         self._judge_anew()
+        if link.peer.bit and message.total > self._saved.claimed:
+            self._saved.claimed = message.total
+            rows.write_note(self._context.store, "levelling", self._saved)
         self._note_gone(link.peer, message)
         reading = self._readings.get(link.peer)
         if reading is None or (reading.total != message.total and link not in self._asking):
             self._readings[link.peer] = _Reading(message.total)
-        for peer, reading in self._readings.items() if self._honest_total() else ():
+        for peer, reading in self._readings.items():
             is_unread = self._saved.read.get(peer.key) != reading.total
-            is_heard = peer.link and (peer.link.common or peer.link in self._leavers)
+            is_heard = peer.link and (
+                peer.link in self._leavers or (peer.link.common and self._honest_total())
+            )
             if is_unread and peer.link and is_heard and peer.link not in self._asking:
                 self._asking.add(peer.link)
-                if self._is_new and not self._saved.began_empty:
-                    self._saved.began_empty = True
+                if self._is_new and self._saved.offered < self._honest_total():
+                    self._saved.began_empty, self._saved.offered = True, self._honest_total()
                     rows.write_note(self._context.store, "levelling", self._saved)
                 self._context.levels_changed = True
                 self._progressed_at = min(self._progressed_at, self._context.now)
@@ -144,7 +151,8 @@ class Imported:
             log.may_have_delivered((origin, urgent), id) or log.has_earlier(origin, id)
             for origin, urgent, id in message.last_gone
         ):
-            self._gone[peer.key] = max(message.gone - log.gone_total, 0)
+            self._saved.had[peer.key] = max(message.total + message.gone, self._saved.had.get(peer.key, 0))
+            rows.write_note(context.store, "levelling", self._saved)
             self._report_at = min(self._report_at, context.now + context.timing.overdue)
 
     def _judge_anew(self) -> None:
@@ -157,6 +165,17 @@ class Imported:
                 for peer, reading in self._readings.items():
                     if peer.link not in self._asking:
                         self._readings[peer] = _Reading(reading.total)
+
+    @property
+    def needs_witnesses(self) -> bool:
+        """Whether this member joined later, and too few stand behind what some member says that it has."""
+        context, has = self._context, max(self._log.imported_total, self._honest_total())
+        return self._is_new and context.joined > context.chain.first.number and has < self._saved.claimed
+
+    @property
+    def is_unfinished(self) -> bool:
+        """Whether a new folder has been offered more than it has since fetched or reported."""
+        return self._log.imported_total + self._saved.reported < self._saved.offered
 
     def await_turn(self, lane: Lane) -> Iterator[bool]:
         """A step of a delivery: on a new folder, a lane's first comes after its origin's old broadcasts."""
@@ -190,12 +209,19 @@ class Imported:
     def _honest_total(self, totals: dict[bytes, int] | None = None) -> int:
         """The most broadcasts that an honest set has had."""
         context, peers = self._context, []
-        totals = {peer.key: each.total for peer, each in self._readings.items()} if totals is None else totals
+        if totals is None:  # a removed member may have stopped since its list was read
+            totals = self._saved.read | {peer.key: each.total for peer, each in self._readings.items()}
         for key in sorted(totals, key=totals.__getitem__, reverse=True):
             peers.append(context.peers[key])
             if is_believed(context, peers):
                 return totals[key]
         return 0
+
+    def _lacking(self) -> int:
+        """How many more an honest set has had, of those whose lists have been read."""
+        saved, log = self._saved, self._log
+        had = {key: max(total, saved.had.get(key, 0) - log.gone_total) for key, total in saved.read.items()}
+        return max(self._honest_total(had) - log.imported_total, 0)
 
     def on_list(self, link: Link, page: ImportedList) -> None:
         if not self._expects(link):
@@ -270,9 +296,8 @@ class Imported:
         if total != self._announced:
             self._announced = total
             for link in context.common_links():
-                link.say(self._log.imported_offer())
-        had = {key: its + self._gone.get(key, 0) for key, its in saved.read.items()}
-        if (count := self._honest_total(had) - total - saved.reported) > 0:
+                link.say(self._log.imported_offer(self._lacking()))
+        if (count := self._lacking() - saved.reported) > 0:
             self._log.add_missed_earlier(count)
             context.alarm(f"{count:,} broadcasts from before the upgrade are gone from its peers")
             saved.reported += count

@@ -9,7 +9,7 @@ next goes on where the last stopped, and only one sends a batch at a time.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from hashlib import sha256
 
 from rbfoundry.controller.machine import skipping
@@ -51,6 +51,7 @@ class Search:
         self.link: Link | None = None  # the source
         self.asked: Ref | None = None  # the request that it is answering
         self.expected: Ref | None = None  # the batch that comes next in that answer
+        self.left_to: tuple[Ref, Search] | None = None  # only one, or a liar's jobs could take turns for ever
         self.cancelled: Ref | None = None  # the last that its origin has been told not to send as well
         self.allowed = 0  # how many more bytes the answer may have
         self.most, self.asked_at = ANSWER_BYTES, 0.0  # of the last request
@@ -58,6 +59,7 @@ class Search:
         self.size = MAX_COUNT  # the running total at the batch that it wants is at most this
         self.got = 0  # bytes from this source
         self.timed = 0, 0.0  # those, and the time, when its rate was last measured
+        self.recent, self.judged_at = 0, 0.0  # the bytes since it was chosen or last found slow, and when
         self.until = 0.0  # when its credit runs out
         self.served: dict[Peer, int] = {}  # the bytes from each source that has been left, or _LACKS
         self.denials: dict[Peer, tuple[Ref, Answer]] = {}  # what each last said that it lacks
@@ -101,8 +103,7 @@ class Sources:
             search.broken[search.link.peer] = search.got, search.until - context.now
             self.leave(search)
         if search.link and context.now >= search.until:
-            search.served[search.link.peer], search.link.peer.slow_at = search.got, context.now
-            self.leave(search)
+            self._on_slow(search, search.link.peer)
         if search.link and search.asked and search.expected == ref:
             return True
         if self._is_coming(search, ref):
@@ -121,18 +122,39 @@ class Sources:
             )
             if isinstance(choice, bool):
                 return choice
-            link = choice
+            link, search.recent, search.judged_at = choice, 0, context.now
             if broken := search.broken.pop(link.peer, None):
                 search.got, search.until = broken[0], context.now + broken[1]
                 search.timed = search.got, context.now
         self.leave(search)
         if search.bodies:
             self._borrow(link.peer, search.lane, ref)
+            above = max([above, *self._begun_before(search.lane, ref)])
         offset, search.asked_at = self._progress(link, search.lane, ref), context.now
         link.say(Fetch(search.lane.id, ref, offset, above, search.bodies, search.most))
         search.link, search.asked, search.expected, search.allowed = link, ref, ref, search.most
         self._asked.setdefault(link, {})[search] = None
         return True
+
+    def _on_slow(self, search: Search, peer: Peer) -> None:
+        """A change of source wastes what is in flight, so it stays if the others have lately been as slow."""
+        context, stall = self._context, self._context.timing.stall
+        got = search.recent * stall / max(context.now - search.judged_at, stall)
+        search.recent, search.judged_at = 0, context.now
+        others = [one for one in (search.holders or {}) | search.lent if one.link and one is not peer]
+        is_no_worse = all(
+            context.now < one.slow_at + _MEMORY * stall and 0 < one.slow_bytes <= 3 * got for one in others
+        )
+        if others and is_no_worse and not search.lane.urgent and search.is_patient():
+            search.until = context.now + stall
+        else:
+            search.served[peer], peer.slow_at, peer.slow_bytes = search.got, context.now, int(got)
+            self.leave(search)
+
+    def _begun_before(self, lane: Lane, ref: Ref) -> list[Place]:
+        """An answer that ran on into one of these unfinished bodies would send it from its start."""
+        begun = (each for bodies in self._partial.values() for its, each in bodies if its is lane)
+        return [each.place for each in begun if each.place < ref.place]
 
     def _borrow(self, peer: Peer, lane: Lane, ref: Ref) -> None:
         """Let the peer go on from the longest part of the body that any has sent."""
@@ -180,7 +202,9 @@ class Sources:
             if other is search or other.expected != ref or other.lane is not search.lane or not other.bodies:
                 continue
             if search.holders is None or other.holders is None:  # it must find each slow source itself
-                if max(other.served.values(), default=_LACKS) == _LACKS:
+                is_first = not search.left_to or search.left_to[0] != ref or search.left_to[1] is other
+                if is_first and max(other.served.values(), default=_LACKS) == _LACKS:
+                    search.left_to = ref, other
                     return True
                 continue
             if other.last_resort and search.holders.keys() - other.holders.keys():
@@ -248,14 +272,14 @@ class Sources:
         away = [max(peer.away_since, context.quorum_since) for peer in epoch.peers if peer.link is None]
         is_patient = away and context.now < max(away) + patience and search.waited < patience
         if is_gone and not (retries or is_patient):
+            for peer in slow:
+                peer.shunned_until = context.now + _MEMORY * timing.stall
             if skipping.concede(context, lane, ref, denials):
-                for peer in slow:
-                    peer.shunned_until = context.now + _MEMORY * timing.stall
                 lane.awaited = ()
                 return False
-            self._await(lane, ref, denials)
+            self._await(lane, ref, denials, epoch.peers)
         elif not is_gone:
-            self._await(lane, ref, denials)
+            self._await(lane, ref, denials, context.peers.values())
         if retries:
             search.second_round, search.served, search.look_at = is_gone, {}, math.inf
             return self._best(search, links, ref) or True
@@ -265,14 +289,15 @@ class Sources:
         search.until = search.look_at
         return True
 
-    def _await(self, lane: Lane, ref: Ref, denials: dict[Peer, Answer]) -> None:
+    def _await(self, lane: Lane, ref: Ref, denials: dict[Peer, Answer], needed: Iterable[Peer]) -> None:
+        """Those whose answers are `needed` are asked again, though they have been slow."""
         removed = skipping.may_bequeath(self._context, lane, ref, denials)
         lane.unserved = True
         lane.awaited = (
             *(peer.name for peer in self._context.running.peers if peer not in denials),
             *(f"{peer.name} (removed, until closing)" for peer in removed if peer not in denials),
         )
-        for peer in self._context.peers.values():
+        for peer in needed:
             peer.shunned_until = -math.inf
 
     def leave(self, search: Search) -> None:
@@ -313,7 +338,7 @@ class Sources:
         if partial := self._partial.get(link.peer, {}).get((lane, ref)):  # no one body earns credit for ever
             most = min(most, max(partial.began, mine[0].timed[1]) + _PATIENCE * context.timing.stall)
         for search in waiting[waiting.index(mine[0]) :]:  # those behind it are waiting for their turn
-            search.got += size
+            search.got, search.recent = search.got + size, search.recent + size
             search.until = max(search.until, min(search.until + size / context.limits.progress_bytes, most))
             if most < context.now + context.timing.stall:
                 search.overran.add(link.peer)
@@ -391,10 +416,13 @@ class Sources:
         bodies[lane, ref], partial.touched = partial, self._context.now
 
     def sweep(self) -> None:
+        """While a lane is being fetched, its unfinished bodies may yet have their turn."""
         stale = self._context.now - _MEMORY * self._context.timing.stall
         for bodies in self._partial.values():
             for key in [
-                key for key, partial in bodies.items() if partial.touched < stale or self._is_stored(*key)
+                key
+                for key, partial in bodies.items()
+                if max(partial.touched, key[0].fetched_at) < stale or self._is_stored(*key)
             ]:
                 del bodies[key]
 

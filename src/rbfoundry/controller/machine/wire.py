@@ -223,6 +223,13 @@ class Batch(_Message, frozen=True, tag=8):
     data: bytes
 
 
+class Piece(_Message, frozen=True, tag=50):
+    """Goes on from the last unfinished `Batch` of this urgency on the connection, without its header."""
+
+    urgent: bool
+    data: bytes
+
+
 class Answer(IntEnum):
     LACKS = 0
     GONE = 1  # the sender has pruned the batch, or has skipped or conceded its place
@@ -361,7 +368,7 @@ class HasImported(_Message, frozen=True, tag=30):
     """The sender has had so many broadcasts from before release 0.6.0, and may since have pruned some."""
 
     total: Count
-    gone: Count = 0  # about how many more the earlier release had pruned or skipped
+    gone: Count = 0  # about how many more there were, which it has not had since the upgrade
     last_gone: Annotated[tuple[tuple[str, bool, bytes], ...], Meta(max_length=MAX_HEADERS)] = ()  # by lane
 
 
@@ -453,6 +460,7 @@ Message = (
     | More
     | Fetch
     | Batch
+    | Piece
     | Served
     | Hello
     | Ask
