@@ -45,6 +45,18 @@ Each was decided from one seed, which is named with its kind of run.
 `python -m testbed.controller --relapses` restores a device's files along with its folder, and lets it reach only removed members that were never told.
 Of its first 1,000 seeds, two showed a second `delivery` of a later key's line, and one showed removed members leaving with history that the new ones lacked.
 
+## Fresh seeds
+
+These ran from seed 600352000 on, each batch on the newest commit of its time, so they span several fixes and include the judge's mistakes above. No commit has passed 100,000.
+`STILL_FAIL` in `test_seeds.py` pins a seed of each kind that is still open.
+
+| Kind | Seeds | Failed |
+|---|---|---|
+| Plain | 16,500 | 3 |
+| `--hard` | 16,500 | 4 |
+| `--outages` | 16,500 | 9 |
+| `--relapses` | 16,500 | 60 |
+
 ## Mutants
 
 - `origins-never-ask` has its first form again. Its scenario now restarts the origin, since a run that has signed a fork has another reason to ask. That reason has its own mutant.
