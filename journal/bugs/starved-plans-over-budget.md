@@ -1,6 +1,6 @@
 # A starved group on a network is `none-found` for its budget
 
-Status: open
+Status: fixed
 
 Rank 3. Found by the testing of the fixes for requests.
 
@@ -13,3 +13,7 @@ Rank 3. Found by the testing of the fixes for requests.
 [The fix for tight twins](fleet-overruns-its-time.md) left this case out.
 
 **Script.** `journal/bugs/scripts/searches/starved_plans_over_budget.py`.
+
+**Fix.** The same rule holds on a network, for each distinct origin whose plan is not optimal.
+
+**Test.** In tests/fleet/test_on_time.py.

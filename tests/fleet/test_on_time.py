@@ -1,14 +1,20 @@
 """A fleet ends in about its time, and calls `none-found` only what has been searched for that time."""
 
+from dataclasses import replace
+
+import pytest
+
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.origins import submission
 from rbfoundry.catalog.records import LiveJob, PlanJob, ProveJob, ResizeJob
+from rbfoundry.core.problem import Problem
 from rbfoundry.fleet.asking import ask_all
 from rbfoundry.fleet.inventory import Group
 from rbfoundry.fleet.solve import solve
 from tests.catalog.bench import committee
-from tests.coordinator.test_networks import FAULTS, GOOD, PAIR, Networked
+from tests.coordinator.test_networks import DEAR, FAULTS, GOOD, PAIR, Networked
+from tests.coordinator.test_outcomes_last import hold
 from tests.coordinator.world import World
 
 SECONDS = 10
@@ -93,3 +99,24 @@ def test_nor_is_a_plan_lost_when_its_search_is_cut_short():
     request = world.request(name)
     assert cut == [question]
     assert [(plan.source, plan.proof.live.outcome) for plan in request.plans] == [(GOOD, "confirmed")]
+
+
+@pytest.mark.parametrize(("share", "outcome"), [(1, "none-found"), (0.05, "unfinished")])
+def test_plans_over_a_budget_of_messages_are_none_found_only_after_their_search(share, outcome):
+    class Shared(Networked):
+        def poll(self, name, cpu_seconds=0):
+            return super().poll(name, cpu_seconds * share)
+
+    hold(world := Shared(), DEAR)
+    tight = replace(group(8, 22), network=Problem.on_network(PAIR, FAULTS))
+    assert outcomes(Client(world), [tight]) == [outcome]
+
+
+@pytest.mark.parametrize("network", [None, Problem.on_network(PAIR, FAULTS)])
+def test_a_group_whose_search_an_operator_cancels_is_unfinished(network):
+    def meanwhile():
+        for name in list(world.scheduler.searches.requests) if world.now == 4 else ():
+            world.do(c.Cancel(name, api.Engineer("olga", operator=True)))
+
+    [result] = solve(Client(world := Networked(), meanwhile), [replace(group(8), network=network)], SECONDS)
+    assert result.outcome == "unfinished" and "was cancelled" in result.why_not

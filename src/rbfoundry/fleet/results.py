@@ -9,11 +9,6 @@ from rbfoundry import api
 from rbfoundry.explain import answers
 from rbfoundry.fleet.inventory import Group
 
-_UNFINISHED = (
-    "The time was up before its search had had its share of a core: "
-    "use more workers, or ask for this group alone with `rbfoundry search`."
-)
-
 
 @dataclass(frozen=True)
 class Result:
@@ -29,8 +24,8 @@ class Result:
     """The same on a network."""
     offers: tuple[api.OfferResult, ...] = ()
     """What came of the offered protocols, for its size and fault models."""
-    is_unfinished: bool = False
-    """Its search has had less CPU time than it takes to say `none-found`."""
+    unfinished: str = ""
+    """Why its search has had too little time to say `none-found`."""
 
     @property
     def answer(self) -> api.Answer | None:
@@ -87,7 +82,7 @@ class Result:
             return "cancelled"
         if self.answer.outcome == "impossible":
             return "impossible"
-        return "unfinished" if self.is_unfinished else "none-found"
+        return "unfinished" if self.unfinished else "none-found"
 
     @property
     def unproven(self) -> str | None:
@@ -105,7 +100,7 @@ class Result:
         if self.outcome == "cancelled":
             return f"Its request was cancelled when the cluster said: {self.refusal}."
         if self.outcome == "unfinished":
-            return f"{_UNFINISHED} {self._what_is_known(self.request, self.answer)}"
+            return f"{self.unfinished} {self._what_is_known(self.request, self.answer)}"
         if self.outcome == "none-found":
             return self._what_is_known(self.request, self.answer)
         return None if self.proofs else self.answer.reason

@@ -29,6 +29,10 @@ DEFAULT_SECONDS = 48.0
 """Longer than one request's default, since a fleet's protocols stay in service. Optimal ones take no time."""
 _SURVEY = 0.15  # the share of the time in which every shape is searched
 _MOST_REPEATS = 5
+_STARVED = (
+    "The time was up before its search had had its share of a core: "
+    "use more workers, or ask for this group alone with `rbfoundry search`."
+)
 _WORK = {"none-found": None, "found": AGAIN_SECONDS}  # the seconds that each outcome gets, in this order
 
 
@@ -79,13 +83,15 @@ def solve(
     offering = {one.problem(): replace(one, offered=offered) for one in sized if offered}
     members = sized | networked
     refusals: dict[str, str] = {}
-    unfinished: set[api.Question] = set()
+    unfinished: dict[api.Question, str] = {}
 
     def progress(left: list[api.Question], delay: str | None) -> None:
         on_progress(sum(len(members[replace(question, offered=UNSET)]) for question in left), delay)
 
     def ask(questions: Iterable[api.Question], seconds: float | None) -> dict[api.Question, str]:
-        return ask_all(client, questions, seconds, progress, refusals, unfinished.add)
+        return ask_all(
+            client, questions, seconds, progress, refusals, lambda one: unfinished.update({one: _STARVED})
+        )
 
     offers = {one.problem(): client.request(name).offers for one, name in ask(offering.values(), 0).items()}
     ids, stale = ask(sized, seconds * _SURVEY), list(sized) if seconds else []
@@ -98,9 +104,12 @@ def solve(
                 seconds * (1 - _SURVEY),
             )
         )
-        unfinished.update(one for one, name in searched.items() if _was_starved(client.request(name)))
-        families = set(map(_family, unfinished))  # The other sizes are searched by way of these.
-        unfinished.update(one for one in sized if one not in searched and _family(one) in families)
+        unfinished |= {one: why for one, name in searched.items() if (why := _lack(client.request(name)))}
+        # The other sizes are searched by way of these.
+        kin = {_family(one): why for one, why in unfinished.items()}
+        unfinished |= {
+            one: why for one in sized if one not in searched and (why := kin.get(_family(one), ""))
+        }
     ids |= ask(networked, plan_seconds)
     for _ in range(_MOST_REPEATS):
         ids |= ask(stale, min(seconds, AGAIN_SECONDS))
@@ -114,7 +123,7 @@ def solve(
             requests[question],
             refusals.get(ids[question]),
             offers=offers.get(question.problem(), ()) if question in sized else (),
-            is_unfinished=question in unfinished,
+            unfinished=unfinished.get(question) or _lack(requests[question]),
         )
         for question in members
         for group in members[question]
@@ -179,10 +188,19 @@ def _family(question: api.Question) -> tuple[frozenset[str], int | None]:
     return frozenset(question.faults), question.max_steps
 
 
-def _was_starved(request: api.Request) -> bool:
-    """One whose budget is met ends by the clock, though it may also stand for groups with tighter ones."""
-    effort = request.effort
-    return effort.cpu_seconds < api.WHOLE_CORE * min(effort.seconds, request.question.seconds or 0)
+def _lack(request: api.Request) -> str:
+    """Why its search is no ground for `none-found`, if it is not.
+
+    One that has an answer ends by the clock, though a group's own budget may rule that answer out.
+    """
+    if request.state == "cancelled":
+        return "Its search was cancelled on the cluster: run again."
+    effort, seconds = request.effort, request.question.seconds or 0
+    if seconds <= AGAIN_SECONDS or request.unserved:
+        return ""
+    optimal = {plan.origin for plan in request.plans if plan.optimal}
+    searches = sum(optimal.isdisjoint(front.origins) for front in request.fronts) if request.plans else 1
+    return _STARVED if effort.cpu_seconds < searches * api.WHOLE_CORE * min(effort.seconds, seconds) else ""
 
 
 def _label(groups: list[Group]) -> str:
