@@ -143,6 +143,14 @@ UNDONE = {
     "only-heads-are-awaited": [
         first("handover:Handovers.highest", "return [lane.state.highest] if lane.state.highest else []")
     ],
+    "later-keys-are-new": [first("reader:Readers.doubt_all_keys", "return")],
+    "a-skip-holds-up-later-verdicts": [first("confirming:Confirming._conclude_past_skips", "return")],
+    "a-skip-undoes-a-delivery": [
+        first("confirming:Confirming._has_skipped", "return ref.place <= receipt.skipped")
+    ],
+    "wait-for-caught-liars": [first("skipping:_caught", "return []")],
+    "nothing-is-beyond-history": [first("skipping:_is_beyond_history", "return False")],
+    "a-slow-holder-reverses-keys": [first("succession:_is_moving", "return False")],
     "silence-is-evidence": [first("skipping:has_evidence", "return True")],
     "skip-alone": [first("skipping:concede", "return True")],
     "one-hole-ends-a-fill": [

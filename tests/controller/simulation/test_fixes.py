@@ -11,12 +11,15 @@ from testbed.controller import outages
 from testbed.controller.judge.record import Violation
 from testbed.controller.mutants import UNDONE, planted
 from tests.controller.simulation import test_exact_outcomes as exact
+from tests.controller.simulation import test_first_deliveries as firsts
+from tests.controller.simulation import test_holes as holes
 from tests.controller.simulation import test_joins as joins
 from tests.controller.simulation import test_looks_new as new
 from tests.controller.simulation import test_removal as removal
 from tests.controller.simulation import test_skipping as skipping
 from tests.controller.simulation import test_starts as starts
 from tests.controller.simulation import test_traffic as traffic
+from tests.controller.simulation import test_verdicts as verdicts
 from tests.controller.simulation import test_wills as wills
 
 
@@ -74,6 +77,22 @@ CAUGHT = {
     "only-heads-are-awaited": (
         starts.test_an_empty_folder_gets_the_middle_keys_closed_lines_first_while_the_last_key_sends,
     ),
+    "later-keys-are-new": (
+        verdicts.test_a_key_that_only_a_lost_folder_knew_gives_no_second_delivery,
+        23,
+    ),
+    "a-skip-holds-up-later-verdicts": (
+        verdicts.test_a_skipped_line_that_waits_for_a_liar_holds_up_no_later_one,
+    ),
+    "a-skip-undoes-a-delivery": (
+        verdicts.test_a_line_that_a_member_delivered_before_it_skipped_is_not_given_up,
+    ),
+    "wait-for-caught-liars": (holes.test_no_lane_waits_for_a_member_that_has_been_caught_lying,),
+    "nothing-is-beyond-history": (
+        holes.test_one_members_word_ends_a_wait_only_for_what_is_beyond_the_history,
+        1,
+    ),
+    "a-slow-holder-reverses-keys": (firsts.test_a_slow_holder_of_a_long_history_does_not_reverse_the_keys,),
     "silence-is-evidence": (
         skipping.test_a_member_that_has_lost_its_folder_is_no_evidence_against_an_absent_holder,
     ),
@@ -147,6 +166,12 @@ REASONS = {
     "the-removed-have-been-told": '{fate(world, line), fate(world, later)} != {"confirmed"}',
     "wills-stay-home": '(fate(world, lines[-1]), world.got("e"), world.all_are_up()) == ("confirmed",',
     "a-start-ends-for-good": '[world.shows(label, "a") for label in "abc"] == ["recovering"] * 3',
+    "later-keys-are-new": "once:",
+    "a-skip-holds-up-later-verdicts": 'run.world["f"].health().unconfirmed == 1',
+    "a-skip-undoes-a-delivery": "answered:",
+    "wait-for-caught-liars": '[world.got(label) for label in "abcd"] == [payloads(world, *chain)] * 4',
+    "nothing-is-beyond-history": 'world.got("d") == (lines[-4:] if history == 1 else [])',
+    "a-slow-holder-reverses-keys": 'world.got("a")[-len(lines) :] == lines',
 }
 
 
