@@ -1,0 +1,13 @@
+# A lone group on a network is `unfinished` on two idle workers
+
+Status: open
+
+Rank 4. Found by the testing of the fixes for a fleet's outcomes.
+
+**How it showed.** One group on `triangle-9.toml` with a budget of 3 messages had 11.5 CPU-seconds in `--time 6`. It is `unfinished`: "The time was up before its search had had its share of a core ... ask for this group alone". It was alone.
+
+**Promise.** [A group](../../docs/fleet.md) "for which nothing fits is `none-found` if its search had most of a core for that time".
+
+**Cause.** `_lack` in `fleet/solve.py` wants most of a core for each distinct origin, which the manual does not say.
+
+**Script.** `scripts/places2/lone_network_group_unfinished.py`.

@@ -1,0 +1,16 @@
+# Left folders that were once filled again start a rival ledger beside an old disk
+
+Status: open
+
+Rank 1. Found by the testing of the fix for [left folders](left-folders-and-an-old-disk.md).
+
+**How it showed.** Replica 1 goes to a new machine by a change of the list. Disks 2 and 3 are later lost and filled again, and later still go to new machines. All five are current after each step.
+Then 4 is put back from an early image, 5 is empty, and both start with the first list, as do the three old machines. They start a ledger, and a saved request gives 404. They start none if 2 and 3 were never lost.
+
+**Promise.** A saved record is safe while lost, empty, corrupt and old disks total at most two.
+
+**Cause.** Only a disk that saw a change has it in `Place.left`. One that is filled again saves the present list with nothing left, so it later finds replica 1 relisted but not returned, and 2, 3 and the image make three.
+
+**Script.** `scripts/places2/refilled_disks_forget_left_addresses.py`.
+
+**Test.** An expected failure in `tests/ledger/test_left_addresses.py`.
