@@ -1,6 +1,6 @@
 # An earlier build of 0.7.0 accepts today's, and then calls it a liar
 
-Status: open
+Status: fixed
 
 Rank 2. Found by the testing of the controller's fixes, on real processes (`scripts/holes/mixed_builds.py`, with 35dcdcca as `OLD_RBF`).
 
@@ -9,3 +9,7 @@ Rank 2. Found by the testing of the controller's fixes, on real processes (`scri
 **Promise.** A group recovers by itself, and builds that cannot be mixed refuse each other and say so.
 
 **Cause.** `Piece` and `Will` are new on the wire, but `channel.VERSION` is still 6.
+
+**Fix.** The version is 7, so the two refuse each other at the greeting.
+
+**Test.** Only the script, since it needs a build that was never released.

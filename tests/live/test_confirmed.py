@@ -1,9 +1,12 @@
 """`confirmed` needs every drill and a checker's word, and names only faults that happened."""
 
+import asyncio
+
 import pytest
 
 from rbfoundry.core.model import Model
-from rbfoundry.live import OriginPlan, run_live, run_plans
+from rbfoundry.live import OriginPlan, orders, run_live, run_plans
+from rbfoundry.live.stage import Stage
 from testbed.known import source
 from testbed.networks.known import problem_of
 from tests.catalog.bench import committee
@@ -74,3 +77,18 @@ def test_a_liar_is_said_to_be_silent_only_if_it_had_something_to_say(tmp_path):
         assert result.outcome == "confirmed"
         seen.add((result.liars[0] in (1, 2), "silence" in result.faults))
     assert seen == {(True, True), (False, False)}
+
+
+def test_a_liar_that_gets_its_orders_late_still_lies_in_the_storm(tmp_path, monkeypatch):
+    tell = Stage.tell
+
+    async def late(stage, node, *given):
+        await asyncio.sleep(0.5 * (orders.Do("Attack") in given))
+        return await tell(stage, node, *given)
+
+    monkeypatch.setattr(Stage, "tell", late)
+    problem = problem_of("pair-8")
+    plans = [OriginPlan(problem.ranks, committee(8))]
+    result = run_plans(plans, problem, folder=tmp_path, proven=True, slowest=5, seed=4)
+    assert (result.liars, result.outcome) == ([2], "confirmed")
+    assert "silence" in result.faults

@@ -209,6 +209,7 @@ class Script:
         for liar in stage.liars[:1]:
             if len(near := [node for node in correct if stage.neighbours[liar] >> node & 1]) > 1:
                 given[liar].append(orders.Pose(*rng.sample(near, 2)))
+        await self._tell({node: given.pop(node) for node in stage.liars})  # or a slow one would still help
         for node in stage.crashers:
             given[node] += (self._order_to_broadcast(node, 1) for _ in range(_CRASHER_ALARMS))
             self._note(f"node {node} may lose some of its votes")
