@@ -202,10 +202,8 @@ def confirmed_comes_once(record):
         if earlier and sent and event.kind == DELIVERY:
             since = record.programs[member].incarnations[earlier.incarnation + 1 : event.incarnation + 1]
             could_know = all(sent.confirmed_at < each.at for each in since)
-            starts = (
-                each for each in record.programs[batch.origin].losses() if batch.at < each.at < event.at
-            )
-            first = min([batch.place[0], *(each.known for each in starts)])
+            ran = (number for at, number in record.programs[batch.origin].ran if batch.at < at < event.at)
+            first = min([batch.place[0], *ran])
             if could_know and within_the_models(record, first, batch.at):
                 raise Violation(
                     "confirmed twice", f"{record.tell(event.line)} is a second delivery at {member}"

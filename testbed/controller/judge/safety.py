@@ -299,10 +299,9 @@ def _may_pass_for_history(record, terms, batch):
 
     The last holders send the same as their stolen keys would, until their own certificate is closed too.
     """
+    _, taker = min((event.at, member) for member, event, each in record.lines() if each == batch)
     return record.last_reunion(batch.at) < terms.at and any(
-        batch.place[0] < each.closed_before
-        and record.is_overrun(each)
-        and not set(terms.roster) <= set(each.roster)
+        batch.place[0] < each.closed_before and record.is_overrun(each) and taker not in each.roster
         for each in record.certificates_from(terms.closed_before)
     )
 
