@@ -1,6 +1,6 @@
 # Members whose keys are replaced together never stop, if the rest are no quorum
 
-Status: open
+Status: fixed in the manual
 
 Rank 3. Found by the testing of the fixes for removals, on real processes (`scripts/wills/record_removals.py five-renew-two`).
 
@@ -9,3 +9,5 @@ Rank 3. Found by the testing of the fixes for removals, on real processes (`scri
 **Promise.** "If it is still running, wait for it to stop in the same way. Restart it with the new key."
 
 **Cause.** A replaced member stops only once the new epoch has begun, and that epoch's quorum needs one of the new keys.
+
+**Fix.** The manual's step was wrong for this case, and now says to restart them without waiting. A member must not stop before the new epoch has begun, since that epoch may never come.

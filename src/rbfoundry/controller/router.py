@@ -52,7 +52,7 @@ class Router:
         """One attempt on each network that may be in place. Votes need the running one's, so it is first."""
         leaving = self._machine.leaving
         for way in leaving.exits.ways.get(key, ()) if leaving else ():
-            if way and await self._dial(key, way):
+            if way and way[0] in self._channels and await self._dial(key, way):
                 self._chosen_from.pop(key, None)
                 return
         certificates, tried = self._certificates(key), set()

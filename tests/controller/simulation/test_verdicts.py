@@ -60,3 +60,19 @@ def test_an_image_that_all_of_its_earlier_group_answers_still_takes_their_time()
     world.mend()
     world.run(30)
     assert by_version(world, "e") == lines
+
+
+@pytest.mark.parametrize("seed", [600374925, 600375304, 620000421, 620001027])
+def test_what_a_forgotten_peer_shows_is_no_second_delivery_though_its_origin_went_back_too(seed):
+    assert relapses.simulate(seed)["replayed"]
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="journal/bugs/old-files-repeat-a-new-key.md")
+@pytest.mark.parametrize("seed", [600367158, 600390231, 600390554])
+def test_a_line_is_no_second_delivery_though_no_peer_shows_the_lost_folder(seed):
+    relapses.simulate(seed)
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="journal/bugs/earlier-group-hides-a-run.md")
+def test_a_line_that_outranks_a_later_confirmed_one_is_not_confirmed_by_a_later_run():
+    relapses.simulate(600382569)

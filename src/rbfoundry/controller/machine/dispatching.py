@@ -25,6 +25,8 @@ class Dispatching(Linking):
         if self.leaving:
             if isinstance(message, wire.Taken):
                 self.leaving.on_taken(link, message)
+            elif isinstance(message, wire.Holding):
+                self.leaving.on_holding(link, message)
             elif isinstance(message, wire.AskImported) and self.leaving.is_heir(link):
                 self.imported.on_ask(link, message)
             elif isinstance(message, Hello):

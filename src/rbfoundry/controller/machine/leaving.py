@@ -4,7 +4,7 @@ It signs, votes and delivers nothing more. It tells each member all that it hold
 Each answers `Taken` once it lacks none of that. `bequests` is their side.
 """
 
-from rbfoundry.controller.certificate import Certificate, Entry
+from rbfoundry.controller.certificate import Certificate
 from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
@@ -14,7 +14,7 @@ from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.outbox import Link
 from rbfoundry.controller.machine.quorums import Quorums
 from rbfoundry.controller.machine.wills import Wills
-from rbfoundry.controller.machine.wire import MAX_HEADERS, MOST_HEADS, Handover, HasImported, Taken
+from rbfoundry.controller.machine.wire import MAX_HEADERS, MOST_HEADS, Handover, HasImported, Holding, Taken
 from rbfoundry.core.protocol import mask, ranks
 
 _LINGERING = 12  # times `overdue`, for a removed neighbour that may be dead
@@ -35,6 +35,8 @@ class Leaving:
         self._headers = [header for _, _, header in heads[:MOST_HEADS]]
         wills.make([(lane.id, ref) for lane, ref, _ in heads[:MOST_HEADS]], log.imported_total)
         self._told: set[Link] = set()
+        self._done: set[bytes] = set()  # the removed keys that have handed over
+        self._said: dict[Link, Holding] = {}
         self._takers: dict[bytes, Taken] = {}
         self._lingers_until = context.now + _LINGERING * context.timing.overdue
         self._alarm_at: float | None = context.now + context.timing.overdue
@@ -53,10 +55,12 @@ class Leaving:
         self._group = certificate
         self.exits = Exits(self._context.keys.public, self._last, certificate)
 
-    @property
-    def neighbours(self) -> dict[bytes, Entry]:
-        """The removed members with which it keeps a link."""
-        return self.exits.ahead | self.exits.behind
+    def on_holding(self, link: Link, holding: Holding) -> None:
+        """Removed neighbours tell each other who has handed over. Each of them speaks for itself."""
+        context, neighbours = self._context, self.exits.neighbours
+        if link.peer.key in neighbours:
+            keys = {key for key in self.exits.inner if context.peers[key].number in holding.taken}
+            self._done |= keys - (neighbours.keys() - {link.peer.key})
 
     def on_taken(self, link: Link, taken: Taken) -> None:
         self._takers[link.peer.key] = taken
@@ -69,11 +73,11 @@ class Leaving:
             if link not in self._told and self.is_heir(link):
                 self._tell(link)
         behind = self._still_behind()
-        awaited = [certificate.names[at] for at in ranks(self._awaited(certificate))] or behind
+        if not (awaited := [certificate.names[at] for at in ranks(self._awaited(certificate))]):
+            self._done.add(context.keys.public)
+            awaited = behind
+        self._tell_neighbours()
         if not awaited or self._last.number < certificate.closed_before:
-            for link in context.links:
-                if link.peer.key in self.exits.ahead:
-                    link.say(Taken(by_enough=True))
             rows.write_note(context.store, "left", context.keys.public)
             return True
         if self._alarm_at is not None and context.now >= self._alarm_at:
@@ -83,11 +87,23 @@ class Leaving:
             context.wake(self._alarm_at)
         return False
 
-    def _still_behind(self) -> list[str]:
-        """The removed neighbours that need it to hear of the change, and to hand over."""
+    def _tell_neighbours(self) -> None:
         context = self._context
-        peers = [context.peers[key] for key in self.exits.behind if key not in self._takers]
-        if any(peer.link for peer in peers):
+        news = Holding(0, False, tuple(sorted(map(context.numbered.index, self._done))))
+        links = [link for link in context.links if link.peer.key in self.exits.neighbours]
+        links = [link for link in links if link.greeted_under > self._last.number]
+        for link in links:
+            if self._said.get(link) != news:
+                link.say(news)
+        self._said = dict.fromkeys(links, news)
+
+    def _still_behind(self) -> list[str]:
+        """The removed members that may need it to hear of the change, and to hand over."""
+        context = self._context
+        peers = [context.peers[key] for key in self.exits.inner - self._done]
+        is_last_relay = [()] in self.exits.ways.values()  # or two would keep each other waiting
+        needing = self.exits.neighbours if is_last_relay else self.exits.neighbours.keys() - self._done
+        if any(context.peers[key].link for key in needing if key in self.exits.inner):
             self._lingers_until = context.now + _LINGERING * context.timing.overdue
         if not peers or context.now >= self._lingers_until:
             return []

@@ -89,7 +89,7 @@ class Linking(Parts):
         if not link.is_former:
             closes = was_unheard
         elif self.leaving:
-            closes = link.peer.key not in self.leaving.neighbours
+            closes = link.peer.key not in self.leaving.exits.neighbours
         else:
             closes = context.chain.last_with(link.peer.key).number < closed_before
         if closes:

@@ -89,7 +89,7 @@ class Machine(Rules):
     @property
     def former(self) -> dict[bytes, Entry]:
         """The removed members of open epochs. They may not know that, or be unable to dial, so dial them."""
-        return self.leaving.neighbours if self.leaving else self.context.former()
+        return self.leaving.exits.neighbours if self.leaving else self.context.former()
 
     @property
     def started(self) -> bool:

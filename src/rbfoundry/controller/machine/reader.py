@@ -113,6 +113,16 @@ class Readers:
         self.lost_keys = len(self.context.numbered)
         rows.write_note(self.context.store, "lost keys", self.lost_keys)
 
+    def doubt_up_to(self, lane: int, ref: Ref) -> None:
+        """Such a peer shows this batch, which an origin that went back with this member has forgotten."""
+        self.see(lane, ref)
+        if lane in self.bounds:
+            self.bounds[lane] = max(self.bounds[lane], ref.place)
+        for run in (self.positions.last_of(reader.tail) for reader in self._readers):
+            if run.doubt.bounds.get(lane, ref.place) < ref.place:
+                run.doubt.bounds[lane] = ref.place
+                self.positions.save(run)
+
     def is_settled(self, lane: int) -> bool:
         return lane in self.bounds
 

@@ -96,9 +96,9 @@ class Starting:
     def on_hello(self, link: Link, hello: Hello) -> None:
         """The first on a connection."""
         context, readers, peer = self._context, self._readers, link.peer
+        if is_forgotten := bool(hello.met) and peer.key not in self.identity.met:
+            readers.doubt_all_keys()
         if peer.key not in self.identity.met:
-            if hello.met:
-                readers.doubt_all_keys()
             self.identity.met[peer.key] = hello.folder
             rows.write_note(context.store, "identity", [self.identity])
         met = hello.met
@@ -116,6 +116,9 @@ class Starting:
             if is_new or wanted:
                 self._chains.check_header(lane, ref, header)
                 readers.see(lane.id, ref)
+            if is_forgotten and (not differs or (context.epoch and ref.certificate > context.epoch.id[0])):
+                self._chains.check_header(lane, ref, header)
+                readers.doubt_up_to(lane.id, ref)
             if lane.own:
                 self._settling.see(lane, ref, header)
             if wanted and (lane, peer) not in self._shown:

@@ -333,10 +333,7 @@ class Passed(_Message, frozen=True, tag=34):
 
 
 class Taken(_Message, frozen=True, tag=35):
-    """Tells a removed member that the sender lacks nothing that it has offered.
-
-    From a removed neighbour, it says that the sender has been taken, and needs no relay any more.
-    """
+    """Tells a removed member that the sender lacks nothing that it has offered."""
 
     by_enough: bool  # so do members that cannot all fail
 
