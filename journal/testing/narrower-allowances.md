@@ -37,12 +37,25 @@ Each was decided from one seed, which is named with its kind of run.
 | Plain 600368089 | That a first start count a peer which had gone on to the next epoch | That a status counts only within one epoch, as the rules say |
 | Outages 600388646, 600396727 | That a word count at once | That a member listens only between syncs, and that one which knows of its removal keeps no origin's word |
 | Relapses 600406138 | That a further reader know a repeat which the first could not | The same `delivery` at both, which `once` judges |
+| Hard 600419123 | That a full memory for waiting batches also hold a share | `unconfirmed` once that memory is full during a fault |
 | Relapses 116, 707 | Order from a run that had gone back to an earlier certificate | Only what that certificate's model and members can give |
 
 ## Old files
 
 `python -m testbed.controller --relapses` restores a device's files along with its folder, and lets it reach only removed members that were never told.
 Of its first 1,000 seeds, two showed a second `delivery` of a later key's line, and one showed removed members leaving with history that the new ones lacked.
+
+## Fresh seeds
+
+These ran from seed 600352000 on, each batch on the newest commit of its time, so they span several fixes and include the judge's mistakes above. No commit has passed 100,000.
+`STILL_FAIL` in `test_seeds.py` pins a seed of each kind that is still open.
+
+| Kind | Seeds | Failed |
+|---|---|---|
+| Plain | 16,500 | 3 |
+| `--hard` | 16,500 | 4 |
+| `--outages` | 16,500 | 9 |
+| `--relapses` | 16,500 | 60 |
 
 ## Mutants
 
