@@ -8,9 +8,10 @@ Rank 1. Found by the simulator (`--relapses`, seeds 23 and 536).
 
 **Cause.** Once all known keys had spoken, a series took every further key for new.
 
-**Fix.** If a peer has met this member and the folder does not remember it, no key known by then counts as new. What that peer shows is doubted too, even after the origin's word, since the origin may have gone back as well. Doubting every new key was tried, and made a new member's first lines `replayed` at members that had lost nothing.
+**Fix.** If a peer has met this member and the folder does not remember it, no key known by then counts as new. What that peer shows of later certificates is doubted too, even after the origin's word, since the origin may have gone back as well. Doubting every new key was tried, and made a new member's first lines `replayed` at members that had lost nothing.
 
-**What is left.** In seed 600390554 the lost folder got the new key's broadcast through a third member, and never met that key. Seeds 600390231 and 600367158 repeat a broadcast too, and have not been fully traced. All three are expected to fail.
+**What is left.** In seed 600390554 the lost folder got the new key's broadcast through a third member, and never met that key. Seeds 600374925, 600390231 and 600367158 repeat a broadcast too, and have not been fully traced. All four are expected to fail.
+Doubting what the peer shows also makes some broadcasts `replayed` that the lost folder never had, in 5 of 1,500 seeds. That was kept, since a second `delivery` is worse. Seed 630000113 shows it. Doubting its batches of every certificate raised that to 9.
 
 **Cost.** After such a restore, what a new member sent while this one was down can come as `replayed`, although the program never had it.
 

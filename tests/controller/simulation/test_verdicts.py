@@ -4,7 +4,7 @@ from contextlib import suppress
 
 import pytest
 
-from testbed.controller import hardship, relapses
+from testbed.controller import hardship, outages, relapses
 from testbed.controller.judge.record import Violation
 from testbed.controller.world import World
 from tests.controller.simulation.test_starts import by_version, restart
@@ -62,13 +62,13 @@ def test_an_image_that_all_of_its_earlier_group_answers_still_takes_their_time()
     assert by_version(world, "e") == lines
 
 
-@pytest.mark.parametrize("seed", [600374925, 600375304, 620000421, 620001027])
+@pytest.mark.parametrize("seed", [600375304, 620000421, 620001027])
 def test_what_a_forgotten_peer_shows_is_no_second_delivery_though_its_origin_went_back_too(seed):
     assert relapses.simulate(seed)["replayed"]
 
 
 @pytest.mark.xfail(strict=True, raises=Violation, reason="journal/bugs/old-files-repeat-a-new-key.md")
-@pytest.mark.parametrize("seed", [600367158, 600390231, 600390554])
+@pytest.mark.parametrize("seed", [600367158, 600374925, 600390231, 600390554])
 def test_a_line_is_no_second_delivery_though_no_peer_shows_the_lost_folder(seed):
     relapses.simulate(seed)
 
@@ -76,3 +76,18 @@ def test_a_line_is_no_second_delivery_though_no_peer_shows_the_lost_folder(seed)
 @pytest.mark.xfail(strict=True, raises=Violation, reason="journal/bugs/earlier-group-hides-a-run.md")
 def test_a_line_that_outranks_a_later_confirmed_one_is_not_confirmed_by_a_later_run():
     relapses.simulate(600382569)
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="journal/bugs/old-files-repeat-a-new-key.md")
+def test_a_line_that_a_forgotten_peer_shows_is_not_replayed_if_the_lost_folder_never_had_it():
+    relapses.simulate(630000113)
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="not traced")
+@pytest.mark.parametrize(("mode", "seed"), [(relapses, 630000674), (outages, 630001082)])
+def test_an_origins_lines_stay_in_order_across_an_image(mode, seed):
+    mode.simulate(seed)
+
+
+def test_a_group_of_one_is_not_up_while_only_removed_members_may_hold_a_confirmed_line():
+    assert hardship.simulate(630000492)

@@ -142,6 +142,8 @@ class Watch:
         context = self._context
         if not self.is_caught_up:
             return "recovering"
+        if not context.running.peers and self._holdings.awaited():  # it has no peer to show that
+            return "behind"
         hangs = context.now >= self.syncing_since + context.timing.stall
         outdated = self._epochs.coming.epoch > self._epochs.proof.epoch
         sends = context.has_quorum() and self.has_backlog()

@@ -101,7 +101,7 @@ class Starting:
         if peer.key not in self.identity.met:
             self.identity.met[peer.key] = hello.folder
             rows.write_note(context.store, "identity", [self.identity])
-        met, corrects = hello.met, is_forgotten and not self.is_over()
+        met = hello.met
         differs = met and met.id != self.identity.folder.id
         if differs and met and context.world.verify(context.keys.public, FOLDER, met.id, met.signature):
             self._settling.on_other_folder()
@@ -116,7 +116,7 @@ class Starting:
             if is_new or wanted:
                 self._chains.check_header(lane, ref, header)
                 readers.see(lane.id, ref)
-            if corrects and context.epoch and ref.certificate > context.epoch.id[0]:
+            if is_forgotten and context.epoch and ref.certificate > context.epoch.id[0]:
                 self._chains.check_header(lane, ref, header)
                 readers.doubt_up_to(lane.id, ref)
             if lane.own:
