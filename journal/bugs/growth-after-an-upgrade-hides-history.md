@@ -1,6 +1,6 @@
 # A change after the upgrade hides the earlier release's history from new members
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the testing of the controller's fixes, on real processes (`scripts/holes/growth_after_an_upgrade_hides_history.py`, with 0.5.0 as `OLD_RBF`).
 
@@ -10,3 +10,7 @@ With four under `byzantine:1`, and one old folder lost during the change, three 
 **Promise.** All healthy members deliver the same broadcasts, or report them as `missed`. A member that joins later gets the old history from its peers. `keys` refuses a change that could lose a confirmed broadcast.
 
 **Cause.** `check_change` demands that enough members stay to outvote the liars only in the upgrade itself, or after a closing. The old history stays unsigned in every later epoch, and a member says nothing if too few list it.
+
+**Fix.** `make_group` applies that check to every later change of an upgraded group, which must add members first and allow more liars afterwards.
+
+**Test.** `test_an_upgraded_pair_may_not_outgrow_the_holders_of_its_old_history_at_once` in `tests/controller/certificates/test_lineage.py`.

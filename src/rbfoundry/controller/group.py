@@ -197,8 +197,8 @@ def make_group(
         monitor=monitor or (last.monitor if last else None),
         follows=tuple(follows),
     ).signed(signer)
-    if last:
-        check_change(last, certificate)
+    if after:  # only a group that continues an earlier release's begins above epoch 1
+        check_change(after.certificate, certificate, upgrades=after.chain.first.number > 1)
     if bundle:
         bundle.check(certificate)
     group = Group.of([*(after.certificates if after else ()), certificate], Keyring(operator or signer, keys))

@@ -10,6 +10,7 @@ from rbfoundry.cli.commands.node import load_member
 from rbfoundry.controller.changes import UnsafeChange
 from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.disk import OLDEST_FORMAT, Disk, format_of
+from rbfoundry.controller.group import Member, make_group
 from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.upgrade.groups import EarlierGroup, EarlierMember, check_upgrade
 from rbfoundry.core.errors import InputError
@@ -54,6 +55,14 @@ def test_an_upgrade_is_checked_like_any_change(names, refusal):
     first = Operator().certify(names, [f"byzantine:{len(names) // 3}"])
     with pytest.raises(UnsafeChange, match=refusal) if refusal else nullcontext():
         check_upgrade(before, first)
+
+
+@pytest.mark.parametrize("first", [1, 2])
+def test_an_upgraded_pair_may_not_outgrow_the_holders_of_its_old_history_at_once(first):
+    members = [Member(name, f"127.0.0.1:{port}") for port, name in enumerate("abcdefg", 7000)]
+    pair, _ = make_group("g", members[:2], ["crash:1"], epoch=first)
+    with pytest.raises(UnsafeChange, match="earlier release's history") if first > 1 else nullcontext():
+        make_group("g", members, ["byzantine:2"], after=pair)
 
 
 def test_keys_signs_no_upgrade_that_replaces_most_members():
