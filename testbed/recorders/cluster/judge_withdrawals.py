@@ -102,6 +102,8 @@ class WithdrawalJudge(Judge):
             self.expect("J21 and their fronts", last["fronts"] == first["fronts"], path)
             ends = [one["history"][-1:] for one in (first, last)]  # Withdrawn gains before it may stay out.
             self.expect("T5 and their last gain", ends[0] == ends[1], path, ends)
+            kept = [gain for gain in first["history"] if gain in last["history"]]
+            self.expect("T5 and no new gain", kept == last["history"], path)
         for before, after in zip(first["offers"], last["offers"], strict=True):
             may_lapse = "undecided" in (before["outcome"], after["outcome"]) and before["outcome"] != "proven"
             self.expect("T3 an offer's result stays", before == after or may_lapse, path, before, after)

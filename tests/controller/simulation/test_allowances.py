@@ -1,10 +1,14 @@
 """What the judge lets off, it lets off only so far."""
 
+from contextlib import nullcontext
+
 import pytest
 
+from testbed.controller.judge import confirmed, safety
 from testbed.controller.judge.clocks import has_lost_time
 from testbed.controller.judge.faults import Faults
-from testbed.controller.judge.record import Health, Sent
+from testbed.controller.judge.record import Health, Sent, Violation
+from testbed.controller.relapses import Relapses
 from tests.controller.simulation.story import Story
 
 
@@ -116,3 +120,34 @@ def test_a_member_that_has_left_may_be_awaited_only_if_nobody_has_its_will(faile
     for member in failed:
         s.restart(member, kept_until=-1)
     assert (s.record.looks_cut_off("c"), s.record.is_lost("c")) == (is_awaited, False)
+
+
+@pytest.mark.parametrize("goes_back", [False, True])
+def test_old_files_excuse_a_second_delivery_only_if_the_origin_has_run_them(goes_back):
+    s = Story()
+    s.certify("abc", faults=Faults(((0, 2),)))
+    s.give("abc", batch := s.sign("a"))
+    s.restart("a", kept_until=-1, known=1)
+    s.restart("c", kept_until=-1)
+    s.a.ran += [(s.tick(), 1)] * goes_back
+    s.give("c", batch)
+    with nullcontext() if goes_back else pytest.raises(Violation, match="confirmed twice"):
+        confirmed.confirmed_comes_once(s.record)
+
+
+@pytest.mark.parametrize("first", "bd")
+def test_only_a_new_member_may_be_the_first_to_take_a_thiefs_closed_batch(first):
+    s, faults = Story(), Faults(((0, 2),))
+    s.certify("abc", faults=faults, closed_before=2)
+    s.certify("bcd", faults=faults, closed_before=2)
+    s.record.liars = {"a"}
+    s.give(first + "c", s.sign("a", number=1))
+    with nullcontext() if first == "d" else pytest.raises(Violation, match="closing"):
+        safety.closing_is_final(s.record)
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="journal/testing/second-review-of-the-judges.md")
+def test_confirmed_lines_keep_their_order_through_faults_that_only_the_new_model_allows(monkeypatch):
+    (run := Relapses(910002381)).run()
+    monkeypatch.setattr(confirmed, "within_the_models", lambda *_: True)
+    confirmed.confirmed_in_order(run.world.record)

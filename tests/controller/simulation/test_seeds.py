@@ -39,6 +39,8 @@ USEFUL = {
 }
 AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.ImportedPiece}
 STILL_FAIL = {
+    (relapses.simulate, 910000273): "not traced: a line is `missed` that is neither old, flooded nor closed",
+    (hardship.simulate, 910002292): "a pair's lone line outranks one that is confirmed several changes later",
     (relapses.simulate, 600407237): "a new member skips a removed key's confirmed, closed line unasked",
     (relapses.simulate, 600430477): "an earlier group confirms a line at a place that a later one made old",
     (relapses.simulate, 600430245): "not traced: a second delivery",
