@@ -146,7 +146,6 @@ def test_only_a_new_member_may_be_the_first_to_take_a_thiefs_closed_batch(first)
         safety.closing_is_final(s.record)
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="journal/testing/second-review-of-the-judges.md")
 def test_confirmed_lines_keep_their_order_through_faults_that_only_the_new_model_allows(monkeypatch):
     (run := Relapses(910002381)).run()
     monkeypatch.setattr(confirmed, "within_the_models", lambda *_: True)
