@@ -80,6 +80,9 @@ class Imported:
         self._progressed_at = math.inf  # when it first asked, or last got a broadcast
         self._report_at = context.now + context.timing.overdue if self._saved.read else math.inf
 
+    def _save(self) -> None:
+        rows.write_note(self._context.store, "levelling", self._saved)
+
     def on_common(self, link: Link) -> None:
         self._break_off(link)
         if self._log.imported_total:
@@ -125,7 +128,7 @@ class Imported:
         self._judge_anew()
         if link.peer.bit and message.total > self._saved.claimed:
             self._saved.claimed = message.total
-            rows.write_note(self._context.store, "levelling", self._saved)
+            self._save()
         self._note_gone(link.peer, message)
         reading = self._readings.get(link.peer)
         if reading is None or (reading.total != message.total and link not in self._asking):
@@ -139,7 +142,7 @@ class Imported:
                 self._asking.add(peer.link)
                 if self._is_new and self._saved.offered < self._honest_total():
                     self._saved.began_empty, self._saved.offered = True, self._honest_total()
-                    rows.write_note(self._context.store, "levelling", self._saved)
+                    self._save()
                 self._context.levels_changed = True
                 self._progressed_at = min(self._progressed_at, self._context.now)
                 peer.link.say(AskImported(reading.cursor))
@@ -152,7 +155,7 @@ class Imported:
             for origin, urgent, id in message.last_gone
         ):
             self._saved.had[peer.key] = max(message.total + message.gone, self._saved.had.get(peer.key, 0))
-            rows.write_note(context.store, "levelling", self._saved)
+            self._save()
             self._report_at = min(self._report_at, context.now + context.timing.overdue)
 
     def _judge_anew(self) -> None:
@@ -244,7 +247,7 @@ class Imported:
             self._saved.read[link.peer.key] = reading.total
             context.levels_changed = True
             self._report_at = min(self._report_at, context.now + context.timing.overdue)
-        rows.write_note(context.store, "levelling", self._saved)
+        self._save()
 
     def _turn_page(self, link: Link, reading: _Reading) -> None:
         reading.cursor, reading.data = reading.page_end, bytearray()
@@ -292,13 +295,13 @@ class Imported:
         if context.now < (due := max(self._report_at, context.quorum_since + context.timing.overdue)):
             context.wake(due)
             return
-        self._report_at = math.inf
+        self._report_at, lacking = math.inf, self._lacking()
         if total != self._announced:
             self._announced = total
             for link in context.common_links():
-                link.say(self._log.imported_offer(self._lacking()))
-        if (count := self._lacking() - saved.reported) > 0:
+                link.say(self._log.imported_offer(lacking))
+        if (count := lacking - saved.reported) > 0:
             self._log.add_missed_earlier(count)
             context.alarm(f"{count:,} broadcasts from before the upgrade are gone from its peers")
             saved.reported += count
-            rows.write_note(context.store, "levelling", saved)
+            self._save()

@@ -100,10 +100,6 @@ class Lane:
         """The one that it has had longest."""
         return self.gaps[0] if self.gaps else None
 
-    @property
-    def tasks_done(self) -> int:
-        return self.tasks.done
-
     def is_old(self, ref: Ref) -> bool:
         return ref < self.state.old_before
 

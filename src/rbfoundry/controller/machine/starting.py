@@ -211,7 +211,7 @@ class Starting:
     def _is_delivering(self, lane: Lane) -> bool:
         """A long gap that no honest set is past may be a liar's, who can then make it last at will."""
         context = self._context
-        if lane.tasks_done >= self._deliveries.get(lane, 0):
+        if lane.tasks.done >= self._deliveries.get(lane, 0):
             return False
         return not lane.has_had_gap(context.now - context.timing.overdue) or context.others_have_filled(lane)
 
@@ -257,7 +257,7 @@ class Starting:
             lane.wake(context.now + context.timing.stall)
             return False
         del self._goals[lane]
-        self._deliveries[lane] = lane.tasks_done + len(lane.tasks)
+        self._deliveries[lane] = lane.tasks.done + len(lane.tasks)
         self._wants.pop(lane, None)
         return True
 
