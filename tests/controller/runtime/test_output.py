@@ -1,5 +1,6 @@
 """`node` and its output: an event is handled only once the program can have it, and no pipe holds it up."""
 
+import asyncio
 import os
 import resource
 import signal
@@ -197,3 +198,12 @@ async def test_a_full_disk_stops_the_node_and_loses_nothing_that_it_accepted(tmp
         got = [payload for payload in pair.got if payload != b"last"]
         assert accepted < 100
         assert got == lines[: len(got)]
+
+
+async def test_a_signal_to_a_node_that_is_exiting_leaves_it_its_exit_code(tmp_path):
+    async with Pair(tmp_path) as pair:
+        node = await pair.serve("--first-start")
+        while node.poll() is None:
+            node.terminate()
+            await asyncio.sleep(0.0005)
+        assert node.returncode == 0

@@ -132,7 +132,7 @@ def command(
             daemon.tell_operator(printable(f"error: {error}"))
             return REMOVED if isinstance(error, Removed) else FAILED
         finally:
-            await daemon.flush_errors()
+            await daemon.finish()
         return 0
 
     sys.exit(uvloop.run(serve()))
