@@ -11,3 +11,5 @@ Rank 4. Found by the testing of the fixes for a fleet's outcomes.
 **Cause.** `_lack` in `fleet/solve.py` wants most of a core for each distinct origin, which the manual does not say.
 
 **Script.** `scripts/places2/lone_network_group_unfinished.py`.
+
+**Test.** An expected failure in `tests/fleet/test_lone_group.py`.

@@ -13,4 +13,4 @@ An unquoted `1,200` is a clear budget of 1 with 200 steps, if two of three rows 
 
 **Fix.** Any row that is no entry widens a gap. A pair that is implausible as two values is a question in any column, with any words around it.
 
-**Test.** The last two in `tests/fleet/test_layouts.py`.
+**Test.** `test_a_row_of_dashes_parts_a_group_as_an_empty_one_does` and the next.

@@ -282,3 +282,9 @@ def test_a_split_number_among_rows_that_fill_the_next_column(tmp_path, split, ot
     groups = read(tmp_path, lines("Group,Controllers,Failure kind,Budget,Max steps", *rows)).groups
     assert groups[1].problem
     assert not groups[2].problem
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/split-number-with-decimals.md")
+def test_a_split_number_with_decimals(tmp_path):
+    rows = "Ashby,5,1 crash,90,", "Moor,5,1 crash,1,200.00", "Weir,5,1 crash,90,"
+    assert read(tmp_path, lines("Group,Controllers,Failure kind,Budget,Max steps", *rows)).groups[1].problem

@@ -6,7 +6,7 @@ from rbfoundry.controller.events import Delivery, Missed, Replayed
 from rbfoundry.controller.machine.log import Import
 from rbfoundry.controller.machine.store import MemoryStore
 from tests.controller.machine.rig import Rig
-from tests.controller.machine.test_imported import converted, missed, replayed
+from tests.controller.machine.test_imported import converted, four, missed, replayed, settings
 
 
 def pruned(gone, last, blanks=0):
@@ -89,3 +89,10 @@ def test_the_count_outlasts_all_converted_folders(seconds):
 def test_what_a_member_had_pruned_and_has_fetched_again_counts_once():
     lose_folder(rig := three([pruned(60, 100), pruned(60, 100), pruned(0, 70)]), "c", 30)
     assert (len(replayed(rig, "c")), missed(rig, "c")) == (100, [])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lone holder looks like a liar")
+def test_old_history_that_too_few_hold_is_delivered_or_reported():
+    rig = four({"a": settings(3)})
+    rig.run(60)
+    assert replayed(rig, "d") or missed(rig, "d")

@@ -58,6 +58,17 @@ STILL_FAIL = {
     (relapses.simulate, 600430968): "not traced: a `missed` without a cause, after an upgrade",
     (outages.simulate, 600412732): "not traced: a needless `replayed`",
     (relapses.simulate, 600430661): "not traced: a needless `replayed`",
+    (relapses.simulate, 630000457): "not traced: a member stays recovering",
+    (relapses.simulate, 630000514): "not traced: a line is not accepted",
+    (relapses.simulate, 630000707): "not traced: a member stays behind",
+    (simulate, 630001497): "not traced: a member stays behind",
+    (simulate, 610001395): "not traced: a member stays behind",
+    (outages.simulate, 610000232): "not traced: a member stays behind",
+    (relapses.simulate, 620001075): "not traced: a `missed` without a cause, after an upgrade",
+    (relapses.simulate, 600414563): "not traced: one member lacks a line",
+    (simulate, 600408384): "not traced: one member lacks a line",
+    (relapses.simulate, 910000776): "not traced: a needless `replayed`",
+    (outages.simulate, 910000117): "not traced: a needless `replayed`",
 }
 
 

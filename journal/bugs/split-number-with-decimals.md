@@ -1,0 +1,9 @@
+# An unquoted `1,200.00` is read as a budget of 1
+
+Status: open
+
+Rank 1. Found by the testing of the fixes for inventories.
+
+**Cause.** `rows._split_numbers` has its own pattern for a grouped number, without the decimals that `cells.whole_number` reads. No fix has been tried.
+
+**Test.** `test_a_split_number_with_decimals`, expected to fail.
