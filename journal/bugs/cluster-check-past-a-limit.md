@@ -1,0 +1,14 @@
+# A cluster takes a file that is past a limit for a crashing checker
+
+Status: open
+
+Rank 3. Found by the testing of the cluster and its clients, with files at the limits.
+
+**How it showed.** `check` of a ring at n=32 with `crash:10` exits with 2, since it has over 1,000,000 placements. With `--cluster` it is accepted, two workers log an error with a traceback, and it exits with 20:
+"it was given up after 2 tries".
+
+**Promise.** Input past a limit is refused with a message and exit code 2, and no role logs a programming error.
+
+**Cause.** `_check_job` in coordinator/service.py only parses the text, though it is meant to refuse all that `check` does. `setback_of` counts the worker's `Refusal` as a crash. By reading, a key that is too much work goes the same way.
+
+**Script.** `scripts/clients/cluster_check_past_a_limit.py`.

@@ -1,0 +1,15 @@
+# One worker's passing lack of memory makes a check `inconclusive` for good
+
+Status: open
+
+Rank 2. Found by the testing of the cluster and its clients, by reading the code, and shown on real processes.
+
+**How it showed.** One of two workers may allocate only 20 MiB more for some seconds, as under `ulimit -v` or strict overcommit. A check of Bracha's protocol at n=12, which takes 140 MB,
+ends `inconclusive`: "the shard of ranges 0, 2, 4 and 13 more is full: no room for more than 113,252 states in 3,200,364 bytes". The limit on that shard is 2,048 MiB. The other worker verifies the same text alone at the same time.
+
+**Promise.** A worker that lacks memory hands the job back, and trouble in the cluster never becomes a job's result (docs/internals/cluster.md).
+
+**Cause.** `Prover.evidence` raises `Unable` for `NO_MEMORY` only if the proof is `local`. Otherwise it takes a failed allocation for the limit of 512 MiB, and moves to shards. `Shard` reports a failed allocation as it does a full
+`--shard-memory`, and `_Fills.is_final` accepts that once every host has taken part. By reading, the proofs of finds and installed plans take the same way.
+
+**Script.** `scripts/clients/short_worker_ends_check.py`.
