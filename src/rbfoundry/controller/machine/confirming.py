@@ -192,6 +192,12 @@ class Confirming:
                 if not self._conclude(window, ref, batches[ref]):
                     break
 
+    def before_joining(self, lane: Lane) -> None:
+        """The heads will then no longer show which branch a later run had left."""
+        for window, ref, batch in self._open():
+            if window.lane is lane and (reason := self._left_behind(lane, ref, batch)):
+                self._fail(window, ref, batch, reason)
+
     def give_up_all(self) -> None:
         for each in self._open():
             self._fail(*each, REMOVED)
@@ -241,8 +247,8 @@ class Confirming:
     def _conclude(self, window: Window, ref: Ref, batch: _Batch) -> bool:
         """Returns whether the stable batch has got its verdict."""
         context, lane = self._context, window.lane
-        if not self._settling.is_mine(batch.run) and self._is_left_behind(lane, ref):
-            self._fail(window, ref, batch, OUTRANKED)
+        if reason := self._left_behind(lane, ref, batch):
+            self._fail(window, ref, batch, reason)
             return True
         if self._lasts(lane, ref):
             self._remove(window, ref, batch)
@@ -269,16 +275,24 @@ class Confirming:
         present = epoch.bit | sum(link.peer.bit for link in self._context.links) & ~skipped
         return self._settling.is_mine(batch.run) and epoch.quorums.is_lasting(present)
 
-    def _is_left_behind(self, lane: Lane, ref: Ref) -> bool:
-        """Whether a later run has gone on without an earlier one's batch, so that nothing orders the two."""
-        chains, state, record = self._chains, lane.state, self._chains.record(lane, ref)
-        if record is None or (ref.place < state.joined and ref in self._asked):
-            return False
+    def _left_behind(self, lane: Lane, ref: Ref, batch: _Batch) -> str | None:
+        """The reason if a later run has gone on without an earlier one's batch, so nothing orders the two.
+
+        That run may have confirmed even an early batch, and have ended before its claim said so.
+        """
+        chains, state, settling = self._chains, lane.state, self._settling
+        if settling.is_mine(batch.run) or chains.record(lane, ref) is None:
+            return None
+        if ref.place < state.joined and ref in self._asked:
+            return None
         heads = chains.heads(lane)
         beside = [header for head, header in heads if not chains.descends(lane, head, ref)]
         if len(beside) == len(heads):
-            return not (state.last and chains.descends(lane, state.last, ref))
-        return any(header.informed and header.run > record.header.run for header in beside)
+            return None if state.last and chains.descends(lane, state.last, ref) else OUTRANKED
+        later = [header for header in beside if header.run > batch.run]
+        if any(header.informed or settling.is_sound(lane, header.run) for header in later):
+            return OUTRANKED
+        return None if all(settling.is_mine(header.run) for header in later) else UNKNOWN
 
     def _is_closed(self, ref: Ref) -> bool:
         return ref.certificate < self._context.chain.latest.closed_before

@@ -246,6 +246,8 @@ class Origin:
         ref, header, body = make_batch(
             context.keys, context.group, lane.id, context.running.id, parent, lines, asks, *run, joins
         )
+        if joins:
+            self._confirming.before_joining(lane)
         record = Record(header, weight_of(body), len(lines), taken[-1].time, signed_here=True)
         self._chains.add(lane, ref, record, body)
         queue.joining.on_signed(ref, header)
