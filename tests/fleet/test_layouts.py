@@ -284,7 +284,14 @@ def test_a_split_number_among_rows_that_fill_the_next_column(tmp_path, split, ot
     assert not groups[2].problem
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/split-number-with-decimals.md")
-def test_a_split_number_with_decimals(tmp_path):
-    rows = "Ashby,5,1 crash,90,", "Moor,5,1 crash,1,200.00", "Weir,5,1 crash,90,"
-    assert read(tmp_path, lines("Group,Controllers,Failure kind,Budget,Max steps", *rows)).groups[1].problem
+@pytest.mark.parametrize("column", ["Max steps", "Note"])
+@pytest.mark.parametrize("split", ["1,200.00", "1,200.50", "1,200 per 10 s"])
+def test_a_split_number_with_more_digits_after_it(tmp_path, split, column):
+    rows = "Ashby,5,1 crash,90,", f"Moor,5,1 crash,{split}", "Weir,5,1 crash,90,"
+    asked = keys(read(tmp_path, lines(f"Group,Controllers,Failure kind,Budget,{column}", *rows)))
+    assert "fields" in [key[0] for key in asked]
+
+
+def test_a_version_after_a_budget_is_no_split_number(tmp_path):
+    rows = "Ashby,5,1 crash,90,", "Moor,5,1 crash,90,127.0.1", "Weir,5,1 crash,90,"
+    assert not keys(read(tmp_path, lines("Group,Controllers,Failure kind,Budget,Firmware", *rows)))

@@ -152,14 +152,16 @@ def _check_widths(table: Table, reading: Reading) -> None:
 def _split_numbers(table: Table) -> Iterator[tuple[Entry, str]]:
     """An unquoted `1,200` leaves a row its width if it runs into an empty field.
 
-    A pair such as `90,200` is two values where most rows have both.
+    A pair such as `90,200` is two values where most rows have both. Whatever follows the number is no
+    evidence against it, unless it makes an address or a version of the second field.
     """
     for column in table.roles.get("budget", ()) if table.sheet.separator == "," else ():
         given = [entry for entry in table.entries if entry.row.cell(column)]
         filled = [entry for entry in given if entry.row.cell(column + 1)]
         number = r"\d{1,3},\d{3}" if 2 * len(filled) <= len(given) else r"\d,\d{3}|\d{2,3},0\d\d"
         for entry in filled:
-            if re.fullmatch(rf"\D*({number})\D*", both := ",".join(entry.row.cells[column : column + 2])):
+            both = ",".join(entry.row.cells[column : column + 2])
+            if re.match(rf"\D*({number})(?!\d|\.\d+\.)", both):
                 yield entry, both
 
 
