@@ -1,6 +1,6 @@
 # A lone group on a network is `unfinished` on two idle workers
 
-Status: open
+Status: fixed
 
 Rank 4. Found by the testing of the fixes for a fleet's outcomes.
 
@@ -12,4 +12,6 @@ Rank 4. Found by the testing of the fixes for a fleet's outcomes.
 
 **Script.** `scripts/places2/lone_network_group_unfinished.py`.
 
-**Test.** An expected failure in `tests/fleet/test_lone_group.py`.
+**Fix.** A request is due a core for each search, but no more cores than the cluster has workers. The manual says so.
+
+**Test.** `tests/fleet/test_lone_group.py`.

@@ -104,7 +104,9 @@ def solve(
                 seconds * (1 - _SURVEY),
             )
         )
-        unfinished |= {one: why for one, name in searched.items() if (why := _lack(client.request(name)))}
+        unfinished |= {
+            one: why for one, name in searched.items() if (why := _lack(client.request(name), client))
+        }
         # The other sizes are searched by way of these.
         kin = {_family(one): why for one, why in unfinished.items()}
         unfinished |= {
@@ -123,7 +125,7 @@ def solve(
             requests[question],
             refusals.get(ids[question]),
             offers=offers.get(question.problem(), ()) if question in sized else (),
-            unfinished=unfinished.get(question) or _lack(requests[question]),
+            unfinished=unfinished.get(question) or _lack(requests[question], client),
         )
         for question in members
         for group in members[question]
@@ -188,10 +190,11 @@ def _family(question: api.Question) -> tuple[frozenset[str], int | None]:
     return frozenset(question.faults), question.max_steps
 
 
-def _lack(request: api.Request) -> str:
+def _lack(request: api.Request, client: Client) -> str:
     """Why its search is no ground for `none-found`, if it is not.
 
     One that has an answer ends by the clock, though a group's own budget may rule that answer out.
+    Each of its searches is due a core, as far as the cluster has cores.
     """
     if request.state == "cancelled":
         return "Its search was cancelled on the cluster: run again."
@@ -200,7 +203,10 @@ def _lack(request: api.Request) -> str:
         return ""
     optimal = {plan.origin for plan in request.plans if plan.optimal}
     searches = sum(optimal.isdisjoint(front.origins) for front in request.fronts) if request.plans else 1
-    return _STARVED if effort.cpu_seconds < searches * api.WHOLE_CORE * min(effort.seconds, seconds) else ""
+    core = api.WHOLE_CORE * min(effort.seconds, seconds)
+    if searches > 1 and core <= effort.cpu_seconds < searches * core:
+        searches = min(searches, len(client.status().workers) or searches)
+    return _STARVED if effort.cpu_seconds < searches * core else ""
 
 
 def _label(groups: list[Group]) -> str:
