@@ -83,10 +83,11 @@ def test_a_line_that_a_forgotten_peer_shows_is_not_replayed_if_the_lost_folder_n
     relapses.simulate(630000113)
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="not traced")
-@pytest.mark.parametrize(("mode", "seed"), [(relapses, 630000674), (outages, 630001082)])
-def test_an_origins_lines_stay_in_order_across_an_image(mode, seed):
-    mode.simulate(seed)
+@pytest.mark.xfail(
+    strict=True, raises=Violation, reason="two of three lose their folders, and clocks go back"
+)
+def test_an_origins_lines_stay_in_order_across_an_image():
+    outages.simulate(630001082)
 
 
 def test_a_group_of_one_is_not_up_while_only_removed_members_may_hold_a_confirmed_line():

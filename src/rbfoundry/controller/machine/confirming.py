@@ -17,7 +17,7 @@ from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.lane import Lane, Record
 from rbfoundry.controller.machine.settling import Settling
-from rbfoundry.controller.machine.wire import NOWHERE, ForkedReceipt, Place, Receipt, Ref, pack
+from rbfoundry.controller.machine.wire import NOWHERE, ForkedReceipt, Header, Place, Receipt, Ref, pack
 from rbfoundry.core.errors import InputError
 
 ENDED = "the member stopped before enough peers had told it its past"
@@ -27,6 +27,7 @@ CLOSED = "its epoch has been closed"
 GONE = "too few members got it while the history lasted"
 REMOVED = "the member has been removed"
 
+_CANNOT_KNOW = f"members may have this broadcast, but {UNKNOWN}"
 _WINDOWS = 32  # how many windows of stable batches may wait in each lane, since each takes memory
 
 
@@ -195,7 +196,7 @@ class Confirming:
     def before_joining(self, lane: Lane) -> None:
         """The heads will then no longer show which branch a later run had left."""
         for window, ref, batch in self._open():
-            if window.lane is lane and (reason := self._left_behind(lane, ref, batch)):
+            if window.lane is lane and (reason := self._left_behind(lane, ref, batch.run)):
                 self._fail(window, ref, batch, reason)
 
     def give_up_all(self) -> None:
@@ -217,7 +218,7 @@ class Confirming:
     def _judge(self, window: Window, ref: Ref, batch: _Batch) -> None:
         """Give the batch up if its version or its place may be wrong."""
         settling = self._settling
-        is_mine = settling.is_mine(batch.run)
+        is_mine = self._is_mine(window.lane, ref, batch.run)
         is_passed = batch.early and ref.place <= settling.floors[window.lane.urgent]
         if batch.failed:
             return
@@ -247,7 +248,7 @@ class Confirming:
     def _conclude(self, window: Window, ref: Ref, batch: _Batch) -> bool:
         """Returns whether the stable batch has got its verdict."""
         context, lane = self._context, window.lane
-        if reason := self._left_behind(lane, ref, batch):
+        if reason := self._left_behind(lane, ref, batch.run):
             self._fail(window, ref, batch, reason)
             return True
         if self._lasts(lane, ref):
@@ -275,24 +276,42 @@ class Confirming:
         present = epoch.bit | sum(link.peer.bit for link in self._context.links) & ~skipped
         return self._settling.is_mine(batch.run) and epoch.quorums.is_lasting(present)
 
-    def _left_behind(self, lane: Lane, ref: Ref, batch: _Batch) -> str | None:
-        """The reason if a later run has gone on without an earlier one's batch, so nothing orders the two.
+    def _is_mine(self, lane: Lane, ref: Ref, run: int) -> bool:
+        """A lost folder may have chosen the same number."""
+        if not self._settling.is_mine(run):
+            return False
+        record = self._chains.record(lane, ref)
+        return record is None or record.signed_here
 
-        That run may have confirmed even an early batch, and have ended before its claim said so.
-        """
-        chains, state, settling = self._chains, lane.state, self._settling
-        if settling.is_mine(batch.run) or chains.record(lane, ref) is None:
+    def _left_behind(self, lane: Lane, ref: Ref, run: int) -> str | None:
+        """The reason if a later run has gone on without an earlier one's batch, so nothing orders the two."""
+        chains, state = self._chains, lane.state
+        if self._is_mine(lane, ref, run) or chains.record(lane, ref) is None:
             return None
         if ref.place < state.joined and ref in self._asked:
             return None
-        heads = chains.heads(lane)
-        beside = [header for head, header in heads if not chains.descends(lane, head, ref)]
-        if len(beside) == len(heads):
+        if not any(chains.descends(lane, head, ref) for head, _ in chains.heads(lane)):
             return None if state.last and chains.descends(lane, state.last, ref) else OUTRANKED
-        later = [header for header in beside if header.run > batch.run]
-        if any(header.informed or settling.is_sound(lane, header.run) for header in later):
+        rivals = self._rivals(lane, ref, run)
+        if any(self._is_sound(lane, each) for each in rivals):
             return OUTRANKED
-        return None if all(settling.is_mine(header.run) for header in later) else UNKNOWN
+        return UNKNOWN if rivals else None
+
+    def _rivals(self, lane: Lane, ref: Ref, run: int) -> list[Header]:
+        """The heads beside the batch that may have been confirmed after it was signed.
+
+        A run may have confirmed even an early batch, and have ended before its claim said so.
+        """
+        return [
+            header
+            for head, header in self._chains.heads(lane)
+            if header.run >= max(run, 1)
+            and (self._is_sound(lane, header) or not self._is_mine(lane, head, header.run))
+            and not self._chains.descends(lane, head, ref)
+        ]
+
+    def _is_sound(self, lane: Lane, header: Header) -> bool:
+        return header.informed or not header.run or self._settling.is_sound(lane, header.run)
 
     def _is_closed(self, ref: Ref) -> bool:
         return ref.certificate < self._context.chain.latest.closed_before
@@ -387,12 +406,16 @@ class Confirming:
     def is_confirmed(self, lane: Lane, ref: Ref, record: Record, stable: bool) -> bool:
         """What a lost folder had confirmed is not known, so its batch must earn that again."""
         window, header = self.windows[lane.urgent], record.header
-        is_sound = header.informed or not header.run or self._settling.is_sound(lane, header.run)
+        is_sound = self._is_sound(lane, header)
         if self._settling.informed and not (is_sound or record.signed_here):
-            raise InputError(f"members may have this broadcast, but {UNKNOWN}")
+            raise InputError(_CANNOT_KNOW)
         if self._is_listed(window, ref, header.run):
             return False
-        if record.signed_here or (stable and is_sound and self._lasts(lane, ref)):
+        if record.signed_here:
+            return True
+        if stable and is_sound and self._lasts(lane, ref):
+            if ref.place >= lane.state.joined and self._rivals(lane, ref, header.run):
+                raise InputError(_CANNOT_KNOW)
             return True
         self._asked.add(ref)
         self.expect(lane, ref, record, stable)

@@ -33,6 +33,7 @@ from rbfoundry.controller.machine.wire import (
 )
 
 _SKEW = 1_000_000  # microseconds by which the clocks of sound members may differ
+_STEP_BYTES = 2  # of the random step past another run's number. More would put numbers ahead of the clocks
 
 
 class _Note(msgspec.Struct, frozen=True, array_like=True):
@@ -66,7 +67,7 @@ class Settling:
         last = self._last = rows.read_note(context.store, "run", _Note, _Note(fingerprint=fingerprint))
         self._note = last
         self._nonce, self._numbers = context.world.random_bytes(16), set[int]()
-        self._step = 1 + int.from_bytes(self._nonce[:2])  # two runs that pass a number must differ
+        self._step = 1 + int.from_bytes(self._nonce[:_STEP_BYTES])  # two runs that pass a number must differ
         self._answers: dict[bytes, _Answer] = {}
         self._quorums: dict[int, Quorums] = {}
         self._since = max(last.settled, context.joined)  # no earlier certificate can hide anything
