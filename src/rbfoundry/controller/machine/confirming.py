@@ -306,9 +306,15 @@ class Confirming:
             header
             for head, header in self._chains.heads(lane)
             if header.run >= max(run, 1)
-            and (self._is_sound(lane, header) or not self._is_mine(lane, head, header.run))
+            and not self._is_unconfirmed(lane, head, header)
             and not self._chains.descends(lane, head, ref)
         ]
+
+    def _is_unconfirmed(self, lane: Lane, head: Ref, header: Header) -> bool:
+        """Whether it is an early batch of this run, which has not found its branch to be in order."""
+        is_astray = (self.windows[lane.urgent], header.run) in self._astray
+        is_early = not header.informed and self._is_mine(lane, head, header.run)
+        return is_early and (is_astray or not self._is_sound(lane, header))
 
     def _is_sound(self, lane: Lane, header: Header) -> bool:
         return header.informed or not header.run or self._settling.is_sound(lane, header.run)
