@@ -1,7 +1,7 @@
 """A `Controller` that is entered again keeps the last run's readers and waits.
 
-A reader that was handling an event meanwhile gets nothing more, with no error, and one with a backlog stops the
-new run. `confirmed` says that a running controller has stopped. The control makes a new object for each run.
+A reader that was handling an event meanwhile gets nothing more, with no error, and one with a backlog stops
+the new run. `confirmed` says that a running controller has stopped. The control makes a new object each time.
 """
 
 import asyncio
