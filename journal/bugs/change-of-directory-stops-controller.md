@@ -1,0 +1,12 @@
+# An embedded controller stops after its program changes directory
+
+Status: open
+
+Rank 2. Found by the testing of the controllers' programs, with an embedded member and two real peers ([script](scripts/programs/change_of_directory_stops_controller.py)).
+
+**How it showed.** A program opens `Controller(..., Path("state"))`, and then calls `os.chdir`. The member works until about 1 MB more has been written, and then stops: "No such file or directory: 'state'".
+With an absolute path it runs on. Nothing was lost.
+
+**Promise.** The calls raise `ControllerStopped` if the disk fails. This disk is sound.
+
+**Cause.** `Driver` and `Disk` keep the path as it was given, and `Disk._free_bytes` looks it up again at each write to the database. A second entry of the object would make a new, empty folder in the new directory.
