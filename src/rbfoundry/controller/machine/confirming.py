@@ -17,7 +17,7 @@ from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.lane import Lane, Record
 from rbfoundry.controller.machine.settling import Settling
-from rbfoundry.controller.machine.wire import NOWHERE, ForkedReceipt, Place, Receipt, Ref, pack
+from rbfoundry.controller.machine.wire import NOWHERE, ForkedReceipt, Header, Place, Receipt, Ref, pack
 from rbfoundry.core.errors import InputError
 
 ENDED = "the member stopped before enough peers had told it its past"
@@ -27,6 +27,7 @@ CLOSED = "its epoch has been closed"
 GONE = "too few members got it while the history lasted"
 REMOVED = "the member has been removed"
 
+_CANNOT_KNOW = f"members may have this broadcast, but {UNKNOWN}"
 _WINDOWS = 32  # how many windows of stable batches may wait in each lane, since each takes memory
 
 
@@ -192,6 +193,12 @@ class Confirming:
                 if not self._conclude(window, ref, batches[ref]):
                     break
 
+    def before_joining(self, lane: Lane) -> None:
+        """The heads will then no longer show which branch a later run had left."""
+        for window, ref, batch in self._open():
+            if window.lane is lane and (reason := self._left_behind(lane, ref, batch.run)):
+                self._fail(window, ref, batch, reason)
+
     def give_up_all(self) -> None:
         for each in self._open():
             self._fail(*each, REMOVED)
@@ -211,7 +218,7 @@ class Confirming:
     def _judge(self, window: Window, ref: Ref, batch: _Batch) -> None:
         """Give the batch up if its version or its place may be wrong."""
         settling = self._settling
-        is_mine = settling.is_mine(batch.run)
+        is_mine = self._is_mine(window.lane, ref, batch.run)
         is_passed = batch.early and ref.place <= settling.floors[window.lane.urgent]
         if batch.failed:
             return
@@ -241,8 +248,8 @@ class Confirming:
     def _conclude(self, window: Window, ref: Ref, batch: _Batch) -> bool:
         """Returns whether the stable batch has got its verdict."""
         context, lane = self._context, window.lane
-        if not self._settling.is_mine(batch.run) and self._is_left_behind(lane, ref):
-            self._fail(window, ref, batch, OUTRANKED)
+        if reason := self._left_behind(lane, ref, batch.run):
+            self._fail(window, ref, batch, reason)
             return True
         if self._lasts(lane, ref):
             self._remove(window, ref, batch)
@@ -269,16 +276,48 @@ class Confirming:
         present = epoch.bit | sum(link.peer.bit for link in self._context.links) & ~skipped
         return self._settling.is_mine(batch.run) and epoch.quorums.is_lasting(present)
 
-    def _is_left_behind(self, lane: Lane, ref: Ref) -> bool:
-        """Whether a later run has gone on without an earlier one's batch, so that nothing orders the two."""
-        chains, state, record = self._chains, lane.state, self._chains.record(lane, ref)
-        if record is None or (ref.place < state.joined and ref in self._asked):
+    def _is_mine(self, lane: Lane, ref: Ref, run: int) -> bool:
+        """A lost folder may have chosen the same number."""
+        if not self._settling.is_mine(run):
             return False
-        heads = chains.heads(lane)
-        beside = [header for head, header in heads if not chains.descends(lane, head, ref)]
-        if len(beside) == len(heads):
-            return not (state.last and chains.descends(lane, state.last, ref))
-        return any(header.informed and header.run > record.header.run for header in beside)
+        record = self._chains.record(lane, ref)
+        return record is None or record.signed_here
+
+    def _left_behind(self, lane: Lane, ref: Ref, run: int) -> str | None:
+        """The reason if a later run has gone on without an earlier one's batch, so nothing orders the two."""
+        chains, state = self._chains, lane.state
+        if self._is_mine(lane, ref, run) or chains.record(lane, ref) is None:
+            return None
+        if ref.place < state.joined and ref in self._asked:
+            return None
+        if not any(chains.descends(lane, head, ref) for head, _ in chains.heads(lane)):
+            return None if state.last and chains.descends(lane, state.last, ref) else OUTRANKED
+        rivals = self._rivals(lane, ref, run)
+        if any(self._is_sound(lane, each) for each in rivals):
+            return OUTRANKED
+        return UNKNOWN if rivals else None
+
+    def _rivals(self, lane: Lane, ref: Ref, run: int) -> list[Header]:
+        """The heads beside the batch that may have been confirmed after it was signed.
+
+        A run may have confirmed even an early batch, and have ended before its claim said so.
+        """
+        return [
+            header
+            for head, header in self._chains.heads(lane)
+            if header.run >= max(run, 1)
+            and not self._is_unconfirmed(lane, head, header)
+            and not self._chains.descends(lane, head, ref)
+        ]
+
+    def _is_unconfirmed(self, lane: Lane, head: Ref, header: Header) -> bool:
+        """Whether it is an early batch of this run, which has not found its branch to be in order."""
+        is_astray = (self.windows[lane.urgent], header.run) in self._astray
+        is_early = not header.informed and self._is_mine(lane, head, header.run)
+        return is_early and (is_astray or not self._is_sound(lane, header))
+
+    def _is_sound(self, lane: Lane, header: Header) -> bool:
+        return header.informed or not header.run or self._settling.is_sound(lane, header.run)
 
     def _is_closed(self, ref: Ref) -> bool:
         return ref.certificate < self._context.chain.latest.closed_before
@@ -373,12 +412,16 @@ class Confirming:
     def is_confirmed(self, lane: Lane, ref: Ref, record: Record, stable: bool) -> bool:
         """What a lost folder had confirmed is not known, so its batch must earn that again."""
         window, header = self.windows[lane.urgent], record.header
-        is_sound = header.informed or not header.run or self._settling.is_sound(lane, header.run)
+        is_sound = self._is_sound(lane, header)
         if self._settling.informed and not (is_sound or record.signed_here):
-            raise InputError(f"members may have this broadcast, but {UNKNOWN}")
+            raise InputError(_CANNOT_KNOW)
         if self._is_listed(window, ref, header.run):
             return False
-        if record.signed_here or (stable and is_sound and self._lasts(lane, ref)):
+        if record.signed_here:
+            return True
+        if stable and is_sound and self._lasts(lane, ref):
+            if ref.place >= lane.state.joined and self._rivals(lane, ref, header.run):
+                raise InputError(_CANNOT_KNOW)
             return True
         self._asked.add(ref)
         self.expect(lane, ref, record, stable)
