@@ -1,6 +1,6 @@
 # A cluster takes a file that is past a limit for a crashing checker
 
-Status: open
+Status: fixed
 
 Rank 3. Found by the testing of the cluster and its clients, with files at the limits.
 
@@ -12,3 +12,7 @@ Rank 3. Found by the testing of the cluster and its clients, with files at the l
 **Cause.** `_check_job` in coordinator/service.py only parses the text, though it is meant to refuse all that `check` does. `setback_of` counts the worker's `Refusal` as a crash. By reading, a key that is too much work goes the same way.
 
 **Script.** `scripts/clients/cluster_check_past_a_limit.py`.
+
+**Fix.** The coordinator counts the placements, in a process of its own, if the size and the faults allow too many. A key that is too much work is still found out by a worker, which ends the check `inconclusive` with that reason and logs no traceback.
+
+**Test.** `test_a_check_with_too_many_placements_is_refused` in `tests/web/test_real_cluster.py`.

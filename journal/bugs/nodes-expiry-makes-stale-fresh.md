@@ -1,6 +1,6 @@
 # With `node --expire`, a command that has waited in front of `send` looks fresh
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the testing of the controllers' programs, on real processes ([script](scripts/programs/nodes_expiry_makes_stale_fresh.py)).
 
@@ -16,3 +16,7 @@ If the sender is given the same expiry, it refuses all three.
 
 **Cause.** Only the client refuses an unknown age, and only for its own expiry. `_Exchange._encode` otherwise sends the line with no `time`, and `send_all` gives an iterator's payload the time at which it took it.
 `Feed.add` then applies the node's prefix, and counts from that moment. A request cannot say that its age is unknown.
+
+**Fix.** A request can say `undated`, and the client says so whenever it does not know a payload's age. `Feed.add` refuses an unknown age, for every expiry and for the node's own input too. The cost is that an iterator cannot send what the node's `--expire` covers.
+
+**Tests.** `test_nor_is_it_fresh_if_the_node_gives_it_its_expiry` and the next in `tests/controller/runtime/test_inherited_input.py`.

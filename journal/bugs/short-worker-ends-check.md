@@ -1,6 +1,6 @@
 # One worker's passing lack of memory makes a check `inconclusive` for good
 
-Status: open
+Status: fixed
 
 Rank 2. Found by the testing of the cluster and its clients, by reading the code, and shown on real processes.
 
@@ -13,3 +13,7 @@ ends `inconclusive`: "the shard of ranges 0, 2, 4 and 13 more is full: no room f
 `--shard-memory`, and `_Fills.is_final` accepts that once every host has taken part. By reading, the proofs of finds and installed plans take the same way.
 
 **Script.** `scripts/clients/short_worker_ends_check.py`.
+
+**Fix.** A store that fails while its limits allow another state reports that the machine ran out of memory. A worker hands back every check that ends so, alone or on shards. The cost is that a check stays queued, with that reason, while no worker can allocate what the limits allow.
+
+**Tests.** `test_a_store_tells_its_limit_from_a_failed_allocation` and `test_a_machine_that_lacks_memory_ends_no_check`.

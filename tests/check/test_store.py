@@ -3,9 +3,10 @@ import random
 import pytest
 
 from rbfoundry.check import check
+from rbfoundry.check._native import lib
 from rbfoundry.check.conclude import conclude
 from rbfoundry.check.space import Space
-from rbfoundry.check.store import Room, Sink, Store, StoreFullError
+from rbfoundry.check.store import NO_MEMORY, Room, Sink, Store, StoreFullError
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Reason
@@ -101,6 +102,17 @@ def test_a_full_store_says_so(limits, reason):
         store.insert(random.Random(2).randbytes(space.width * 10_000))
     assert raised.value.reason is reason
     assert 1000 <= len(store) < 10_000 and store.bytes_used <= limits[0]
+
+
+@pytest.mark.parametrize("room", range(0, 9000, 397))
+def test_a_store_tells_its_limit_from_a_failed_allocation(room):
+    space = space_of()
+    store = Store(space, Room(room))
+    with pytest.raises(StoreFullError, match="no room for more"):
+        store.insert(random.Random(2).randbytes(space.width * 10_000))
+    store.room.charge(-1 << 20)
+    with pytest.raises(StoreFullError, match=NO_MEMORY):
+        store.raise_if_full(lib.NO_MEMORY)
 
 
 @pytest.mark.parametrize("reduce", list(Reduction))

@@ -19,6 +19,7 @@ from playwright.sync_api import expect
 
 from rbfoundry import api
 from rbfoundry.client import Client
+from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.proof.prove import prove
 from rbfoundry.web import routes
@@ -337,3 +338,10 @@ def test_status_lists_a_check_and_cancel_ends_it(cluster):
     assert cluster.json("cancel", "endless") == {"id": "endless", "kind": "check", "cancelled": True}
     assert cluster.client.check("endless").state == "cancelled"
     assert "no request, check, audit or running task" in cluster.call("cancel", "nothing", code=2)
+
+
+def test_a_check_with_too_many_placements_is_refused(cluster):
+    rule = "send M to next 11 of all, deliver"
+    ring = f"protocol ring\non broadcast: {rule}\non M from all: {rule}\n"
+    with pytest.raises(InputError, match="different placements"):
+        cluster.client.submit_check(api.CheckQuestion(ring, 32, "crash:10"))

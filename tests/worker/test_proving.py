@@ -6,13 +6,14 @@ import os
 import signal
 import time
 from itertools import chain, repeat
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from rbfoundry.catalog.records import ResizeJob, unpack_verdict
 from rbfoundry.catalog.verdicts.admission import require_sound
 from rbfoundry.check import check
+from rbfoundry.check.store import NO_MEMORY
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
@@ -333,6 +334,18 @@ def test_a_local_proof_that_broke_down_is_not_taken_as_tried(monkeypatch, error,
     monkeypatch.setattr("rbfoundry.check.local.explore", explode)
     with pytest.raises(raised):
         outcome(Shards(), local=True)
+
+
+@pytest.mark.parametrize("shards", [None, 3])
+def test_a_machine_that_lacks_memory_ends_no_check(monkeypatch, shards):
+    class Starved(Shards):
+        async def check(self, *arguments, **_):
+            full = f"the shard of range 0 is full: {NO_MEMORY}"
+            return (await super().check(*arguments)).doubted(Reason.MEMORY_LIMIT, full)
+
+    monkeypatch.setattr("rbfoundry.check.local.explore", Mock(side_effect=MemoryError))
+    with pytest.raises(Unable, match=NO_MEMORY):
+        outcome(Starved() if shards else Shards(), shards=shards)
 
 
 def test_a_child_ends_when_it_has_used_up_its_cpu_time():

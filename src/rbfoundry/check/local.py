@@ -7,7 +7,7 @@ from rbfoundry.check._native import ffi, lib
 from rbfoundry.check.conclude import Ending, Stopped, conclude, out_of_time
 from rbfoundry.check.orders import MOST_STATES, Order, everywhere
 from rbfoundry.check.space import Space, TooLargeError
-from rbfoundry.check.store import Room, Store, StoreFullError
+from rbfoundry.check.store import NO_MEMORY, Room, Store, StoreFullError
 from rbfoundry.core.accounts import HASH_SPACE, Accounts, RangeAccount, Reduction
 from rbfoundry.core.adversary import Faults
 from rbfoundry.core.deadline import NEVER, Deadline, TimeUpError
@@ -18,7 +18,6 @@ from rbfoundry.language.cost import Cost, require_few_placements
 
 DEFAULT_SECONDS = 600.0
 DEFAULT_BYTES = 2 << 30
-NO_MEMORY = "the machine ran out of memory"
 _BYTES_BETWEEN_LOOKS = 400_000  # of states expanded, before a look at the clock and for an interrupt
 _LEAST_SWEPT = 200_000  # a limit on states bounds the sweeps too, but always allows this many states' time
 _ESTIMATE_ERROR = 4  # a sweep that is estimated at this many times the limit would not end within it

@@ -9,7 +9,8 @@ from rbfoundry.core.deadline import NEVER, Deadline
 from rbfoundry.core.verdict import Reason
 
 _UNLIMITED = (1 << 63) - 1
-_SLOT_BYTES = 4
+_SLOT_BYTES, _FIRST_SLOTS, _MOST_SLOTS = 4, 64, 1 << 32
+NO_MEMORY = "the machine ran out of memory"
 
 
 class StoreFullError(MemoryError):
@@ -97,8 +98,11 @@ class Store:
 
     @property
     def bytes_used(self) -> int:
-        slots = self.native.slot_mask + 1 if self.native.slots else 0
-        return int(self.native.states.used + slots * _SLOT_BYTES)
+        return int(self.native.states.used + self._slots * _SLOT_BYTES)
+
+    @property
+    def _slots(self) -> int:
+        return int(self.native.slot_mask + 1 if self.native.slots else 0)
 
     def states(self, low: int, high: int) -> bytes:
         self._require_stored(low, high)
@@ -141,10 +145,15 @@ class Store:
         if status == lib.STATE_LIMIT:
             raise StoreFullError(Reason.STATE_LIMIT, f"stopped at the limit of {len(self):,} states")
         if status == lib.NO_MEMORY:
-            raise StoreFullError(
-                Reason.MEMORY_LIMIT,
-                f"no room for more than {len(self):,} states in {self.bytes_used:,} bytes",
-            )
+            full = f"no room for more than {len(self):,} states in {self.bytes_used:,} bytes"
+            raise StoreFullError(Reason.MEMORY_LIMIT, NO_MEMORY if self._may_take_one() else full)
+
+    def _may_take_one(self) -> bool:
+        """Whether the limits allow another state, with the larger index that it may need."""
+        slots, left = self._slots, self.room.size - self.room.used
+        if len(self) < slots * 3 // 4:
+            return left >= self.space.width
+        return slots < _MOST_SLOTS and left >= (slots or _FIRST_SLOTS) * _SLOT_BYTES + self.space.width
 
     def _require_stored(self, low: int, high: int) -> None:
         if not 0 <= low <= high <= len(self):

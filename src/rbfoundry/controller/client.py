@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from rbfoundry.controller import messages
 from rbfoundry.controller.config import check_payload
 from rbfoundry.controller.events import Event, Health, NotConfirmed, as_of
-from rbfoundry.controller.input import LOOK_SECONDS, PIECE, READ_BYTES, UNDATED, Input, whole_lines
+from rbfoundry.controller.input import LOOK_SECONDS, PIECE, READ_BYTES, Input, whole_lines
 from rbfoundry.controller.messages import Accepted, Answer, Confirmed, Error, Refused, Reply, Request, Send
 from rbfoundry.core.errors import InputError
 
@@ -69,8 +69,9 @@ class NodeClient:
                 "while it blocks: for `expires_in` or `confirm`, pass a list, or call `send` for each payload"
             )
         lines = 0
+        made = time.time() if isinstance(payloads, Collection) else None
         for some in [payloads] if isinstance(payloads, Collection) else ([one] for one in payloads):
-            exchange, made = _Exchange(urgent, expires_in, confirm, self._timeout, lines), time.time()
+            exchange = _Exchange(urgent, expires_in, confirm, self._timeout, lines)
             exchange.waiting += ((payload, made) for payload in some)
             lines += len(some)
             with exchange.telling_the_rest(), self._connect() as (connection, _):
@@ -160,7 +161,7 @@ class _Exchange:
     def __init__(
         self, urgent: bool, expires_in: float | None, confirm: bool, timeout: float | None, lines: int = 0
     ) -> None:
-        self.waiting: deque[tuple[bytes, float | None]] = deque()  # each with its time
+        self.waiting: deque[tuple[bytes, float | None]] = deque()  # each with its time, if that is known
         self._expires_in = None if expires_in is None else messages.checked_expiry(expires_in)
         self._urgent, self._confirm, self._timeout = urgent, confirm, timeout
         self._lines, self._requests, self._unconfirmed = lines, 0, 0
@@ -217,7 +218,7 @@ class _Exchange:
                 if self.begins_inside_a_line and self._lines == 1:
                     raise InputError(PIECE)
                 if made is None and self._expires_in is not None:
-                    raise InputError(UNDATED)
+                    raise InputError(messages.UNDATED)
                 request = _send(payload, self._urgent, self._expires_in, self._confirm, made)
             except InputError as error:
                 yield Refused(self._lines, str(error))
@@ -263,7 +264,7 @@ def _receive(connection: socket.socket, unread: bytearray) -> Iterator[Reply]:
 def _send(payload: bytes, urgent: bool, expires_in: float | None, confirm: bool, made: float | None) -> Send:
     check_payload(payload)
     seconds = None if expires_in is None else messages.checked_expiry(expires_in)  # JSON makes null of nan
-    return Send(None, bytes(memoryview(payload)), bool(urgent), seconds, bool(confirm), made)
+    return Send(None, bytes(memoryview(payload)), bool(urgent), seconds, bool(confirm), made, made is None)
 
 
 def _write(connection: socket.socket, request: Request) -> bool:

@@ -26,7 +26,7 @@ Load = Callable[[], tuple[Bundle, Group, Keys]]
 
 _UNWRITTEN_ALARM_BYTES = 64 << 10  # later ones are only in `health`
 _M_ARENA_MAX = -8
-_STOPS = signal.SIGTERM, signal.SIGINT
+_SIGNALS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -59,16 +59,19 @@ class Daemon:
 
     async def finish(self) -> None:
         """The process is about to exit, so a further signal could only take its exit code away."""
-        for number in _STOPS:
+        for number in _SIGNALS:
             signal.signal(number, signal.SIG_IGN)
         await self._errors.drain()
 
     async def run(self, controller: Controller) -> None:
         """Until SIGTERM or SIGINT. Raises ControllerStopped if the node fails, or its output does."""
         loop, options = asyncio.get_running_loop(), self._options
-        for number in _STOPS:  # A loop's own handlers go back to the default when it closes.
-            signal.signal(number, lambda *_: loop.call_soon_threadsafe(self._stop.set))
-        loop.add_signal_handler(signal.SIGHUP, self._reload.set)
+
+        def on_signal(number: int, _: object) -> None:
+            loop.call_soon_threadsafe((self._reload if number == signal.SIGHUP else self._stop).set)
+
+        for number in _SIGNALS:  # A loop's own handlers go back to the default when it closes.
+            signal.signal(number, on_signal)
         signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGHUP])  # the entry point has held it back
         controller.expiry_of_resent, controller.required_position = options.marks.expiry_of, options.after
         listener = Listener(controller, options.marks)

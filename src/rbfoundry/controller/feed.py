@@ -12,7 +12,7 @@ from functools import partial
 from typing import NamedTuple
 
 from rbfoundry.controller.controller import Controller, ControllerStopped
-from rbfoundry.controller.messages import Accepted, Refused
+from rbfoundry.controller.messages import UNDATED, Accepted, Refused
 from rbfoundry.controller.sending import Broadcast
 from rbfoundry.core.errors import InputError
 
@@ -66,10 +66,16 @@ class Feed:
         urgent: bool,
         expires_in: float | None,
         confirm: bool,
-        made_ns: int | None = None,
+        made: float | None = None,
+        *,
+        undated: bool = False,
     ) -> None:
         prefix, expires_in = self._marks.urgent, self._marks.expiry_of(payload, expires_in)
         urgent = urgent or (prefix is not None and payload.startswith(prefix))
+        if undated and expires_in is not None:
+            self.refuse(UNDATED)
+            return
+        made_ns = None if made is None else round(made * 1e9)
         try:
             broadcast = self._controller.prepare(
                 payload, urgent, expires_in, confirm, self.writers[urgent], self.lines + 1, made_ns

@@ -35,7 +35,6 @@ MAX_LINE_BYTES = 2 * MAX_PAYLOAD  # longer ones are cut, and are still too long 
 LOOK_SECONDS = 0.05  # between two looks at an idle input. A line may count as this much older than it is.
 READ_BYTES = 64 << 10
 PIECE = "this may be only the end of a line that an earlier run was reading when it stopped"
-UNDATED = "it has an expiry, and was written at an unknown time before this run started"
 
 _DEFAULT_CAPACITY = 16 * os.sysconf("SC_PAGESIZE")
 _INSIDE_CAPACITY = 2 * _DEFAULT_CAPACITY

@@ -13,7 +13,6 @@ from rbfoundry.controller.feed import Feed, Marks
 from rbfoundry.controller.input import (
     MAX_LINE_BYTES,
     PIECE,
-    UNDATED,
     Input,
     MarkFailed,
     TornLine,
@@ -139,9 +138,5 @@ class Intake:
                 self._add(payload, written)
 
     def _add(self, payload: bytes, written: float | None) -> None:
-        if self._marks.expiry_of(payload) is None:
-            self._feed.add(payload, False, None, self._confirm)
-        elif written is None:
-            self._feed.refuse(UNDATED)
-        else:
-            self._feed.add(payload, False, None, self._confirm, round(written * 1e9))
+        made = None if self._marks.expiry_of(payload) is None else written
+        self._feed.add(payload, False, None, self._confirm, made, undated=written is None)

@@ -240,8 +240,14 @@ class _Client:
             if payload is None or None not in (request.text, request.base64):
                 raise InputError('expected a request to send either "text" or "base64"')
             self._owed += 1
-            made_ns = None if request.time is None else round(request.time * 1e9)
-            self.feed.add(payload, request.urgent, request.expires_in, request.confirm, made_ns)
+            self.feed.add(
+                payload,
+                request.urgent,
+                request.expires_in,
+                request.confirm,
+                request.time,
+                undated=request.undated,
+            )
             await self.feed.wait_for_room()
         elif not isinstance(request, Follow):
             if isinstance(request, Attest):

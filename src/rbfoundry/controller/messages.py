@@ -10,6 +10,7 @@ from rbfoundry.core.errors import InputError
 
 LENGTH_BYTES = 4
 MAX_MESSAGE_BYTES = 8 << 20  # a payload of 1 MiB with every byte escaped
+UNDATED = "it has an expiry, and was written at an unknown time before this run started, or in an iterator"
 
 _LONGEST_EXPIRY_SECONDS = 10 * 366 * 86_400
 
@@ -25,6 +26,7 @@ class Send(_Request, tag="send"):
     expires_in: float | None = None
     confirm: bool = False
     time: Annotated[float, msgspec.Meta(ge=0, le=1e12)] | None = None  # when the client made it
+    undated: bool = False  # it may have waited for any time before the client had it
 
 
 class Follow(_Request, tag="follow"):

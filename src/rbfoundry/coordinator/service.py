@@ -31,6 +31,7 @@ from rbfoundry.coordinator.process import Coordinator
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem
+from rbfoundry.language.cost import may_pass_the_limit, require_few_placements
 from rbfoundry.language.parse import parse
 from rbfoundry.language.tariff import require_links
 from rbfoundry.language.theorems import impossible_together
@@ -193,7 +194,7 @@ class Service:
         self, engineer: api.Engineer, question: api.CheckQuestion, check_id: str
     ) -> api.Check:
         compute = partial(_check_job, check_id, engineer, question)
-        if question.network:
+        if question.network or _may_be_too_large(question):
             job = await self._computing.run((check_id, engineer, question), compute, engineer.name)
         else:
             job = await asyncio.to_thread(compute)
@@ -367,13 +368,23 @@ def _is_small(question: api.Question) -> bool:
     return False
 
 
+def _may_be_too_large(question: api.CheckQuestion) -> bool:
+    """Counting the placements of such a protocol can take a second."""
+    with suppress(InputError):
+        problem = question.askable_problem()
+        return problem.is_threshold and any(may_pass_the_limit(one.n, one.f) for one in problem.thresholds)
+    return False
+
+
 def _check_job(check_id: str, engineer: api.Engineer, question: api.CheckQuestion) -> CheckJob:
-    """Raises InputError for all that `check` refuses on its own machine."""
+    """Raises InputError for what `check` refuses on its own machine. Only a worker tries to find the key."""
     for fault in () if question.network else question.faults:
         api.require_within("the fault model's length", len(fault), 0, api.MAX_FAULT)
     problem = question.askable_problem()
     protocol = parse(question.source, problem.models[0])
     if problem.is_threshold:
+        if _may_be_too_large(question):
+            require_few_placements(protocol, problem.thresholds[0])
         return CheckJob(check_id, engineer.name, question)
     require_links(protocol, problem.network)
     return CheckJob(check_id, engineer.name, question.about(problem), warnings=tuple(problem.warnings))

@@ -60,6 +60,11 @@ def require_few_placements(protocol: Protocol, model: Faults) -> None:
     silent_lanes(protocol, model)
 
 
+def may_pass_the_limit(n: int, f: int) -> bool:
+    """Whether a protocol that treats no two nodes alike has too many placements."""
+    return sum(comb(n - 1, silent) for silent in range(f + 1)) > MAX_PLACEMENTS
+
+
 def _count(sent: dict[tuple[int, int], int]) -> int:
     return sum((receivers & ~(1 << sender)).bit_count() for (sender, _), receivers in sent.items())
 
@@ -141,7 +146,7 @@ def _listed_lanes(adversary: Adversary) -> Runs:
 @lru_cache(maxsize=256)
 def _lanes(classes: tuple[int, ...], f: int) -> Runs:
     n = sum(part.bit_count() for part in classes)
-    if len(classes) == n and sum(comb(n - 1, silent) for silent in range(f + 1)) > MAX_PLACEMENTS:
+    if len(classes) == n and may_pass_the_limit(n, f):
         raise _too_many(n, f)
     placements = array("Q", [0])
     for part in classes[1:]:

@@ -7,6 +7,7 @@ import math
 from typing import Self
 
 from rbfoundry.check.space import Space
+from rbfoundry.check.store import NO_MEMORY, StoreFullError
 from rbfoundry.shard.holding import SLICE_BYTES, Holding
 from rbfoundry.shard.link import WINDOW, Link
 from rbfoundry.shard.messages import Batch, Bundle, Outgoing, Poll, Report, Timing
@@ -129,7 +130,7 @@ class Shard:
         try:
             self.holding.assign(plan)
         except MemoryError as error:
-            self._problem = str(error)
+            self._problem = _problem_of(error)
         early, self._early = self._early, {}
         return [message for key in sorted(early) for message in self.take(early[key], now)]
 
@@ -159,7 +160,7 @@ class Shard:
         try:
             self._speedometer.begin(now, self.holding.work())
         except MemoryError as error:
-            self._problem = str(error)
+            self._problem = _problem_of(error)
         return self._ship(self.holding.take_batches(flush=()), now)
 
     def tick(self, now: float) -> Outgoing:
@@ -219,7 +220,7 @@ class Shard:
         try:
             self.holding.insert(states)
         except MemoryError as error:
-            self._problem = str(error)
+            self._problem = _problem_of(error)
 
     def _ship(self, batches: list[tuple[int, bytes]], now: float) -> Outgoing:
         outgoing: Outgoing = []
@@ -259,3 +260,7 @@ class Shard:
         return {
             to.incarnation: members[corner(own, at, len(members))].address for at, to in enumerate(members)
         }
+
+
+def _problem_of(error: MemoryError) -> str:
+    return str(error) if isinstance(error, StoreFullError) else NO_MEMORY

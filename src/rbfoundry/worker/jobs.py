@@ -56,7 +56,7 @@ from rbfoundry.proof.prove import judge
 from rbfoundry.recheck import Recheck
 from rbfoundry.search.tidy import shortened
 from rbfoundry.worker import offers, plans
-from rbfoundry.worker.offload import Offload, OutOfTime, Unable, setback_of
+from rbfoundry.worker.offload import Offload, OutOfTime, Refusal, Unable, setback_of
 from rbfoundry.worker.proving import RECHECK_SECONDS, Prover, is_decided, recheck_within
 from rbfoundry.worker.session import LeaseOver, Session
 
@@ -120,7 +120,7 @@ async def do(order: JobOrder, session: Session, prover: Prover, folder: Path) ->
         raise
     except Exception as error:
         setback, why = setback_of(error), str(error)[:300] or repr(error)
-        if setback == "crashed":
+        if setback == "crashed" and not isinstance(error, Refusal):
             _log.exception("a job failed", extra={"job": job.id})
         else:
             _log.warning("a job could not be finished here", extra={"job": job.id, "why": why})

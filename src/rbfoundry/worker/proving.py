@@ -13,7 +13,7 @@ from typing import Any, NoReturn
 
 from rbfoundry.catalog.records import Evidence, Placed, RecheckRecord, VerdictRecord, pack_body
 from rbfoundry.check import check
-from rbfoundry.check.local import NO_MEMORY
+from rbfoundry.check.store import NO_MEMORY
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.adversary import Faults
 from rbfoundry.core.model import Model
@@ -128,6 +128,12 @@ def evidence_of(
     if verdict.trace is not None:
         verdict = replace(verdict, trace=form.trace_to_canonical(verdict.trace))
     return Evidence(record_of(form.text, verdict, note), None)
+
+
+def _require_memory(verdict: Verdict) -> None:
+    """A machine that gives less than the check's limit allows has said nothing of the protocol."""
+    if verdict.reason is Reason.MEMORY_LIMIT and verdict.detail.endswith(NO_MEMORY):
+        raise Unable(verdict.detail)
 
 
 async def _unless_refuted(
@@ -246,8 +252,7 @@ class Prover:
 
         def locally() -> Evidence:
             verdict = search(gauge.checking)
-            if local and verdict.detail == NO_MEMORY:
-                raise Unable(NO_MEMORY)
+            _require_memory(verdict)
             if local and verdict.reason is Reason.ERROR:
                 raise ChildFailed(verdict.detail)
             return conclude(verdict)
@@ -319,6 +324,7 @@ class Prover:
             fills, pause = _Fills(reservation), RETRY_SECONDS
             while True:
                 verdict, last = await self._direct(protocol, model, reduce, max_states, reservation)
+                _require_memory(verdict)
                 if verdict.reason is Reason.CANCELLED:
                     # Being displaced by another director says nothing of the protocol. Whichever of the two
                     # no longer holds the job is told so meanwhile, or hears no coordinator and waits.

@@ -76,6 +76,24 @@ async def test_a_command_that_has_waited_for_a_second_send_is_not_fresh(tmp_path
             assert isinstance(await to_thread(next, stream), Accepted)
 
 
+async def test_nor_is_it_fresh_if_the_node_gives_it_its_expiry(tmp_path, ends):
+    reading, writing = ends
+    async with Pair(tmp_path) as pair:
+        await pair.serve("--first-start", "--expire", "PULSE=60")
+        os.write(writing, b"one\n")
+        assert await answers(pair, reading(), 1) == [Accepted]
+        os.write(writing, b"PULSE stale\nnote\n")
+        assert await answers(pair, reading(), 2) == [Refused, Accepted]
+
+
+async def test_an_iterator_s_payload_is_refused_if_the_node_gives_it_an_expiry(tmp_path):
+    async with Pair(tmp_path) as pair:
+        await pair.serve("--first-start", "--expire", "PULSE=60")
+        for payloads, first in (iter([b"PULSE", b"note"]), Refused), ([b"PULSE", b"note"], Accepted):
+            got = await to_thread(list, pair.client.send_all(payloads))
+            assert [type(answer) for answer in got] == [first, Accepted]
+
+
 def test_a_line_in_a_pipe_that_nobody_has_read_is_as_old_as_the_pipe():
     reading, writing = os.pipe()
     os.write(writing, b"pulse\n")

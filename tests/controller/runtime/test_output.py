@@ -200,10 +200,12 @@ async def test_a_full_disk_stops_the_node_and_loses_nothing_that_it_accepted(tmp
         assert got == lines[: len(got)]
 
 
-async def test_a_signal_to_a_node_that_is_exiting_leaves_it_its_exit_code(tmp_path):
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGHUP])
+async def test_a_signal_to_a_node_that_is_exiting_leaves_it_its_exit_code(tmp_path, number):
     async with Pair(tmp_path) as pair:
         node = await pair.serve("--first-start")
+        node.terminate()
         while node.poll() is None:
-            node.terminate()
+            node.send_signal(number)
             await asyncio.sleep(0.0005)
         assert node.returncode == 0
