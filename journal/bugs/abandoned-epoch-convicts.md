@@ -1,6 +1,6 @@
 # An abandoned epoch made a member call a correct one a liar
 
-Status: the blame is fixed; the recovery is open since 0.6.0
+Status: fixed, unless the member has entered the abandoned epoch
 
 Rank 3. Found by the testing of changes of epoch, on release 0.4.0.
 
@@ -15,4 +15,8 @@ it.
 `test_a_folder_with_broadcasts_of_another_line_of_epochs_is_refused` in `tests/controller/test_sealing.py` at b61f0fd.
 
 **Since 0.6.0.** Nobody is called a liar, but the member refuses every later certificate and needs an empty folder. The report demanded that it follow on its own folder.
-The first test of `tests/controller/runtime/test_retired_reports.py` is expected to fail for that.
+
+**Second fix.** A start whose files go further than its folder drops the stored certificates that they contradict, unless it has seen an epoch begin under one (`machine/discarding.py`). It takes a restart, because those certificates may have numbered keys and lanes.
+A SIGHUP is refused with that advice. Files of the same number are still refused, since either may be the discarded one.
+
+**Tests.** `tests/controller/machine/test_discarding.py`, and the first test of `tests/controller/runtime/test_retired_reports.py`, which now restarts the member.

@@ -298,7 +298,7 @@ class Decider:
                 monitor=self.status_key.public,
                 follows=key_sets(before),
             )
-            check_upgrade(before, roster.certificate)
+            check_upgrade(before, roster.certificate, new_keys)
         except UnsafeChange as error:
             raise UnsafeChange(
                 f"{error}. If controllers were only renamed, restore the names. Or move "

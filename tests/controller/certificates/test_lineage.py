@@ -1,6 +1,7 @@
 """An earlier release's folder goes on only in its own group."""
 
 import json
+import re
 from contextlib import closing, nullcontext
 from pathlib import Path
 
@@ -55,6 +56,14 @@ def test_an_upgrade_is_checked_like_any_change(names, refusal):
     first = Operator().certify(names, [f"byzantine:{len(names) // 3}"])
     with pytest.raises(UnsafeChange, match=refusal) if refusal else nullcontext():
         check_upgrade(before, first)
+
+
+@pytest.mark.parametrize(("replaced", "refusal"), [("d", None), ("cd", r"c \(with its old key\), d")])
+def test_keys_counts_a_replaced_device_as_leaving_in_an_upgrade(replaced, refusal):
+    unpack("0.5.0")
+    change = [word for name in replaced for word in ("--new-key", name)]
+    said = follow("next", "now", *change, "--bundle", "bracha.bundle", code=2 * bool(refusal))
+    assert re.search(refusal, said) if refusal else Path("next").exists()
 
 
 @pytest.mark.parametrize("first", [1, 2])

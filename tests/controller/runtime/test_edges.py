@@ -207,8 +207,6 @@ async def test_a_member_on_an_abandoned_certificate_convicts_nobody_and_rejoins_
                 await flow()
         assert any("two different epochs 2" in alarm for alarm in rig.alarms["d"])
         await rig.stop("d")
-        with pytest.raises(InputError, match="two different epochs 2"):
-            await rig.start("d")
         rig.lose_disk("d")
         await rig.start("d", resume=False)
         await rig.settle()

@@ -40,7 +40,6 @@ USEFUL = {
 AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.ImportedPiece}
 STILL_FAIL = {
     (relapses.simulate, 910000273): "not traced: a line is `missed` that is neither old, flooded nor closed",
-    (hardship.simulate, 910002292): "a pair's lone line outranks one that is confirmed several changes later",
     (relapses.simulate, 600407237): "a new member skips a removed key's confirmed, closed line unasked",
     (relapses.simulate, 600430477): "an earlier group confirms a line at a place that a later one made old",
     (relapses.simulate, 600430245): "not traced: a second delivery",
@@ -59,7 +58,6 @@ STILL_FAIL = {
     (outages.simulate, 600412732): "not traced: a needless `replayed`",
     (relapses.simulate, 600430661): "not traced: a needless `replayed`",
     (relapses.simulate, 630000457): "not traced: a member stays recovering",
-    (relapses.simulate, 630000514): "not traced: a line is not accepted",
     (relapses.simulate, 630000707): "not traced: a member stays behind",
     (simulate, 630001497): "not traced: a member stays behind",
     (simulate, 610001395): "not traced: a member stays behind",

@@ -136,7 +136,7 @@ def command(
         operator=signing_key(next_key) if next_key else None,
         follows=key_sets(last),
     )
-    check_upgrade(last, group.certificate)
+    check_upgrade(last, group.certificate, new_keys)
     check_servable(group.certificate)
     try:
         with record.adding(group.chain, discard=discard) if record else nullcontext():

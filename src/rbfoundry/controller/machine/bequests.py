@@ -178,14 +178,23 @@ class Bequests:
         is_doubted = self._is_closed(ref) and lane.state.doubted == self._context.running.id[0]
         return is_doubted and not self._handovers.is_coming(lane, ref)
 
-    def is_taking(self) -> bool:
-        """Only while that makes progress, or a removed liar could put off the closing that silences it."""
+    def leavers(self) -> list[Peer]:
+        """The removed members whose handover is under way, and makes progress.
+
+        Without progress, a removed liar could put off the closing that silences it.
+        """
         context = self._context
-        return any(
-            context.now < at + context.timing.overdue
+        return [
+            peer
             for peer, lacking in self._lacking.items()
-            for at in (peer.bequeathed_at, *(context.lane(id).progressed_at for id, _ in lacking))
-        )
+            if any(
+                context.now < at + context.timing.overdue
+                for at in (peer.bequeathed_at, *(context.lane(id).progressed_at for id, _ in lacking))
+            )
+        ]
+
+    def is_taking(self) -> bool:
+        return bool(self.leavers())
 
     def _answer(self, leaver: Link, offer: _Offer) -> None:
         if offer.answer and offer.answer.by_enough:

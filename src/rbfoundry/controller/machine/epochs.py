@@ -12,6 +12,7 @@ from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.batches import READY, ready_text
 from rbfoundry.controller.machine.bundles import Bundles
 from rbfoundry.controller.machine.context import Context, Epoch
+from rbfoundry.controller.machine.discarding import drop_discarded, first_discarded
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.outbox import Link
 from rbfoundry.controller.machine.quorums import Quorums
@@ -41,7 +42,16 @@ class _Rounds(msgspec.Struct, array_like=True):
 def stored_chain(store: Store, given: Chain) -> Chain:
     """The certificates on disk and those given. Raises `InputError` if they are not one group's."""
     stored = [Certificate.from_bytes(data) for _, data in store.scan(rows.CERTIFICATE)]
-    return Chain(stored).extended(given) if stored else given
+    try:
+        return Chain(stored).extended(given) if stored else given
+    except Conflict:
+        if not drop_discarded(store, Chain(stored), given, _last_begun(store)):
+            raise
+    return given
+
+
+def _last_begun(store: Store) -> int:
+    return max(rows.read_note(store, name, Proof, Proof()).epoch[0] for name in ("epoch", "removal"))
 
 
 class Epochs:
@@ -67,7 +77,12 @@ class Epochs:
 
     def give(self, chain: Chain, bundle: Bundle) -> None:
         """The operator's files."""
-        extended = self._context.chain.extended(chain)
+        try:
+            extended = self._context.chain.extended(chain)
+        except Conflict as conflict:
+            if first_discarded(self._context.chain, chain, self.coming.epoch[0]):
+                raise Conflict(f"{conflict}: restart this member with the later files") from None
+            raise
         self.bundles.add(bundle)
         self._given[chain.latest.number] = bundle.digest
         self._extend(extended)

@@ -39,6 +39,7 @@ STALLED = "this member lacks broadcasts that its peers have, and has not been ab
 FETCHING = "this member lacks broadcasts that its peers have, and is still fetching them"
 AWAITED = "some broadcasts are held up until it can fetch earlier ones from a member that may have them: "
 UNINHERITED = "do not close yet: confirmed broadcasts may be left only at these removed members: "
+TAKING = "this member is not up until it has fetched what these removed members are handing over: "
 HUNG = "this member's disk has not finished a write, so it can accept and deliver nothing"
 MISSED = "broadcasts were missed, because they were older than the history kept"
 FLOODED = "a key has flooded a lane with forks, so nothing more is delivered from it: replace that key"
@@ -88,6 +89,7 @@ class Watch:
         self._holdings = holdings
         self.started = False
         self.has_backlog: Callable[[], bool] = bool
+        self.leavers: Callable[[], list[Peer]] = list
         self.changed = False  # so it should look for new alarms
         self.syncing_since = math.inf
         self._since: dict[str, float] = {}  # when each condition that must last was first seen
@@ -270,6 +272,7 @@ class Watch:
         awaited = sorted({name for names in waits for name in names})
         lacking = list(self._lacking(context.timing.overdue)) if context.epoch else []
         removed = sorted(peer.name for peer in self._holdings.awaited())
+        leavers = sorted(peer.name for peer in self.leavers() if peer.bequeathed_at <= due)
         conditions = {
             OUTSIDE: faults_left < 0,
             UNCOVERED + ", ".join(uncovered): bool(uncovered),
@@ -280,6 +283,7 @@ class Watch:
             FETCHING: any(lane.fetched_at > due for lane in lacking),
             AWAITED + ", ".join(awaited): bool(awaited),
             UNINHERITED + ", ".join(removed): bool(removed),
+            TAKING + ", ".join(leavers): bool(leavers),
             HUNG: self.syncing_since <= due,
             MISSED: self._has_missed_lately(),
             FLOODED: any(lane.given_up and lane.key in context.chain.latest.index for lane in lanes),

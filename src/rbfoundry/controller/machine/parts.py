@@ -9,7 +9,7 @@
 | 5, deliver | `delivery`, `tasks`, `chains`, `marks`, `succession`, `rivals` |
 | 5, fetch or skip | `fetching`, `sources`, `skipping`, `serving` |
 | 6 and 9, prune and give up | `pruning` |
-| 7 and 11, change and ask | `epochs`, `bundles`, `leaving`, `bequests`, `wills`, `holdings` |
+| 7 and 11, change and ask | `epochs`, `discarding`, `bundles`, `leaving`, `bequests`, `wills`, `holdings` |
 | 8 and 10, hand over and close | `listing`, `handover`, `losses` |
 | 12, start | `starting`, `reader`, `positions` |
 | 13, settle | `settling`, `claims` |
@@ -133,7 +133,7 @@ class Parts:
         self.settling.is_arriving = self.origin.is_past_arriving
         self.starting.is_said_to_be_spare = self.holdings.is_said_to_be_spare
         self.imported.is_offered = self.bequests.offers_past
-        self.watch.has_backlog = self.origin.has_backlog
+        self.watch.has_backlog, self.watch.leavers = self.origin.has_backlog, self.bequests.leavers
 
     def _confirm(self, lane: Lane, stable: Ref) -> None:
         self.confirming.on_stable(lane, stable)

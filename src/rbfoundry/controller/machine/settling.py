@@ -44,6 +44,7 @@ class _Note(msgspec.Struct, frozen=True, array_like=True):
     fingerprint: str = ""
     new: bool = False  # the folder began empty, and nothing has yet shown that its key has had another
     sound: list[int] = []
+    answered: bool = False  # by a peer, while it was new
 
 
 @dataclass(slots=True)
@@ -128,6 +129,8 @@ class Settling:
             self.see(lane, ref := ref_of(context.group, header), header)
             heads.append((lane, ref))
         answer = self._answers.setdefault(link.peer.key, _Answer())
+        if self._note.new and not self._note.answered:
+            self._save(answered=True)
         answer.number, answer.known = saved.claims[0].number, saved.known
         if not link.answered:
             link.answered = True
@@ -257,8 +260,8 @@ class Settling:
 
     @property
     def looks_new(self) -> bool:
-        """Whether peers have answered, and none knows of another folder. It then sends early."""
-        return self._note.new and bool(self._answers)
+        """Whether a peer has answered any run, and none knows of another folder. It then sends early."""
+        return self._note.new and self._note.answered
 
     @property
     def awaits_only_earlier_groups(self) -> bool:
@@ -297,7 +300,9 @@ class Settling:
             showing = sum(link.peer.bit for link in context.links if self._is_ahead(link.peer.key))
             is_sure = not any(self._uninformed())
             self.informed = is_sure or is_first or (self._attested and not quorums.is_honest(showing))
-            self._keep_time()
+            self._keep_time(was_informed=False)
+        elif self._has_gone_back():  # a change may have brought members with better clocks
+            self._keep_time(was_informed=True)
         self._is_usable |= quorums.is_quorum(self._savers(running))
         if self.informed and not any(self._unsaved()):
             self.settled, self._attested = running.number, False
@@ -310,7 +315,7 @@ class Settling:
         if before != (self.informed, self._is_usable, self.number):
             context.stir_all()
 
-    def _keep_time(self) -> None:
+    def _keep_time(self, was_informed: bool) -> None:
         """Only a clock puts this run above one that no answer shows, and its own may have been set back.
 
         So it takes the time that most of its peers have reached. To follow a fast clock would put it above
@@ -320,20 +325,24 @@ class Settling:
         times = [
             (each.started, bit) for key, each in self._answers.items() if (bit := context.peers[key].bit)
         ]
-        is_honest = context.running.quorums.is_honest
-        went_back = max(self._last.number, self.outranked) > self._clock + _SKEW or is_honest(
-            sum(context.peers[key].bit for key, each in self._answers.items() if each.went_back)
-        )
+        is_honest, went_back = context.running.quorums.is_honest, self._has_gone_back()
         members = 0
         for time, bit in sorted(times, reverse=True):
             members |= bit
             spare = [0] if went_back else [each for _, each in times]
             if 2 * members.bit_count() > len(times) and all(is_honest(members & ~each) for each in spare):
                 if time > self.number + _SKEW:
-                    if self._has_lost:  # the lost folder may outrank what has been signed so far
+                    if self._has_lost and not was_informed:  # the lost folder may outrank its early batches
                         self.outranked = max(self.outranked, self.number)
                     self._claim(min(time, LATEST))
                 return
+
+    def _has_gone_back(self) -> bool:
+        """Whether this member's clock is known to have."""
+        context = self._context
+        tellers = sum(context.peers[key].bit for key, each in self._answers.items() if each.went_back)
+        is_behind = max(self._last.number, self.outranked) > self._clock + _SKEW
+        return is_behind or context.running.quorums.is_honest(tellers)
 
     def awaited(self) -> set[bytes]:
         """The keys whose answers it lacks."""

@@ -1,5 +1,6 @@
 """Reads the group files of releases 0.1.0 to 0.5.0, which had no certificates, so that a first can follow."""
 
+from collections.abc import Collection
 from hashlib import sha256
 from pathlib import Path
 
@@ -54,11 +55,16 @@ def key_sets(group: Group | EarlierGroup | None) -> tuple[str, ...]:
     return (*(each.key_set for each in group.earlier), group.key_set)[-_MOST_KEY_SETS:]
 
 
-def check_upgrade(before: Group | EarlierGroup | None, first: Certificate) -> None:
-    """Refuse an unsafe change in an upgrade. All keys are new then, so a member stays if its name does."""
+def check_upgrade(
+    before: Group | EarlierGroup | None, first: Certificate, replaced: Collection[str] = ()
+) -> None:
+    """Refuse an unsafe change in an upgrade. All keys are new then, so a member stays if its name does.
+
+    Those whose keys the operator has `replaced` may be new devices, and count as leaving, as at other times.
+    """
     if not isinstance(before, EarlierGroup):
         return
-    keys = dict(zip(first.names, first.keys, strict=True))
+    keys = {one.name: one.key for one in first.members if one.name not in replaced}
     members = tuple(
         Entry(name, keys.get(name) or sha256(name.encode()).digest(), f"localhost:{port}", None)
         for port, name in enumerate(before.names, 1)
