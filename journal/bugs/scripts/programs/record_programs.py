@@ -30,6 +30,7 @@ from rbfoundry.live import NodeClient
 parser = argparse.ArgumentParser()
 for option, default in {"n": 3, "seed": 0, "seconds": 120, "rate": 10, "disk": 0, "large": 20}.items():
     parser.add_argument(f"--{option}", type=int, default=default)
+parser.add_argument("--share", type=int, help="also the history, so that some is missed")
 parser.add_argument("--fault", default="crash:1")
 parser.add_argument("--light", default="kill,term,int,hup,pause,cut,part,all,stall")
 parser.add_argument("--heavy", default="wipe,old,rekey,replace,close,epoch")
@@ -180,7 +181,7 @@ class Piped:
                         bad("answers out of order", self.name, event, answered)
                     note(one := lines[event["line"] - 1], event)
                     self.ids[event.get("id")] = one
-                elif event.get("id") in self.ids:
+                elif "id" in event and event["id"] in self.ids:
                     note(self.ids[event["id"]], event)
         for one in lines[answered:] if node.returncode == 0 else ():
             one["refused"] = now()  # Lines that got no answer before a clean stop were not broadcast.
@@ -202,6 +203,7 @@ class Trial:
         words = f"node {name}.bundle {name}.json --keys {name}.keys --socket {name}.socket --urgent U"
         words += f" --expire P={EXPIRY} --data {g.data(name)} --listen 127.0.0.1:{g.port(name)}"
         words += " --first-start" * is_new + " --confirm" * (rng.random() < 0.5)
+        words += f" --history {O.share}" * bool(O.share)
         g.used.add(name)
         piped = self.piped[name]
         g.processes[name] = node = await asyncio.to_thread(piped.start, [rig.RBF, *words.split()])
@@ -283,7 +285,15 @@ class Trial:
             self.busy.add(name)
             g.say("*", kind, name)
             self.done[kind] += 1
-            if kind in ("wipe", "old"):
+            if len(g.members) == 1 and kind not in ("close", "epoch"):
+                kind = "resize"
+            if kind == "live":  # A backup that takes its time, of a member that runs on.
+                (copy := g.folder / "copy").mkdir()
+                for file in rng.sample(files := sorted(g.data(name).iterdir()), len(files)):
+                    with contextlib.suppress(FileNotFoundError, IsADirectoryError):
+                        shutil.copy2(file, copy)
+                    await asyncio.sleep(rng.uniform(0, 1.5))
+            if kind in ("wipe", "old", "live"):
                 await g.stop(name, rng.choice([signal.SIGKILL, signal.SIGTERM]))
                 if kind == "old":
                     shutil.copytree(g.data(name), g.folder / "copy")
@@ -293,7 +303,7 @@ class Trial:
                 self.losses[name].append(now())
                 self.unsure.add(name)
                 shutil.rmtree(g.data(name))
-                if kind == "old":
+                if kind != "wipe":
                     shutil.move(g.folder / "copy", g.data(name))
                 await self.start(name)
             else:
@@ -302,9 +312,17 @@ class Trial:
                     await g.stop(name)
                     self.losses[name].append(now())
                 members = [next(spare) if kind == "replace" and m == name else m for m in g.members]
-                await g.certify(
-                    members, None, *{"rekey": ["--new-key", name], "close": ["--close"]}.get(kind, [])
-                )
+                fault, more = None, {"rekey": ["--new-key", name], "close": ["--close"]}.get(kind, [])
+                if kind == "resize":
+                    grows = len(members) == 1 or (len(members) < O.n and rng.random() < 0.45)
+                    members = [*members, next(spare)] if grows else [m for m in members if m != name]
+                    fault = "byzantine:1" if len(members) > 3 else f"crash:{min(1, len(members) - 1)}"
+                    kind = "add" if grows else "replace"
+                try:
+                    await g.certify(members, fault, *more)
+                except rig.CannotRun as error:
+                    g.say("refused:", error)
+                    kind, members = "refused", g.members
                 await g.give_files([m for m in members if m != name or kind != "rekey"])
                 for new in set(members) - g.used:
                     self.busy.add(new)
@@ -332,7 +350,7 @@ class Trial:
         running.set()
         for name in names if O.disk else ():
             g.mount(name, O.disk)
-        await g.begin(names, O.fault)
+        await g.begin(names, O.fault, *["--share", O.share] * bool(O.share))
         strikes = [asyncio.create_task(job()) for job in (self.light, self.light, self.heavy)]
         await asyncio.sleep(O.seconds)
         running.clear()
@@ -343,10 +361,10 @@ class Trial:
         while size != (size := sum(map(len, programs.values()))):
             await asyncio.sleep(13)
         for health in [await g.health(m) for m in g.members]:
-            if not health or health["unconfirmed"] or health["warnings"]:
+            if not health or health["unconfirmed"] or any("missed" not in w for w in health["warnings"]):
                 bad("unhealthy at the end", health)
         for name in self.piped:
-            for word in ("Traceback", "is ignored until", "damaged"):
+            for word in ["Traceback", "is ignored until", *["damaged"] * ("live" not in O.heavy)]:
                 if word in g.log(name):
                     bad("log", name, word)
         (g.folder / "record").write_bytes(pickle.dumps((sends, dict(programs), self.losses)))
@@ -379,7 +397,8 @@ def check(members, losses):
             if is_exact and position >= (position := event["position"]):
                 bad("position falls", name, kind, event)
             if event["event"] == "missed":
-                bad("missed", name, kind, event)
+                if not O.share:
+                    bad("missed", name, kind, event)
                 continue
             one = sends.get(text := event["text"])
             if not one or (one["origin"], one["size"]) != (event["origin"], event["size"]):
@@ -395,6 +414,8 @@ def check(members, losses):
             if text[0] == "P" and kind == "follow" and event["event"] != "expired":  # noqa: SIM102
                 if event["at"] > event["expires"] + 0.5:
                     bad("late command", name, event)
+            if event["event"] == "expired" and event["at"] < (event["expires"] or event["at"] + 1):
+                bad("expired too soon", name, event)
             if event["event"] == "delivery" and text in delivered and is_safe(one):
                 bad("twice a delivery", name, kind, event, one)
             delivered |= {text} if event["event"] == "delivery" else set()
@@ -410,8 +431,12 @@ def check(members, losses):
             if name in members and not any(t > event["at"] - 15 for t in losses[name]):
                 owed.add(text)
     for (name, kind), events in programs.items():
-        if name in members and (lacks := owed - {event.get("text") for event in events}):
-            bad("lost", name, kind, len(lacks), sends[min(lacks)])
+        lacks, missed = owed - {event.get("text") for event in events}, Counter()
+        for event in events:
+            missed[event.get("origin")] += event.get("count", 0)
+        untold = Counter(sends[text]["origin"] for text in lacks) - missed
+        if name in members and untold.total() > missed[None]:
+            bad("lost", name, kind, untold, missed, sends[min(lacks)])
     last = {}
     for text, one in sends.items():  # One writer's broadcasts, and any two of which one was answered first.
         if text in meanings and is_safe(one):

@@ -1,0 +1,12 @@
+# A start with `--after` sets a damaged folder aside, and no run says so
+
+Status: open
+
+Rank 3. Found by the recorder of the controllers' programs, on real processes ([script](scripts/programs/refused_position_hides_damage.py)).
+
+**How it showed.** A member's `history.db` is damaged. Its next start, with the position that its program has saved, moves the files to `damaged-TIME` and exits with 2. It says only that the position is wrong,
+and that the disk may be new or an old copy. The start without a position raises no alarm either. So the operator never hears of the bad disk, nor that what was accepted and not confirmed may be lost. Without `--after` there is an alarm.
+
+**Promise.** `alarms` lists the latest things that happened, and a start that finds damage normally raises one.
+
+**Cause.** `Driver._start` raises the alarm last, from `Disk.set_aside`, which only that process knows. `_open_machine` has refused the position before, as it must on the new files. A port that is in use would do the same.
