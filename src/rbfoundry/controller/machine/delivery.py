@@ -212,6 +212,8 @@ class Deliveries:
                 self._age(lane, ref)
                 lane.walks = False
         lane.gaps.remove(last)
+        if not lane.gaps:
+            lane.traced.clear()
         lane.ancestor, lane.awaited, lane.walks = None, (), True
         lane.tasks.recall()
         self._context.levels_changed = True

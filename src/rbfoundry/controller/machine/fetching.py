@@ -22,6 +22,7 @@ from rbfoundry.controller.machine.wire import NOWHERE, Ref
 _LONGEST_PAUSE = 32  # retries
 _MOST_HISTORY = 1 << 30  # bytes before a window, unless this member's own history is longer
 _MOST_STRETCHES = 4096
+_MOST_TRACED = 4096  # headers of one lane that stay in memory
 
 
 class Stretch(NamedTuple):
@@ -239,7 +240,7 @@ class Fetching:
                 yield True
                 continue
             record = chains.record(lane, ref)
-            header = search.headers.pop(ref, record.header if record else None)
+            header = search.headers.pop(ref, record.header if record else lane.traced.get(ref))
             if chains.marks.may_have_forgotten(lane, ref) or not (
                 header or self._ask(search, ref, not stretches)
             ):
@@ -247,6 +248,8 @@ class Fetching:
             if header and not is_placed_well(header):  # it could lead to a later place
                 break
             if header:
+                if record is None and len(lane.traced) < _MOST_TRACED:
+                    lane.traced[ref] = header
                 weight = max(size - header.size, LEAST_WEIGHT)  # of the batch after it
                 filled, left, size = filled + weight, left - weight, header.size
                 if not stretches or filled >= context.share:

@@ -205,6 +205,8 @@ class Handovers(Listing):
         return not self._is_closed(ref) or named.inherited or is_honest(named.vouchers)
 
     def advance(self, lane: Lane) -> None:
+        if lane.tasks.stalled:
+            self._name_last(lane)
         if (waiting := self.named.get(lane)) is None:
             return
         context, chains = self._context, self._chains

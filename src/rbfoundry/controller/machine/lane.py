@@ -74,6 +74,7 @@ class Lane:
         self.newly_held: list[Ref] = []
         self.tasks = Tasks()
         self.gaps: list[Ref] = []  # those are fetching up to these batches, each before a window
+        self.traced: dict[Ref, Header] = {}  # of those gaps, so that peers can find what lies before a hole
         self.gap_since = 0.0
         self.ancestor: Ref | None = None  # the batch that one is fetching, if that leads to a head
         self.piled_bytes = 0  # of the later batches that have been kept since, and wait behind it

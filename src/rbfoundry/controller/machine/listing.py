@@ -135,6 +135,14 @@ class Listing:
             link.wake()
         self._count(lane, ref, _Vouch(header, 0), vouchers | self._context.running.bit)
 
+    def _name_last(self, lane: Lane) -> None:
+        """From a head beyond a hole, peers may find no way to what this member has delivered before it."""
+        ref = lane.state.last
+        if ref and ref.epoch < self._context.running.id and not self._is_closed(ref):
+            record = self._chains.record(lane, ref)
+            if record and not self._find(lane, ref):
+                self.name(lane, ref, record.header)
+
     def is_settled(self, lane: Lane, ref: Ref) -> bool:
         """Whether a head of an earlier epoch is stable in this one, and has been delivered or skipped."""
         vouch = self._find(lane, ref)

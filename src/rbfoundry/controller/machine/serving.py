@@ -159,7 +159,7 @@ class Serving:
 
     def on_fetch(self, link: Link, fetch: Fetch) -> None:
         lane = self._context.lane(fetch.lane)
-        if self._chains.record(lane, fetch.ref):
+        if self._chains.record(lane, fetch.ref) or (fetch.ref in lane.traced and not fetch.bodies):
             self._add(link, lane, fetch.ref, self._answer(self._flows[link], lane, fetch))
         else:
             link.say(Served(lane.id, fetch.ref, denial(self._context, self._chains, lane, fetch.ref)))
@@ -219,16 +219,21 @@ class Serving:
     def _answer(self, flow: _Flow, lane: Lane, fetch: Fetch) -> Iterator[Batch | Piece | Served]:
         ref: Ref | None = fetch.ref
         offset, left = fetch.offset, fetch.most
-        while ref and left > 0 and (record := self._chains.record(lane, ref)):
+        while ref and left > 0:
+            record = self._chains.record(lane, ref)
+            if (
+                header := record.header if record else None if fetch.bodies else lane.traced.get(ref)
+            ) is None:
+                break
             if fetch.bodies:
                 for piece in self._pieces(flow, lane, ref, offset):
                     if lane.own and self._context.epoch and ref.epoch == self._context.epoch.id:
                         self._note_push(lane)
                     yield piece
             else:
-                yield Batch(record.header, 0, 0, b"")
-            left -= record.weight if fetch.bodies else LEAST_WEIGHT
-            parent = record.header.parent
+                yield Batch(header, 0, 0, b"")
+            left -= record.weight if record and fetch.bodies else LEAST_WEIGHT
+            parent = header.parent
             ref, offset = parent if parent and parent.place > fetch.above else None, 0
         yield Served(
             lane.id,

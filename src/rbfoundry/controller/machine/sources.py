@@ -277,7 +277,8 @@ class Sources:
             if skipping.concede(context, lane, ref, denials):
                 lane.awaited = ()
                 return False
-            self._await(lane, ref, denials, epoch.peers)
+            may_concede = epoch.quorums.is_quorum(epoch.bit | sum(peer.bit for peer in denials))
+            self._await(lane, ref, denials, () if may_concede else epoch.peers)
         elif not is_gone:
             self._await(lane, ref, denials, context.peers.values())
         if retries:
