@@ -14,7 +14,7 @@ although a holder is in reach. In the recorded runs the versions were right. Wit
 
 **Cause.** The wait took a holder for absent whenever the old key's lane had asked in vain, which a resumed delivery does before any peer has connected. It then gave up at once.
 
-**Fix.** The wait goes on while an honest set of those that the lane awaits is [in reach](timers-order-a-names-past.md), and a batch that is on its way always gets the time to dial again. Both scripts pass. The pair's case was not traced apart from the first.
+**Fix.** The wait goes on while an honest set of those that the lane awaits is [in reach](timers-order-a-names-past.md), and a batch that is on its way always gets the time to dial again. Both scripts pass. The pair's case went with the same change, and its own cause was not traced.
 
 **Test.** `test_a_restart_while_it_catches_up_does_not_reverse_the_keys` in `tests/controller/simulation/test_first_deliveries.py`.
 

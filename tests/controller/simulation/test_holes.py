@@ -74,6 +74,11 @@ ONCE_FAILED = {
     "silent removed members were asked again at each hole": (outages, 600335059),
     "two jobs took turns in keeping a search from asking": (outages, 600316092),
     "a new member took itself for one that had lost its folder": (outages, 610000627),
+    "a silent member was asked again at each hole": (hardship, 610001138),
+    "a held batch hid its old ancestors": (relapses, 600407237),
+    "nobody named what it had delivered before a hole": (relapses, 600359283),
+    "nobody served the headers that it had traced": (hardship, 600387227),
+    "the same, at a hole with a skip before it": (outages, 600396180),
     "the holders of the old history left unread": (relapses, 960),
 }
 

@@ -169,7 +169,9 @@ class Fetching:
             record = chains.record(lane, ref) or chains.staged(lane, ref)
             if lane.given_up or (record and child and not child.follows(record)):
                 found = False
-            elif record and record.held:
+            elif (
+                record and record.held and (most is None or record.entry)
+            ):  # its old ancestors may be lacking
                 break
             elif record:
                 child, ref, filled, length = record, record.header.parent, filled + record.weight, length + 1
