@@ -5,7 +5,7 @@ Each scenario is also a test of its own. `python -m testbed.controller --mutant 
 
 import pytest
 
-from testbed.controller import lies
+from testbed.controller import fate, lies
 from testbed.controller.judge.record import Violation
 from testbed.controller.model import scenarios
 from testbed.controller.mutants import MUTANTS, planted
@@ -50,7 +50,7 @@ CAUGHT = {
         removal.test_a_liar_in_an_epoch_that_allowed_none_splits_nothing_once_it_is_allowed,
     ),
     "skip-on-a-peers-word": ("needless miss", GAP, "liar-4", "bcde"),
-    "old-is-silent": ("totality", FORK, "a", 1, 40),
+    "old-is-silent": ("order", fate.simulate, 281),
     "stop-early": ("totality", liars.test_what_one_member_alone_decided_reaches_all_across_restarts, ""),
     "prune-early": (None, liars.test_nothing_is_old_until_a_later_batch_is_stable),
     "old-heads-dropped": ("totality", TWICE, "pair", 6, 0),

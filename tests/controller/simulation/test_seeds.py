@@ -39,16 +39,12 @@ USEFUL = {
 }
 AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.ImportedPiece}
 STILL_FAIL = {
-    (relapses.simulate, 600407237): "a new member skips a removed key's confirmed, closed line unasked",
     (relapses.simulate, 600430477): "an earlier group confirms a line at a place that a later one made old",
     (relapses.simulate, 600430245): "not traced: a second delivery",
     (relapses.simulate, 600422815): "not traced: a second delivery",
     (relapses.simulate, 600431139): "not traced: a second delivery",
-    (relapses.simulate, 600359283): "a wait at a later hole holds up lines that a peer has delivered",
     (simulate, 600400434): "a lane waits for a dead member, though its origin is there",
     (outages.simulate, 600317101): "a lane waits for a dead, removed origin, and members differ",
-    (hardship.simulate, 600387227): "a removed liar's lane waits for a dead member, and members differ",
-    (hardship.simulate, 600350651): "not traced: a new member lacks a line",
     (outages.simulate, 600388767): "not traced: a member lacks old history",
     (outages.simulate, 600328556): "a removed member runs on while a lane waits for a removed liar",
     (hardship.simulate, 600395381): "a removed member runs on after a further change",
