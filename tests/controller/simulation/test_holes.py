@@ -8,6 +8,7 @@ from testbed.controller import hardship, outages, relapses
 from testbed.controller.world import World
 from tests.controller.simulation.situations import SHARE, payloads, short
 from tests.controller.simulation.test_skipping import asks_for_headers, lane_of, past_liar
+from tests.controller.simulation.test_starts import fate as verdict
 
 
 def hide_the_first(world, liar, length=6):
@@ -67,6 +68,22 @@ def test_one_members_word_ends_a_wait_only_for_what_is_beyond_the_history(histor
     assert world.got("d") == (lines[-4:] if history == 1 else [])
     world.rest()
     assert world.got("d") == (lines[-4:] if history == 1 else lines)
+
+
+def test_a_line_that_a_member_delivered_before_a_skip_is_still_confirmed():
+    world = short("three-crashes-4", keepers="a")
+    world.stop("d")
+    [line] = world.send("a", confirm=True)
+    world.stop("b")
+    world.send("a", 20)
+    world.run(5)
+    world.cut("a")
+    world.start("b")
+    world.run_until(lambda: world.missed("b"))
+    world.mend()
+    world.run(5)
+    world.rest()
+    assert verdict(world, line) == "confirmed"
 
 
 ONCE_FAILED = {
