@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 2. Found by the simulator, in outage seeds 600335059 and 600316092.
+Rank 2. Found by the simulator, in outage seeds 600335059 and 600316092, and plain seed 620001226.
 
 **How it showed.** New members took about 17 seconds for each pruned batch. In the second seed one never got past a hole.
 

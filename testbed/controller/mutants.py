@@ -168,7 +168,7 @@ UNDONE = {
     "old-history-stays-home": [first("imported:Imported.on_ask", "return")],
     "totals-are-trusted": [
         Patch(
-            "delivery:Deliveries._age",
+            "chains:Chains.window_start",
             "record.header.size < self._context.share",
             "record.header.size <= self._context.share",
         )

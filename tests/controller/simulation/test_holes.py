@@ -4,7 +4,7 @@ import pytest
 
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine import wire
-from testbed.controller import hardship, outages, relapses
+from testbed.controller import fate, hardship, outages, relapses
 from testbed.controller.world import World
 from tests.controller.simulation.situations import SHARE, payloads, short
 from tests.controller.simulation.test_skipping import asks_for_headers, lane_of, past_liar
@@ -96,6 +96,10 @@ ONCE_FAILED = {
     "nobody named what it had delivered before a hole": (relapses, 600359283),
     "nobody served the headers that it had traced": (hardship, 600387227),
     "the same, at a hole with a skip before it": (outages, 600396180),
+    "only a handover could name what it had delivered before a hole": (fate, 600408384),
+    "what it had delivered there had lost its window": (outages, 600317101),
+    "a removed liar that served only headers was asked again at each hole": (fate, 620001226),
+    "a new member lacked what lay before a hole": (hardship, 600350651),
     "the holders of the old history left unread": (relapses, 960),
 }
 

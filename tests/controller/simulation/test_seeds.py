@@ -39,14 +39,12 @@ USEFUL = {
 }
 AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.ImportedPiece}
 STILL_FAIL = {
-    (relapses.simulate, 910000273): "not traced: a line is `missed` that is neither old, flooded nor closed",
     (hardship.simulate, 910002292): "a pair's lone line outranks one that is confirmed several changes later",
     (relapses.simulate, 600430477): "an earlier group confirms a line at a place that a later one made old",
     (relapses.simulate, 600430245): "not traced: a second delivery",
     (relapses.simulate, 600422815): "not traced: a second delivery",
     (relapses.simulate, 600431139): "not traced: a second delivery",
     (simulate, 600400434): "a lane waits for a dead member, though its origin is there",
-    (outages.simulate, 600317101): "a lane waits for a dead, removed origin, and members differ",
     (outages.simulate, 600388767): "not traced: a member lacks old history",
     (outages.simulate, 600328556): "a removed member runs on while a lane waits for a removed liar",
     (hardship.simulate, 600395381): "a removed member runs on after a further change",
@@ -54,7 +52,6 @@ STILL_FAIL = {
     (relapses.simulate, 600430968): "not traced: a `missed` without a cause, after an upgrade",
     (outages.simulate, 600412732): "not traced: a needless `replayed`",
     (relapses.simulate, 600430661): "not traced: a needless `replayed`",
-    (relapses.simulate, 630000457): "not traced: a member stays recovering",
     (relapses.simulate, 630000514): "not traced: a line is not accepted",
     (relapses.simulate, 630000707): "not traced: a member stays behind",
     (simulate, 630001497): "not traced: a member stays behind",
@@ -62,7 +59,6 @@ STILL_FAIL = {
     (outages.simulate, 610000232): "not traced: a member stays behind",
     (relapses.simulate, 620001075): "not traced: a `missed` without a cause, after an upgrade",
     (relapses.simulate, 600414563): "not traced: one member lacks a line",
-    (simulate, 600408384): "not traced: one member lacks a line",
     (relapses.simulate, 910000776): "not traced: a needless `replayed`",
     (outages.simulate, 910000117): "not traced: a needless `replayed`",
 }

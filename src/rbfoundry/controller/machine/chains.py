@@ -15,7 +15,7 @@ from rbfoundry.controller.machine.batches import BATCH, FullLine, is_placed_well
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.lane import Lane, Record
 from rbfoundry.controller.machine.marks import Marks
-from rbfoundry.controller.machine.wire import Header, Malformed, Ref, pack
+from rbfoundry.controller.machine.wire import NOWHERE, Header, Malformed, Place, Ref, pack
 
 _CACHED = 96  # records of each lane
 _records = msgspec.msgpack.Decoder(Record)
@@ -127,6 +127,27 @@ class Chains:
         if state.highest and state.highest_header:
             heads.append((state.highest, state.highest_header))
         return heads
+
+    def handed_over(self, lane: Lane) -> list[tuple[Ref, Header]]:
+        """With the heads goes a joined branch that has made places old. Their windows may need those."""
+        heads, side = self.heads(lane), lane.state.side
+        if side and self.window_start(lane, side) and not self.is_head(lane, side):
+            record = self.record(lane, side)
+            heads += [(side, record.header)] if record else []
+        return heads
+
+    def window_start(self, lane: Lane, ref: Ref) -> Place | None:
+        """Of a delivered batch, unless that place is old or the window omits no ancestor."""
+        record = self.record(lane, ref)
+        if record is None or not record.entry or record.header.size < self._context.share:
+            return None
+        edge = record.header.size - self._context.share  # the window has the batches whose totals exceed it
+        while record and record.header.parent and not lane.is_old(ref):
+            if record.header.size - record.weight <= edge:
+                return ref.place
+            ref = record.jump if record.jump and record.jump_size > edge else record.header.parent
+            record = self.record(lane, ref)
+        return None
 
     # Changing.
 
@@ -244,6 +265,10 @@ class Chains:
         unstable = self._store.scan(rows.lane_key(rows.UNCONFIRMED, lane.id), limit=1)
         if self.has_passed(lane, ref) and not (unstable and rows.read_ref(unstable[0][0]) <= ref):
             self.drop_head(lane, ref)
+        state, start = lane.state, self.window_start(lane, ref)
+        if start and start > ((state.side and self.window_start(lane, state.side)) or NOWHERE):
+            state.side = ref
+            lane.changed()
 
     def save(self, lane: Lane, ref: Ref, record: Record) -> None:
         self._store.put(rows.ref_key(rows.RECORD, lane.id, ref), pack(record))

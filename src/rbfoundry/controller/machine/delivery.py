@@ -297,14 +297,6 @@ class Deliveries:
 
     def _age(self, lane: Lane, ref: Ref) -> None:
         """If the window of a stable, delivered batch omits an ancestor, all places before it are old."""
-        record = self._chains.record(lane, ref)
-        if record is None or not record.entry or record.header.size < self._context.share:
-            return
-        edge = record.header.size - self._context.share  # the window has the batches whose totals exceed it
-        while record and record.header.parent and not lane.is_old(ref):
-            if record.header.size - record.weight <= edge:
-                lane.state.old_before = ref.place
-                lane.changed()
-                return
-            ref = record.jump if record.jump and record.jump_size > edge else record.header.parent
-            record = self._chains.record(lane, ref)
+        if start := self._chains.window_start(lane, ref):
+            lane.state.old_before = start
+            lane.changed()

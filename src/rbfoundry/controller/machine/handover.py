@@ -86,7 +86,7 @@ class Handovers(Listing):
         self._doubtful, self._first = {}, {}
         for lane in self._context.lanes.values():
             lane.follow_at = -math.inf
-            for ref, header in self._chains.heads(lane):
+            for ref, header in self._chains.handed_over(lane):
                 if ref.epoch < self._context.running.id:
                     self.name(lane, ref, header)
 
@@ -229,6 +229,7 @@ class Handovers(Listing):
                 or lane.is_old(ref)
                 or chains.has_passed(lane, ref)
                 or chains.marks.may_have_forgotten(lane, ref)
+                or self._lies_before_a_hole(lane, named.want)
             ):
                 self._vouch(lane, ref, named)
             else:
@@ -247,6 +248,11 @@ class Handovers(Listing):
         if not waiting and not unread:
             del self.named[lane]
             self._doubtful.pop(lane, None)
+
+    def _lies_before_a_hole(self, lane: Lane, want: Want) -> bool:
+        """It is before a stable batch's window, so it is as good as old. Its own window may be gone."""
+        is_on_disk = self._chains.record(lane, want.ref) or self._chains.staged(lane, want.ref)
+        return bool(lane.tasks.stalled and want.tried and is_on_disk) and lane.is_in_gap(want.ref)
 
     def _unreported(self, lane: Lane) -> list[Named]:
         """Too few vouch for these batches of a closed epoch. A correct member may yet have delivered one."""

@@ -63,6 +63,7 @@ class LaneState(msgspec.Struct, array_like=True, gc=False):
         None  # the highest batch that was lacking before a window, and that window's end
     )
     stretches: list[tuple[Place, Ref]] = []  # `skipped` and `last`, as they were before its last skips
+    side: Ref | None = None  # the end of a joined branch whose window made places old
 
 
 class Lane:

@@ -24,7 +24,7 @@ class Leaving:
     def __init__(self, context: Context, chains: Chains, log: Log, holdings: Holdings, wills: Wills) -> None:
         self._context, self._log, self._holdings = context, log, holdings
         self._last = context.chain.last_with(context.keys.public)
-        heads = [(lane, *head) for lane in context.lanes.values() for head in chains.heads(lane)]
+        heads = [(lane, *head) for lane in context.lanes.values() for head in chains.handed_over(lane)]
         heads.sort(
             key=lambda each: (
                 each[1] != each[0].state.highest,

@@ -90,11 +90,14 @@ def _caught(context: Context) -> list[Peer]:
 
 
 def _is_beyond_history(context: Context, lane: Lane, size: int) -> bool:
-    """Whether the key has signed more from that total on than its equal part of this member's history."""
+    """Whether rule 6 could drop a batch at that total: the history is full, and its key over its part."""
     state, other = lane.state, context.lanes.get(lane.id ^ 1)
     since = max(context.share, state.highest_header.size - size if state.highest_header else 0)
     beside = state.fork_bytes + (other.state.kept_bytes if other else 0)
-    return min(size, MAX_BODY_BYTES) + since + beside > context.limits.history_bytes // len(context.numbered)
+    its, room = min(size, MAX_BODY_BYTES) + since + beside, context.limits.history_bytes
+    rest = [each for each in context.lanes.values() if each.key != lane.key and each.state.kept_bytes]
+    is_full = its + sum(each.state.kept_bytes for each in rest) > room
+    return is_full and its > room // (1 + len({each.key for each in rest}))
 
 
 def _is_gone_from(

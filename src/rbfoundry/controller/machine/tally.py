@@ -26,6 +26,7 @@ class Tally:
         self.unsettled: dict[Ref, float] = {}  # rule 11: what this member needs to see stable, and since when
         self.split_at = math.inf  # when it met a branch that only a handover can settle
         self.blocked_at = math.inf  # since when this member, as origin, has had no place to sign at
+        self.hidden_at = math.inf  # since when a hole has hidden its last delivery from the peers
         self.settling: set[Ref] = set()  # stable, and on their way to delivery
         self.settled_at = -math.inf  # when the highest stable slot last rose
         self.claims: dict[Peer, list[Ref]] = {}  # the peers' tips that may still matter

@@ -388,6 +388,11 @@ class Vouching:
             if link.common:
                 link.say(Probe(lane.id, ref))
 
+    def _hides_its_last(self, lane: Lane) -> bool:
+        """Only a handover can name what it has delivered before a hole, and peers may lack that."""
+        last = lane.state.last
+        return bool(lane.tasks.stalled and lane.awaited and last and last.epoch == self._context.running.id)
+
     def _watch(self, lane: Lane, tally: Tally) -> None:
         """Rule 11. A batch is not stuck while those before it become stable, or while it is being sent."""
         context, since = self._context, min(tally.split_at, tally.blocked_at)
@@ -396,10 +401,11 @@ class Vouching:
             if ref.slot >= tally.saved.stable_slots:
                 first = max(first, tally.settled_at, lane.pushed_at)
             since = min(since, first)
-        due = max(since, context.quorum_since) + context.timing.stuck
+        tally.hidden_at = min(tally.hidden_at, context.now) if self._hides_its_last(lane) else math.inf
         if lane.gap:  # stable batches wait for this member's own fetching
-            self.stuck.discard(lane)
-        elif context.now >= due:
+            since = tally.hidden_at
+        due = max(since, context.quorum_since) + context.timing.stuck
+        if context.now >= due:
             self.stuck.add(lane)
         else:
             self.stuck.discard(lane)
