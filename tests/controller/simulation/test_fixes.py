@@ -84,9 +84,7 @@ CAUGHT = {
     "a-skip-holds-up-later-verdicts": (
         verdicts.test_a_skipped_line_that_waits_for_a_liar_holds_up_no_later_one,
     ),
-    "a-skip-undoes-a-delivery": (
-        verdicts.test_a_line_that_a_member_delivered_before_it_skipped_is_not_given_up,
-    ),
+    "a-skip-undoes-a-delivery": (holes.test_a_line_that_a_member_delivered_before_a_skip_is_still_confirmed,),
     "wait-for-caught-liars": (holes.test_no_lane_waits_for_a_member_that_has_been_caught_lying,),
     "nothing-is-beyond-history": (
         holes.test_one_members_word_ends_a_wait_only_for_what_is_beyond_the_history,
@@ -168,7 +166,7 @@ REASONS = {
     "a-start-ends-for-good": '[world.shows(label, "a") for label in "abc"] == ["recovering"] * 3',
     "later-keys-are-new": "once:",
     "a-skip-holds-up-later-verdicts": 'run.world["f"].health().unconfirmed == 1',
-    "a-skip-undoes-a-delivery": "answered:",
+    "a-skip-undoes-a-delivery": 'verdict(world, line) == "confirmed"',
     "wait-for-caught-liars": '[world.got(label) for label in "abcd"] == [payloads(world, *chain)] * 4',
     "nothing-is-beyond-history": 'world.got("d") == (lines[-4:] if history == 1 else [])',
     "a-slow-holder-reverses-keys": 'world.got("a")[-len(lines) :] == lines',
