@@ -4,10 +4,11 @@ import pytest
 
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine import wire
-from testbed.controller import hardship, outages, relapses
+from testbed.controller import fate, hardship, outages, relapses
 from testbed.controller.world import World
 from tests.controller.simulation.situations import SHARE, payloads, short
 from tests.controller.simulation.test_skipping import asks_for_headers, lane_of, past_liar
+from tests.controller.simulation.test_starts import fate as verdict
 
 
 def hide_the_first(world, liar, length=6):
@@ -69,11 +70,36 @@ def test_one_members_word_ends_a_wait_only_for_what_is_beyond_the_history(histor
     assert world.got("d") == (lines[-4:] if history == 1 else lines)
 
 
+def test_a_line_that_a_member_delivered_before_a_skip_is_still_confirmed():
+    world = short("three-crashes-4", keepers="a")
+    world.stop("d")
+    [line] = world.send("a", confirm=True)
+    world.stop("b")
+    world.send("a", 20)
+    world.run(5)
+    world.cut("a")
+    world.start("b")
+    world.run_until(lambda: world.missed("b"))
+    world.mend()
+    world.run(5)
+    world.rest()
+    assert verdict(world, line) == "confirmed"
+
+
 ONCE_FAILED = {
     "a removed member's word did not count beyond the history": (hardship, 600326670),
     "silent removed members were asked again at each hole": (outages, 600335059),
     "two jobs took turns in keeping a search from asking": (outages, 600316092),
     "a new member took itself for one that had lost its folder": (outages, 610000627),
+    "a silent member was asked again at each hole": (hardship, 610001138),
+    "a held batch hid its old ancestors": (relapses, 600407237),
+    "nobody named what it had delivered before a hole": (relapses, 600359283),
+    "nobody served the headers that it had traced": (hardship, 600387227),
+    "the same, at a hole with a skip before it": (outages, 600396180),
+    "only a handover could name what it had delivered before a hole": (fate, 600408384),
+    "what it had delivered there had lost its window": (outages, 600317101),
+    "a removed liar that served only headers was asked again at each hole": (fate, 620001226),
+    "a new member lacked what lay before a hole": (hardship, 600350651),
     "the holders of the old history left unread": (relapses, 960),
 }
 
