@@ -1,6 +1,6 @@
 # A new reading task can begin past the bookmark
 
-Status: open
+Status: fixed, unless both readers run the same functions, where no fix is possible
 
 Rank 2. Found by the testing of the fixes for embedded readers (`scripts/wills/retry_begins_past_the_bookmark.py`).
 
@@ -12,4 +12,9 @@ Rank 2. Found by the testing of the fixes for embedded readers (`scripts/wills/r
 
 **What was tried.** With no lent holds, the retry gets all five. But a program with one reader makes the very same calls if it reads once in its main task, and then under `wait_for` in a loop. It would get the whole log again in every turn, and `test_tasks_that_read_in_turn_go_on_from_each_other_and_after_a_restart` fails. Release 0.6.0 served that program, and skipped in the other for good. So the change was not kept.
 
-**Test.** `test_a_reader_that_tries_again_in_a_new_task_after_another_has_read_and_ended`, expected to fail.
+**Fix.** A place is lent only to the functions that opened the borrower's loop. A new task that reads through other functions begins at that place again.
+If they are the same, as in the script, the two programs above make the same calls from the same code, and need different answers.
+
+**Cost.** While a task that has read runs on, each further function that reads in a new task gets what followed that task's place once more, as `Replayed`.
+
+**Tests.** `test_a_reader_goes_on_in_new_tasks_after_other_code_has_read_and_ended`, and `test_a_reader_that_tries_again_in_a_new_task_after_another_has_read_and_ended`, expected to fail.

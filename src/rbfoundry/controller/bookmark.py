@@ -1,10 +1,20 @@
 """The one position that a member saves for its program, which all readers without their own share."""
 
+import inspect
+import traceback
 from asyncio import Task
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from types import CodeType
 from weakref import WeakKeyDictionary
+
+Callers = tuple[CodeType, ...]
+
+
+def callers() -> Callers:
+    """The functions that have led to this call. Different ones may be another reader's."""
+    return tuple(frame.f_code for frame, _ in traceback.walk_stack(inspect.currentframe()))
 
 
 @dataclass(eq=False)
@@ -15,10 +25,11 @@ class Hold:
     by_hand: bool  # its program calls `handled`
     task: Callable[[], Task[object] | None]  # the one that began it
     loop: Callable[[], object | None]  # gone as soon as the loop is left, though Python closes it later
+    callers: Callers
     given: int = 0  # the position of its last event
     is_open: bool = True
     is_relieved: bool = False  # its task has begun another loop since its last event, which gets that too
-    is_lent: bool = False  # another task has begun here, while its own was between two loops
+    lent_to: set[Callers] = field(default_factory=set)  # tasks that began here while its own was pausing
 
     @property
     def has_ended(self) -> bool:
@@ -47,16 +58,19 @@ class Bookmark:
         self._holds: list[Hold] = []
         self._own: WeakKeyDictionary[object, list[Hold]] = WeakKeyDictionary()  # by reader
 
-    def place_of(self, reader: object) -> int | None:
+    def place_of(self, reader: object, callers: Callers) -> int | None:
         """A new reader begins at the slowest that it may stand for. None is the saved position."""
         holds = self._own.get(reader) or self._holds
         if reader not in self._own and any(each.is_vacant for each in holds):
-            holds = [each for each in holds if each.is_vacant or not each.is_lent]
+            holds = [each for each in holds if each.is_vacant or callers not in each.lent_to]
         return self._slowest(holds) if holds else None
 
     @contextmanager
     def held(self, reader: object, hold: Hold) -> Iterator[None]:
         own = self._own.setdefault(reader, [])
+        for each in self._holds:
+            if each.lent_to and not own:
+                each.lent_to.add(hold.callers)
 
         def release(hold: Hold) -> None:
             for holds in own, self._holds:
@@ -67,8 +81,8 @@ class Bookmark:
             last.is_relieved = True
             if last.has_ended:
                 release(last)
-        elif pausing := [each for each in self._holds if each.has_ended and not each.is_lent]:
-            self._furthest(pausing).is_lent = True
+        elif pausing := [each for each in self._holds if each.has_ended and not each.lent_to]:
+            self._furthest(pausing).lent_to.add(hold.callers)
         own.append(hold)
         self._holds.append(hold)
         self.move(hold.position, hold)

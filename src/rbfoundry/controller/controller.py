@@ -8,7 +8,7 @@ from contextlib import aclosing
 from functools import cached_property
 from typing import cast
 
-from rbfoundry.controller.bookmark import Bookmark, Hold
+from rbfoundry.controller.bookmark import Bookmark, Hold, callers
 from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.config import check_payload
 from rbfoundry.controller.driver import ControllerStopped, Driver, Removed, listen
@@ -130,8 +130,8 @@ class Controller(Driver):
                         yield event
                 return
             task = cast("asyncio.Task[object]", asyncio.current_task())
-            reader = self._open_reader(None, True, self._bookmark.place_of(task))
-            hold = Hold(reader.position, not confirm, weakref.ref(task), in_use)
+            reader = self._open_reader(None, True, self._bookmark.place_of(task, called_by))
+            hold = Hold(reader.position, not confirm, weakref.ref(task), in_use, called_by)
             with self._bookmark.held(task, hold):
                 async with aclosing(self._pages_of(reader, 1)) as pages:
                     async for [event] in pages:
@@ -140,7 +140,7 @@ class Controller(Driver):
                         if confirm:
                             self._move_bookmark(self._bookmark.move, event.position, hold)
 
-        in_use = weakref.ref(events := read())
+        in_use, called_by = weakref.ref(events := read()), callers()
         return events
 
     def pages(

@@ -208,6 +208,23 @@ async def test_no_reader_skips_whatever_the_others_do(tmp_path, seed):
         await asyncio.gather(*map(end, list(tasks)))
 
 
+@pytest.mark.parametrize("visits", [1, 2])
+async def test_a_reader_goes_on_in_new_tasks_after_other_code_has_read_and_ended(tmp_path, visits):
+    async with Rig(tmp_path, "eager", "ab", "crash:0") as rig:
+        rig.stop_reading("a")
+        node, commands = rig.nodes["a"], numbered(6)
+
+        async def keep_history():
+            await read_up_to(node, commands[3])
+
+        await rig.send("b", commands)
+        await read_up_to(node, commands[0])
+        for _ in range(visits):
+            await asyncio.create_task(keep_history())
+        assert await asyncio.create_task(read_up_to(node, commands[4])) == commands[:5]
+        assert await asyncio.create_task(read_up_to(node, commands[5])) == commands[4:]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the second task's successor")
 async def test_a_reader_that_tries_again_in_a_new_task_after_another_has_read_and_ended(tmp_path):
     async with Rig(tmp_path, "eager", "ab", "crash:0") as rig:
