@@ -95,7 +95,8 @@ class Driver:
                 raise InputError(f"{folder} has been used, so this is not a first start") from None
         from rbfoundry.controller.upgrade.folder import upgrade_folder  # A running member never needs it.
 
-        upgrade_folder(folder, self._keys.member, self._group.name, rehearse=self._rehearse)
+        files = self._group, self._bundle
+        upgrade_folder(folder, self._keys.member, self._group.name, rehearse=self._rehearse, files=files)
         return Disk(folder)
 
     def _rehearse(self, draft: Store) -> None:

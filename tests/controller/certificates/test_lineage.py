@@ -82,6 +82,28 @@ async def test_a_folder_of_0_4_0_refuses_another_group(sign):
     await start("next")
 
 
+BEFORE_KEY_SETS = pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
+
+
+@BEFORE_KEY_SETS
+async def test_a_folder_that_kept_only_a_digest_refuses_another_group(sign, release):
+    unpack(release)
+    sign("other", key_set="0" * 32, epoch=7)
+    sign("next")
+    with pytest.raises(InputError, match="of another group"):
+        await start("other")
+    assert format_of(Path("c/history.db")) < OLDEST_FORMAT
+    await start("next")
+
+
+@BEFORE_KEY_SETS
+async def test_such_a_folder_that_missed_an_epoch_goes_on_at_the_operators_word(sign, release):
+    unpack(release)
+    sign("next", key_set="0" * 32, epoch=7)
+    run("enrol", "c", "--keys", "next/c.keys", "--data", "c")
+    await start("next")
+
+
 @pytest.mark.parametrize(
     ("release", "changes"),
     [("0.4.0", {"key_set": ""}), ("0.5.0", {"key_set": ""}), ("0.4.0", {"key_set": "0" * 32, "epoch": 3})],

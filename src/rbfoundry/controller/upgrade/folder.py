@@ -15,12 +15,15 @@ from typing import NamedTuple
 
 import msgspec
 
+from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.disk import DATABASE, OLDEST_FORMAT, Disk, format_of
 from rbfoundry.controller.events import Missed
+from rbfoundry.controller.group import Group
 from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.log import Import
 from rbfoundry.controller.machine.origin import leave_unsent
 from rbfoundry.controller.machine.store import Store
+from rbfoundry.controller.upgrade.groups import follows_digest
 from rbfoundry.controller.upgrade.history import TAG_BYTES, Damaged, History, events_of, position_of
 from rbfoundry.controller.upgrade.rows import read_rows
 from rbfoundry.controller.upgrade.tables import read_tables
@@ -54,11 +57,13 @@ def upgrade_folder(
     resend: bool = False,
     rehearse: Rehearse | None = None,
     key: bytes = b"",
+    files: tuple[Group, Bundle] | None = None,
 ) -> Converted | None:
     """None if no earlier release wrote the folder. Raises InputError if it cannot be converted.
 
     `rehearse` is given the draft, and may refuse it. What it writes is dropped.
     `key` is the member's new one, if the operator has named it for this folder.
+    `files` are those with which it is about to start.
     """
     try:
         with locked(folder):
@@ -66,7 +71,7 @@ def upgrade_folder(
             version = format_of(path) if path.exists() else None
             if version is None or version >= OLDEST_FORMAT:
                 return None
-            return _convert(folder, member, group, resend, rehearse, key)
+            return _convert(folder, member, group, resend, rehearse, key, files)
     except InputError:
         raise
     except (OSError, sqlite3.DatabaseError, *_BAD_ROWS) as error:
@@ -84,7 +89,13 @@ def upgrade_folder(
 
 
 def _convert(
-    folder: Path, member: str, group: str | None, resend: bool, rehearse: Rehearse | None, key: bytes
+    folder: Path,
+    member: str,
+    group: str | None,
+    resend: bool,
+    rehearse: Rehearse | None,
+    key: bytes,
+    files: tuple[Group, Bundle] | None,
 ) -> Converted:
     path, draft = folder / DATABASE, folder / _DRAFT
     with closing(sqlite3.connect(path, timeout=0)) as db:
@@ -92,6 +103,8 @@ def _convert(
         history = _read(db, path)
         history = history._replace(lineage=msgspec.structs.replace(history.lineage, enrolled=key))
         _check(history, folder, member, group, resend)
+        if files:
+            _check_digest(history, folder, member, *files)
         shutil.rmtree(draft, ignore_errors=True)
         try:
             done = _write(history, draft)
@@ -132,6 +145,21 @@ def _check(history: History, folder: Path, member: str, group: str | None, resen
             f"{folder} is from rbfoundry 0.5.0 or earlier, and {len(history.unconfirmed):,} of its "
             "broadcasts are unconfirmed. Run the group with that release until they are confirmed, or send "
             f"them again: `rbfoundry enrol {member} --keys FILE --data {folder} --resend`"
+        )
+
+
+def _check_digest(history: History, folder: Path, member: str, group: Group, bundle: Bundle) -> None:
+    """A certificate that 0.6.0 signed names no earlier keys, so there is nothing to compare."""
+    epoch = history.lineage.epoch
+    if (
+        history.digest
+        and group.chain.first.follows
+        and not follows_digest(history.digest, epoch, group, bundle)
+    ):
+        raise InputError(
+            f"{folder} ran epoch {epoch} of another group, or with other members, faults or protocol: "
+            "expected files that were made with `rbfoundry keys --after` that group's last file. If they "
+            f"were, first convert the folder with `rbfoundry enrol {member} --keys FILE --data {folder}`"
         )
 
 

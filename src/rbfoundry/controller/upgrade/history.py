@@ -56,6 +56,9 @@ class History(NamedTuple):
     unconfirmed: list[tuple[bytes, bool, bytes]]  # each own payload, whether it is urgent, and its tag
     lineage: Lineage = Lineage()
     pruned: tuple[tuple[FormerLane, bytes], ...] = ()  # the highest id that is gone from each lane
+    digest: bytes = (
+        b""  # of its last group and protocol, which is all that releases before 0.4.0 kept of them
+    )
 
 
 def events_of(history: History) -> Iterator[tuple[Delivery | Replayed | Missed, bool]]:

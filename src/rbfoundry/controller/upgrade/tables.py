@@ -68,6 +68,7 @@ def read_tables(db: sqlite3.Connection, path: Path, version: int) -> History:
         unconfirmed=[(payload, False, tag) for tag, payload in sorted(map(tuple, outgoing))],
         lineage=Lineage(notes["epoch"][2] if "epoch" in notes else 0),
         pruned=tuple(((origin, False), tag) for origin, tag in pruned.items()),
+        digest=notes["epoch"][3] if "epoch" in notes else b"",
     )
 
 
