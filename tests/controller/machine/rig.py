@@ -22,13 +22,13 @@ INIT, ECHO, READY = range(3)  # the types of Bracha's protocol
 
 
 class Rig:
-    def __init__(self, names="ab", fault="crash:1", protocol="eager", share=DEFAULT_SHARE, **limits):
+    def __init__(self, names="ab", fault="crash:1", protocol="eager", share=DEFAULT_SHARE, epoch=1, **limits):
         self.operator, self.limits, self.now = Operator(share=share), Limits(**limits), 0.0
         self.machines, self.stores, self.readers, self.events = {}, {}, {}, {}
         self.links, self.lines, self.puppets, self._hashes = set(), [], set(), {}
         self._world = Surroundings(lambda: self.now, lambda: int(self.now * 1e9), Random(0).randbytes)
         self._names = []
-        self.certify(names, fault, protocol)
+        self.certify(names, fault, protocol, number=epoch)
         for name in names:
             self.start(name, first_start=True)
         self.connect(names)

@@ -167,6 +167,37 @@ def test_the_old_history_still_comes_first_if_fetching_it_is_interrupted(trouble
     assert rig.got("d").index(b"later") == len(whole)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/timers-order-a-names-past.md")
+@pytest.mark.parametrize("trouble", ["cut", "restart", "unheard"])
+def test_the_old_history_comes_first_if_its_holder_must_return_and_its_origin_lacks_it(trouble):
+    whole = [("b", payload, False) for _, payload, _ in settings(8000)]
+    rig = Rig("abc")
+    rig.start("a", converted(whole))
+    rig.connect("abc")
+    rig.run(5)
+    rig.events["c"].clear()
+    rig.start("c")
+    rig.connect("bc" if trouble == "unheard" else "ac")
+    while trouble != "unheard" and not rig.got("c"):
+        rig.now += 0.1
+        rig.step()
+    assert len(rig.got("c")) < len(whole)
+    rig.cut("a")
+    rig.start("b")
+    if trouble == "restart":
+        rig.restart("c")
+    rig.connect("bc")
+    rig["b"].attest()
+    rig["b"].broadcast(b"later")
+    rig["b"].broadcast(b"alarm", urgent=True)
+    rig.run(100)
+    if b"alarm" not in rig.got("c"):
+        pytest.fail("an alarm was held up")
+    rig.connect("abc")
+    rig.run(30)
+    assert rig.got("c").index(b"later") == len(whole) + 1
+
+
 @pytest.mark.parametrize("trouble", ["cut", "restart"])
 def test_in_a_pair_the_old_history_comes_first_however_long_its_holder_is_away(trouble):
     whole = settings(8000)

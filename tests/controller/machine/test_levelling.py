@@ -5,6 +5,7 @@ import pytest
 from rbfoundry.controller.events import Delivery, Missed, Replayed
 from rbfoundry.controller.machine.log import Import
 from rbfoundry.controller.machine.store import MemoryStore
+from rbfoundry.controller.machine.wire import MAX_COUNT, HasImported
 from tests.controller.machine.rig import Rig
 from tests.controller.machine.test_imported import converted, four, missed, replayed, settings
 
@@ -91,8 +92,76 @@ def test_what_a_member_had_pruned_and_has_fetched_again_counts_once():
     assert (len(replayed(rig, "c")), missed(rig, "c")) == (100, [])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lone holder looks like a liar")
-def test_old_history_that_too_few_hold_is_delivered_or_reported():
-    rig = four({"a": settings(3)})
+UPGRADED = 2  # the first certificate's number, after an earlier release's epoch 1
+
+
+def test_old_history_that_too_few_hold_is_reported_once():
+    rig = four({"a": settings(3)}, epoch=UPGRADED)
+    for _ in range(2):
+        rig.run(60)
+        assert [(replayed(rig, name), missed(rig, name)) for name in "bcd"] == [([], [3])] * 3
+        rig.restart("d")
+        rig.connect("abcd")
+    assert not missed(rig, "a")
+
+
+def test_what_only_one_of_two_holders_has_is_reported():
+    rig = four({"a": settings(5), "b": settings(2)}, epoch=UPGRADED)
     rig.run(60)
-    assert replayed(rig, "d") or missed(rig, "d")
+    assert (len(replayed(rig, "d")), missed(rig, "d")) == (2, [3])
+
+
+def test_the_report_outlasts_the_lone_holder():
+    rig = four({"a": settings(3)}, epoch=UPGRADED)
+    for name in "abcd":
+        rig.run(60)
+        rig.events[name].clear()
+        rig.start(name)
+        rig.connect("abcd")
+    rig.run(60)
+    assert [missed(rig, name) for name in "abcd"] == [[3]] * 4
+
+
+def test_a_start_reports_a_lone_holder_that_has_gone():
+    rig = four({"a": settings(3)}, epoch=UPGRADED)
+    rig.run(4)
+    rig.cut("a")
+    rig.restart("d")
+    rig.connect("bcd")
+    rig.run(60)
+    assert missed(rig, "d") == [3]
+
+
+def test_what_was_reported_still_comes_once_a_second_holder_is_back():
+    rig = four(dict.fromkeys("ab", settings(3)), epoch=UPGRADED)
+    rig.cut("b")
+    rig.run(60)
+    rig.connect("abcd")
+    rig.run(60)
+    assert (len(replayed(rig, "d")), missed(rig, "d")) == (3, [3])
+
+
+@pytest.mark.parametrize(("epoch", "holders"), [(1, ""), (UPGRADED, "bc")])
+def test_a_liar_causes_no_report_beside_enough_holders_or_without_an_upgrade(epoch, holders):
+    rig = four({"a": [("a", b"forged", False)] * 50, **dict.fromkeys(holders, settings(3))}, epoch=epoch)
+    rig.run(60)
+    assert not any(missed(rig, name) for name in "bcd")
+
+
+def test_a_liars_growing_claims_cause_one_report_that_a_frame_can_hold():
+    rig = four({}, epoch=UPGRADED)
+    rig.run(5)
+    rig.say("a", "c", HasImported(MAX_COUNT, MAX_COUNT))
+    for total in 1, 2, 3:
+        rig.say("a", "d", HasImported(total))
+        rig.run(15)
+    assert (missed(rig, "c"), missed(rig, "d")[:1]) == ([MAX_COUNT], [1])
+    assert len(missed(rig, "d")) <= 2  # c's word makes an honest set of the liar's
+    assert rig["b"].health().members["c"] != "liar"
+
+
+def test_the_count_is_passed_on_by_members_that_got_none_of_the_history():
+    rig = three([pruned(60, 60), None, None])
+    for name in "abc":
+        lose_folder(rig, name, 30)
+    assert [missed(rig, name) for name in "abc"] == [[60]] * 3

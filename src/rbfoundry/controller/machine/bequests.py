@@ -207,7 +207,10 @@ class Bequests:
             holders &= takers
         for head in heads:
             holders &= sum(peer.bit for peer in self._holders.setdefault(head, set()))
-        if not epoch.quorums.may_all_fail(epoch.bit | holders):
+        successor = sum(peer.bit for peer in epoch.peers if peer.name == leaver.name)
+        needs_quorum = offer.imported and epoch.quorums.has_liars  # an honest set must be left to list it
+        is_attested = not needs_quorum or epoch.quorums.is_quorum(epoch.bit | holders | successor)
+        if is_attested and not epoch.quorums.may_all_fail(epoch.bit | holders):
             return True
         if context.now >= offer.ask_at:
             offer.ask_at = context.now + context.timing.retry

@@ -3,6 +3,9 @@
 A member that has some says so on each connection. Each peer reads its list once, a page at a time, and takes
 as `replayed` each broadcast that it lacks and that an honest set has listed. It reports as `missed` any
 further ones that an honest set has had. A removed member is read only when `bequests` says so.
+
+A lone holder looks like a liar. So a folder that was not converted also reports, once, what too few say that
+they have had, unless an honest set of holders has had less.
 """
 
 import math
@@ -23,6 +26,7 @@ from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.outbox import FRAME_BYTES, Link, Peer
 from rbfoundry.controller.machine.wire import (
     MAX_ANSWER_BYTES,
+    MAX_COUNT,
     NOWHERE,
     AskImported,
     Cursor,
@@ -49,6 +53,7 @@ class _Saved(msgspec.Struct, array_like=True):
     claimed: int = 0  # the most that any member has said that it has had
     offered: int = 0  # the most that an honest set has said that it has had
     had: dict[bytes, int] = {}  # by key: its total with those that are gone, if this member lacks any of them
+    doubted: int = 0  # of those reported, for which it had the word of too few
 
 
 class _Reading:
@@ -73,20 +78,27 @@ class Imported:
         self._asking: set[Link] = set()
         self._leavers: set[Link] = set()
         self._pages: dict[Link, bytes] = {}  # the one that each is being sent
-        self._announced = log.imported_total
+        self._announced = log.imported_total, 0
         self._is_resumed = self._saved.began_empty  # so its peers must first say again what they have
         self._is_new = self._is_resumed or not context.store.scan(rows.FORMER, limit=1)
         self.is_offered: Callable[[], bool] = bool  # whether a removed member's past is about to come
         self._progressed_at = math.inf  # when it first asked, or last got a broadcast
-        self._report_at = context.now + context.timing.overdue if self._saved.read else math.inf
+        has_heard = self._saved.read or (self._may_doubt and self._saved.claimed)
+        self._report_at = context.now + context.timing.overdue if has_heard else math.inf
+
+    @property
+    def _may_doubt(self) -> bool:
+        """Only an upgraded group's first certificate has a number above 1."""
+        return self._is_new and self._context.chain.first.number > 1
 
     def _save(self) -> None:
         rows.write_note(self._context.store, "levelling", self._saved)
 
     def on_common(self, link: Link) -> None:
         self._break_off(link)
-        if self._log.imported_total:
-            link.say(self._log.imported_offer(self._lacking()))
+        self._judge_anew()
+        if (offer := self._log.imported_offer(self._lacking())).total or offer.gone:
+            link.say(offer)
 
     def on_disconnect(self, link: Link) -> None:
         self._break_off(link)
@@ -130,14 +142,15 @@ class Imported:
             self._saved.claimed = message.total
             self._save()
         self._note_gone(link.peer, message)
+        if self._may_doubt:
+            self._report_soon()
         reading = self._readings.get(link.peer)
         if reading is None or (reading.total != message.total and link not in self._asking):
             self._readings[link.peer] = _Reading(message.total)
+        is_real = self._honest_total(self._claims()) > 0
         for peer, reading in self._readings.items():
             is_unread = self._saved.read.get(peer.key) != reading.total
-            is_heard = peer.link and (
-                peer.link in self._leavers or (peer.link.common and self._honest_total())
-            )
+            is_heard = peer.link and (peer.link in self._leavers or (peer.link.common and is_real))
             if is_unread and peer.link and is_heard and peer.link not in self._asking:
                 self._asking.add(peer.link)
                 if self._is_new and self._saved.offered < self._honest_total():
@@ -149,14 +162,17 @@ class Imported:
 
     def _note_gone(self, peer: Peer, message: HasImported) -> None:
         """Level members' counts may differ, so only an id shows a lack. Release 0.1.0 kept none."""
-        context, log = self._context, self._log
+        log = self._log
         if (self._is_new and message.gone) or not all(
             log.may_have_delivered((origin, urgent), id) or log.has_earlier(origin, id)
             for origin, urgent, id in message.last_gone
         ):
             self._saved.had[peer.key] = max(message.total + message.gone, self._saved.had.get(peer.key, 0))
             self._save()
-            self._report_at = min(self._report_at, context.now + context.timing.overdue)
+            self._report_soon()
+
+    def _report_soon(self) -> None:
+        self._report_at = min(self._report_at, self._context.now + self._context.timing.overdue)
 
     def _judge_anew(self) -> None:
         """Those who have listed a broadcast may be an honest set under the next certificate."""
@@ -209,22 +225,39 @@ class Imported:
         is_moving = bool(sources) and context.now < self._progressed_at + timing.stall
         return is_moving or context.running.quorums.is_honest(sum(peer.bit for peer in sources))
 
+    def _totals(self) -> dict[bytes, int]:
+        """By key. A removed member may have stopped since its list was read."""
+        return self._saved.read | {peer.key: each.total for peer, each in self._readings.items()}
+
+    def _claims(self) -> dict[bytes, int]:
+        """The same, with those that are gone."""
+        return {key: max(total, self._saved.had.get(key, 0)) for key, total in self._totals().items()}
+
     def _honest_total(self, totals: dict[bytes, int] | None = None) -> int:
         """The most broadcasts that an honest set has had."""
         context, peers = self._context, []
-        if totals is None:  # a removed member may have stopped since its list was read
-            totals = self._saved.read | {peer.key: each.total for peer, each in self._readings.items()}
+        totals = self._totals() if totals is None else totals
         for key in sorted(totals, key=totals.__getitem__, reverse=True):
             peers.append(context.peers[key])
             if is_believed(context, peers):
                 return totals[key]
         return 0
 
+    def _unattested(self) -> int:
+        """How many more some peer says that it has had, unless an honest set of holders has had less."""
+        context, saved, log, claims = self._context, self._saved, self._log, self._claims()
+        attested = self._honest_total(claims)
+        if is_believed(context, [context.peers[key] for key, claim in claims.items() if claim <= attested]):
+            return 0
+        known = max(attested, saved.offered, log.imported_total + log.gone_total)
+        return max(known, saved.claimed, *claims.values()) - known
+
     def _lacking(self) -> int:
-        """How many more an honest set has had, of those whose lists have been read."""
+        """How many more an honest set has had, of those whose lists have been read, and those it doubts."""
         saved, log = self._saved, self._log
         had = {key: max(total, saved.had.get(key, 0) - log.gone_total) for key, total in saved.read.items()}
-        return max(self._honest_total(had) - log.imported_total, 0)
+        doubted = saved.doubted and min(saved.doubted, self._unattested())
+        return min(max(self._honest_total(had) - log.imported_total, 0) + doubted, MAX_COUNT - log.gone_total)
 
     def on_list(self, link: Link, page: ImportedList) -> None:
         if not self._expects(link):
@@ -246,7 +279,7 @@ class Imported:
             self._asking.discard(link)
             self._saved.read[link.peer.key] = reading.total
             context.levels_changed = True
-            self._report_at = min(self._report_at, context.now + context.timing.overdue)
+            self._report_soon()
         self._save()
 
     def _turn_page(self, link: Link, reading: _Reading) -> None:
@@ -295,9 +328,12 @@ class Imported:
         if context.now < (due := max(self._report_at, context.quorum_since + context.timing.overdue)):
             context.wake(due)
             return
+        self._judge_anew()
+        if self._may_doubt and not saved.doubted:
+            saved.doubted = self._unattested()
         self._report_at, lacking = math.inf, self._lacking()
-        if total != self._announced:
-            self._announced = total
+        if (total, lacking) != self._announced:
+            self._announced = total, lacking
             for link in context.common_links():
                 link.say(self._log.imported_offer(lacking))
         if (count := lacking - saved.reported) > 0:
