@@ -10,8 +10,9 @@ Rank 1. Found by the simulator (`--relapses`, seeds 23 and 536).
 
 **Fix.** If a peer has met this member and the folder does not remember it, no key known by then counts as new. What that peer shows of later certificates is doubted too, even after the origin's word, since the origin may have gone back as well. Doubting every new key was tried, and made a new member's first lines `replayed` at members that had lost nothing.
 
-**What is left.** In seed 600390554 the lost folder got the new key's broadcast through a third member, and never met that key. Seeds 600374925, 600390231 and 600367158 repeat a broadcast too, and have not been fully traced. All four are expected to fail.
-Doubting what the peer shows also makes some broadcasts `replayed` that the lost folder never had, in 5 of 1,500 seeds. That was kept, since a second `delivery` is worse. Seed 630000113 shows it. Doubting its batches of every certificate raised that to 9.
+**What is left.** In seed 600390554 the lost folder got the new key's broadcast through a third member, and never met that key. Seed 600367158 has the same cause, and both are expected to fail.
+Doubting each key that a member learns of while it counts as having lost its folder was tried, and mended neither, since that had ended by then.
+[A later fix](earlier-run-passes-for-news.md) mended seeds 600374925, 600390231 and 630000113.
 
 **Cost.** After such a restore, what a new member sent while this one was down can come as `replayed`, although the program never had it.
 

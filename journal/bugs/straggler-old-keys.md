@@ -22,3 +22,6 @@ What a stolen old key can still do is in [stolen-old-key.md](stolen-old-key.md).
 **Since 0.6.0.** Signatures rule out the forgery by liars. With the leaked key, the starting member stores the thief's undecided batch and hands it over, so every member gets the line as `replayed`.
 A member that starts with old files does the same for [a removed member](removed-member-via-straggler.md). It is a `delivery` nowhere, but the report demanded that it not come at all.
 `test_its_line_does_not_come_as_replayed_either` in `test_old_epochs.py` is expected to fail for both.
+
+**Tried.** A starting member ignored all votes until a quorum had spoken. That mended the first test, but the thief then sent the same batch as a handover once the member had entered the new epoch, and all got it again. The second test still failed.
+Rule 7 must take a removed key's handover, which may hold the last copy of a confirmed broadcast. So the patch was not kept. Closing the earlier epochs shuts both ways.

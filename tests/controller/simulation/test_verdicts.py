@@ -67,8 +67,15 @@ def test_what_a_forgotten_peer_shows_is_no_second_delivery_though_its_origin_wen
     assert relapses.simulate(seed)["replayed"]
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="journal/bugs/old-files-repeat-a-new-key.md")
-@pytest.mark.parametrize("seed", [600367158, 600374925, 600390231, 600390554])
+NEW_KEY = pytest.mark.xfail(
+    strict=True, raises=Violation, reason="journal/bugs/old-files-repeat-a-new-key.md"
+)
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [pytest.param(600367158, marks=NEW_KEY), 600374925, 600390231, pytest.param(600390554, marks=NEW_KEY)],
+)
 def test_a_line_is_no_second_delivery_though_no_peer_shows_the_lost_folder(seed):
     relapses.simulate(seed)
 
@@ -78,7 +85,6 @@ def test_a_line_that_outranks_a_later_confirmed_one_is_not_confirmed_by_a_later_
     relapses.simulate(600382569)
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="journal/bugs/old-files-repeat-a-new-key.md")
 def test_a_line_that_a_forgotten_peer_shows_is_not_replayed_if_the_lost_folder_never_had_it():
     relapses.simulate(630000113)
 

@@ -7,7 +7,15 @@ from rbfoundry.controller.machine.outbox import Link
 from rbfoundry.controller.machine.wire import Hello, Message, Status
 
 _PIECES = wire.Batch, wire.Piece
-_TO_THE_REMOVED = wire.Fetch, wire.Cancel, wire.Ping, wire.Received, wire.Certified, wire.FetchBundle
+_TO_THE_REMOVED = (
+    wire.Fetch,
+    wire.Cancel,
+    wire.Ping,
+    wire.Received,
+    wire.Certified,
+    wire.FetchBundle,
+    wire.CaughtUp,
+)
 _FROM_THE_REMOVED = (
     wire.Batch,
     wire.Served,

@@ -12,7 +12,7 @@ import msgspec
 
 from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.store import Store
-from rbfoundry.controller.machine.wire import Place, pack
+from rbfoundry.controller.machine.wire import NOWHERE, Header, Place, pack
 
 _LEAST_JUMP, _JUMP_BITS = 1 << 32, 36  # 100,000 starts stay below 2 ** 53, which any JSON reader holds
 _RESERVE = 1 << 24  # events that a run has room for
@@ -20,16 +20,25 @@ _MOST_RUNS = 32
 
 
 class Word(msgspec.Struct, frozen=True, array_like=True):
-    """What an origin has said of a lane. A batch is new if one of these runs signed it, or it lies later."""
+    """What an origin has said of a lane. A batch is new if one of these runs signed it, or it comes later.
+
+    An origin that has lost its folder knows only its confirmed past. So an earlier run's batch is not new.
+    """
 
     runs: tuple[int, ...] = ()
     past: Place | None = None  # where the lane ended when one of them first knew
+    knower: int = 0  # that run
+    shown: Place = NOWHERE  # by a peer that may know more of the past
 
     def then(self, later: "Word") -> "Word":
-        return Word(tuple(dict.fromkeys(self.runs + later.runs))[-_MOST_RUNS:], self.past or later.past)
+        first = self if self.past else later
+        runs = tuple(dict.fromkeys(self.runs + later.runs))[-_MOST_RUNS:]
+        return Word(runs, first.past, first.knower, max(self.shown, later.shown))
 
-    def shows_new(self, run: int, place: Place) -> bool:
-        return run in self.runs or (self.past is not None and place > self.past)
+    def shows_new(self, header: Header, place: Place) -> bool:
+        """Only an informed run's number tells its age. Until then, a clock that went back can lower it."""
+        is_later = self.past is not None and place > max(self.past, self.shown)
+        return header.run in self.runs or (is_later and not (header.informed and header.run < self.knower))
 
 
 class Doubt(msgspec.Struct, array_like=True):
@@ -39,12 +48,12 @@ class Doubt(msgspec.Struct, array_like=True):
     lanes: bool = False  # and every batch at or before its lane's bound, or in a lane that has none
     bounds: dict[int, Place] = {}
     keys: int | None = None  # how many it knew of when all had bounds. A lost folder may have known more
-    unsure: dict[int, Word] = {}  # the lanes whose origins did not know their past when they gave the bound
+    words: dict[int, Word] = {}  # of the origins that gave those bounds
 
     @property
     def is_open(self) -> bool:
         """Whether an origin has yet to say something."""
-        return self.lanes and (self.keys is None or any(each.past is None for each in self.unsure.values()))
+        return self.lanes and (self.keys is None or any(each.past is None for each in self.words.values()))
 
 
 class Run(msgspec.Struct, array_like=True, weakref=True):

@@ -45,7 +45,6 @@ class Readers:
         self._covered = 0  # every reader has positions for more than so many events
         self._seen: dict[int, Place] = {}
         self._words: dict[int, Word] = {}
-        self._unsure: set[int] = set()  # the lanes whose origins first spoke before they knew their past
         self._told: set[int] = set()  # the lanes whose origins spoke before the other peers had
         self._handled = self._saved_handled = rows.read_note(context.store, "handled", int, 0)
         self._doubting = rows.read_note(context.store, "doubting", list[int], [])  # series that lacked bounds
@@ -89,7 +88,8 @@ class Readers:
         run = self.positions.cover(run, self.log.last)
         doubt = run.doubt
         if doubt.lanes and not self.bounds.keys() <= doubt.bounds.keys():
-            doubt.unsure |= dict.fromkeys(self._unsure & self.bounds.keys() - doubt.bounds.keys(), Word())
+            spoken = self._words.keys() & self.bounds.keys() - doubt.bounds.keys()
+            doubt.words |= dict.fromkeys(spoken, Word())
             doubt.bounds = self.bounds | doubt.bounds
             numbers = (context.numbered.index(key) for key in context.chain.latest.keys)
             if doubt.keys is None and all(
@@ -97,11 +97,9 @@ class Readers:
             ):
                 doubt.keys = len(context.numbered)
             self.positions.save(run)
-        unsure = {
-            id: word.then(self._words.get(id, Word())) for id, word in doubt.unsure.items() if not word.past
-        }
-        if doubt.unsure | unsure != doubt.unsure:
-            doubt.unsure |= unsure
+        words = {id: word.then(self._words.get(id, Word())) for id, word in doubt.words.items()}
+        if doubt.words != words:
+            doubt.words = words
             self.positions.save(run)
         if doubt.is_open and run.end not in self._doubting:
             self._doubting = [*self._doubting, run.end][-_MOST_DOUBTING:]
@@ -116,12 +114,8 @@ class Readers:
     def doubt_up_to(self, lane: int, ref: Ref) -> None:
         """Such a peer shows this batch, which an origin that went back with this member has forgotten."""
         self.see(lane, ref)
-        if lane in self.bounds:
-            self.bounds[lane] = max(self.bounds[lane], ref.place)
-        for run in (self.positions.last_of(reader.tail) for reader in self._readers):
-            if run.doubt.bounds.get(lane, ref.place) < ref.place:
-                run.doubt.bounds[lane] = ref.place
-                self.positions.save(run)
+        if lane >> 1 != self.context.number:
+            self._note(lane, Word(shown=ref.place))
 
     def is_settled(self, lane: int) -> bool:
         return lane in self.bounds
@@ -144,12 +138,13 @@ class Readers:
         if not self.is_settled(id) and id not in self._told:
             self._seen[id] = max(self.seen(id), message.place)
             self._told.add(id)
-            if not message.informed:
-                self._unsure.add(id)
-        if (word := self._words.get(id, Word())).past is None:
-            self._words[id] = word.then(Word((message.run,), message.place if message.informed else None))
-            if self.context.heard:
-                self.on_heard()
+        self._note(id, Word((message.run,), message.place if message.informed else None, message.run))
+
+    def _note(self, id: int, news: Word) -> None:
+        word = self._words.get(id, Word())
+        self._words[id] = word.then(news)
+        if self.context.heard and self._words[id] != word:
+            self.on_heard()
 
     def on_heard(self) -> None:
         for id in sorted(self._told):
@@ -318,6 +313,6 @@ class Reader:
         if is_new_key and not self._blind:
             return False
         bound = doubt.bounds.get(entry.lane)
-        if (word := doubt.unsure.get(entry.lane)) and not word.shows_new(header.run, entry.ref.place):
+        if (word := doubt.words.get(entry.lane)) and not word.shows_new(header, entry.ref.place):
             return True
         return bound is None or entry.stray or entry.ref.place <= bound

@@ -116,7 +116,9 @@ class Starting:
             if is_new or wanted:
                 self._chains.check_header(lane, ref, header)
                 readers.see(lane.id, ref)
-            if is_forgotten and context.epoch and ref.certificate > context.epoch.id[0]:
+            if context.epoch and (
+                context.suspect or (is_forgotten and ref.certificate > context.epoch.id[0])
+            ):
                 self._chains.check_header(lane, ref, header)
                 readers.doubt_up_to(lane.id, ref)
             if lane.own:

@@ -1,0 +1,27 @@
+"""A broadcast is no `delivery` twice and not needlessly `replayed`, and old history is kept or reported."""
+
+import pytest
+
+from testbed.controller import hardship, outages, relapses
+
+ONCE_FAILED = {
+    "an earlier run's batch lay past the word of an origin that had gone back": (relapses, 600430245),
+    "the same, beside an old group that answered in full": (relapses, 600431139),
+    "a peer showed a later epoch's batch just after a liar's word": (relapses, 600422815),
+    "a forgotten peer showed a batch that was signed after the origin's word": (relapses, 910000776),
+    "the same, after a restart with a position": (hardship, 700002131),
+    "an earlier run's batch came from a third member while its origin was dead": (relapses, 700027058),
+    "a member that was leaving dropped a word that its successor needed": (outages, 600412732),
+    "a list of old history was judged under the next model before it was read again": (relapses, 710000396),
+    "a holder of old history left a network with just an honest set of holders": (outages, 600388767),
+}
+
+
+@pytest.mark.parametrize("fault", ONCE_FAILED)
+def test_a_seed_that_once_failed(fault):
+    mode, seed = ONCE_FAILED[fault]
+    assert mode.simulate(seed)["delivery"]
+
+
+def test_a_later_runs_batch_is_new_though_its_clock_went_back_before_it_was_informed():
+    assert outages.simulate(770000503)["delivery"]
