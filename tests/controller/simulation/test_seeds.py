@@ -39,29 +39,19 @@ USEFUL = {
 }
 AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.ImportedPiece}
 STILL_FAIL = {
-    (relapses.simulate, 910000273): "not traced: a line is `missed` that is neither old, flooded nor closed",
-    (hardship.simulate, 910002292): "a pair's lone line outranks one that is confirmed several changes later",
-    (relapses.simulate, 600407237): "a new member skips a removed key's confirmed, closed line unasked",
     (relapses.simulate, 600430477): "an earlier group confirms a line at a place that a later one made old",
-    (relapses.simulate, 600359283): "a wait at a later hole holds up lines that a peer has delivered",
     (simulate, 600400434): "a lane waits for a dead member, though its origin is there",
-    (outages.simulate, 600317101): "a lane waits for a dead, removed origin, and members differ",
-    (hardship.simulate, 600387227): "a removed liar's lane waits for a dead member, and members differ",
-    (hardship.simulate, 600350651): "not traced: a new member lacks a line",
     (outages.simulate, 600328556): "a removed member runs on while a lane waits for a removed liar",
     (hardship.simulate, 600395381): "a removed member runs on after a further change",
     (hardship.simulate, 600370898): "not traced: a line stays unconfirmed",
     (relapses.simulate, 600430968): "not traced: a `missed` without a cause, after an upgrade",
     (relapses.simulate, 600430661): "not traced: a needless `replayed`",
-    (relapses.simulate, 630000457): "not traced: a member stays recovering",
-    (relapses.simulate, 630000514): "not traced: a line is not accepted",
     (relapses.simulate, 630000707): "not traced: a member stays behind",
     (simulate, 630001497): "not traced: a member stays behind",
     (simulate, 610001395): "not traced: a member stays behind",
     (outages.simulate, 610000232): "not traced: a member stays behind",
     (relapses.simulate, 620001075): "not traced: a `missed` without a cause, after an upgrade",
     (relapses.simulate, 600414563): "not traced: one member lacks a line",
-    (simulate, 600408384): "not traced: one member lacks a line",
     (outages.simulate, 910000117): "not traced: a needless `replayed`",
 }
 

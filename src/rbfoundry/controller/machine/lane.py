@@ -63,6 +63,7 @@ class LaneState(msgspec.Struct, array_like=True, gc=False):
         None  # the highest batch that was lacking before a window, and that window's end
     )
     stretches: list[tuple[Place, Ref]] = []  # `skipped` and `last`, as they were before its last skips
+    side: Ref | None = None  # the end of a joined branch whose window made places old
 
 
 class Lane:
@@ -74,6 +75,7 @@ class Lane:
         self.newly_held: list[Ref] = []
         self.tasks = Tasks()
         self.gaps: list[Ref] = []  # those are fetching up to these batches, each before a window
+        self.traced: dict[Ref, Header] = {}  # of those gaps, so that peers can find what lies before a hole
         self.gap_since = 0.0
         self.ancestor: Ref | None = None  # the batch that one is fetching, if that leads to a head
         self.piled_bytes = 0  # of the later batches that have been kept since, and wait behind it
