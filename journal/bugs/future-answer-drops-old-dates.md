@@ -1,6 +1,6 @@
 # An answer about planned controllers drops ones that were installed long ago
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the testing of upgrades and inventories (`scripts/upgrades/future_answer_drops_old_dates.py`, with 0.6.0 as `RBF_OLD` or without). It is new since 0.6.0.
 
@@ -13,3 +13,7 @@ A first reading by today's release loses the same row, since the question shows 
 
 **Cause.** `cells.when` now returns None for a start that may be unset, or may have its year first. `statuses._status` makes every such start `ahead`, so it falls under the column's one `future` key.
 An unsure end date is asked about by its own value instead. In both releases `1900-01-01` and `30/06/68` fall under that key too.
+
+**Fix.** `skip` under `future` drops only dates that are surely ahead, and each unsure one is then asked about by its value. `count` still settles them all, which spares a file of `dd-mm-yy` dates hundreds of questions.
+
+**Test.** `tests/fleet/test_spans_and_dates.py`. The script needs `RBF_OLD`, since the first rollout now waits for that question.

@@ -1,6 +1,6 @@
 # Merged cells that are saved as CSV still lose liars, limits and retirements
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the testing of inventories (`scripts/upgrades/merged_cells_lost_in_csv.py`).
 
@@ -16,3 +16,8 @@ Rank 1. Found by the testing of inventories (`scripts/upgrades/merged_cells_lost
 
 **Cause.** `Values._merged` asks only if `table.is_merged`, which `rows._Shape` sets only where rows of controllers leave the group blank. A table with one row for each group never has it, even beside a merged region.
 `statuses._status` takes a blank end date as `silent`, also below a date on a group's first row in a table that is merged. A blank under "Status" is asked about there.
+
+**Fix.** A blank requirement below a value is a question if the file has merged regions, or if the column says "none" in another way. A blank below an end date on a merged group's first row is a question for that group.
+A CSV file with neither sign has the same bytes as one whose blanks mean "none", and is read as that.
+
+**Test.** `tests/fleet/test_spans_and_dates.py`.

@@ -20,6 +20,7 @@ def test_a_row_of_another_width(tmp_path, row):
     assert [bool(group.problem) for group in found.groups] == [False, True]
     answers = dict.fromkeys(keys(found), "read")
     assert sizes(read(tmp_path, text, answers=answers)) == {"Harbour": 7, "North": 16}
+    answers["blank", "Max liars"] = "none"
     text += "Moor,7,90,2\nWeir,7,90,3,0"
     assert keys(read(tmp_path, text, answers=answers)) == [("fields", "Moor | 7 | 90 | 2")]
 

@@ -9,11 +9,12 @@ from itertools import pairwise, zip_longest
 from statistics import median_low
 from typing import Literal, NamedTuple
 
+from rbfoundry.fleet.cells import CROSSES
 from rbfoundry.fleet.claims import Claims
 from rbfoundry.fleet.grid import Row, Sheet, fold, letter, quoted, tidy
 from rbfoundry.fleet.kinds import Both
 from rbfoundry.fleet.questions import Interview, Key
-from rbfoundry.fleet.shapes import IN_SERVICE, NOT_IN_SERVICE, unnumbered
+from rbfoundry.fleet.shapes import IN_SERVICE, NOT_IN_SERVICE, PLACEHOLDER, unnumbered
 from rbfoundry.fleet.titles import IDENTIFIERS, PLACES, title_words
 
 OUT = "row not in service"
@@ -68,6 +69,35 @@ class Table:
         index = bisect_left(self._filled[column], entry.row.number, key=lambda one: one.row.number)
         return self._filled[column][index - 1] if index else None
 
+    def may_span(self, entry: "Entry", column: int) -> "Entry | None":
+        """The entry above whose cell may have been merged over this one's, if the file gives a sign of it.
+
+        Other merged cells are a sign, and so is a column that has another way than a blank to say "none".
+        """
+        above = self.filled_above(entry, column) if self.sheet.separator is not None else None
+        if not above or self.is_merged:
+            return above
+        has_sign = self._has_merged_places or column in self._columns_that_say_none
+        return above if has_sign and not _says_none(above.row.cell(column)) else None
+
+    @cached_property
+    def _has_merged_places(self) -> bool:
+        """Whether a column of places names each once, from its first row on, with blanks below."""
+        for column in (*self.places, *self.roles.get("region", ())):
+            cells = [entry.row.cell(column) for entry in self.entries]
+            if (
+                cells[0]
+                and not all(cells)
+                and all(one != other for one, other in pairwise(filter(None, cells)))
+            ):
+                return True
+        return False
+
+    @cached_property
+    def _columns_that_say_none(self) -> set[int]:
+        columns = (one for its in self.roles.values() for one in its if one < len(self.columns))
+        return {one for one in columns if any(map(_says_none, set(self.columns[one]) - {""}))}
+
     def has_header_between(self, above: "Entry", below: "Entry") -> bool:
         return bisect_left(self.repeats, above.row.number) < bisect_left(self.repeats, below.row.number)
 
@@ -101,6 +131,10 @@ class Table:
     def naming(self) -> int:
         """The column that says what a row is."""
         return (self.roles.get("controller") or self.roles["group"])[0]
+
+
+def _says_none(cell: str) -> bool:
+    return fold(cell) in CROSSES or bool(PLACEHOLDER.fullmatch(fold(cell)))
 
 
 @dataclass(eq=False, slots=True)

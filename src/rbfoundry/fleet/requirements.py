@@ -73,8 +73,8 @@ class Values:
         """A CSV file has a merged cell's value in its first row only, and it may have spanned groups."""
         first = self._entries[0]
         table = first.table
-        for column in table.roles.get(role, ()) if table.is_merged and role not in ("size", "count") else ():
-            if above := table.filled_above(first, column):
+        for column in table.roles.get(role, ()) if role not in ("size", "count") else ():
+            if above := table.may_span(first, column):
                 text = f"The column {quoted(table.title(column))} is blank below another group's value."
                 key, place = ("blank", table.title(column)), first.place(column)
                 if not (answer := self._reading.ask(key, place, text, _BLANK, [first.group])):

@@ -46,6 +46,9 @@ def read_statuses(table: Table, groups: set[str], reading: Reading) -> None:
             columns.remove(column)
     for entry in table.entries if columns else ():
         said = {one: status_of(entry.row.cell(one), one, entry.fate == "group row") for one in columns}
+        for column in columns if table.is_merged else ():
+            if said[column] == "silent" and status_of(_spanning(entry, column), column, False) == "out":
+                said[column] = "spanned"
         entry.is_active = "in" in said.values()
         for column, status in said.items():
             if status not in ("in", "silent"):
@@ -54,11 +57,20 @@ def read_statuses(table: Table, groups: set[str], reading: Reading) -> None:
                     break
 
 
+def _spanning(entry: Entry, column: int) -> str:
+    """The cell of its group's first controller, if only blanks stand below that as far as this entry."""
+    table, group = entry.table, entry.table.roles["group"][0]
+    above = None if entry.row.cell(column) or entry.row.cell(group) else table.filled_above(entry, column)
+    is_first = above and above.group == entry.group and above["group"] and above["controller"]
+    return above.row.cell(column) if above and is_first else ""
+
+
 def _ask_status(
     entry: Entry, column: int, status: str, said: set[str], groups: set[str], reading: Reading
 ) -> None:
     title, cell = entry.table.title(column), entry.row.cell(column)
     is_heading = entry.fate == "group row" and "controller" in entry.table.roles
+    skips_planned = fold(reading.interview.known("future", title) or "") == "skip"
     if status == "out" and "in" not in said:
         text = f"The column {quoted(title)} marks rows as not in service, as with {quoted(cell)}."
         text += " The answer holds for every status that is known to mean that."
@@ -66,7 +78,15 @@ def _ask_status(
     elif status == "blank" and not (said & {"in", "out"} or is_heading):
         text = f"The column {quoted(title)} is blank in some rows, which may not be in service."
         reading.count_or_skip(("blank", title), [entry], column, text, "blank")
-    elif status == "ahead" and "out" not in said:
+    elif status == "spanned" and not said & {"in", "out"}:
+        text = f"The column {quoted(title)} ends the first row of {quoted(entry.name)}, and may have been "
+        text += "merged over its other rows."
+        reading.count_or_skip(("blank", title, entry.name), [entry], column, text, "")
+    elif status == "unsure" and "out" not in said and skips_planned:
+        # That answer is about planned controllers, and this one may have been in service for years.
+        text = f"The column {quoted(title)} holds {quoted(cell)}, which may be past, unset or still to come."
+        reading.count_or_skip(("value", title, cell), [entry], column, text, "")
+    elif status in ("ahead", "unsure") and "out" not in said:
         text = f"The column {quoted(title)} has dates that may be still to come, such as {quoted(cell)}."
         reading.count_or_skip(("future", title), [entry], column, text, "")
     elif status in ("out", "unknown"):
@@ -78,7 +98,7 @@ def _ask_status(
 
 
 def _status(text: str, sort: str) -> str:
-    """One of in, out, silent (nothing against it), blank, ahead and unknown."""
+    """One of in, out, silent (nothing against it), blank, ahead, unsure and unknown."""
     is_end = sort == "until"
     if PLACEHOLDER.fullmatch(text):
         return "silent" if is_end else "blank"
@@ -91,7 +111,7 @@ def _status(text: str, sort: str) -> str:
     if re.fullmatch(cells.DATE, text):
         when = cells.when(text, date.today(), is_end)
         if not is_end:
-            return "silent" if when == "past" else "ahead"
+            return "silent" if when == "past" else when or "unsure"
         if when:
             return "out" if when == "past" else "silent"
     return "unknown"

@@ -1,0 +1,42 @@
+"""What a CSV file may have lost of a merged cell is asked about, and so is a date that may be long past."""
+
+import pytest
+
+from tests.fleet.inventories import keys, lines, read, sizes
+
+LIARS = "Region,Group,Size,Max crashes,Max liars,Budget"
+
+
+@pytest.mark.parametrize("unsure", ["31-05-15", "1999-12-31", "1970-01-01", "0000-00-00"])
+def test_skipping_planned_controllers_drops_none_whose_date_is_unsure(tmp_path, unsure):
+    dates = "2999-06-01", *["2015-03-12"] * 3, unsure
+    rows = (f"North,RTU-{at},1 crash,40,{one}" for at, one in enumerate(dates))
+    text = lines("Group,Controller,Failure kind,Budget,Install date", *rows)
+    future, value = ("future", "Install date"), ("value", "Install date", unsure)
+    assert keys(read(tmp_path, text, answers={future: "skip"})) == [value]
+    assert sizes(read(tmp_path, text, answers={future: "skip", value: "count"})) == {"North": 4}
+    assert sizes(read(tmp_path, text, answers={future: "count"})) == {"North": 5}
+
+
+@pytest.mark.parametrize(("region", "none"), [("", ""), ("North", "0"), ("North", "-")])
+def test_liars_that_may_have_been_merged_over_two_groups(tmp_path, region, none):
+    rows = "North,Harbour,10,1,2,200", f"{region},Quarry,10,3,,200", f"South,Moor,7,3,{none},100"
+    key = "blank", "Max liars"
+    assert keys(read(tmp_path, lines(LIARS, *rows), both="separately")) == [key]
+    groups = read(tmp_path, lines(LIARS, *rows), both="separately", answers={key: "above"}).groups
+    assert groups[1].faults == ("byzantine:2", "crash:3")
+
+
+def test_a_blank_means_none_where_nothing_shows_a_merged_cell(tmp_path):
+    rows = "North,Harbour,10,,2,200", "North,Quarry,10,3,,200", "South,Moor,7,3,,100"
+    assert not keys(read(tmp_path, lines(LIARS, *rows)))
+
+
+def test_an_end_date_that_may_have_been_merged_over_its_group(tmp_path):
+    rows = ["Harbour,RTU-1,1 crash,40,", *(f",RTU-{at},,," for at in range(2, 6))]
+    rows += "Quarry,RTU-6,1 crash,40,2024-03-15", *(f",RTU-{at},,," for at in range(7, 11))
+    text = lines("Group,Controller,Failure kind,Budget,Decommissioned", *rows)
+    key = "blank", "Decommissioned", "Quarry"
+    assert keys(read(tmp_path, text, inactive="skip")) == [key]
+    assert sizes(read(tmp_path, text, inactive="skip", answers={key: "skip"})) == {"Harbour": 5}
+    assert sizes(read(tmp_path, text, inactive="skip", answers={key: "count"})) == {"Harbour": 5, "Quarry": 4}
