@@ -1,6 +1,6 @@
 # A controller that is entered again keeps the last run's readers and waits
 
-Status: open
+Status: fixed
 
 Rank 2. Found by the testing of the controllers' programs, with an embedded member and two real peers ([script](scripts/programs/reopened_controller_keeps_old_calls.py)).
 
@@ -15,3 +15,7 @@ With a new object for each run, the old reader ends and `confirmed` returns.
 **Promise.** Every accepted broadcast reaches every correct member's program. `confirmed(id)` "works across restarts".
 
 **Cause.** `Controller._pages_of` tests `_readable`, which is true again, and goes on with the `Reader` of the last machine and its closed store. `Driver._release_callers` sets the events in `_unconfirmed` but leaves them there, so the next wait ends at once with no verdict.
+
+**Fix.** Each entry makes its own events and locks. A reader, `ended` and `reconfigure` belong to the run in which they began, and end as that run did. Entering a running controller is refused.
+
+**Tests.** `tests/controller/runtime/test_entering_again.py`.

@@ -25,7 +25,7 @@ class Hold:
     by_hand: bool  # its program calls `handled`
     task: Callable[[], Task[object] | None]  # the one that began it
     loop: Callable[[], object | None]  # gone as soon as the loop is left, though Python closes it later
-    callers: Callers
+    callers: Callers = ()
     given: int = 0  # the position of its last event
     is_open: bool = True
     is_relieved: bool = False  # its task has begun another loop since its last event, which gets that too

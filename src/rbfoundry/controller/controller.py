@@ -11,7 +11,7 @@ from typing import cast
 from rbfoundry.controller.bookmark import Bookmark, Hold, callers
 from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.config import check_payload
-from rbfoundry.controller.driver import ControllerStopped, Driver, Removed, listen
+from rbfoundry.controller.driver import ControllerStopped, Driver, Outcome, Removed, listen
 from rbfoundry.controller.events import Event, Health, NotConfirmed
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.controller.machine.reader import Reader
@@ -133,7 +133,7 @@ class Controller(Driver):
             reader = self._open_reader(None, True, self._bookmark.place_of(task, called_by))
             hold = Hold(reader.position, not confirm, weakref.ref(task), in_use, called_by)
             with self._bookmark.held(task, hold):
-                async with aclosing(self._pages_of(reader, 1)) as pages:
+                async with aclosing(self._pages_of(reader, 1, self._outcome)) as pages:
                     async for [event] in pages:
                         hold.is_relieved, hold.given = False, event.position
                         yield event
@@ -147,7 +147,7 @@ class Controller(Driver):
         self, after: int | None, *, bookmarked: bool, size: int = _EVENTS_AT_ONCE
     ) -> AsyncGenerator[list[Event], None]:
         """The log, many events at a time. With neither `after` nor `bookmarked` it begins at the oldest."""
-        return self._pages_of(self._open_reader(after, bookmarked), size)
+        return self._pages_of(self._open_reader(after, bookmarked), size, self._outcome)
 
     def _open_reader(self, after: int | None, bookmarked: bool, bookmark: int | None = None) -> Reader:
         if not self._readable:
@@ -157,11 +157,13 @@ class Controller(Driver):
         self.wake()
         return reader
 
-    async def _pages_of(self, reader: Reader, size: int) -> AsyncGenerator[list[Event], None]:
+    async def _pages_of(
+        self, reader: Reader, size: int, outcome: Outcome
+    ) -> AsyncGenerator[list[Event], None]:
         was_idle = False
         while True:
             await self._reading_time.wait(was_idle=was_idle)
-            if not self._readable:
+            if not self._readable or outcome is not self._outcome:
                 break
             try:
                 events = reader.read(size)
@@ -176,8 +178,8 @@ class Controller(Driver):
             else:
                 self._news.clear()
                 await self._news.wait()
-        if self._failure is not None:
-            raise self._stopped()
+        if outcome.failure:
+            raise outcome.failure
 
     @cached_property
     def _reading_time(self) -> ReadingTime:
@@ -216,19 +218,20 @@ class Controller(Driver):
             self.machine.reconfigure(group.chain, bundle)
         self.links.addresses = group
         self.wake()
-        saved = self._syncs + self._syncing + self._store.changed
-        while self._syncs < saved:
+        saved, outcome = self._syncs + self._syncing + self._store.changed, self._outcome
+        while self._syncs < saved and outcome is self._outcome:
             self._check_running()
             await self._wait_for_progress()
-        if self._failure is not None:
-            raise self._stopped()
+        if outcome.failure:
+            raise outcome.failure
 
     async def ended(self) -> None:
         """Raises `ControllerStopped` once it has stopped."""
-        while self._running:
+        outcome = self._outcome
+        while self._running and outcome is self._outcome:
             self._news.clear()
             await self._news.wait()
-        raise self._stopped()
+        raise outcome.failure or self._stopped()
 
     def health(self) -> Health:
         """Raises `ControllerStopped` once it has stopped, since it then knows nothing of the group."""

@@ -9,6 +9,7 @@ import socket
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Self
 
@@ -42,6 +43,13 @@ class Removed(ControllerStopped):
     """The group has begun an epoch without this member."""
 
 
+@dataclass
+class Outcome:
+    """How one run has ended, for calls that outlast it."""
+
+    failure: ControllerStopped | None = None
+
+
 def listen(address: str, *, own_name: bool = False) -> socket.socket:
     return bind(*split_address(address), own_name=own_name)
 
@@ -66,7 +74,7 @@ class Driver:
     ) -> None:
         self._entry = group.entry_of(keys, or_former=Path(folder, DATABASE).exists())
         self.check_bundle(bundle, group)
-        self.folder, self.alarms_raised = Path(folder), 0
+        self.folder, self.alarms_raised = Path(folder).absolute(), 0
         self.on_verdict: Callable[[Verdict], None] | None = None  # on each of this member's broadcasts
         # In seconds, for each payload that an upgrade has left to send again. The start asks.
         self.expiry_of_resent: Callable[[bytes], float | None] = lambda _: None
@@ -74,12 +82,18 @@ class Driver:
         self._bundle, self._group, self._keys, self._limits = bundle, group, keys, limits
         self._first_start, self._listening, self._on_alarm = first_start, listening, on_alarm
         self._resources = ExitStack()
-        self._running = self._readable = self._turn_due = self._syncing = False
-        self._failure: Exception | None = None
+        self._running = self._readable = False
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = math.inf
         self._saver: Saver | None = None
         self._syncs = 0  # that have ended
+        self._begin_run()
+
+    def _begin_run(self) -> None:
+        """Calls of an earlier run may still be under way, and must get nothing of this one."""
+        self._turn_due = self._syncing = False
+        self._failure: Exception | None = None
+        self._outcome = Outcome()
         self._turns = asyncio.Lock(), asyncio.Lock()  # so that progress wakes one caller of each lane
         self._progress, self._news = asyncio.Event(), asyncio.Event()  # of any kind; for readers
         self._unconfirmed: dict[str, asyncio.Event] = {}
@@ -120,8 +134,10 @@ class Driver:
         return listen(self._listening or address, own_name=not self._listening)
 
     async def __aenter__(self) -> Self:
+        if self._running:
+            raise InputError(f"this controller is running on {self.folder}: leave it before entering again")
         self._loop = asyncio.get_running_loop()
-        self._failure, self._syncing, self._turn_due = None, False, False  # it may have run before
+        self._begin_run()
         try:
             try:
                 self._start(self._first_start)
@@ -211,6 +227,7 @@ class Driver:
         self._run(self.machine.alarm, text)
 
     def _release_callers(self) -> None:
+        self._outcome.failure = self._stopped() if self._failure else None
         self.sending.give_up(self._stopped())
         for event in (self._progress, self._news, *self._unconfirmed.values()):
             event.set()

@@ -191,7 +191,8 @@ async def test_a_full_disk_stops_the_node_and_loses_nothing_that_it_accepted(tmp
             node, data = pair.spawn("--first-start", preexec_fn=limit_files, **streams), bytearray()
         await read_until(node.stdout.fileno(), data, lambda: node.poll() is not None)
         assert node.returncode == 1
-        assert node.stderr.read().splitlines()[-1].startswith(b"error: the controller failed: b")
+        last = node.stderr.read().splitlines()[-1].decode()
+        assert last.startswith(f"error: the controller failed: {tmp_path / 'b'}")
         accepted = sum(event["event"] == "accepted" for event in events(data + node.stdout.read()))
         await pair.restart_into_file()
         await until(lambda: len(pair.got) > accepted)
