@@ -178,14 +178,23 @@ class Bequests:
         is_doubted = self._is_closed(ref) and lane.state.doubted == self._context.running.id[0]
         return is_doubted and not self._handovers.is_coming(lane, ref)
 
-    def is_taking(self) -> bool:
-        """Only while that makes progress, or a removed liar could put off the closing that silences it."""
+    def leavers(self) -> list[Peer]:
+        """The removed members whose handover is under way, and makes progress.
+
+        Without progress, a removed liar could put off the closing that silences it.
+        """
         context = self._context
-        return any(
-            context.now < at + context.timing.overdue
+        return [
+            peer
             for peer, lacking in self._lacking.items()
-            for at in (peer.bequeathed_at, *(context.lane(id).progressed_at for id, _ in lacking))
-        )
+            if any(
+                context.now < at + context.timing.overdue
+                for at in (peer.bequeathed_at, *(context.lane(id).progressed_at for id, _ in lacking))
+            )
+        ]
+
+    def is_taking(self) -> bool:
+        return bool(self.leavers())
 
     def _answer(self, leaver: Link, offer: _Offer) -> None:
         if offer.answer and offer.answer.by_enough:
@@ -207,7 +216,10 @@ class Bequests:
             holders &= takers
         for head in heads:
             holders &= sum(peer.bit for peer in self._holders.setdefault(head, set()))
-        if not epoch.quorums.may_all_fail(epoch.bit | holders):
+        successor = sum(peer.bit for peer in epoch.peers if peer.name == leaver.name)
+        needs_quorum = offer.imported and epoch.quorums.has_liars  # an honest set must be left to list it
+        is_attested = not needs_quorum or epoch.quorums.is_quorum(epoch.bit | holders | successor)
+        if is_attested and not epoch.quorums.may_all_fail(epoch.bit | holders):
             return True
         if context.now >= offer.ask_at:
             offer.ask_at = context.now + context.timing.retry
