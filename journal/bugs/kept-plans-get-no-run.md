@@ -1,6 +1,6 @@
 # After the upgrade, plans that were put back never get a complete dossier
 
-Status: open
+Status: fixed
 
 Rank 3. Found by the testing of upgrades (`scripts/upgrades/kept_plans_get_no_run.py`, with 0.6.0 as `RBF_OLD`).
 
@@ -12,3 +12,7 @@ The same steps on today's release alone give a complete dossier.
 
 **Cause.** The epoch's own run is outdated, so `dossier._with_epoch` asks `latest_runs` for one on the network file as it is today. `LiveRun.plan_name` covers the tariff.
 These plans won only under the earlier tariff, so they are run again only under that one, and no answer under today's holds them.
+
+**Fix.** Without a run on today's network, the dossier takes one on the network of the request that chose the epoch's plans.
+
+**Test.** `test_plans_of_an_earlier_tariff_are_cited_with_their_new_run_under_it`.

@@ -174,6 +174,9 @@ def test_no_epoch_is_closed_behind_one_that_was_never_reported(roll):
         ("Address", "0030.a700.000{0}", {}, None),
         ("Address", "0x0{0}", {}, None),
         ("IP address", "001A2B3C4D5{0}", {}, None),
+        ("IP address,Address", "10.1.1.{0},10.1.1.{0}:7700", {}, None),
+        ("IP address,Address", "10.1.1.{0},10.1.1.{0}:7600", {}, "10.1.1.1:7600"),
+        ("IP address,Address", "10.1.1.{0},10.1.1.{0}:7700", {"address": "Address"}, "10.1.1.1:7700"),
         ("IP address,Port No.", "10.1.1.{0},7001", {}, "10.1.1.1:7001"),
     ],
 )

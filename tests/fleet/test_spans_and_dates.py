@@ -2,12 +2,15 @@
 
 import pytest
 
+from rbfoundry.core.errors import InputError
 from tests.fleet.inventories import keys, lines, read, sizes
 
 LIARS = "Region,Group,Size,Max crashes,Max liars,Budget"
 
 
-@pytest.mark.parametrize("unsure", ["31-05-15", "1999-12-31", "1970-01-01", "0000-00-00"])
+@pytest.mark.parametrize(
+    "unsure", ["31-05-15", "1999-12-31", "1970-01-01", "0000-00-00", "Mar 15", "31/01/05"]
+)
 def test_skipping_planned_controllers_drops_none_whose_date_is_unsure(tmp_path, unsure):
     dates = "2999-06-01", *["2015-03-12"] * 3, unsure
     rows = (f"North,RTU-{at},1 crash,40,{one}" for at, one in enumerate(dates))
@@ -40,3 +43,17 @@ def test_an_end_date_that_may_have_been_merged_over_its_group(tmp_path):
     assert keys(read(tmp_path, text, inactive="skip")) == [key]
     assert sizes(read(tmp_path, text, inactive="skip", answers={key: "skip"})) == {"Harbour": 5}
     assert sizes(read(tmp_path, text, inactive="skip", answers={key: "count"})) == {"Harbour": 5, "Quarry": 4}
+
+
+@pytest.mark.parametrize(("at", "ports"), [(0, ["7700"] * 3), (2, [])])
+def test_a_port_on_one_row_is_for_all_only_on_the_first(tmp_path, at, ports):
+    rows = (f"North,RTU-{k},1 crash,40,127.0.0.{k + 1},{'7700' * (k == at)}" for k in range(3))
+    text = lines("Group,Controller,Failure kind,Budget,Address,Port", *rows)
+    [group] = read(tmp_path, text, rosters=True).groups
+    assert [member.address[-4:] for member in group.roster] == ports
+    assert bool(group.problem) == (not ports)
+
+
+def test_rows_that_have_become_zero_bytes(tmp_path):
+    with pytest.raises(InputError, match="line 3: a run of zero bytes"):
+        read(tmp_path, lines(LIARS, "North,Harbour,10,,2,200", "\0" * 24 + "South,Moor,7,3,,100"))

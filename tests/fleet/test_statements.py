@@ -39,6 +39,19 @@ def test_a_dossier_cites_only_a_run_of_the_groups_own_plans_and_network(desk, is
     write(desk, code=0 if is_its_own else 20)
 
 
+def test_plans_of_an_earlier_tariff_are_cited_with_their_new_run_under_it(desk):
+    desk.roll()
+    edit("out/moor/record-1.json", "ledger_format", "drills")
+    [request] = (one for one in desk._requests.values() if one.plans)
+    [file] = (one for one in Path().glob("*.toml") if "price" in one.read_text())
+    file.write_text(re.sub(r"price = (\d+)", r"price = 1\1", file.read_text()))
+    problem = request.question.problem()
+    plans = [api.LiveRun.plan_name(problem.ranked(plan.ranks), plan.source) for plan in request.plans]
+    run, show = api.LiveRun("confirmed", "w", "runs/2", 0, {"ledger_format": 7, "plans": plans}), desk.show
+    desk.show = lambda key: replace(show(key), live=(run,))
+    write(desk)
+
+
 def test_a_page_that_says_more_than_its_facts_is_refused_though_it_is_signed(desk):
     desk.roll()
     write(desk)

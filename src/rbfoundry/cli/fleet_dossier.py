@@ -7,10 +7,13 @@ from typing import Any, NoReturn
 
 import click
 
+from rbfoundry import api
+from rbfoundry.api import NotFound
 from rbfoundry.cli import inventories, rollouts
 from rbfoundry.cli.connect import cluster_options, consulted
 from rbfoundry.cli.options import FILE, file_option, folder_option, json_option
 from rbfoundry.cli.terminal import print_json, printable, status_line
+from rbfoundry.client import Client
 from rbfoundry.controller.keys import public_key
 from rbfoundry.core.errors import InputError
 from rbfoundry.explain.words import counted
@@ -56,7 +59,8 @@ def command(
         with consulted(cluster, data, small=True) as client:
             show(f"gathering the evidence for {counted(len(inventory.groups), 'group')}")
             source, report = printable(file.name), cache(partial(rollouts.key_report, client))
-            dossier = gather(inventory, source, inventories.digest_of(file), folder, signer, report)
+            digest, fetch = inventories.digest_of(file), partial(_request, client)
+            dossier = gather(inventory, source, digest, folder, signer, report, fetch)
         show("checking it, and writing the page")
         findings = list(examine(dossier, public_key(signer.key)))
         with rollouts.writing("No dossier was saved"):
@@ -80,3 +84,10 @@ def conclude(findings: list[Finding], lines: list[str], fields: dict[str, object
         click.echo("\n".join(map(printable, lines)))
         rollouts.print_some(gaps)
     sys.exit(rollouts.INCOMPLETE if gaps else 0)
+
+
+def _request(client: Client, request_id: str) -> api.Request | None:
+    try:
+        return client.request(request_id)
+    except NotFound:
+        return None

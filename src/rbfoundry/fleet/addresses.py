@@ -19,6 +19,7 @@ _LABEL = "[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?"
 _HOST_NAME = re.compile(rf"({_LABEL}\.)*(?=[^.]*[a-z]){_LABEL}")
 _UNFINISHED = re.compile(r"\d+\.\d+(\.[^.]*){1,2}|(.*\.)?x+|.*\.[a-z]")  # 10.0.2.tbd, xx.xx.xx.xx, t.b.d
 _OTHER_ADDRESS = re.compile(r"([0-9a-f]{2}-){5}[0-9a-f]{2}|([0-9a-f]{4}\.){2}[0-9a-f]{4}|(.*\.)?0x[0-9a-f]*")
+_WITH_PORT = re.compile(r"(\[.*\]|[^:]*):(\d+)")
 _FIRST_OPEN_PORT = 1024
 _NO_HOST = re.compile(
     r"dhcp|auto(matic)?|dynamic|static|pending|reserved|spare|planned|later|todo|tb[acd]|na"
@@ -55,7 +56,13 @@ def read_roster(entries: list[Entry], n: int, shared_port: Callable[[], int | No
     is_shared = listed[0]["port"] or not any(entry["port"] for entry in listed)
     for entry in listed:
         lacks = not entry["port"] and not re.search(r"^[^:]*:\d+$|\]:", entry["address"])
-        member = _member(entry, str(shared_port() or "") if lacks and is_shared else entry["port"])
+        if lacks and not is_shared:
+            raise Unsettled(
+                f"{entry.place()} has no port, and other controllers of its group have one. "
+                f"Write {DEFAULT_PORT} there, or the group's port"
+            )
+        member = _member(entry, str(shared_port() or "") if lacks else entry["port"])
+        _require_no_rival(entry, member)
         if members.setdefault(member.name, member) != member:
             raise Unsettled(f'{entry.place()} gives "{entry["controller"]}" a second address')
         rows[member.address] = entry
@@ -65,6 +72,18 @@ def read_roster(entries: list[Entry], n: int, shared_port: Callable[[], int | No
         )
     _require_reachable({split_address(address)[0]: entry for address, entry in rows.items()})
     return tuple(members.values())
+
+
+def _require_no_rival(entry: Entry, member: Member) -> None:
+    """A second column may give another interface of the device, but a port says where something listens."""
+    table = entry.table
+    for column, sort in table.sorts.items() if "address" not in table.chosen else ():
+        cell = fold(entry.row.cell(column))
+        if sort in ("ip", "address", "host") and _WITH_PORT.fullmatch(cell) and cell != member.address:
+            raise Unsettled(
+                f'{entry.place(column)} gives "{cell[:60]}" where another column gives {member.address}: say '
+                "which has the controllers' addresses, with --column address=NAME"
+            )
 
 
 def _require_reachable(hosts: dict[str, Entry]) -> None:
@@ -106,7 +125,7 @@ def _member(entry: Entry, given: str) -> Member:
     text = fold(entry["address"])
     if NO_NAME.fullmatch(text):
         raise Unsettled(f"{entry.place()} has no address")
-    match = re.fullmatch(r"(\[.*\]|[^:]*):(\d+)", text)
+    match = _WITH_PORT.fullmatch(text)
     if given and not (reads(whole_number, given) and whole_number(given)):
         raise Unsettled(
             f'{entry.place()}: "{given[:60]}" is no TCP port; pass --column port=none to ignore it'

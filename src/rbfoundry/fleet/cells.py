@@ -127,15 +127,17 @@ def when(cell: str, today: date, is_end: bool = False) -> Literal["past", "ahead
     """None unless every way to read the date agrees, and none of them may stand for "no date"."""
     if not re.fullmatch(DATE, text := fold(cell)):
         return None
+    if re.fullmatch(rf"{MONTH} ([0-2]\d|3[01])", text):  # a day in any year, or a year
+        return None
     now, said = (today.year, today.month, today.day), set[Literal["past", "ahead"] | None]()
-    for day in _days(re.sub(r"[ t]\d\d?:.*", "", text), is_end):
+    for day in _days(re.sub(r"[ t]\d\d?:.*", "", text)):
         is_unset = day <= _LAST_ZERO if is_end else day < _FIRST_START or day in _NEVER
         is_now = day == now[: len(day)] and (is_end or day != now)
         said.add(None if is_unset or is_now else "past" if day <= now else "ahead")
     return said.pop() if len(said) == 1 else None
 
 
-def _days(text: str, is_end: bool) -> Iterator[tuple[int, ...]]:
+def _days(text: str) -> Iterator[tuple[int, ...]]:
     """Each year, month and day that a date may mean, as far as it gives them."""
     parts = (text[:4], text[4:6], text[6:]) if text.isdigit() else re.findall(r"\d{1,4}", text)
     numbers = [int(part) for part in parts if part]
@@ -145,7 +147,7 @@ def _days(text: str, is_end: bool) -> Iterator[tuple[int, ...]]:
     orders = [year_first] if len(parts[0]) > 2 else [[last, *month, *rest], [last, *month, *rest[::-1]]]
     if all(len(part) < 3 for part in parts):
         orders = [[year + (2000 if year < 70 else 1900), *more] for year, *more in orders]
-        if not month and numbers[0] > 12 and (is_end or "-" in text):
+        if not month and numbers[0] > 12:
             orders.append([2000 + numbers[0], *numbers[1:]])
     for order in orders:
         with suppress(ValueError):

@@ -46,6 +46,8 @@ from rbfoundry.language.parse import parse
 
 Show = Callable[[str], api.KeyReport | None]
 """Gives what the ledger holds under a key."""
+Fetch = Callable[[str], api.Request | None]
+"""Gives the request with an id."""
 
 _FACTS = re.compile(rb'<script type="application/json">([^<]*)</script>')
 
@@ -85,7 +87,7 @@ class Finding(NamedTuple):
 
 
 def gather(
-    inventory: Inventory, source: str, digest: str, folder: Path, signer: Signer, show: Show
+    inventory: Inventory, source: str, digest: str, folder: Path, signer: Signer, show: Show, fetch: Fetch
 ) -> Dossier:
     excerpt = inventory.excerpt()
     dossier = Dossier(
@@ -105,13 +107,15 @@ def gather(
     for group in (*excerpt.groups, *unlisted):
         entry = Entry(group, tuple(excerpt.rows.get(group.name, ())))
         try:
-            dossier.entries.append(_with_epoch(entry, folder, signer, dossier, show))
+            dossier.entries.append(_with_epoch(entry, folder, signer, dossier, show, fetch))
         except InputError as error:
             dossier.entries.append(replace(entry, doubts=(str(error),)))
     return dossier
 
 
-def _with_epoch(entry: Entry, folder: Path, signer: Signer, dossier: Dossier, show: Show) -> Entry:
+def _with_epoch(
+    entry: Entry, folder: Path, signer: Signer, dossier: Dossier, show: Show, fetch: Fetch
+) -> Entry:
     """Adds its files and its proofs to the dossier."""
     if not (written := epochs.epochs_of(folder, file_name(entry.group.name))):
         raise InputError("it has not been rolled out")
@@ -137,6 +141,11 @@ def _with_epoch(entry: Entry, folder: Path, signer: Signer, dossier: Dossier, sh
     proofs, request = (request.proofs, replace(request, proofs=())) if request else ((), None)
     if any(one.live and one.live.is_outdated for one in proofs):
         runs = latest_runs(bundle, network, show)
+        # Plans that won only under an earlier tariff are run again on the network of that request.
+        asked = fetch(request.request) if request and bundle.origins and not all(runs.values()) else None
+        if request and asked and asked.submitted == request.submitted:
+            earlier = latest_runs(bundle, asked.question.problem(), show)
+            runs = {key: run or earlier.get(key) for key, run in runs.items()}
         proofs = tuple(replace(one, live=runs.get(one.key)) for one in proofs)
     fallen = [one for one in proofs if trusts == {"verified"} and not _stands(one, show(one.key))]
     if fallen or not request:  # An earlier release kept no record.

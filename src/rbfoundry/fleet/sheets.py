@@ -40,6 +40,9 @@ def read_sheets(path: Path, score: Callable[[Sheet], int]) -> list[Sheet]:
         raise InputError(f'{path}, line {line}: not UTF-8 text; save it as "CSV UTF-8" or .xlsx') from error
     if data.startswith(BOM_UTF32_LE):
         raise InputError(f'{path} is UTF-32 text; save it as "CSV UTF-8" or .xlsx')
+    if (zeroed := text.find("\0" * 16)) >= 0:
+        line = text.count("\n", 0, zeroed) + 1
+        raise InputError(f"{path}, line {line}: a run of zero bytes may have replaced rows; export it again")
     if not text.strip():
         raise InputError(f"{path} is empty")
     if re.match(r"(?i)\s*<(\?xml|!doctype|html|table|meta)\b", text):
