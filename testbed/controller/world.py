@@ -283,7 +283,6 @@ class World:
     def throttle(self, senders, receivers, throttle):
         """The routes share that one `Throttle`."""
         self.note(f"the links from {' '.join(senders)} to {' '.join(receivers or ['all'])} get {throttle}")
-        self.record.is_cramped = True
         for pair in self._pairs(senders, receivers):
             self.network.route(*pair).throttle = throttle
 

@@ -149,25 +149,25 @@ def _lacking(record, correct):
 
 
 def confirmed_arrives(record, correct):
-    """A confirmed line reaches every correct member, unless a share was signed after it in its lane.
+    """A confirmed line reaches every correct member, unless a share was agreed after it in its lane.
 
     A removed key keeps no share once its epochs are closed, or a disk would grow with every removal. So a
     full history may drop its lines before a new folder or a slow program gets them.
     """
     for member, batch, lack in _lacking(record, correct):
-        if record.is_cramped and record.removal(batch.origin):
+        if record.has_no_share(batch):
             program = record.programs[member]
             overtaken = (each for each in program.events if each.kind == MISSED and each.origin is None)
             began = max(each.at for each in (program.incarnations[0], *program.losses(), *overtaken))
             if began >= record.closed_at(batch):
                 continue
         later = (each for each in record.lane(batch.lane) if (each.at, each.place) > (batch.at, batch.place))
-        if sum(each.size for each in later) < record.share:
+        if sum(each.size for each in record.agreed(later)) < record.share:
             raise Violation(f"confirmed and lost{' in a closed epoch' * record.is_closed(batch)}", lack)
 
 
 def skips_have_evidence(record, correct):
-    """Where every history has room for everything and no link is slow, no confirmed line is skipped."""
+    """Where every history has room for everything, no confirmed line is skipped, however slow the links."""
     if not record.is_cramped:
         for _, batch, lack in _lacking(record, correct):
             raise Violation(f"confirmed and skipped{' in a closed epoch' * record.is_closed(batch)}", lack)

@@ -156,10 +156,10 @@ class Program:
     def runs(self):
         return any(each.ended_at is None for each in self.incarnations[-1:])
 
-    def has_old(self, number):
+    def has_old(self, number, at=inf):
         """Whether its folder has that broadcast of an earlier release."""
-        times = [each.at for each in self.imported if each.payload == b"%d" % number]
-        return any(map(self.still_has, [0] * (number <= self.converted) + times))
+        times = [each.at for each in self.imported if each.payload == b"%d" % number and each.at <= at]
+        return any(self.still_has(each, at) for each in [0] * (number <= self.converted) + times)
 
     def was_down(self, at):
         """Whether it had never started, or had last been stopped by force."""
@@ -220,7 +220,7 @@ class Record:
     healths: list[Health] = field(default_factory=list)
     rests: list[float] = field(default_factory=list)  # when the group was last judged to be at rest
     reunions: list[float] = field(default_factory=list)  # the rests at which no honest member was away
-    is_cramped: bool = False  # some history may be full, or some link has been slow
+    is_cramped: bool = False  # some history may be full
     troubles: list[float] = field(default_factory=list)  # times at which some fault was in force
     is_overdue: bool = False  # the group has had time to rest, so a lane that waits will go on waiting
 
@@ -434,6 +434,12 @@ class Record:
             or member in self.receipts.get(batch.hash, ())
             or any(each.line and each.line.batch == batch.hash for each in self.programs[member].events)
         )
+
+    def has_no_share(self, batch):
+        """Whether its key is removed and its epoch closed, and a member that has had it may lack the room."""
+        short = (member for member, program in self.honest() if program.has_short_history)
+        is_void = self.removal(batch.origin) and self.is_closed(batch)
+        return bool(is_void) and any(self.has_had(member, batch) for member in short)
 
     def is_troubled(self, first, last):
         """Whether there was a fault between these times, or one that the group had not yet got over."""

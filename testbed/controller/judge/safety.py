@@ -268,9 +268,7 @@ def replays(record):
         if event.kind == DELIVERY and removal and (event.logged_in or 0) >= removal.number:
             raise Violation("replayed", f"{batch} is a delivery at {member} after its key was removed")
         if event.kind == REPLAYED and not (predates or (removal and removal.at <= event.at)):
-            until = _doubtful_until(
-                record.programs[member].incarnations[: event.incarnation + 1], member, batch
-            )
+            until = _doubtful_until(record, member, event, batch)
             if until is not None and batch.origin in record.liars:
                 continue
             if until is None or all(
@@ -279,8 +277,12 @@ def replays(record):
                 raise Violation("replayed", f"{batch} is new to {member}, and yet was replayed")
 
 
-def _doubtful_until(incarnations, member, batch):
-    """What was signed after this time is new for certain. None if the program has always had a position."""
+def _doubtful_until(record, member, event, batch):
+    """What was signed after this time is new for certain. None if the program has always had a position.
+
+    Once the whole group has rested, the origin's word counts, whether or not the machine has taken it.
+    """
+    incarnations = record.programs[member].incarnations[: event.incarnation + 1]
     doubts = [
         index
         for index, incarnation in enumerate(incarnations)
@@ -291,7 +293,9 @@ def _doubtful_until(incarnations, member, batch):
     if batch.origin == member:
         return incarnations[doubts[-1]].at
     words = batch.lane, (*batch.lane, batch.run)
-    return min(each.met.get(word, NEVER) for each in incarnations[doubts[-1] :] for word in words)
+    since = max(incarnations[doubts[-1]].at, record.certificates[record.joined(batch.origin)].at)
+    met = (each.met.get(word, NEVER) for each in incarnations[doubts[-1] :] for word in words)
+    return min(*met, *(at for at in record.reunions if at > since))
 
 
 def _may_pass_for_history(record, terms, batch):

@@ -88,19 +88,12 @@ def _is_shut_out(record, line, correct, reported_at):
     So it is if only liars had it when it was reported. They may serve it to a peer later, or never.
     """
     batch, newest = record.batches[line.batch], record.certificates[max(record.certificates)]
-    has_no_share = record.is_cramped and record.removal(batch.origin)
     was_withheld = batch.origin in record.liars and not record.holders(line, reported_at)
     return record.is_closed(batch) and (
-        has_no_share
+        record.has_no_share(batch)
         or newest.faults.allow(record.holders(line) & set(correct))
         or (was_withheld and record.closed_at(batch) <= reported_at)
     )
-
-
-def _was_skipped_before_a_wait(record, member, batch, correct):
-    """Whether what makes it old is undelivered only because the lane rightly waits at a later hole."""
-    is_waiting = record.awaited_place(member, batch.lane, correct) is not None
-    return is_waiting and batch.place < record.first_recent_place(batch.lane)
 
 
 def all_arrive(record, correct):
@@ -118,7 +111,6 @@ def all_arrive(record, correct):
                     raise Violation("totality", lack)
                 if not (
                     account.may_miss(batch)
-                    or _was_skipped_before_a_wait(record, member, batch, correct)
                     or _is_shut_out(
                         record, line, correct, max(each.at for each in account.reports(batch.origin))
                     )
@@ -188,8 +180,32 @@ def _is_misled(record, program, event):
     return any(terms.closed_before and record.is_overrun(terms) for terms in entered)
 
 
+def _unbelievable(record, member, at):
+    """How many broadcasts of an earlier release it lacked, whose remaining holders could all be liars."""
+    program = record.programs[member]
+    running = max(number for since, number in program.ran if since <= at)
+    present = {
+        peer
+        for peer, each in record.honest()
+        if not any(run.left and run.ended_at <= at for run in each.incarnations)
+    }
+    newest, count = record.certificates.get(running) or record.certificates[record.joined(member)], 0
+    for number in range(1, max(each.converted for each in record.programs.values()) + 1):
+        holders = {peer for peer in present if record.programs[peer].has_old(number, at)}
+        removed = holders - set(newest.roster)
+        count += (
+            member not in holders
+            and newest.faults.allow(holders - removed)
+            and all(terms.faults.allow(removed & set(terms.roster)) for terms in record.certificates.values())
+        )
+    return count
+
+
 def missed_has_a_cause(record):
-    """At any moment: a `missed` takes a lane that has outgrown its share, a flood, or a closed epoch."""
+    """At any moment: a `missed` takes a lane that has outgrown its share, a flood, or a closed epoch.
+
+    Or it counts unsigned history that too few are left to attest, which is better reported than passed over.
+    """
     for member, program in record.honest():
         first = {event.origin: event for event in reversed(program.events) if event.kind == MISSED}
         for event in first.values():
@@ -199,7 +215,10 @@ def missed_has_a_cause(record):
                 if batch.at <= event.at and event.origin in (record.programs[batch.origin].name, None)
             ]
             flooded = any(_is_flooded(record, lane) for lane in {batch.lane for batch in signed})
-            if not (flooded or any(map(record.is_closed, signed)) or record.old_before(signed)):
+            if flooded or any(map(record.is_closed, signed)) or record.old_before(signed):
+                continue
+            told = sum(each.count for each in program.events if each.kind == MISSED and each.at == event.at)
+            if event.origin is not None or told > _unbelievable(record, member, event.at):
                 raise Violation("needless miss", f"{member} missed lines of {event.origin} with no cause")
 
 

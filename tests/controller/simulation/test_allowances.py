@@ -4,10 +4,10 @@ from contextlib import nullcontext
 
 import pytest
 
-from testbed.controller.judge import confirmed, safety
+from testbed.controller.judge import confirmed, safety, totality
 from testbed.controller.judge.clocks import has_lost_time
 from testbed.controller.judge.faults import Faults
-from testbed.controller.judge.record import Health, Sent, Violation
+from testbed.controller.judge.record import REPLAYED, Health, Sent, Violation
 from testbed.controller.relapses import Relapses
 from tests.controller.simulation.story import Story
 
@@ -150,3 +150,54 @@ def test_confirmed_lines_keep_their_order_through_faults_that_only_the_new_model
     (run := Relapses(910002381)).run()
     monkeypatch.setattr(confirmed, "within_the_models", lambda *_: True)
     confirmed.confirmed_in_order(run.world.record)
+
+
+@pytest.mark.parametrize(
+    ("holders", "count", "has_cause"), [("a", 2, True), ("a", 3, False), ("ab", 2, False)]
+)
+def test_old_history_may_be_missed_only_if_its_holders_could_all_be_liars(holders, count, has_cause):
+    s = Story()
+    for member in holders:
+        s.record.programs[member].converted = 2
+    s.miss("c", None, count)
+    with nullcontext() if has_cause else pytest.raises(Violation, match="no cause"):
+        totality.missed_has_a_cause(s.record)
+
+
+@pytest.mark.parametrize("seed", [600430968, 620001075])
+def test_a_new_member_may_report_old_history_that_too_few_attest(seed):
+    assert Relapses(seed).run()["missed"]
+
+
+@pytest.mark.parametrize("has_rested", [False, True])
+def test_an_origin_that_never_gives_its_word_excuses_no_replay_after_a_rest(has_rested):
+    s = Story()
+    s.restart("b")
+    s.record.reunions += [s.tick()] * has_rested
+    s.give("b", s.sign("a"), kind=REPLAYED)
+    with pytest.raises(Violation, match="replayed") if has_rested else nullcontext():
+        safety.replays(s.record)
+
+
+@pytest.mark.parametrize("short", ["", "b", "d"])
+def test_a_removed_keys_closed_line_may_be_dropped_only_by_a_holder_with_a_short_history(short):
+    s = Story()
+    s.give("abc", s.sign("c"))
+    s.certify("abc"), s.certify("abe"), s.certify("abd", closed_before=3)
+    for member, program in s.record.programs.items():
+        program.has_short_history = member == short
+    with nullcontext() if short == "b" else pytest.raises(Violation, match="confirmed and lost"):
+        confirmed.confirmed_arrives(s.record, "abd")
+
+
+@pytest.mark.parametrize("is_agreed", [False, True])
+def test_only_an_agreed_share_excuses_the_lack_of_a_confirmed_line(is_agreed):
+    s = Story()
+    first, *later = s.chain("a", 3)
+    s.give("ab", first)
+    for batch, sent in () if is_agreed else zip(later, s.a.sent[1:], strict=True):
+        del s.record.vouches[batch.hash]
+        sent.confirmed_at = None
+    s.give("abc" * is_agreed, *later)
+    with nullcontext() if is_agreed else pytest.raises(Violation, match="confirmed and lost"):
+        confirmed.confirmed_arrives(s.record, "abc")
