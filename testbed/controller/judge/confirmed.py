@@ -132,7 +132,10 @@ def within_the_models(record, number, since, down=()):
 
 
 def _lacking(record, correct):
-    """Each confirmed line that a correct member lacks, although the faults have left a holder."""
+    """Each confirmed line that a correct member lacks, although the faults have left a holder.
+
+    Until its epoch is closed, one holder that runs is enough, even a removed one after too many faults.
+    """
     got = {member: {event.line for event in record.programs[member].events} for member in correct}
     for origin, sent, batch in _confirmed(record):
         members = [
@@ -143,7 +146,10 @@ def _lacking(record, correct):
         if not members:
             continue
         down = list(filter(record.is_lost, record.programs))
-        if within_the_models(record, batch.place[0], batch.at, down):
+        is_offered = not record.is_closed(batch) and any(
+            record.programs[each].runs for each in record.holders(sent.line)
+        )
+        if is_offered or within_the_models(record, batch.place[0], batch.at, down):
             for member in members:
                 yield member, batch, f"{member} lacks {record.tell(sent.line)}, which {origin} confirmed"
 
