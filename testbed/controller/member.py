@@ -254,7 +254,7 @@ class Member:
         self._wake_at = inf
         was_syncing = self._syncing
         commits = machine.tick()
-        if self._listens and machine.epoch in self.program.facts.entered and not was_syncing:
+        if self._listens and machine.epoch[0] and not was_syncing:
             self._record_doubt(self._world.record.certificates[machine.epoch[0]])
         if commits:
             if was_syncing:

@@ -60,7 +60,11 @@ def order_across_folders(record):
             met = {member, *record.programs[member].incarnations[earlier.incarnation].timed}
             traceless |= not terms[1].faults.is_lasting(terms[1].roster, met)
         first = min(each.number for each in terms)
-        if within_the_models(record, first, earlier.at):
+        since = earlier.at
+        if earlier.confirmed_at is None:  # only its run's claim need be on other disks, and that is older
+            began = record.programs[member].incarnations[earlier.incarnation].at
+            since = max(began, record.last_reunion(since))
+        if within_the_models(record, first, since):
             may_lose = (hurried or traceless) and has_lost_time(record, member, earlier, later)
         else:
             may_lose = has_fallen_behind(record, member, earlier, later)

@@ -8,6 +8,7 @@ from testbed.controller.judge import confirmed, safety, totality
 from testbed.controller.judge.clocks import has_lost_time
 from testbed.controller.judge.faults import Faults
 from testbed.controller.judge.record import REPLAYED, Health, Sent, Violation
+from testbed.controller.outages import Outages
 from testbed.controller.relapses import Relapses
 from tests.controller.simulation.story import Story
 
@@ -201,3 +202,33 @@ def test_only_an_agreed_share_excuses_the_lack_of_a_confirmed_line(is_agreed):
     s.give("abc" * is_agreed, *later)
     with nullcontext() if is_agreed else pytest.raises(Violation, match="confirmed and lost"):
         confirmed.confirmed_arrives(s.record, "abc")
+
+
+@pytest.mark.parametrize("run", [lambda: Outages(910000117), lambda: Relapses(600430661)])
+def test_a_first_start_that_is_a_quorum_alone_may_doubt_as_it_enters_its_epoch(run):
+    assert run().run()["replayed"]
+
+
+@pytest.mark.parametrize("is_confirmed", [False, True])
+def test_an_earlier_loss_of_a_runs_claim_excuses_no_confirmed_line_for_outranking(is_confirmed):
+    s = Story()
+    s.certify("abc", faults=Faults(((0, 1),)))
+    s.restart("b", kept_until=-1)
+    s.give("a", s.sign("a"), version="2")
+    s.certify("ade", faults=Faults(((0, 1),)))
+    s.restart("a", kept_until=-1, clock_error=-3600)
+    s.give("a", s.sign("a"), version="1")
+    s.a.sent[0].confirmed_at = s.a.sent[0].at if is_confirmed else None
+    with pytest.raises(Violation, match="older wins") if is_confirmed else nullcontext():
+        confirmed.order_across_folders(s.record)
+
+
+@pytest.mark.parametrize("runs", [False, True])
+def test_a_confirmed_line_is_owed_after_too_many_faults_while_a_removed_holder_runs(runs):
+    s = Story()
+    s.give("abc", s.sign("a"))
+    s.certify("def")
+    for member in "ab" if runs else "abc":
+        s.record.programs[member].incarnations[-1].ended_at = s.tick()
+    with pytest.raises(Violation, match="confirmed and lost") if runs else nullcontext():
+        confirmed.confirmed_arrives(s.record, "def")

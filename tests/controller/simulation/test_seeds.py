@@ -56,7 +56,6 @@ STILL_FAIL = {
     (hardship.simulate, 600395381): "a removed member runs on after a further change",
     (hardship.simulate, 600370898): "not traced: a line stays unconfirmed",
     (outages.simulate, 600412732): "not traced: a needless `replayed`",
-    (relapses.simulate, 600430661): "not traced: a needless `replayed`",
     (relapses.simulate, 630000457): "not traced: a member stays recovering",
     (relapses.simulate, 630000514): "not traced: a line is not accepted",
     (relapses.simulate, 630000707): "not traced: a member stays behind",
@@ -66,7 +65,6 @@ STILL_FAIL = {
     (relapses.simulate, 600414563): "not traced: one member lacks a line",
     (simulate, 600408384): "not traced: one member lacks a line",
     (relapses.simulate, 910000776): "not traced: a needless `replayed`",
-    (outages.simulate, 910000117): "not traced: a needless `replayed`",
 }
 
 
