@@ -228,6 +228,7 @@ def test_a_confirmed_line_is_owed_after_too_many_faults_while_a_removed_holder_r
     s = Story()
     s.give("abc", s.sign("a"))
     s.certify("def")
+    s.record.healths += [Health(s.tick(), member, {}) for member in "def"]
     for member in "ab" if runs else "abc":
         s.record.programs[member].incarnations[-1].ended_at = s.tick()
     with pytest.raises(Violation, match="confirmed and lost") if runs else nullcontext():
