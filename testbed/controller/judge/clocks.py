@@ -25,11 +25,14 @@ def _outvote_one_clock(faults, peers):
     return bool(peers) and not any(faults.allow(peers - {one}) for one in peers)
 
 
-def _may_follow(record, member, index, until, time):
-    """Whether a start saw what it would have seen if its own clock had gone back from that time."""
+def _may_follow(record, member, index, until, time, *, is_strict=False):
+    """Whether a start saw what it would have seen if its own clock had gone back from that time.
+
+    After a wrong clock of its own it may choose to follow one peer's, but not at a confirmed line's cost.
+    """
     runs = record.programs[member].incarnations[: index + 1]
     ahead = {peer for peer, its in _shown(record, runs[-1], until, max).items() if its >= time} | record.liars
-    was_wrong = any(each.clock_error for each in runs)
+    was_wrong = not is_strict and any(each.clock_error for each in runs)
     return any(
         not terms.faults.allow(its) if was_wrong else _outvote_one_clock(terms.faults, its)
         for terms in record.certificates.values()
@@ -37,11 +40,12 @@ def _may_follow(record, member, index, until, time):
     )
 
 
-def _had_reached(record, member, count, time):
+def _had_reached(record, member, count, time, *, is_strict=False):
     """Whether one of its first so many starts had that time, by its own clock or by those it must follow."""
     runs = record.programs[member].incarnations
     return any(
-        each.at + each.clock_error >= time or _may_follow(record, member, index, runs[index + 1].at, time)
+        each.at + each.clock_error >= time
+        or _may_follow(record, member, index, runs[index + 1].at, time, is_strict=is_strict)
         for index, each in enumerate(runs[:count])
     )
 
@@ -60,7 +64,8 @@ def _has_seen_it_go_back(record, peer, member, index, until):
 
 def has_fallen_behind(record, member, earlier, later):
     start = record.programs[member].incarnations[later.incarnation]
-    return _had_reached(record, member, earlier.incarnation + 1, start.at + start.clock_error)
+    own, is_strict = start.at + start.clock_error, later.confirmed_at is not None
+    return _had_reached(record, member, earlier.incarnation + 1, own, is_strict=is_strict)
 
 
 def has_lost_time(record, member, earlier, later):
@@ -74,10 +79,11 @@ def has_lost_time(record, member, earlier, later):
     own, count = start.at + start.clock_error, earlier.incarnation + 1
     terms = record.certificates[batch.place[0]]
     shown = {peer: its for peer, its in _shown(record, start, batch.at, min).items() if peer in terms.roster}
+    is_strict = later.confirmed_at is not None
     right = {
         peer
         for peer, its in shown.items()
-        if its > own + SKEW_SECONDS and not _had_reached(record, member, count, its)
+        if its > own + SKEW_SECONDS and not _had_reached(record, member, count, its, is_strict=is_strict)
     } - record.liars
     knowing = {
         peer for peer in right if _has_seen_it_go_back(record, peer, member, later.incarnation, batch.at)
