@@ -83,11 +83,8 @@ def test_a_line_that_a_forgotten_peer_shows_is_not_replayed_if_the_lost_folder_n
     relapses.simulate(630000113)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=Violation, reason="two of three lose their folders, and clocks go back"
-)
-def test_an_origins_lines_stay_in_order_across_an_image():
-    outages.simulate(630001082)
+def test_no_order_is_owed_once_both_disks_that_had_a_runs_claim_are_lost_among_three():
+    assert outages.simulate(630001082)
 
 
 def test_a_group_of_one_is_not_up_while_only_removed_members_may_hold_a_confirmed_line():
