@@ -102,6 +102,8 @@ class Operator:
             "recovering",
             identity=machine.disk.meta.identity,
             head_view=machine.log.last.view,
+            view=machine.view,
+            places=machine.disk.meta.places,
             relisted=tuple(other + 1 for other in machine.places.relisted),
             returned=tuple(other + 1 for other in machine.places.returned),
         )

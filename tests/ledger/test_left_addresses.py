@@ -2,8 +2,6 @@
 
 from contextlib import closing
 
-import pytest
-
 from testbed.ledger.rig import ALL
 from tests.ledger.test_moves import until_running
 from tests.ledger.test_new_lists import assert_no_start, copy_elsewhere, run_and_stop
@@ -12,7 +10,6 @@ from tests.ledger.test_processes import rig, start_settled, trial, until
 __all__ = ["rig"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new disk learns of no left address")
 @trial
 async def test_left_folders_that_were_once_filled_again_start_no_ledger_beside_an_old_disk(rig, client):
     saved, first = await run_and_stop(rig, {}), (rig.addresses, rig.folders)
@@ -27,7 +24,6 @@ async def test_left_folders_that_were_once_filled_again_start_no_ledger_beside_a
     await assert_no_start(rig, "address")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cold vote saves the right address as left")
 @trial
 async def test_an_address_that_was_mistyped_in_a_cold_start_holds_up_no_later_one(rig, client):
     saved, listed = await run_and_stop(rig, {}), rig.addresses
@@ -42,7 +38,6 @@ async def test_an_address_that_was_mistyped_in_a_cold_start_holds_up_no_later_on
     await run_and_stop(rig, saved)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an old disk's left addresses bar a cold start")
 @trial
 async def test_an_old_disk_from_a_replicas_time_away_holds_up_no_start(rig, client):
     saved, first = await run_and_stop(rig, {}), rig.addresses

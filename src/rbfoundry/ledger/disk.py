@@ -66,7 +66,7 @@ class Place(NamedTuple):
     is_sure: bool
     """It rests on more than a list: that move leads there, or the ledger has run with the replica there."""
     left: tuple[str, ...] = ()
-    """The addresses at which the disk has known it before."""
+    """The addresses at which the disk has known it before, or has been told that it was."""
 
 
 class Meta(msgspec.Struct, frozen=True):

@@ -8,6 +8,7 @@ from collections.abc import Collection, Iterable, Mapping
 
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, Identity, Position
 from rbfoundry.ledger.messages import Elect, Header, Report, Status, Vote
+from rbfoundry.ledger.places import Account, relisted_in, returned_in
 
 
 def leader_of(view: int) -> int:
@@ -89,10 +90,10 @@ def disks_needed(*, is_first: bool) -> int:
 
 def disks_in_place(everyone: Collection[Report | Vote]) -> int:
     """How many hold data, where the ledger last knew them. 0 if they may be what it has left behind."""
-    if any(one.returned for one in everyone):
+    accounts = [Account(d.last.view, d.header.view, d.places, d.relisted, d.returned) for d in everyone]
+    if returned_in(accounts):
         return 0
-    latest = max(one.last.view for one in everyone)
-    relisted = {index for one in everyone if one.last.view == latest for index in one.relisted}
+    relisted = relisted_in(accounts)
     return sum(not one.blank and one.header.sender not in relisted for one in everyone)
 
 

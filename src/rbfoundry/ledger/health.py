@@ -12,8 +12,9 @@ import msgspec
 from msgspec.structs import replace
 
 from rbfoundry.ledger.application import FORMAT_VERSION
-from rbfoundry.ledger.disk import QUORUM, REPLICAS, Identity, Position, youth_of
+from rbfoundry.ledger.disk import QUORUM, REPLICAS, Identity, Place, Position, youth_of
 from rbfoundry.ledger.election import disks_needed, leader_of
+from rbfoundry.ledger.places import Account, relisted_in, returned_in
 from rbfoundry.ledger.space import Room
 
 RECENT_SECONDS = 600
@@ -96,8 +97,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True, tag=True):
     """It runs, but its certificate was refused."""
     unused: bool = False
     """Its disk has taken part in no election since it was formatted or restored."""
-    last_peers: tuple[str, ...] = ()
-    """The address at which its disk last knew each of the five."""
+    places: tuple[Place, ...] = ()
+    """Where its disk last knew each of the five."""
     relisted: tuple[int, ...] = ()
     """The numbers of those that it now looks for elsewhere, with no move."""
     returned: tuple[int, ...] = ()
@@ -190,10 +191,16 @@ def copied(replicas: Sequence[ReplicaStatus]) -> list[ReplicaStatus]:
 
 def relisted(replicas: Sequence[ReplicaStatus]) -> list[ReplicaStatus]:
     """Those that the ledger last knew at another address, and that no move has brought to this one."""
-    kin = [r for r in replicas if _same_origin(r.identity, main_identity(replicas))]
-    latest = max((r.head_view for r in kin), default=0)
-    numbers = {number for r in kin for number in (r.relisted if r.head_view == latest else r.returned)}
-    return [r for r in replicas if r.number in numbers]
+    accounts = _accounts(replicas)
+    return [r for r in replicas if r.number - 1 in relisted_in(accounts) | returned_in(accounts)]
+
+
+def _accounts(replicas: Sequence[ReplicaStatus]) -> list[Account]:
+    return [
+        Account(r.head_view, r.view, r.places, [n - 1 for n in r.relisted], [n - 1 for n in r.returned])
+        for r in replicas
+        if _same_origin(r.identity, main_identity(replicas))
+    ]
 
 
 def coming_back(replicas: Sequence[ReplicaStatus]) -> list[ReplicaStatus]:
@@ -329,7 +336,7 @@ def _without_quorum(
             "put the missing folders in place, or make it again."
         )
         return f"{why} {advice}", start, False
-    if not down and (back := [r for r in replicas if any(r.number in other.returned for other in replicas)]):
+    if not down and (back := [r for r in replicas if r.number - 1 in returned_in(_accounts(replicas))]):
         advice = (
             f"The list has an earlier address for {named(back)}, so these folders may have been left behind. "
             "Start the ledger with its last list and folders. To go back to an address on purpose, read "

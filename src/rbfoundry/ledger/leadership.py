@@ -8,7 +8,7 @@ from collections.abc import Iterator, Mapping
 
 import msgspec
 
-from rbfoundry.ledger.disk import QUORUM, REPLICAS, Log, Position
+from rbfoundry.ledger.disk import QUORUM, REPLICAS, Log, Place, Position
 from rbfoundry.ledger.messages import Ack, Append, Header, Status
 from rbfoundry.ledger.space import Room
 from rbfoundry.ledger.timing import GIVE_UP_TICKS, STALLED_TICKS
@@ -143,7 +143,9 @@ class Leadership:
         waiting = (f.synced for f in self.followers.values() if f.quiet_ticks < patience)
         return min((op for op in waiting if op >= self._log.base.op), default=self._log.last.op)
 
-    def appends(self, header: Header, commit: int, basis: bytes) -> Iterator[tuple[int, Append]]:
+    def appends(
+        self, header: Header, commit: int, basis: bytes, places: tuple[Place, ...] = ()
+    ) -> Iterator[tuple[int, Append]]:
         log = self._log
         head = log.last.op
         for index, follower in self.followers.items():
@@ -166,5 +168,5 @@ class Leadership:
                     follower.in_flight.append(follower.next_op - 1)
                 follower.due = False
                 self.beat += 1
-                content = previous, entries, commit, head, trimmed, basis, follower.is_useless
+                content = previous, entries, commit, head, trimmed, basis, follower.is_useless, places
                 yield index, Append(header, follower.incarnation, self.beat, *content)

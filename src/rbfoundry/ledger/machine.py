@@ -65,7 +65,7 @@ from msgspec.structs import replace
 from rbfoundry.ledger import election
 from rbfoundry.ledger.claims import NO_ELECTORS, UNCLAIMED, Register
 from rbfoundry.ledger.detours import Detours
-from rbfoundry.ledger.disk import QUORUM, REPLICAS, START, Disk, Entry, Identity, Position
+from rbfoundry.ledger.disk import QUORUM, REPLICAS, START, Disk, Entry, Identity, Place, Position
 from rbfoundry.ledger.eras import Membership
 from rbfoundry.ledger.following import Following
 from rbfoundry.ledger.leadership import Leadership
@@ -141,6 +141,8 @@ class Machine:
         """Each replica's latest answer to this incarnation's probes, with the tick at which it came."""
         self._answered: dict[int, int] = {}
         """When each replica last answered one, whether or not that counted."""
+        self._found = {index}
+        """Those that have answered at their addresses, and this one."""
         self._cold_since: int | None = None
         """Since this tick it could have stood in a cold start."""
         self._campaign: election.Campaign | None = None
@@ -246,7 +248,8 @@ class Machine:
     def tick(self) -> None:
         self._patience.tick()
         if self.status is Status.RECOVERED:
-            self._outbox.extend((one, Probe(self._header(), returned=True)) for one in self._unfound())
+            unfound = self.places.relisted - self._found
+            self._outbox.extend((one, Probe(self._header(), returned=True)) for one in unfound)
         if self.leadership is not None:
             self.leadership.tick()
             if self._patience.now % HEARTBEAT_TICKS == 0:
@@ -332,15 +335,17 @@ class Machine:
         synced = self.held
         self._durable = Position(self.log.view_at(self.log.synced) or 0, self.log.synced)
         if self.status is Status.CATCHING_UP and self._target is not None and synced >= self._target:
+            self.places.save(self._found)
             if self.disk.meta.blank:
                 self.disk.save(replace(self.disk.meta, blank=False))
             self.status = Status.RECOVERED
             self._following.acknowledged = -1
         if self.status is Status.RECOVERED:
-            self.places.save(unfound=self._unfound())
+            self.places.save(self._found)
         if self.leadership is not None:
             self.commit = max(self.commit, self.leadership.committed())
-            self._outbox.extend(self.leadership.appends(self._header(), self.commit, self.basis))
+            known = self.commit, self.basis, self.disk.meta.places
+            self._outbox.extend(self.leadership.appends(self._header(), *known))
         elif self._following.beat and synced > self._following.acknowledged:
             self._acknowledge(self._following.beat)
         messages, self._outbox = self._outbox, []
@@ -382,6 +387,7 @@ class Machine:
             return False  # It could recover with no claim, and make one after it has been replaced.
         if isinstance(message, Report) and message.to_incarnation == self.incarnation:
             self._answered[sender] = self._patience.now
+            self._found.add(sender)
             if outranked or unclaimed:
                 register.hear_of_rival(heard[self.index])
                 # Replaced processes may answer each other, but the ledger's replicas do not send to them.
@@ -480,14 +486,15 @@ class Machine:
         views = [r.header.view for r in reports if r.header.identity == self.disk.meta.identity]
         self._enter(election.next_view(self.index, max([self.view, *views])))
         if cold:
-            self.places.save(unsure=self.places.relisted)
+            self.places.save(self._found, is_cold=True)
         self._campaign = election.Campaign(self._report(self.incarnation), cold=cold)
         self._patience.wait(GIVE_UP_TICKS)
         self._reports.clear()
         self._canvass(self._campaign)
 
     def _canvass(self, campaign: election.Campaign) -> None:
-        self._broadcast(Elect(self._header(), self.log.last, campaign.cold, campaign.round, self.moves))
+        known = self.moves, self.disk.meta.places
+        self._broadcast(Elect(self._header(), self.log.last, campaign.cold, campaign.round, *known))
 
     def _on_elect(self, elect: Elect) -> None:
         candidate = elect.header
@@ -510,8 +517,9 @@ class Machine:
             self.status = Status.DOUBTFUL
             self._reports.clear()
         if granted and elect.cold:
-            self.places.save(unsure=self.places.relisted)
-        condition = self.disk.meta.blank, self.places.relisted, self.places.returned, self.log.last
+            self.places.hear(elect.places)
+            self.places.save(self._found, is_cold=True)
+        condition = self.disk.meta.blank, *self._whereabouts(), self.log.last
         vote = Vote(self._header(), candidate.incarnation, elect.round, granted, *condition)
         self._outbox.append((candidate.sender, vote))
 
@@ -583,6 +591,7 @@ class Machine:
         following = self._following
         self.leader, following.basis, following.is_useless = leader.sender, append.basis, append.useless
         self._patience.leader_heard()
+        self.places.hear(append.places)
         if self.status is Status.DOUBTFUL:
             self._outbox.append((leader.sender, Ack(self._header(), append.beat, 0, None)))
             return
@@ -625,12 +634,11 @@ class Machine:
 
     def _report(self, to_incarnation: int) -> Report:
         blank, leaderless, fit = self.disk.meta.blank, self._leaderless(), self.lag is Lag.LITTLE
-        known = self._answered_by(), self.basis, self.places.relisted, self.places.returned
+        known = self._answered_by(), self.basis, *self._whereabouts()
         return Report(self._header(), to_incarnation, self.log.last, blank, leaderless, fit, *known)
 
-    def _unfound(self) -> frozenset[int]:
-        """The other relisted replicas, until they answer at their new addresses."""
-        return self.places.relisted.difference(self._answered, [self.index])
+    def _whereabouts(self) -> tuple[frozenset[int], frozenset[int], tuple[Place, ...]]:
+        return self.places.relisted, self.places.returned, self.disk.meta.places
 
     def _answered_by(self) -> frozenset[int]:
         now = self._patience.now

@@ -7,7 +7,7 @@ import msgspec
 
 from rbfoundry.ledger.application import FORMAT_VERSION
 from rbfoundry.ledger.claims import NO_CLAIMS, NO_ELECTORS, Claims, Electors
-from rbfoundry.ledger.disk import REPLICAS, START, Entry, Identity, Position
+from rbfoundry.ledger.disk import REPLICAS, START, Entry, Identity, Place, Position
 from rbfoundry.ledger.space import Room
 
 
@@ -65,6 +65,7 @@ class Report(_Message, frozen=True):
     relisted: frozenset[int] = frozenset()
     """The replicas that the sender's disk last knew at other addresses (`places.py`)."""
     returned: frozenset[int] = frozenset()
+    places: tuple[Place, ...] = ()
 
 
 class Elect(_Message, frozen=True):
@@ -75,6 +76,7 @@ class Elect(_Message, frozen=True):
     round: int
     moves: dict[int, int] = {}
     """The version of each replica's latest move that the candidate knows."""
+    places: tuple[Place, ...] = ()
 
 
 class Vote(_Message, frozen=True):
@@ -84,6 +86,7 @@ class Vote(_Message, frozen=True):
     blank: bool
     relisted: frozenset[int] = frozenset()
     returned: frozenset[int] = frozenset()
+    places: tuple[Place, ...] = ()
     last: Position = START
 
 
@@ -103,6 +106,8 @@ class Append(_Message, frozen=True):
     """That of the leader's state."""
     useless: bool = False
     """The leader has long heard nothing from this follower, or nothing of its saving what it lacks."""
+    places: tuple[Place, ...] = ()
+    """Those on the leader's disk."""
 
 
 class Ack(_Message, frozen=True):

@@ -9,23 +9,59 @@ its disk does not count as one with data. That works both ways:
 - That one saves the change first. If the three folders later meet at their old addresses, it finds the first
   one *returned* or does not reach it. Either prevents a cold start, whatever the other two disks hold.
 
-An old disk has missed changes, so only those whose logs end in the latest view say who is relisted.
+- Its disk may be lost or put back before it is left. So leaders and candidates tell which addresses have been
+  left, and a disk saves those before it counts again.
+
+An old disk has missed changes, so only those whose logs end in the latest view say who is relisted. Nor is it
+heeded that a replica has returned, if a disk that is no earlier saw that return and has run with it since.
 
 A list that shares no address with the saved one is that of a copy of the whole ledger, and relists nobody.
 """
 
-from collections.abc import Container, Sequence
+from collections.abc import Collection, Container, Sequence
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from rbfoundry.ledger.disk import Disk, Place
 from rbfoundry.ledger.messages import Relayed
 
+_UNKNOWN = Place("", 0, is_sure=False)
+
+
+class Account(NamedTuple):
+    """What one disk says of the five addresses."""
+
+    last_view: int
+    promised_view: int
+    places: Sequence[Place]
+    relisted: Collection[int]
+    returned: Collection[int]
+
+    def overrules(self, other: "Account", index: int) -> bool:
+        """Each has the replica at an address that the other knows it to have left, and this is no earlier."""
+        if not self.places or index in self.relisted:
+            return False
+        own, theirs = self.places[index], other.places[index]
+        is_earlier = (self.last_view, self.promised_view) < (other.last_view, other.promised_view)
+        return not is_earlier and theirs.address in own.left and own.address in theirs.left
+
+
+def relisted_in(accounts: Collection[Account]) -> set[int]:
+    latest = max((one.last_view for one in accounts), default=0)
+    return {index for one in accounts if one.last_view == latest for index in one.relisted}
+
+
+def returned_in(accounts: Collection[Account]) -> set[int]:
+    claims = ((one, index) for one in accounts for index in one.returned)
+    return {index for one, index in claims if not any(other.overrules(one, index) for other in accounts)}
+
 
 class Places:
     def __init__(self, disk: Disk) -> None:
         self._disk = disk
         self._now: Sequence[Place] = ()
+        self._told: Sequence[Place] = ()
         self._is_anew = self._is_saved = True
         self.relisted = frozenset[int]()
         self.returned = frozenset[int]()
@@ -44,28 +80,39 @@ class Places:
     def use(self, now: Sequence[Place]) -> None:
         """Take the addresses to which messages go from now on."""
         pairs = list(enumerate(zip(self._disk.meta.places, now, strict=False)))
-        differing = {index for index, (was, new) in pairs if was.address != new.address}
-        self._now, self._is_anew = now, len(differing) == len(pairs)
+        self._now, self._is_anew = now, all(was.address != new.address for _, (was, new) in pairs)
         self.relisted = frozenset(i for i, pair in pairs if not (self._is_anew or _follows(*pair)))
         self.returned = self.relisted & {index for index, (was, new) in pairs if new.address in was.left}
-        self._is_saved = not now or not (self._is_anew or differing or self.relisted)
+        self._is_saved = False
 
-    def save(self, unsure: Container[int] = (), unfound: Container[int] = ()) -> None:
-        """Call it before helping the ledger to run on them. The `unsure` stay relisted, on any list.
+    def hear(self, told: Sequence[Place]) -> None:
+        """Take what a leader's or a candidate's disk holds."""
+        if told != self._told:
+            self._told, self._is_saved = told, False
 
-        So do the `unfound`. Nothing has answered at their new addresses, so they have not left the last.
+    def save(self, found: Container[int], *, is_cold: bool = False) -> None:
+        """Call it before helping the ledger to run on them. The `found` have answered at their addresses.
+
+        A relisted replica that has not has yet to leave its last. It stays relisted on any list, and so does
+        every relisted replica until a cold start is over.
         """
-        if self._is_saved:
+        if self._is_saved or not self._now:
             return
         meta, places = self._disk.meta, []
         for index, place in enumerate(self._now):
             was = place if self._is_anew else meta.places[index]
-            left = tuple(sorted({*was.left, was.address} - {place.address}))
-            new = place._replace(is_sure=index not in unsure, left=left)
-            places.append(was._replace(is_sure=False) if index in unfound else new)
+            told = self._told[index] if self._told else _UNKNOWN
+            is_outdated = place.address in told.left and place.move <= told.move
+            if index not in found and (index in self.relisted or is_outdated):
+                new = Place(told.address if was.address in told.left else was.address, was.move, False)
+            else:
+                new = place._replace(is_sure=not (is_cold and index in self.relisted))
+            left = {*was.left, *told.left, was.address} - {new.address}
+            places.append(new._replace(left=tuple(sorted(left))))
         if tuple(places) != meta.places:
             self._disk.save(replace(meta, places=tuple(places)))
             self.use(self._now)
+        self._is_saved = not self.relisted
 
 
 def _follows(was: Place, now: Place) -> bool:

@@ -235,7 +235,7 @@ class Incarnation:
             settled=self.volume.settled,
             relisted=tuple(sorted(index + 1 for index in machine.places.relisted)),
             returned=tuple(sorted(index + 1 for index in machine.places.returned)),
-            last_peers=tuple(place.address for place in meta.places),
+            places=meta.places,
             unused=self.volume.meta.is_unused,
             hears=tuple(index + 1 for index in leading.in_touch(IN_TOUCH_TICKS)) if leading else (),
         )

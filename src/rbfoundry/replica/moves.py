@@ -124,7 +124,7 @@ async def move(
         require_witnesses(witnesses, needed)
 
     # The operator's own list may have the new address already, and so may the replicas'.
-    lists = [one for replica in present for one in (replica.peers, replica.last_peers) if one]
+    lists = [one for r in present for one in (r.peers, [place.address for place in r.places]) if one]
     former = [Address.parse(one[index]) for one in lists]
     client.directory.learn([drafted := client.directory.draft(index, address, former)])
     await share()
