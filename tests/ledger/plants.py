@@ -1,6 +1,6 @@
 """Rule errors to plant in the production machine, which the simulator must then catch."""
 
-from rbfoundry.ledger import election, leadership, machine, service, state
+from rbfoundry.ledger import election, leadership, machine, places, service, state
 from rbfoundry.ledger.messages import Header, Status
 from rbfoundry.net.address_book import AddressBook
 from rbfoundry.net.ledger_wire import Testimony
@@ -130,6 +130,19 @@ def count_a_disk_at_any_address(patch):
 
 def relay_to_any_address(patch):
     patch.setattr(machine.Places, "would_misdirect", lambda *_, **__: False)
+
+
+def learn_of_no_left_address(patch):
+    patch.setattr(machine.Places, "hear", lambda *_: None)
+
+
+def heed_an_old_disk_about_a_return(patch):
+    patch.setattr(places.Account, "overrules", lambda *_: False)
+
+
+def leave_an_address_before_the_next_answers(patch):
+    save = machine.Places.save
+    patch.setattr(machine.Places, "save", lambda self, _, **more: save(self, range(5), **more))
 
 
 def let_copies_witness_each_other(patch):

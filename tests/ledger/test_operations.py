@@ -6,6 +6,7 @@ import pytest
 
 from testbed.ledger.operations import simulate_new_lists, simulate_operations, simulate_rivals
 from testbed.ledger.promises import Violation
+from testbed.ledger.wandering import simulate_wandering
 from tests.ledger import plants
 
 
@@ -51,3 +52,23 @@ def test_those_do_if_a_changed_address_is_overlooked(plant, monkeypatch):
     with pytest.raises(Violation, match=r"rewrote|two leaders"):
         for seed in range(100):
             simulate_new_lists(seed)
+
+
+def test_replicas_that_wander_by_the_list_alone_always_start_and_leave_no_rival():
+    counts = sum(map(simulate_wandering, range(60)), Counter())
+    assert counts["returns"] > 40 and counts["meetings of left folders"] > 40
+
+
+@pytest.mark.parametrize(
+    ("plant", "harm"),
+    [
+        (plants.learn_of_no_left_address, "rewrote|two leaders"),
+        (plants.heed_an_old_disk_about_a_return, "had not recovered"),
+        (plants.leave_an_address_before_the_next_answers, "had not recovered"),
+    ],
+)
+def test_that_takes_each_rule_about_left_addresses(plant, harm, monkeypatch):
+    plant(monkeypatch)
+    with pytest.raises(Violation, match=harm):
+        for seed in range(300):
+            simulate_wandering(seed)
