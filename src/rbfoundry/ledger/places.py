@@ -26,8 +26,6 @@ from msgspec.structs import replace
 from rbfoundry.ledger.disk import Disk, Place
 from rbfoundry.ledger.messages import Relayed
 
-_UNKNOWN = Place("", 0, is_sure=False)
-
 
 class Account(NamedTuple):
     """What one disk says of the five addresses."""
@@ -100,19 +98,27 @@ class Places:
             return
         meta, places = self._disk.meta, []
         for index, place in enumerate(self._now):
-            was = place if self._is_anew else meta.places[index]
-            told = self._told[index] if self._told else _UNKNOWN
-            is_outdated = place.address in told.left and place.move <= told.move
-            if index not in found and (index in self.relisted or is_outdated):
-                new = Place(told.address if was.address in told.left else was.address, was.move, False)
+            was = place._replace(is_sure=True) if self._is_anew else meta.places[index]
+            told = self._told[index] if self._told else was
+            if place.move <= told.move and _has_missed(was, told, is_found=index in found):
+                was = was._replace(address=told.address, is_sure=False)
+            if index in found or _follows(was, place):
+                new = place._replace(is_sure=not is_cold or _follows(was, place))
             else:
-                new = place._replace(is_sure=not (is_cold and index in self.relisted))
+                new = was._replace(is_sure=False)
             left = {*was.left, *told.left, was.address} - {new.address}
             places.append(new._replace(left=tuple(sorted(left))))
         if tuple(places) != meta.places:
             self._disk.save(replace(meta, places=tuple(places)))
             self.use(self._now)
         self._is_saved = not self.relisted
+
+
+def _has_missed(was: Place, told: Place, *, is_found: bool) -> bool:
+    """Whether the teller knows a later address, or one that the replica is about to leave."""
+    if was.address in told.left:
+        return not is_found
+    return not told.is_sure and told.address not in (was.address, *was.left)
 
 
 def _follows(was: Place, now: Place) -> bool:
