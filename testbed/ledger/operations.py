@@ -147,7 +147,7 @@ class Operator:
             later = moving[moving.index(index) + 1 :]
             stopped |= {other: self._leave(other) for other in later if other not in stopped}
 
-    def relist(self) -> None:
+    def relist(self, *, keeps_images: bool) -> None:
         """Three go elsewhere in one or more stops, each ended by a start on the new list. Moves may follow.
 
         Then the old machines start beside two empty or old disks, on the first list.
@@ -155,8 +155,9 @@ class Operator:
         sites, chance = self._sites, self._chance
         waiting, images = chance.sample(self._movable, QUORUM), {index: [Folder()] for index in self._staying}
         while waiting and self._is_at_rest():
-            for index, earlier in images.items():
-                earlier.append(sites.folders[index].copy(chance))
+            if keeps_images:
+                for index, earlier in images.items():
+                    earlier.append(sites.folders[index].copy(chance))
             going = [waiting.pop() for _ in range(chance.randint(1, len(waiting)))]
             wiped = going[: chance.randint(0, MAX_BAD_DISKS)]
             for index in going:
@@ -292,9 +293,9 @@ def simulate_operations(seed: int) -> Counter[str]:
     return sites.counts
 
 
-def simulate_new_lists(seed: int) -> Counter[str]:
+def simulate_new_lists(seed: int, *, keeps_images: bool = True) -> Counter[str]:
     operator = Operator(sites := Sites(seed))
-    sites.run(15), operator.relist()
+    sites.run(15), operator.relist(keeps_images=keeps_images)
     return sites.counts
 
 

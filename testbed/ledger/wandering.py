@@ -72,9 +72,12 @@ class Wanderer(Operator):
         self._start(*self._chance.choice([lost, EVERYONE]))
 
     def mistype(self) -> None:
-        """One replica's list is wrong during one cold start."""
-        misled, wrong = self._chance.sample(EVERYONE, 2)
-        listed = [*self._listed[:wrong], self._new_address(), *self._listed[wrong + 1 :]]
+        """One replica's list is wrong during one cold start: it has an unused address, or two are swapped."""
+        (misled, wrong, other), listed = self._chance.sample(EVERYONE, 3), list(self._listed)
+        if self._chance.random() < 0.5:
+            listed[wrong] = self._new_address()
+        else:
+            listed[wrong], listed[other] = listed[other], listed[wrong]
         self._start(*EVERYONE)
         self._sites.start(misled, self._places[misled], listed, self._sites.folders[misled])
         self._sites.run(self._chance.choice([3, 100]))

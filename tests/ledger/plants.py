@@ -142,7 +142,12 @@ def heed_an_old_disk_about_a_return(patch):
 
 def leave_an_address_before_the_next_answers(patch):
     save = machine.Places.save
-    patch.setattr(machine.Places, "save", lambda self, _, **more: save(self, range(5), **more))
+
+    def hastily(self, **more):
+        self._found = dict.fromkeys(range(5))
+        save(self, **more)
+
+    patch.setattr(machine.Places, "save", hastily)
 
 
 def let_copies_witness_each_other(patch):

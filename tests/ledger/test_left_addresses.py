@@ -2,6 +2,8 @@
 
 from contextlib import closing
 
+import pytest
+
 from testbed.ledger.rig import ALL
 from tests.ledger.test_moves import until_running
 from tests.ledger.test_new_lists import assert_no_start, copy_elsewhere, run_and_stop
@@ -24,10 +26,11 @@ async def test_left_folders_that_were_once_filled_again_start_no_ledger_beside_a
     await assert_no_start(rig, "address")
 
 
+@pytest.mark.parametrize("is_swapped", [False, True])
 @trial
-async def test_an_address_that_was_mistyped_in_a_cold_start_holds_up_no_later_one(rig, client):
+async def test_an_address_that_was_mistyped_in_a_cold_start_holds_up_no_later_one(rig, client, is_swapped):
     saved, listed = await run_and_stop(rig, {}), rig.addresses
-    rig.addresses = [*listed[:4], rig.new_address()]
+    rig.addresses = [*listed[:3], listed[4], listed[3]] if is_swapped else [*listed[:4], rig.new_address()]
     rig.start(3)
     rig.addresses = listed
     rig.start(1, 2, 4, 5)

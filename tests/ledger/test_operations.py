@@ -37,8 +37,9 @@ def test_they_do_without_either_rule(plant, monkeypatch):
             simulate_rivals(seed)
 
 
-def test_nor_do_folders_that_were_left_by_a_change_of_the_list():
-    counts = sum(map(simulate_new_lists, range(100)), Counter())
+@pytest.mark.parametrize("keeps_images", [False, True])
+def test_nor_do_folders_that_were_left_by_a_change_of_the_list(keeps_images):
+    counts = sum((simulate_new_lists(seed, keeps_images=keeps_images) for seed in range(100)), Counter())
     for event in "starts on a new list", "moves", "refused moves", "returning machines":
         assert counts[event] > 20
 

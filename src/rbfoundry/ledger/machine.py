@@ -129,7 +129,7 @@ class Machine:
         """The caller keeps this up to date, also while there is no leader."""
         self.moves: dict[int, int] = {}
         """The version of each replica's latest move, by which the caller sends. It replaces this at each."""
-        self.places = Places(disk)
+        self.places = Places(index, disk)
         """The caller tells it where it sends."""
 
         self._register = Register(index, born)
@@ -141,8 +141,6 @@ class Machine:
         """Each replica's latest answer to this incarnation's probes, with the tick at which it came."""
         self._answered: dict[int, int] = {}
         """When each replica last answered one, whether or not that counted."""
-        self._found = {index}
-        """Those that have answered at their addresses, and this one."""
         self._cold_since: int | None = None
         """Since this tick it could have stood in a cold start."""
         self._campaign: election.Campaign | None = None
@@ -248,8 +246,7 @@ class Machine:
     def tick(self) -> None:
         self._patience.tick()
         if self.status is Status.RECOVERED:
-            unfound = self.places.relisted - self._found
-            self._outbox.extend((one, Probe(self._header(), returned=True)) for one in unfound)
+            self._outbox.extend((one, Probe(self._header(), returned=True)) for one in self.places.unfound)
         if self.leadership is not None:
             self.leadership.tick()
             if self._patience.now % HEARTBEAT_TICKS == 0:
@@ -335,13 +332,13 @@ class Machine:
         synced = self.held
         self._durable = Position(self.log.view_at(self.log.synced) or 0, self.log.synced)
         if self.status is Status.CATCHING_UP and self._target is not None and synced >= self._target:
-            self.places.save(self._found)
+            self.places.save()
             if self.disk.meta.blank:
                 self.disk.save(replace(self.disk.meta, blank=False))
             self.status = Status.RECOVERED
             self._following.acknowledged = -1
         if self.status is Status.RECOVERED:
-            self.places.save(self._found)
+            self.places.save()
         if self.leadership is not None:
             self.commit = max(self.commit, self.leadership.committed())
             known = self.commit, self.basis, self.disk.meta.places
@@ -387,7 +384,7 @@ class Machine:
             return False  # It could recover with no claim, and make one after it has been replaced.
         if isinstance(message, Report) and message.to_incarnation == self.incarnation:
             self._answered[sender] = self._patience.now
-            self._found.add(sender)
+            self.places.note_answer(message)
             if outranked or unclaimed:
                 register.hear_of_rival(heard[self.index])
                 # Replaced processes may answer each other, but the ledger's replicas do not send to them.
@@ -486,7 +483,7 @@ class Machine:
         views = [r.header.view for r in reports if r.header.identity == self.disk.meta.identity]
         self._enter(election.next_view(self.index, max([self.view, *views])))
         if cold:
-            self.places.save(self._found, is_cold=True)
+            self.places.save(is_cold=True)
         self._campaign = election.Campaign(self._report(self.incarnation), cold=cold)
         self._patience.wait(GIVE_UP_TICKS)
         self._reports.clear()
@@ -518,7 +515,7 @@ class Machine:
             self._reports.clear()
         if granted and elect.cold:
             self.places.hear(elect.places)
-            self.places.save(self._found, is_cold=True)
+            self.places.save(is_cold=True)
         condition = self.disk.meta.blank, *self._whereabouts(), self.log.last
         vote = Vote(self._header(), candidate.incarnation, elect.round, granted, *condition)
         self._outbox.append((candidate.sender, vote))

@@ -18,13 +18,13 @@ heeded that a replica has returned, if a disk that is no earlier saw that return
 A list that shares no address with the saved one is that of a copy of the whole ledger, and relists nobody.
 """
 
-from collections.abc import Collection, Container, Sequence
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from rbfoundry.ledger.disk import Disk, Place
-from rbfoundry.ledger.messages import Relayed
+from rbfoundry.ledger.messages import Relayed, Report
 
 
 class Account(NamedTuple):
@@ -56,10 +56,12 @@ def returned_in(accounts: Collection[Account]) -> set[int]:
 
 
 class Places:
-    def __init__(self, disk: Disk) -> None:
+    def __init__(self, index: int, disk: Disk) -> None:
         self._disk = disk
         self._now: Sequence[Place] = ()
         self._told: Sequence[Place] = ()
+        self._found: dict[int, str | None] = {index: None}
+        """This one and those that have answered, each with the address at which it says it has stayed."""
         self._is_anew = self._is_saved = True
         self.relisted = frozenset[int]()
         self.returned = frozenset[int]()
@@ -68,6 +70,11 @@ class Places:
     @property
     def addresses(self) -> tuple[str, ...]:
         return tuple(place.address for place in self._now)
+
+    @property
+    def unfound(self) -> frozenset[int]:
+        """The relisted replicas that have yet to answer at their new addresses."""
+        return self.relisted.difference(self._found)
 
     def would_misdirect(self, relayed: Relayed, via: int) -> bool:
         """Whether its sender means another machine. Lists that differ even for `via` cannot be compared."""
@@ -88,11 +95,16 @@ class Places:
         if told != self._told:
             self._told, self._is_saved = told, False
 
-    def save(self, found: Container[int], *, is_cold: bool = False) -> None:
-        """Call it before helping the ledger to run on them. The `found` have answered at their addresses.
+    def note_answer(self, report: Report) -> None:
+        sender = report.header.sender
+        has_stayed = report.places and sender not in report.relisted
+        self._found[sender] = report.places[sender].address if has_stayed else None
 
-        A relisted replica that has not has yet to leave its last. It stays relisted on any list, and so does
-        every relisted replica until a cold start is over.
+    def save(self, *, is_cold: bool = False) -> None:
+        """Call it before helping the ledger to run on them.
+
+        A list may be mistyped, so a replica has not left its address until it answers, and from another one.
+        The `unfound` stay relisted on any list, and so do all the relisted until a cold start is over.
         """
         if self._is_saved or not self._now:
             return
@@ -100,13 +112,14 @@ class Places:
         for index, place in enumerate(self._now):
             was = place._replace(is_sure=True) if self._is_anew else meta.places[index]
             told = self._told[index] if self._told else was
-            if place.move <= told.move and _has_missed(was, told, is_found=index in found):
+            if place.move <= told.move and _has_missed(was, told, is_found=index in self._found):
                 was = was._replace(address=told.address, is_sure=False)
-            if index in found or _follows(was, place):
+            if index in self._found or _follows(was, place):
                 new = place._replace(is_sure=not is_cold or _follows(was, place))
             else:
                 new = was._replace(is_sure=False)
-            left = {*was.left, *told.left, was.address} - {new.address}
+            has_stayed = not _follows(was, place) and self._found.get(index) == was.address
+            left = {*was.left, *told.left, new.address if has_stayed else was.address} - {new.address}
             places.append(new._replace(left=tuple(sorted(left))))
         if tuple(places) != meta.places:
             self._disk.save(replace(meta, places=tuple(places)))
