@@ -1,6 +1,6 @@
 # A list that was mistyped in one cold start bars the next
 
-Status: open
+Status: fixed
 
 Rank 2. Found by the testing of the fix for [left folders](left-folders-and-an-old-disk.md), which brought it in. 0.6.0 is not affected.
 
@@ -13,4 +13,6 @@ Five current disks, none of which ever had another address, start nothing: "The 
 
 **Script.** `scripts/places2/mistyped_list_in_a_cold_start.py`.
 
-**Test.** An expected failure in `tests/ledger/test_left_addresses.py`.
+**Fix.** `Places` itself keeps track of who has answered, so every save tests it. Two swapped addresses had the same effect, since both answer. So an address is not left while its replica says that it is still there.
+
+**Tests.** `tests/ledger/test_left_addresses.py`, and `testbed/ledger/wandering.py` with a planted error.

@@ -1,6 +1,6 @@
 # One old disk bars a cold start after a replica has gone back to its address
 
-Status: open
+Status: fixed
 
 Rank 2. Found by the testing of the fix for [left folders](left-folders-and-an-old-disk.md).
 
@@ -13,4 +13,8 @@ The ledger does not start: "The list has an earlier address for replica 1 ... St
 
 **Script.** `scripts/places2/returns_tour.py list_and_rolling_restart`.
 
-**Test.** An expected failure in `tests/ledger/test_left_addresses.py`.
+**Fix.** Reports and votes carry the disk's places. A disk is overruled about a return by one that is no earlier, has the replica in place, and knows that it has left the address which the first disk holds.
+
+**What was rejected.** Heeding only the latest logs is simpler, but the one left folder that knows of a change may have stopped before it got an entry of the new view.
+
+**Tests.** `tests/ledger/test_left_addresses.py`, and `testbed/ledger/wandering.py` with a planted error.

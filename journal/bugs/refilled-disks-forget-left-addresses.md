@@ -1,6 +1,6 @@
 # Left folders that were once filled again start a rival ledger beside an old disk
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the testing of the fix for [left folders](left-folders-and-an-old-disk.md).
 
@@ -13,4 +13,10 @@ Then 4 is put back from an early image, 5 is empty, and both start with the firs
 
 **Script.** `scripts/places2/refilled_disks_forget_left_addresses.py`.
 
-**Test.** An expected failure in `tests/ledger/test_left_addresses.py`.
+**Fix.** A leader's entries and heartbeats, and a candidate's request for votes, carry the places on its disk. A disk saves the left addresses among them before it counts again. That covers a disk that is put back from an image too.
+
+**What failed.** At first a disk learned only addresses that had been left. One that was filled while the list already had the new address, but before anything ran there, never learned the old one (1 of 1,500 seeds). It now takes that too.
+
+**Cost.** About 150 bytes in each message from the leader.
+
+**Tests.** `tests/ledger/test_left_addresses.py`, and `testbed/ledger/wandering.py` with a planted error.

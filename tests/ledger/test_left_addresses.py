@@ -2,8 +2,6 @@
 
 from contextlib import closing
 
-import pytest
-
 from testbed.ledger.rig import ALL
 from tests.ledger.test_moves import until_running
 from tests.ledger.test_new_lists import assert_no_start, copy_elsewhere, run_and_stop
@@ -26,11 +24,9 @@ async def test_left_folders_that_were_once_filled_again_start_no_ledger_beside_a
     await assert_no_start(rig, "address")
 
 
-@pytest.mark.parametrize("is_swapped", [False, True])
-@trial
-async def test_an_address_that_was_mistyped_in_a_cold_start_holds_up_no_later_one(rig, client, is_swapped):
+async def start_once_with_a_wrong_list(rig, client, wrong) -> None:
     saved, listed = await run_and_stop(rig, {}), rig.addresses
-    rig.addresses = [*listed[:3], listed[4], listed[3]] if is_swapped else [*listed[:4], rig.new_address()]
+    rig.addresses = wrong
     rig.start(3)
     rig.addresses = listed
     rig.start(1, 2, 4, 5)
@@ -39,6 +35,16 @@ async def test_an_address_that_was_mistyped_in_a_cold_start_holds_up_no_later_on
     assert not (await until_running(client, 3)).replicas[2].returned
     rig.kill(3)
     await run_and_stop(rig, saved)
+
+
+@trial
+async def test_an_address_that_was_mistyped_in_a_cold_start_holds_up_no_later_one(rig, client):
+    await start_once_with_a_wrong_list(rig, client, [*rig.addresses[:4], rig.new_address()])
+
+
+@trial
+async def test_nor_do_two_that_were_swapped(rig, client):
+    await start_once_with_a_wrong_list(rig, client, [*rig.addresses[:3], *reversed(rig.addresses[3:])])
 
 
 @trial
