@@ -13,10 +13,10 @@ Then 4 is put back from an early image, 5 is empty, and both start with the firs
 
 **Script.** `scripts/places2/refilled_disks_forget_left_addresses.py`.
 
-**Fix.** A leader's entries and heartbeats, and a candidate's request for votes, carry the places on its disk. A disk saves the left addresses among them before it counts again. That covers a disk that is put back from an image too.
+**Fix.** A leader's entries and heartbeats, a follower's acknowledgements and a candidate's request for votes carry the places on the sender's disk. A disk saves the left addresses among them before it counts again. That covers a disk that is put back from an image too.
 
-**What failed.** At first a disk learned only addresses that had been left. One that was filled while the list already had the new address, but before anything ran there, never learned the old one (1 of 1,500 seeds). It now takes that too.
+**What failed.** At first a disk learned only addresses that had been left. One that was filled while the list already had the new address, but before anything ran there, never learned the old one (1 of 1,500 seeds). It now takes that too. While only leaders told, one that knew less than a follower could still lose an address, which gave a rival ledger in 1 of 800 seeds.
 
-**Cost.** About 150 bytes in each message from the leader.
+**Cost.** About 150 bytes in each message between the leader and a follower.
 
 **Tests.** `tests/ledger/test_left_addresses.py`, and `testbed/ledger/wandering.py` with a planted error.

@@ -44,19 +44,22 @@ class Wanderer(Operator):
         self._start(*EVERYONE)
 
     def go_by_restarts_in_turn(self) -> None:
-        """To a new address or an earlier one. It starts last, so the others run for a while without it."""
+        """To a new address or an earlier one. The others may run for a while with nothing there."""
         index = self._chance.choice(self._movable)
         earlier = [left.address for left in self._left if left.index == index]
         self._send(index, self._chance.choice([self._new_address(), *earlier]))
         self._sites.counts["returns"] += self._places[index] in earlier
         for other in self._chance.sample(EVERYONE, len(EVERYONE)):
-            if other != index:
+            if other == index and self._chance.random() < 0.5:
+                self._start(index)
+            elif other != index:
                 self._leave(other)
                 if self._chance.random() < 0.3:
                     self._sites.folders[other] = self._bad_disk(other)
                 self._start(other)
                 self._wait_for(other)
-        self._start(index)
+        if self._places[index] not in self._sites.running:
+            self._start(index)
 
     def _wait_for(self, index: int) -> None:
         for _ in range(200):
@@ -94,17 +97,17 @@ class Wanderer(Operator):
         sites.is_strict = False
         for index in EVERYONE:
             self._leave(index)
-        listed, machines, have_one_list = (
-            list(self._home),
-            [*map(chance.choice, choices)],
-            chance.random() < 0.8,
+        listed, have_one_list = list(self._home), chance.random() < 0.8
+        machines = (
+            [lefts[0] for lefts in choices] if chance.random() < 0.6 else [*map(chance.choice, choices)]
         )
         for left in machines:
             listed[left.index] = left.address
         for left in machines:
             sites.start(*left._replace(listed=listed if have_one_list else left.listed))
         for index in self._staying:
-            sites.start(index, listed[index], listed, self._bad_disk(index))
+            folder = chance.choice([self._images[index][1], self._bad_disk(index)])
+            sites.start(index, listed[index], listed, folder)
         sites.start_client(listed)
         sites.run(80)
         sites.counts["meetings of left folders"] += 1

@@ -134,6 +134,7 @@ def relay_to_any_address(patch):
 
 def learn_of_no_left_address(patch):
     patch.setattr(machine.Places, "hear", lambda *_: None)
+    patch.setattr(machine.Places, "note_left", lambda *_: None)
 
 
 def heed_an_old_disk_about_a_return(patch):

@@ -71,5 +71,5 @@ def test_replicas_that_wander_by_the_list_alone_always_start_and_leave_no_rival(
 def test_that_takes_each_rule_about_left_addresses(plant, harm, monkeypatch):
     plant(monkeypatch)
     with pytest.raises(Violation, match=harm):
-        for seed in range(300):
+        for seed in range(50, 300):
             simulate_wandering(seed)

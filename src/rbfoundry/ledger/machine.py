@@ -241,6 +241,7 @@ class Machine:
                 self._on_vote(message)
             elif self.leadership is not None:
                 self.leadership.acknowledge(message)
+                self.places.note_left(message.places)
                 self.commit = max(self.commit, min(message.commit, self.log.last.op))
 
     def tick(self) -> None:
@@ -617,7 +618,8 @@ class Machine:
     def _acknowledge(self, beat: int, resend_from: int | None = None) -> None:
         held = self._following.acknowledged = self.held
         condition = self.room, self.lag >= Lag.MUCH, self.commit if self.diverged else 0
-        ack = Ack(self._header(), beat, held, resend_from, *condition, self.lag is Lag.LITTLE)
+        fit = self.lag is Lag.LITTLE
+        ack = Ack(self._header(), beat, held, resend_from, *condition, fit, self.disk.meta.places)
         self._outbox.append((election.leader_of(self.view), ack))
 
     # Messages

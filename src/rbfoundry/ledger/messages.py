@@ -121,6 +121,7 @@ class Ack(_Message, frozen=True):
     commit: int = 0
     """From one that must copy the leader's state. The leader's must get this far first."""
     fit: bool = True
+    places: tuple[Place, ...] = ()
 
 
 Relayable = Probe | Report | Elect | Vote

@@ -9,8 +9,8 @@ its disk does not count as one with data. That works both ways:
 - That one saves the change first. If the three folders later meet at their old addresses, it finds the first
   one *returned* or does not reach it. Either prevents a cold start, whatever the other two disks hold.
 
-- Its disk may be lost or put back before it is left. So leaders and candidates tell which addresses have been
-  left, and a disk saves those before it counts again.
+- Its disk may be lost or put back before it is left. So followers tell the leader which addresses have been
+  left, leaders and candidates tell everyone, and a disk saves those before it counts again.
 
 An old disk has missed changes, so only those whose logs end in the latest view say who is relisted. Nor is it
 heeded that a replica has returned, if a disk that is no earlier saw that return and has run with it since.
@@ -60,6 +60,7 @@ class Places:
         self._disk = disk
         self._now: Sequence[Place] = ()
         self._told: Sequence[Place] = ()
+        self._left: dict[int, set[str]] = {}
         self._found: dict[int, str | None] = {index: None}
         """This one and those that have answered, each with the address at which it says it has stayed."""
         self._is_anew = self._is_saved = True
@@ -94,6 +95,14 @@ class Places:
         """Take what a leader's or a candidate's disk holds."""
         if told != self._told:
             self._told, self._is_saved = told, False
+            self.note_left(told)
+
+    def note_left(self, theirs: Sequence[Place]) -> None:
+        """Take the left addresses that any disk of this ledger knows."""
+        for index, place in enumerate(theirs):
+            if place.left and not (known := self._left.setdefault(index, set())).issuperset(place.left):
+                known.update(place.left)
+                self._is_saved = False
 
     def note_answer(self, report: Report) -> None:
         sender = report.header.sender
@@ -108,30 +117,31 @@ class Places:
         """
         if self._is_saved or not self._now:
             return
-        meta, places = self._disk.meta, []
-        for index, place in enumerate(self._now):
-            was = place._replace(is_sure=True) if self._is_anew else meta.places[index]
-            told = self._told[index] if self._told else was
-            if place.move <= told.move and _has_missed(was, told, is_found=index in self._found):
-                was = was._replace(address=told.address, is_sure=False)
-            if index in self._found or _follows(was, place):
-                new = place._replace(is_sure=not is_cold or _follows(was, place))
-            else:
-                new = was._replace(is_sure=False)
-            has_stayed = not _follows(was, place) and self._found.get(index) == was.address
-            left = {*was.left, *told.left, new.address if has_stayed else was.address} - {new.address}
-            places.append(new._replace(left=tuple(sorted(left))))
-        if tuple(places) != meta.places:
-            self._disk.save(replace(meta, places=tuple(places)))
+        meta = self._disk.meta
+        places = tuple(self._next(index, is_cold=is_cold) for index in range(len(self._now)))
+        if places != meta.places:
+            self._disk.save(replace(meta, places=places))
             self.use(self._now)
         self._is_saved = not self.relisted
 
-
-def _has_missed(was: Place, told: Place, *, is_found: bool) -> bool:
-    """Whether the teller knows a later address, or one that the replica is about to leave."""
-    if was.address in told.left:
-        return not is_found
-    return not told.is_sure and told.address not in (was.address, *was.left)
+    def _next(self, index: int, *, is_cold: bool) -> Place:
+        now = self._now[index]
+        was = now._replace(is_sure=True) if self._is_anew else self._disk.meta.places[index]
+        told = self._told[index] if self._told else was
+        left = {*was.left, *self._left.get(index, ())}
+        if index in self._found:
+            new = now._replace(is_sure=not is_cold or _follows(was, now))
+            if was.address != self._found[index] or _follows(was, now):
+                left.add(was.address)
+        else:
+            # The leader may have the address that is about to be left, and a disk that began empty has none.
+            may_lack = not is_cold and (self._is_anew or not told.is_sure)
+            is_lacking = may_lack and told.address not in (was.address, *was.left)
+            if (is_lacking or was.address in told.left) and now.move <= told.move:
+                was = was._replace(address=told.address, is_sure=False)
+            new = now._replace(is_sure=True) if _follows(was, now) else was._replace(is_sure=False)
+            left.add(was.address)
+        return new._replace(left=tuple(sorted(left - {new.address})))
 
 
 def _follows(was: Place, now: Place) -> bool:
