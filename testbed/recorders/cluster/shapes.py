@@ -1,6 +1,6 @@
 """Records requests on sparse networks with overlapping domains, mutated checks, and every console page.
 
-Faults overlap, and also strike a worker's child processes alone. --control leaves them out. See README.md.
+Faults overlap, and also strike a role's child processes alone. --control leaves them out. See README.md.
 """
 
 import argparse
@@ -125,13 +125,15 @@ class Load:
     def steering(self):
         rng = self.rng
         timing = rng.choice([{"seconds": 0}] * 3 + [{"seconds": 0.3}] * 2 + [{"first": True, "seconds": 1}])
+        timing = {} if rng.random() < 0.3 else timing
         return timing | rng.choice([{}, {}, {"prefer": "fastest"}, {"prefer": "simplest"}])
 
     async def on_network(self):
         rng, (faults, nodes, texts) = self.rng, design(self.rng)
         reply = await self.ask("requests", {"network": texts[0], "faults": faults, "seconds": 0.3})
         plans = reply.get("plans")
-        for _ in range(6 if plans else 0):
+        asked = []
+        for _ in range(9 if plans else 0):
             body = {"network": rng.choice(texts), "faults": faults} | self.steering()
             if rng.random() < 0.4:
                 limit = rng.choice([("budget", "price"), ("max_delay", "delay"), ("max_sends", "most_sends")])
@@ -145,6 +147,7 @@ class Load:
                     {"source": f"# --ranks {','.join(one['ranks'])}\n{mutated(rng, one['source'])}"}
                     for one in rng.choices(plans, k=3)
                 ]
+            asked.append(body := rng.choice(asked) if asked and rng.random() < 0.3 else body)
             plans = (self.running and (await self.ask("requests", body)).get("plans")) or plans
         for one in rng.sample(plans or [], 1 if plans else 0):
             body = {"network": texts[0], "fault": faults, "ranks": one["ranks"]}
@@ -175,11 +178,11 @@ class Load:
             await self.browse(self.rng.choice(["requests", "atlas", "check", "health", "learning", "alarms"]))
 
     async def strike_children(self):
-        """Checkers, live nodes and the like, while the worker itself runs on."""
+        """Checkers, live nodes, their template and the pools, while the role's first process runs on."""
         while self.running:
             await asyncio.sleep(self.rng.uniform(1, 5))
-            if worker := self.c.processes.get(self.rng.choice(self.c.workers)):
-                for pid in self.rng.sample(below := leaves(worker.pid), min(1, len(below))):
+            if role := self.c.processes.get(self.rng.choice([*self.c.workers * 3, *self.c.roles])):
+                for pid in self.rng.sample(below := family(role.pid)[1:], min(1, len(below))):
                     pauses = self.rng.random() < 0.5
                     self.c.note("fault", what="pause a child" if pauses else "kill a child")
                     with contextlib.suppress(ProcessLookupError):
@@ -225,11 +228,6 @@ def children(pid):
 
 def family(pid):
     return [pid, *(one for child in children(pid) for one in family(child))]
-
-
-def leaves(pid, depth=0):
-    """The descendants that have no children, from the third generation on."""
-    return [one for child in children(pid) for one in leaves(child, depth + 1)] or [pid] * (depth >= 2)
 
 
 async def main():
