@@ -15,7 +15,7 @@ Rank 1. Found by the simulator (hard seed 600314878).
 **If they still collide.** Only a start on a lost or restored folder can, with its clock behind an earlier number and no peer's clock to correct it. Other starts take the clock, or pass their own folder's number.
 Once the second run is informed it has seen the first one's claim and takes a higher number, so its confirmed broadcasts are in order. With the step forced to 1, three things went wrong before that point:
 
-- A third run took the first one's word that its early batches were sound for the second one's too, and confirmed a broadcast that was out of order. A head of the same number now counts as a rival.
+- A third run took the first one's word that its early batches were sound for the second one's too, and confirmed a broadcast that was out of order. A head of the same number now counts as an early batch's rival.
 - The second run took the first one's confirmed batch for its own, and answered `NotConfirmed`. It now also asks whether this folder signed the batch.
 - A peer that has lost its folder too gets the first run's broadcast as a second `delivery`. This is open, at one in 65,536 such starts. It would take a run's nonce in every header.
 

@@ -8,6 +8,7 @@ from rbfoundry.core.errors import InputError
 from testbed.controller import relapses
 from testbed.controller.judge.record import Violation
 from testbed.controller.world import World
+from tests.controller.simulation.situations import short
 from tests.controller.simulation.test_starts import fate, id_of, restart
 
 
@@ -38,7 +39,8 @@ def test_a_returning_disks_lines_are_not_confirmed_after_an_early_one(sends):
     assert [fate(world, each) for each in earlier] == ["failed"] * 2
 
 
-def test_a_program_that_asks_is_not_told_that_such_a_line_is_confirmed():
+@pytest.mark.parametrize("joins", [False, True])
+def test_a_program_that_asks_is_not_told_that_such_a_line_is_confirmed(joins):
     world = World.running("two-crashes-5")
     image = world["a"].backup()
     world.cut("ae", "bcd")
@@ -50,8 +52,24 @@ def test_a_program_that_asks_is_not_told_that_such_a_line_is_confirmed():
     world.change(via="b")
     world.run(30)
     assert world.got("b")[-1] == earlier
+    if joins:
+        restart(world, "a")
+        world.send("a", confirm=True, gap=30)
+        assert world["a"].machine.context.own_lane(False).state.joined > (1, 0, 0)
     with pytest.raises(InputError, match="only the lost folder knew"):
         world["a"].machine.is_confirmed(id_of(world, earlier))
+
+
+def test_the_head_of_an_image_is_no_rival_of_its_own_run_beyond_a_gap():
+    world = short("crash-3")
+    world.send("a")
+    image = world["a"].backup()
+    *_, last = world.send("a", 100, size=1000, confirm=True)
+    world.lose_folder("a", image)
+    world.start("a")
+    world.run(30)
+    assert len(world["a"].machine.chains.heads(world["a"].machine.context.own_lane(False))) == 2
+    assert world["a"].machine.is_confirmed(id_of(world, last))
 
 
 def test_an_adopted_line_is_not_confirmed_after_an_early_one():

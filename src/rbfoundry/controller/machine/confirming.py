@@ -13,11 +13,19 @@ import msgspec
 from rbfoundry.controller.events import NotConfirmed
 from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.batches import line_id
+from rbfoundry.controller.machine.branches import Branches
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.lane import Lane, Record
 from rbfoundry.controller.machine.settling import Settling
-from rbfoundry.controller.machine.wire import NOWHERE, ForkedReceipt, Header, Place, Receipt, Ref, pack
+from rbfoundry.controller.machine.wire import (
+    NOWHERE,
+    ForkedReceipt,
+    Place,
+    Receipt,
+    Ref,
+    pack,
+)
 from rbfoundry.core.errors import InputError
 
 ENDED = "the member stopped before enough peers had told it its past"
@@ -61,7 +69,7 @@ class Confirming:
         self.windows = Window(context.own_lane(False)), Window(context.own_lane(True))
         self._judged: object = None
         self._closed = 0  # a batch from before this certificate has had its chance to become stable
-        self._astray: set[tuple[Window, int]] = set()  # this run's numbers with a misplaced batch
+        self._branches = Branches(chains, settling)
         self._asked: set[Ref] = set()  # a lost folder's batches that a program has asked about
         self._alarmed: set[str] = set()  # the reasons, since it last confirmed anything
         for window in self.windows:
@@ -218,7 +226,7 @@ class Confirming:
     def _judge(self, window: Window, ref: Ref, batch: _Batch) -> None:
         """Give the batch up if its version or its place may be wrong."""
         settling = self._settling
-        is_mine = self._is_mine(window.lane, ref, batch.run)
+        is_mine = self._branches.is_mine(window.lane, ref, batch.run)
         is_passed = batch.early and ref.place <= settling.floors[window.lane.urgent]
         if batch.failed:
             return
@@ -233,10 +241,10 @@ class Confirming:
             elif settling.informed:
                 self._fail(window, ref, batch, UNKNOWN)
         elif is_passed or (is_mine and batch.run <= settling.outranked):
-            self._astray.add((window, batch.run))
+            self._branches.astray.add((window.lane, batch.run))
             self._fail(window, ref, batch, OUTRANKED)
         elif batch.early and settling.informed:
-            if (window, batch.run) not in self._astray:
+            if (window.lane, batch.run) not in self._branches.astray:
                 settling.call_sound(window.lane, batch.run)
             self._clear(window, ref, batch)
 
@@ -276,48 +284,19 @@ class Confirming:
         present = epoch.bit | sum(link.peer.bit for link in self._context.links) & ~skipped
         return self._settling.is_mine(batch.run) and epoch.quorums.is_lasting(present)
 
-    def _is_mine(self, lane: Lane, ref: Ref, run: int) -> bool:
-        """A lost folder may have chosen the same number."""
-        if not self._settling.is_mine(run):
-            return False
-        record = self._chains.record(lane, ref)
-        return record is None or record.signed_here
-
     def _left_behind(self, lane: Lane, ref: Ref, run: int) -> str | None:
         """The reason if a later run has gone on without an earlier one's batch, so nothing orders the two."""
-        chains, state = self._chains, lane.state
-        if self._is_mine(lane, ref, run) or chains.record(lane, ref) is None:
+        chains, state, branches = self._chains, lane.state, self._branches
+        if branches.is_mine(lane, ref, run) or (record := chains.record(lane, ref)) is None:
             return None
         if ref.place < state.joined and ref in self._asked:
-            return None
+            return UNKNOWN if branches.joined_rivals(lane, ref, record.header) else None
         if not any(chains.descends(lane, head, ref) for head, _ in chains.heads(lane)):
             return None if state.last and chains.descends(lane, state.last, ref) else OUTRANKED
-        rivals = self._rivals(lane, ref, run)
-        if any(self._is_sound(lane, each) for each in rivals):
+        rivals = branches.rivals(lane, ref, record.header)
+        if any(branches.is_sound(lane, each) for each in rivals):
             return OUTRANKED
         return UNKNOWN if rivals else None
-
-    def _rivals(self, lane: Lane, ref: Ref, run: int) -> list[Header]:
-        """The heads beside the batch that may have been confirmed after it was signed.
-
-        A run may have confirmed even an early batch, and have ended before its claim said so.
-        """
-        return [
-            header
-            for head, header in self._chains.heads(lane)
-            if header.run >= max(run, 1)
-            and not self._is_unconfirmed(lane, head, header)
-            and not self._chains.descends(lane, head, ref)
-        ]
-
-    def _is_unconfirmed(self, lane: Lane, head: Ref, header: Header) -> bool:
-        """Whether it is an early batch of this run, which has not found its branch to be in order."""
-        is_astray = (self.windows[lane.urgent], header.run) in self._astray
-        is_early = not header.informed and self._is_mine(lane, head, header.run)
-        return is_early and (is_astray or not self._is_sound(lane, header))
-
-    def _is_sound(self, lane: Lane, header: Header) -> bool:
-        return header.informed or not header.run or self._settling.is_sound(lane, header.run)
 
     def _is_closed(self, ref: Ref) -> bool:
         return ref.certificate < self._context.chain.latest.closed_before
@@ -412,7 +391,7 @@ class Confirming:
     def is_confirmed(self, lane: Lane, ref: Ref, record: Record, stable: bool) -> bool:
         """What a lost folder had confirmed is not known, so its batch must earn that again."""
         window, header = self.windows[lane.urgent], record.header
-        is_sound = self._is_sound(lane, header)
+        is_sound = self._branches.is_sound(lane, header)
         if self._settling.informed and not (is_sound or record.signed_here):
             raise InputError(_CANNOT_KNOW)
         if self._is_listed(window, ref, header.run):
@@ -420,7 +399,8 @@ class Confirming:
         if record.signed_here:
             return True
         if stable and is_sound and self._lasts(lane, ref):
-            if ref.place >= lane.state.joined and self._rivals(lane, ref, header.run):
+            rivals = self._branches.joined_rivals if ref.place < lane.state.joined else self._branches.rivals
+            if rivals(lane, ref, header):
                 raise InputError(_CANNOT_KNOW)
             return True
         self._asked.add(ref)

@@ -5,7 +5,7 @@
 | 1, accept | `origin`, `joining` |
 | 2, decide | `voting`, `instance`, `pacing` |
 | 3, follow | `vouching` in the current epoch, `handover` for earlier ones |
-| 4, confirm | the same, and `confirming`, `receipts` |
+| 4, confirm | the same, and `confirming`, `branches`, `receipts` |
 | 5, deliver | `delivery`, `tasks`, `chains`, `marks`, `succession`, `rivals` |
 | 5, fetch or skip | `fetching`, `sources`, `skipping`, `serving` |
 | 6 and 9, prune and give up | `pruning` |
