@@ -421,7 +421,8 @@ def check(members, losses):
             delivered |= {text} if event["event"] == "delivery" else set()
             if is_exact and text in seen:
                 bad("twice after a position", name, kind, event)
-            if is_exact and is_safe(one):
+            may_be_early = "confirmed" not in one and any(t < one["sent"] for t in losses[one["origin"]])
+            if is_exact and is_safe(one) and not may_be_early:  # A lost folder keeps only confirmed ones so.
                 if (top := tops.get(lane := (one["origin"], text[0] == "U"), event))["version"] > event[
                     "version"
                 ]:

@@ -1,0 +1,14 @@
+# In a pair, a cut reverses a member's own keys while it refills its folder
+
+Status: open
+
+Rank 1. Found by `scripts/nodes/record_nodes.py` on a pair, and repeated by a [script](scripts/programs/cut_reverses_own_keys.py) on real processes.
+
+**How it showed.** a confirms `breaker=open`, gets a new key, confirms `breaker=closed`, and loses its folder. While it fetches its history, the link is cut for eight seconds.
+Its programs get `breaker=closed` first and `breaker=open` last. The versions are right in the recorded run, where a restart of the partner did the same. Without the cut the order is right.
+
+**Promise.** Each member's broadcasts are delivered in its order, and after a lost folder that holds for the confirmed ones. The limits except holders that "may be dead".
+Here a is the one fault, so b cannot be, which is the case that [an earlier fix](timers-order-a-names-past.md) was meant to cover.
+
+**Cause.** From reading `succession.py`: `Turns._due_back` waits for nobody if `lane.own`, so that the origin's alarms are not held up. But that also frees the ordinary lane, and what the lost folder had sent in it.
+The rules state the exception ("if the origin is absent"), and the user's pages do not.
