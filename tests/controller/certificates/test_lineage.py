@@ -1,6 +1,7 @@
 """An earlier release's folder goes on only in its own group."""
 
 import json
+import re
 from contextlib import closing, nullcontext
 from pathlib import Path
 
@@ -57,6 +58,14 @@ def test_an_upgrade_is_checked_like_any_change(names, refusal):
         check_upgrade(before, first)
 
 
+@pytest.mark.parametrize(("replaced", "refusal"), [("d", None), ("cd", r"c \(with its old key\), d")])
+def test_keys_counts_a_replaced_device_as_leaving_in_an_upgrade(replaced, refusal):
+    unpack("0.5.0")
+    change = [word for name in replaced for word in ("--new-key", name)]
+    said = follow("next", "now", *change, "--bundle", "bracha.bundle", code=2 * bool(refusal))
+    assert re.search(refusal, said) if refusal else Path("next").exists()
+
+
 @pytest.mark.parametrize("first", [1, 2])
 def test_an_upgraded_pair_may_not_outgrow_the_holders_of_its_old_history_at_once(first):
     members = [Member(name, f"127.0.0.1:{port}") for port, name in enumerate("abcdefg", 7000)]
@@ -79,6 +88,28 @@ async def test_a_folder_of_0_4_0_refuses_another_group(sign):
     run("enrol", "c", "--keys", "other/c.keys", "--data", "c")
     with pytest.raises(InputError, match="these files do not follow"):
         await start("other")
+    await start("next")
+
+
+BEFORE_KEY_SETS = pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
+
+
+@BEFORE_KEY_SETS
+async def test_a_folder_that_kept_only_a_digest_refuses_another_group(sign, release):
+    unpack(release)
+    sign("other", key_set="0" * 32, epoch=7)
+    sign("next")
+    with pytest.raises(InputError, match="of another group"):
+        await start("other")
+    assert format_of(Path("c/history.db")) < OLDEST_FORMAT
+    await start("next")
+
+
+@BEFORE_KEY_SETS
+async def test_such_a_folder_that_missed_an_epoch_goes_on_at_the_operators_word(sign, release):
+    unpack(release)
+    sign("next", key_set="0" * 32, epoch=7)
+    run("enrol", "c", "--keys", "next/c.keys", "--data", "c")
     await start("next")
 
 
