@@ -13,11 +13,19 @@ import msgspec
 from rbfoundry.controller.events import NotConfirmed
 from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.batches import line_id
+from rbfoundry.controller.machine.branches import Branches
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.lane import Lane, Record
 from rbfoundry.controller.machine.settling import Settling
-from rbfoundry.controller.machine.wire import NOWHERE, ForkedReceipt, Place, Receipt, Ref, pack
+from rbfoundry.controller.machine.wire import (
+    NOWHERE,
+    ForkedReceipt,
+    Place,
+    Receipt,
+    Ref,
+    pack,
+)
 from rbfoundry.core.errors import InputError
 
 ENDED = "the member stopped before enough peers had told it its past"
@@ -27,6 +35,7 @@ CLOSED = "its epoch has been closed"
 GONE = "too few members got it while the history lasted"
 REMOVED = "the member has been removed"
 
+_CANNOT_KNOW = f"members may have this broadcast, but {UNKNOWN}"
 _WINDOWS = 32  # how many windows of stable batches may wait in each lane, since each takes memory
 
 
@@ -60,7 +69,7 @@ class Confirming:
         self.windows = Window(context.own_lane(False)), Window(context.own_lane(True))
         self._judged: object = None
         self._closed = 0  # a batch from before this certificate has had its chance to become stable
-        self._astray: set[tuple[Window, int]] = set()  # this run's numbers with a misplaced batch
+        self._branches = Branches(chains, settling)
         self._asked: set[Ref] = set()  # a lost folder's batches that a program has asked about
         self._alarmed: set[str] = set()  # the reasons, since it last confirmed anything
         for window in self.windows:
@@ -192,6 +201,12 @@ class Confirming:
                 if not self._conclude(window, ref, batches[ref]):
                     break
 
+    def before_joining(self, lane: Lane) -> None:
+        """The heads will then no longer show which branch a later run had left."""
+        for window, ref, batch in self._open():
+            if window.lane is lane and (reason := self._left_behind(lane, ref, batch.run)):
+                self._fail(window, ref, batch, reason)
+
     def give_up_all(self) -> None:
         for each in self._open():
             self._fail(*each, REMOVED)
@@ -211,7 +226,7 @@ class Confirming:
     def _judge(self, window: Window, ref: Ref, batch: _Batch) -> None:
         """Give the batch up if its version or its place may be wrong."""
         settling = self._settling
-        is_mine = settling.is_mine(batch.run)
+        is_mine = self._branches.is_mine(window.lane, ref, batch.run)
         is_passed = batch.early and ref.place <= settling.floors[window.lane.urgent]
         if batch.failed:
             return
@@ -226,10 +241,10 @@ class Confirming:
             elif settling.informed:
                 self._fail(window, ref, batch, UNKNOWN)
         elif is_passed or (is_mine and batch.run <= settling.outranked):
-            self._astray.add((window, batch.run))
+            self._branches.astray.add((window.lane, batch.run))
             self._fail(window, ref, batch, OUTRANKED)
         elif batch.early and settling.informed:
-            if (window, batch.run) not in self._astray:
+            if (window.lane, batch.run) not in self._branches.astray:
                 settling.call_sound(window.lane, batch.run)
             self._clear(window, ref, batch)
 
@@ -241,8 +256,8 @@ class Confirming:
     def _conclude(self, window: Window, ref: Ref, batch: _Batch) -> bool:
         """Returns whether the stable batch has got its verdict."""
         context, lane = self._context, window.lane
-        if not self._settling.is_mine(batch.run) and self._is_left_behind(lane, ref):
-            self._fail(window, ref, batch, OUTRANKED)
+        if reason := self._left_behind(lane, ref, batch.run):
+            self._fail(window, ref, batch, reason)
             return True
         if self._lasts(lane, ref):
             self._remove(window, ref, batch)
@@ -269,16 +284,19 @@ class Confirming:
         present = epoch.bit | sum(link.peer.bit for link in self._context.links) & ~skipped
         return self._settling.is_mine(batch.run) and epoch.quorums.is_lasting(present)
 
-    def _is_left_behind(self, lane: Lane, ref: Ref) -> bool:
-        """Whether a later run has gone on without an earlier one's batch, so that nothing orders the two."""
-        chains, state, record = self._chains, lane.state, self._chains.record(lane, ref)
-        if record is None or (ref.place < state.joined and ref in self._asked):
-            return False
-        heads = chains.heads(lane)
-        beside = [header for head, header in heads if not chains.descends(lane, head, ref)]
-        if len(beside) == len(heads):
-            return not (state.last and chains.descends(lane, state.last, ref))
-        return any(header.informed and header.run > record.header.run for header in beside)
+    def _left_behind(self, lane: Lane, ref: Ref, run: int) -> str | None:
+        """The reason if a later run has gone on without an earlier one's batch, so nothing orders the two."""
+        chains, state, branches = self._chains, lane.state, self._branches
+        if branches.is_mine(lane, ref, run) or (record := chains.record(lane, ref)) is None:
+            return None
+        if ref.place < state.joined and ref in self._asked:
+            return UNKNOWN if branches.joined_rivals(lane, ref, record.header) else None
+        if not any(chains.descends(lane, head, ref) for head, _ in chains.heads(lane)):
+            return None if state.last and chains.descends(lane, state.last, ref) else OUTRANKED
+        rivals = branches.rivals(lane, ref, record.header)
+        if any(branches.is_sound(lane, each) for each in rivals):
+            return OUTRANKED
+        return UNKNOWN if rivals else None
 
     def _is_closed(self, ref: Ref) -> bool:
         return ref.certificate < self._context.chain.latest.closed_before
@@ -373,12 +391,17 @@ class Confirming:
     def is_confirmed(self, lane: Lane, ref: Ref, record: Record, stable: bool) -> bool:
         """What a lost folder had confirmed is not known, so its batch must earn that again."""
         window, header = self.windows[lane.urgent], record.header
-        is_sound = header.informed or not header.run or self._settling.is_sound(lane, header.run)
+        is_sound = self._branches.is_sound(lane, header)
         if self._settling.informed and not (is_sound or record.signed_here):
-            raise InputError(f"members may have this broadcast, but {UNKNOWN}")
+            raise InputError(_CANNOT_KNOW)
         if self._is_listed(window, ref, header.run):
             return False
-        if record.signed_here or (stable and is_sound and self._lasts(lane, ref)):
+        if record.signed_here:
+            return True
+        if stable and is_sound and self._lasts(lane, ref):
+            rivals = self._branches.joined_rivals if ref.place < lane.state.joined else self._branches.rivals
+            if rivals(lane, ref, header):
+                raise InputError(_CANNOT_KNOW)
             return True
         self._asked.add(ref)
         self.expect(lane, ref, record, stable)
