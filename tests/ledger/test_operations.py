@@ -6,6 +6,7 @@ import pytest
 
 from testbed.ledger.operations import simulate_new_lists, simulate_operations, simulate_rivals
 from testbed.ledger.promises import Violation
+from testbed.ledger.wandering import simulate_wandering
 from tests.ledger import plants
 
 
@@ -36,8 +37,9 @@ def test_they_do_without_either_rule(plant, monkeypatch):
             simulate_rivals(seed)
 
 
-def test_nor_do_folders_that_were_left_by_a_change_of_the_list():
-    counts = sum(map(simulate_new_lists, range(100)), Counter())
+@pytest.mark.parametrize("keeps_images", [False, True])
+def test_nor_do_folders_that_were_left_by_a_change_of_the_list(keeps_images):
+    counts = sum((simulate_new_lists(seed, keeps_images=keeps_images) for seed in range(100)), Counter())
     for event in "starts on a new list", "moves", "refused moves", "returning machines":
         assert counts[event] > 20
 
@@ -51,3 +53,23 @@ def test_those_do_if_a_changed_address_is_overlooked(plant, monkeypatch):
     with pytest.raises(Violation, match=r"rewrote|two leaders"):
         for seed in range(100):
             simulate_new_lists(seed)
+
+
+def test_replicas_that_wander_by_the_list_alone_always_start_and_leave_no_rival():
+    counts = sum(map(simulate_wandering, range(60)), Counter())
+    assert counts["returns"] > 40 and counts["meetings of left folders"] > 40
+
+
+@pytest.mark.parametrize(
+    ("plant", "harm"),
+    [
+        (plants.learn_of_no_left_address, "rewrote|two leaders"),
+        (plants.heed_an_old_disk_about_a_return, "had not recovered"),
+        (plants.leave_an_address_before_the_next_answers, "had not recovered"),
+    ],
+)
+def test_that_takes_each_rule_about_left_addresses(plant, harm, monkeypatch):
+    plant(monkeypatch)
+    with pytest.raises(Violation, match=harm):
+        for seed in range(50, 300):
+            simulate_wandering(seed)
