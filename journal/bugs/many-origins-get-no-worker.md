@@ -1,6 +1,6 @@
 # An engineer with a few requests on networks gets no worker while another keeps asking
 
-Status: open
+Status: fixed
 
 Rank 2. Found by the testing of the cluster and its clients, where one engineer's requests waited 130 s with no worker. It takes no fault.
 
@@ -13,3 +13,7 @@ All three are still `queued`. With a single such request the split is 64 to 5 af
 `recent` forgets in four seconds, so waiting earns nothing, and a share of less than one worker becomes none. By reading, the same holds for more workers with more origins, as in a fleet, and for that engineer's requests without a network.
 
 **Script.** `scripts/clients/many_origins_get_no_worker.py`.
+
+**Fix.** An engineer who has had no worker for 10 s has the full weight for one worker during the next 10 s, also if a job takes it for a moment. Counting only real CPU time would just have put the starving off.
+
+**Test.** `tests/coordinator/test_small_shares.py`.

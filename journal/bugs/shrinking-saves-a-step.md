@@ -11,3 +11,7 @@ Rank 3. Found by the testing of the cluster and its clients, by reading the code
 **Cause.** `_least` in catalog/resizing.py allows one step fewer only if every listener is dropped. But `_shrunk` drops those that are sent most, and they may be the slowest. So the estimate is no lower bound, and the resizing is never tried.
 
 **Script.** `scripts/clients/shrinking_saves_a_step.py`.
+
+**Why it is open.** The ledger's rules use this estimate to decide when a request may end, so a change needs a new format. A true lower bound would also have every request wait for the shrinking of nearly every larger text. No fix was tried in code.
+
+**Test.** `tests/catalog/test_quicker_when_shrunk.py`, expected to fail.

@@ -38,7 +38,9 @@ MOST_REFRESHED = 256
 SWAPS_A_SECOND = 300.0
 """The most workers that leave one search for another. Each costs the coordinator a millisecond."""
 TURN_SECONDS = 10.0
-"""The CPU time for which a search that stands in line keeps its first worker, before it goes to the back."""
+"""The CPU time for which a search that stands in line keeps its first worker, before it goes to the back.
+
+An engineer who has had no worker for this long has the full weight for one, for as long again."""
 LINE_SECONDS = 0.25
 """The least CPU time that such a search counts as having had, for its engineer's weight."""
 
@@ -74,6 +76,9 @@ class _Engineer:
     recent: float = 0.0
     """How many workers they have had lately. It makes engineers take turns if they outnumber the workers."""
     workers: int = 0
+    waited: float = 0.0
+    """For how long their searches have had no worker."""
+    turn_until: float = 0.0
     claims: KeyedQueue[ProblemId] = field(default_factory=KeyedQueue)
     """Youngest first."""
     to_give: KeyedQueue[ProblemId] = field(default_factory=KeyedQueue)
@@ -200,6 +205,9 @@ class Shares:
     def _charge(self, engineer: _Engineer, problem_id: ProblemId, workers: int) -> None:
         if workers:
             self._age(engineer)
+            if engineer.waited >= TURN_SECONDS:
+                engineer.turn_until = self._now + TURN_SECONDS
+            engineer.waited = 0.0
             engineer.workers += workers
             self._charged[problem_id][engineer.name] += workers
             self.given[problem_id] += workers
@@ -231,14 +239,18 @@ class Shares:
     def _rank_engineer(self, engineer: _Engineer) -> None:
         self._age(engineer)
         had, price = engineer.recent + engineer.workers, engineer.price()
-        _file(self._to_give, engineer.name, (had + 1) * price if engineer.to_give else None)
-        _file(self._to_take, engineer.name, -(had - STAYING) * price if engineer.workers else None)
+        has_turn = engineer.waited >= TURN_SECONDS or self._now < engineer.turn_until
+        of_next, of_last = (1 if has_turn and engineer.workers == count else price for count in (0, 1))
+        _file(self._to_give, engineer.name, (had + 1) * of_next if engineer.to_give else None)
+        _file(self._to_take, engineer.name, -(had - STAYING) * of_last if engineer.workers else None)
         (self._claiming.add if engineer.claims else self._claiming.discard)(engineer.name)
 
     def _age(self, engineer: _Engineer) -> None:
         if engineer.recent_at != self._now:
             kept = math.exp((engineer.recent_at - self._now) / MEMORY_SECONDS)
             engineer.recent = engineer.recent * kept + engineer.workers * (1 - kept)
+            is_waiting = engineer.claims and not engineer.workers
+            engineer.waited = engineer.waited + self._now - engineer.recent_at if is_waiting else 0.0
             engineer.recent_at = self._now
 
 
