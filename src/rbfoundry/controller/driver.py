@@ -150,12 +150,15 @@ class Driver:
 
     def _start(self, first_start: bool) -> None:
         group, keys = self._group, self._keys
-        with ExitStack() as resources:
+        with ExitStack() as resources, ExitStack() as if_refused:
             self._store = store = self.open_store(self.folder)
             resources.callback(store.close)
             if isinstance(store, Disk):
                 resources.enter_context(unshared(self.folder.stat()))
             damaged = store.set_aside if isinstance(store, Disk) else None
+            alarm = f"the history was damaged, so this member starts afresh: its files are in {damaged}"
+            if damaged:  # no later start would know
+                if_refused.callback(self._on_alarm, alarm)
             mark = fingerprint(self.folder) if isinstance(store, Disk) else ""
             if isinstance(store, Disk) and not has_run_on(store, mark):
                 store.check()  # a copy may be torn or mixed, and peers would take it for a holder
@@ -175,9 +178,8 @@ class Driver:
             self.links.start(listening)
             self.wake()
             if damaged:
-                self.alarm(
-                    f"the history was damaged, so this member starts afresh: its files are in {damaged}"
-                )
+                self.alarm(alarm)
+            if_refused.pop_all()
             self._resources = resources.pop_all()
 
     async def __aexit__(self, *_: object) -> None:

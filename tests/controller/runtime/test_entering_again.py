@@ -7,7 +7,7 @@ import pytest
 
 from rbfoundry.controller.controller import Controller, ControllerStopped
 from rbfoundry.core.errors import InputError
-from tests.controller.runtime.rig import PATIENCE_SECONDS, Rig, numbered
+from tests.controller.runtime.rig import PATIENCE_SECONDS, Rig, numbered, until
 
 
 def alone(folder):
@@ -83,3 +83,17 @@ async def test_a_controller_keeps_its_folder_when_its_program_changes_directory(
     async with node, asyncio.timeout(PATIENCE_SECONDS):
         await node.confirmed(id)
     assert not any(elsewhere.iterdir())
+
+
+async def test_a_start_that_is_refused_still_says_that_it_has_set_damaged_files_aside(tmp_path):
+    async with Rig(tmp_path, "eager", "a", "crash:0") as rig:
+        await rig.send("a", [b"alarm"])
+        await until(lambda: rig.events["a"])
+        await rig.stop("a")
+        with (tmp_path / "a/history.db").open("r+b") as file:
+            file.write(bytes(4096))
+        node = Controller(*rig.files("a"), tmp_path / "a", on_alarm=rig.alarms["a"].append)
+        node.required_position = rig.events["a"][0].position
+        with pytest.raises(InputError, match="the position is"):
+            await node.__aenter__()
+        assert ["damaged-" in alarm for alarm in rig.alarms["a"]] == [True]
