@@ -144,10 +144,20 @@ class Controller(Driver):
         return events
 
     def pages(
-        self, after: int | None, *, bookmarked: bool, size: int = _EVENTS_AT_ONCE
+        self,
+        after: int | None,
+        *,
+        bookmarked: bool,
+        size: int = _EVENTS_AT_ONCE,
+        on_open: Callable[[int], None] = lambda _: None,
     ) -> AsyncGenerator[list[Event], None]:
-        """The log, many events at a time. With neither `after` nor `bookmarked` it begins at the oldest."""
-        return self._pages_of(self._open_reader(after, bookmarked), size, self._outcome)
+        """The log, many events at a time. With neither `after` nor `bookmarked` it begins at the oldest.
+
+        `on_open` is told the position before the first.
+        """
+        reader = self._open_reader(after, bookmarked)
+        on_open(reader.position)
+        return self._pages_of(reader, size, self._outcome)
 
     def _open_reader(self, after: int | None, bookmarked: bool, bookmark: int | None = None) -> Reader:
         if not self._readable:

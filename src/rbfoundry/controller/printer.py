@@ -27,7 +27,8 @@ class Printer:
         self._controller, self._on_error, self._binary = controller, on_error, binary
         self._output = Output(1, self._lose)
         self._untaken: deque[tuple[int, int]] = deque()  # each event's end in the output, and its position
-        self._handled = self._before_last_read = 0  # positions
+        self._handled = 0  # a position. One event may stand for many
+        self._before_last_read: int | None = None
         self._replied = self._last_reply_end = 0  # bytes of answers; where the last ends in the output
         self._replied_when_written = self._last_verdict_end = 0
 
@@ -57,8 +58,11 @@ class Printer:
             self._replied_when_written = replied
 
     async def print_events(self, after: int | None) -> None:
+        def begin_at(position: int) -> None:
+            self._handled = position
+
         output = self._output
-        async for events in self._controller.pages(after, bookmarked=True):
+        async for events in self._controller.pages(after, bookmarked=True, on_open=begin_at):
             for event in events:
                 output.write(messages.encode_event(event, binary=self._binary) + b"\n")
                 self._untaken.append((output.given, event.position))
@@ -92,8 +96,8 @@ class Printer:
                 await self._note_taken()
         except OSError as error:
             self._lose(error)
-            if self._handled and not self._output.is_file:  # it may have died on what it read last
-                self._controller.handled(self._before_last_read)
+            if self._before_last_read is not None and not self._output.is_file:
+                self._controller.handled(self._before_last_read)  # It may have died on what it read last.
 
     async def drain(self) -> bool:
         """For as long as the reader goes on reading. Returns whether every line's answer was written."""
@@ -103,7 +107,7 @@ class Printer:
     async def _note_taken(self) -> None:
         taken = await self._output.taken()
         if self._untaken and self._untaken[0][0] <= taken:
-            self._before_last_read = self._untaken[0][1] - 1
+            self._before_last_read = self._handled
             while self._untaken and self._untaken[0][0] <= taken:
                 self._handled = self._untaken.popleft()[1]
             if not self._output.was_renamed:

@@ -1,10 +1,13 @@
 """`node` and its output: an event is handled only once the program can have it, and no pipe holds it up."""
 
 import asyncio
+import fcntl
 import os
 import resource
 import signal
 import subprocess
+import sys
+import termios
 import time
 from pathlib import Path
 
@@ -28,6 +31,31 @@ async def test_what_a_dead_reader_left_unread_or_read_last_comes_again(tmp_path,
         await pair.a.broadcast(b"written to nobody")
         assert await ended(node) == 1
         assert await pair.restart_into_file() >= {b"read last", *numbered(50)}
+
+
+async def test_a_missed_that_a_dead_reader_read_last_comes_again_with_its_whole_count(tmp_path):
+    def counts(data):
+        return [event["count"] for event in events(data) if event["event"] == "missed"]
+
+    def unread(pipe):
+        return int.from_bytes(fcntl.ioctl(pipe, termios.FIONREAD, bytes(4)), sys.byteorder)
+
+    async with Pair(tmp_path, share=100_000) as pair:
+        node = await pair.serve("--first-start", "--history", "1")
+        for payload in (sent := numbered(200, size=20_000)):
+            await pair.send([payload], confirm=True)
+        node.terminate()
+        assert await ended(node) == 0
+        node, data = await pair.start("--history", "1", stdout=subprocess.PIPE), bytearray()
+        await until(lambda: unread(node.stdout) > 10_000)
+        data += os.read(node.stdout.fileno(), 1 << 20)
+        await until(lambda since=time.monotonic(): time.monotonic() > since + 0.5)  # noqa: B008
+        node.stdout.close()
+        await pair.a.broadcast(b"written to nobody")
+        assert await ended(node) == 1
+        again = await pair.restart_into_file()
+        assert sum(counts((tmp_path / "events").read_bytes())) + len(again & set(sent)) == len(sent)
+        assert counts(data)[0] > 1
 
 
 async def test_what_a_reader_has_read_before_a_clean_stop_does_not_come_again(tmp_path):
