@@ -1,6 +1,6 @@
 # In a pair, a cut reverses a member's own keys while it refills its folder
 
-Status: open
+Status: fixed
 
 Rank 1. Found by `scripts/nodes/record_nodes.py` on a pair, and repeated by a [script](scripts/programs/cut_reverses_own_keys.py) on real processes.
 
@@ -12,3 +12,11 @@ Here a is the one fault, so b cannot be, which is the case that [an earlier fix]
 
 **Cause.** From reading `succession.py`: `Turns._due_back` waits for nobody if `lane.own`, so that the origin's alarms are not held up. But that also frees the ordinary lane, and what the lost folder had sent in it.
 The rules state the exception ("if the origin is absent"), and the user's pages do not.
+
+**Fix.** A member's own lane waits like any other if it has a batch that another folder signed. The urgent lane stops waiting once this folder signs an alarm in it.
+
+**Tried.** Waiting in every own ordinary lane. A new key that passed for lost then held back its own broadcasts beside a dead partner, in relapse seed 770000880.
+
+**Cost.** During such a cut, the member delivers its own ordinary broadcasts only once a holder returns or it is attested. A new alarm still brings the key's earlier alarms ahead of the old key's.
+
+**Tests.** `test_a_long_cut_does_not_reverse_a_members_own_keys` and the next, in `tests/controller/simulation/test_first_deliveries.py`.

@@ -72,3 +72,32 @@ def test_a_restart_while_it_catches_up_does_not_reverse_the_keys(close, after):
     world.run(30)
     world.rest()
     assert world.got("b")[-3:] == lines
+
+
+def a_refills_its_own_lanes(urgent):
+    world = World.running("pair")
+    lines = world.send("a", 20, 50_000, confirm=True, urgent=urgent)
+    world.change(roster=["a2", "b"])
+    world.rest()
+    lines += world.send("a2", gap=5, urgent=urgent)
+    world.lose_folder("a2")
+    world.throttle(["b"], ["a2"], Throttle(100_000))
+    world.start(["a2"])
+    lanes = world["a2"].machine.context.lanes
+    world.run_until(lambda: 4 + urgent in lanes and lanes[4 + urgent].tasks)
+    world.cut(["a2"])
+    world.run(100)
+    return world, lines
+
+
+@pytest.mark.parametrize("urgent", [False, True])
+def test_a_long_cut_does_not_reverse_a_members_own_keys(urgent):
+    world, lines = a_refills_its_own_lanes(urgent)
+    world.rest()
+    assert world.got("a2")[-len(lines) :] == lines
+
+
+def test_that_wait_holds_up_no_new_alarm():
+    world, _ = a_refills_its_own_lanes(urgent=True)
+    [alarm] = world.send("a2", gap=1, urgent=True)
+    assert world.got("a2")[-1] == alarm

@@ -49,6 +49,8 @@ class Dispatching(Linking):
             self.bequests.on_offer(link, message)
         elif not link.is_former or isinstance(message, _FROM_THE_REMOVED):
             self._dispatch(link, message)
+        if isinstance(message, Hello) and not self.leaving:
+            self.starting.on_shown(message.highest)
 
     def _dispatch(self, link: Link, message: Message) -> None:
         context = self.context

@@ -6,7 +6,7 @@ timer. It waits only for its own key's batches and for what an honest set has, s
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 
 import msgspec
@@ -26,7 +26,7 @@ from rbfoundry.controller.machine.reader import Readers
 from rbfoundry.controller.machine.settling import Settling
 from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.machine.vouching import Vouching
-from rbfoundry.controller.machine.wire import NOWHERE, CaughtUp, Folder, Hello, Place, Ref
+from rbfoundry.controller.machine.wire import NOWHERE, CaughtUp, Folder, Header, Hello, Place, Ref
 from rbfoundry.core.errors import InputError
 
 
@@ -116,9 +116,7 @@ class Starting:
             if is_new or wanted:
                 self._chains.check_header(lane, ref, header)
                 readers.see(lane.id, ref)
-            if context.epoch and (
-                context.suspect or (is_forgotten and ref.certificate > context.epoch.id[0])
-            ):
+            if is_forgotten and context.epoch and ref.certificate > context.epoch.id[0]:
                 self._chains.check_header(lane, ref, header)
                 readers.doubt_up_to(lane.id, ref)
             if lane.own:
@@ -132,6 +130,15 @@ class Starting:
                 if lane.own:  # its broadcasts wait for that job
                     want.is_patient = partial(self._is_attested, lane, ref)
                 lane.stir()
+
+    def on_shown(self, headers: Iterable[Header]) -> None:
+        """In any `Hello`, even a removed member's. A lost folder may have delivered those batches."""
+        context = self._context
+        for header in headers if context.suspect else ():
+            if header.lane >> 1 < len(context.numbered):
+                lane, ref = context.lane(header.lane), ref_of(context.group, header)
+                self._chains.check_header(lane, ref, header)
+                self._readers.doubt_up_to(lane.id, ref)
 
     def on_caught_up(self, link: Link, message: CaughtUp) -> None:
         self._readers.on_caught_up(2 * link.peer.number + message.urgent, message)

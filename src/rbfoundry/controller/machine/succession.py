@@ -52,7 +52,8 @@ class Turns:
         context, epoch = self._context, self._context.running
         absent = [peer for peer in epoch.peers if not (peer.link and peer.link.handed_over)]
         away = sum(peer.bit for peer in absent)
-        if lane.own or context.peers[lane.key].bit & ~away or not self._has_forgotten():
+        is_live = self._is_own_news(lane) if lane.own else context.peers[lane.key].bit & ~away
+        if is_live or not self._has_forgotten():
             return []
         if epoch.quorums.may_all_fail(away | epoch.bit) or epoch.quorums.is_lasting(
             epoch.quorums.everyone - away
@@ -66,6 +67,13 @@ class Turns:
             for ref in _ends(context, self._handovers, earlier)
         )
         return absent if is_unsure or lacks or self._imported.is_unfinished else []
+
+    def _is_own_news(self, lane: Lane) -> bool:
+        """Whether this folder has signed an alarm in its lane, or all of it. A new key may pass for lost."""
+        ref = lane.state.highest
+        while ref and (record := self._chains.record(lane, ref)) and record.signed_here:
+            ref = None if lane.urgent else record.header.parent
+        return ref is None
 
 
 def await_earlier_keys(context: Context, chains: Chains, handovers: Handovers, lane: Lane) -> Iterator[bool]:
