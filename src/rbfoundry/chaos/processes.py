@@ -104,11 +104,14 @@ class Processes(abc.ABC):
     @contextlib.contextmanager
     def paused(self, names: Iterable[str]) -> Iterator[None]:
         processes = [self._processes[name] for name in names if name in self._processes]
+        # A process that is spawning another cannot stop until that has started, so its group goes second.
         for process in processes:
-            _signal(process, signal.SIGSTOP)
+            if process.returncode is None:
+                os.kill(process.pid, signal.SIGSTOP)
         for process in processes:
             if process.returncode is None:
                 os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+            _signal(process, signal.SIGSTOP)
         try:
             yield
         finally:
