@@ -21,6 +21,7 @@ from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.certificate import Chain, Entry
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine import rows
+from rbfoundry.controller.machine.abstaining import Abstaining
 from rbfoundry.controller.machine.batches import Signer
 from rbfoundry.controller.machine.bequests import Bequests
 from rbfoundry.controller.machine.bundles import Bundles
@@ -96,7 +97,10 @@ class Parts:
         )
         turns = Turns(context, chains, self.handovers, self.imported, self._has_forgotten)
         self.deliveries.await_turn = turns.await_turn
-        self.voting = self.voting_class(context, chains, self.fetching, self.serving, self.vouching)
+        self.abstaining = Abstaining(context, self.settling)
+        self.voting = self.voting_class(
+            context, chains, self.fetching, self.serving, self.vouching, self.abstaining
+        )
         parts = chains, self.fetching, self.vouching, self.handovers, self.settling
         joining = partial(Joining, context, *parts)
         self.origin = Origin(context, chains, self.voting, self.settling, self.confirming, joining)

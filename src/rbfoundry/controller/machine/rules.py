@@ -66,7 +66,9 @@ class Rules(Dispatching):
     def _advance_epoch(self) -> None:
         context, epochs = self.context, self.epochs
         if context.epoch:
-            epochs.ask(list(self.vouching.stuck))
+            for lane in context.lanes.values() if self.abstaining.advance() else ():
+                self.voting.resume(lane)
+            epochs.ask([*self.vouching.stuck, *self.abstaining.stuck()])
         epochs.advance(
             bool(context.epoch) or self.starting.may_join([context.peers[key] for key in self.roster])
         )

@@ -14,6 +14,7 @@ It keeps true what the proof assumes of a correct node.
 import math
 
 from rbfoundry.controller.machine import rows
+from rbfoundry.controller.machine.abstaining import Abstaining
 from rbfoundry.controller.machine.batches import expand, inline, ref_of
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
@@ -32,10 +33,16 @@ _CANDIDATE_BYTES = 16 << 10  # the share of `vote_bytes` that one takes
 
 class Voting:
     def __init__(
-        self, context: Context, chains: Chains, fetching: Fetching, serving: Serving, vouching: Vouching
+        self,
+        context: Context,
+        chains: Chains,
+        fetching: Fetching,
+        serving: Serving,
+        vouching: Vouching,
+        abstaining: Abstaining,
     ) -> None:
         self.context, self.chains, self.vouching = context, chains, vouching
-        self._fetching, self._serving = fetching, serving
+        self._fetching, self._serving, self._abstaining = fetching, serving, abstaining
         self._pacing = Pacing(context)
         self.lanes: dict[Lane, Slots] = {}
         self._owed: dict[Link, tuple[dict[Instance, None], dict[Instance, None]]] = {}  # ordinary and urgent
@@ -66,6 +73,7 @@ class Voting:
                 self._drop(instance)
         rows.clear(self.context.store, rows.INSTANCE)
         self.lanes, self._owed = {}, {}
+        self._abstaining.end_epoch()
 
     def slots(self, lane: Lane) -> Slots:
         if (slots := self.lanes.get(lane)) is None:
@@ -150,6 +158,7 @@ class Voting:
         node = instance.node
         if (
             instance.lane.caught_up
+            and (instance.lane.own or not self._abstaining.is_unsure)
             and node.delivered in (None, hash)
             and (instance.begun or self._begin(instance, hash))
         ):
@@ -452,7 +461,9 @@ class Voting:
         its[ref] = voted.types
         for kind in range(slots.program.types):
             sayers = sum(each.bit for each, refs in slots.recalled.items() if refs.get(ref, 0) >> kind & 1)
-            is_believed = context.suspect or slots.epoch.quorums.is_honest(sayers)
+            is_believed = (
+                context.suspect or self._abstaining.is_unsure or slots.epoch.quorums.is_honest(sayers)
+            )
             instance = slots.instances.get(ref.slot)
             if sayers and is_believed and not (instance and kind in instance.node.locks):
                 self.chains.check_header(lane, ref, header)
