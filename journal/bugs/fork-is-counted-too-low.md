@@ -14,6 +14,9 @@ Rank 1. Found by a reading of the controller, and by the simulator in seed 71029
 
 **What was considered.** Believing any count once a fork is proven. After one lost folder, a liar could then invent counts for a correct origin.
 
+**Tried, and undone.** Believing an honest set although no member has counted the fork itself. The expected failure then passes, but a false count of 10^9 for a correct origin reaches new members after all who believed it have left. They hear the same in both runs.
+`test_a_false_count_does_not_outlive_the_members_that_believed_it` had not noticed that, since its new members skipped nothing. It now does. Believing so only in a lane with a proven fork does not help, because the proof has been pruned.
+
 **Still open.** Among liars, a fork is not counted if too few have delivered it and they had pruned the other side's headers, or beyond 256 headers. No bounded disk gives [exact counts](../controller/exact-counts.md) in every case.
 
 **Cost.** Up to 256 headers in each forked lane, on disk and at each connection. A false count from an epoch with too many liars can reach a new member while a present liar repeats it and those who believed it remain.

@@ -126,12 +126,15 @@ def test_a_false_count_does_not_outlive_the_members_that_believed_it():
         world.rest()
     [lane] = {header.lane for header in world.tap.headers.values()}
     for label in "abc":
-        liar_in(world, label, quiet=False).say("def", wire.Loss(lane, False, 10**9, False))
+        liar = liar_in(world, label, quiet=False)
+        liar.say("def", wire.Loss(lane, False, 10**9, False))
+        liar.manners.serves = ()
     world.run(30)
     assert all(accounted(world, label, "g") > 10**9 for label in "def")
     for roster in "defg", "hefg", "hifg", "hijg":
         world.change("liar-4", roster)
         world.run(60)
+    assert all(map(world.missed, "hij"))
     assert [accounted(world, label, "g") for label in "hij"] == [100] * 3
 
 
