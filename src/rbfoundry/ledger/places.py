@@ -9,23 +9,60 @@ its disk does not count as one with data. That works both ways:
 - That one saves the change first. If the three folders later meet at their old addresses, it finds the first
   one *returned* or does not reach it. Either prevents a cold start, whatever the other two disks hold.
 
-An old disk has missed changes, so only those whose logs end in the latest view say who is relisted.
+- Its disk may be lost or put back before it is left. So followers tell the leader which addresses have been
+  left, leaders and candidates tell everyone, and a disk saves those before it counts again.
+
+An old disk has missed changes, so only those whose logs end in the latest view say who is relisted. Nor is it
+heeded that a replica has returned, if a disk that is no earlier saw that return and has run with it since.
 
 A list that shares no address with the saved one is that of a copy of the whole ledger, and relists nobody.
 """
 
-from collections.abc import Container, Sequence
+from collections.abc import Collection, Sequence
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from rbfoundry.ledger.disk import Disk, Place
-from rbfoundry.ledger.messages import Relayed
+from rbfoundry.ledger.messages import Relayed, Report
+
+
+class Account(NamedTuple):
+    """What one disk says of the five addresses."""
+
+    last_view: int
+    promised_view: int
+    places: Sequence[Place]
+    relisted: Collection[int]
+    returned: Collection[int]
+
+    def overrules(self, other: "Account", index: int) -> bool:
+        """Each has the replica at an address that the other knows it to have left, and this is no earlier."""
+        if not self.places or index in self.relisted:
+            return False
+        own, theirs = self.places[index], other.places[index]
+        is_earlier = (self.last_view, self.promised_view) < (other.last_view, other.promised_view)
+        return not is_earlier and theirs.address in own.left and own.address in theirs.left
+
+
+def relisted_in(accounts: Collection[Account]) -> set[int]:
+    latest = max((one.last_view for one in accounts), default=0)
+    return {index for one in accounts if one.last_view == latest for index in one.relisted}
+
+
+def returned_in(accounts: Collection[Account]) -> set[int]:
+    claims = ((one, index) for one in accounts for index in one.returned)
+    return {index for one, index in claims if not any(other.overrules(one, index) for other in accounts)}
 
 
 class Places:
-    def __init__(self, disk: Disk) -> None:
+    def __init__(self, index: int, disk: Disk) -> None:
         self._disk = disk
         self._now: Sequence[Place] = ()
+        self._told: Sequence[Place] = ()
+        self._left: dict[int, set[str]] = {}
+        self._found: dict[int, str | None] = {index: None}
+        """This one and those that have answered, each with the address at which it says it has stayed."""
         self._is_anew = self._is_saved = True
         self.relisted = frozenset[int]()
         self.returned = frozenset[int]()
@@ -34,6 +71,11 @@ class Places:
     @property
     def addresses(self) -> tuple[str, ...]:
         return tuple(place.address for place in self._now)
+
+    @property
+    def unfound(self) -> frozenset[int]:
+        """The relisted replicas that have yet to answer at their new addresses."""
+        return self.relisted.difference(self._found)
 
     def would_misdirect(self, relayed: Relayed, via: int) -> bool:
         """Whether its sender means another machine. Lists that differ even for `via` cannot be compared."""
@@ -44,28 +86,62 @@ class Places:
     def use(self, now: Sequence[Place]) -> None:
         """Take the addresses to which messages go from now on."""
         pairs = list(enumerate(zip(self._disk.meta.places, now, strict=False)))
-        differing = {index for index, (was, new) in pairs if was.address != new.address}
-        self._now, self._is_anew = now, len(differing) == len(pairs)
+        self._now, self._is_anew = now, all(was.address != new.address for _, (was, new) in pairs)
         self.relisted = frozenset(i for i, pair in pairs if not (self._is_anew or _follows(*pair)))
         self.returned = self.relisted & {index for index, (was, new) in pairs if new.address in was.left}
-        self._is_saved = not now or not (self._is_anew or differing or self.relisted)
+        self._is_saved = False
 
-    def save(self, unsure: Container[int] = (), unfound: Container[int] = ()) -> None:
-        """Call it before helping the ledger to run on them. The `unsure` stay relisted, on any list.
+    def hear(self, told: Sequence[Place]) -> None:
+        """Take what a leader's or a candidate's disk holds."""
+        if told != self._told:
+            self._told, self._is_saved = told, False
+            self.note_left(told)
 
-        So do the `unfound`. Nothing has answered at their new addresses, so they have not left the last.
+    def note_left(self, theirs: Sequence[Place]) -> None:
+        """Take the left addresses that any disk of this ledger knows."""
+        for index, place in enumerate(theirs):
+            if place.left and not (known := self._left.setdefault(index, set())).issuperset(place.left):
+                known.update(place.left)
+                self._is_saved = False
+
+    def note_answer(self, report: Report) -> None:
+        sender = report.header.sender
+        has_stayed = report.places and sender not in report.relisted
+        self._found[sender] = report.places[sender].address if has_stayed else None
+
+    def save(self, *, is_cold: bool = False) -> None:
+        """Call it before helping the ledger to run on them.
+
+        A list may be mistyped, so a replica has not left its address until it answers, and from another one.
+        The `unfound` stay relisted on any list, and so do all the relisted until a cold start is over.
         """
-        if self._is_saved:
+        if self._is_saved or not self._now:
             return
-        meta, places = self._disk.meta, []
-        for index, place in enumerate(self._now):
-            was = place if self._is_anew else meta.places[index]
-            left = tuple(sorted({*was.left, was.address} - {place.address}))
-            new = place._replace(is_sure=index not in unsure, left=left)
-            places.append(was._replace(is_sure=False) if index in unfound else new)
-        if tuple(places) != meta.places:
-            self._disk.save(replace(meta, places=tuple(places)))
+        meta = self._disk.meta
+        places = tuple(self._next(index, is_cold=is_cold) for index in range(len(self._now)))
+        if places != meta.places:
+            self._disk.save(replace(meta, places=places))
             self.use(self._now)
+        self._is_saved = not self.relisted
+
+    def _next(self, index: int, *, is_cold: bool) -> Place:
+        now = self._now[index]
+        was = now._replace(is_sure=True) if self._is_anew else self._disk.meta.places[index]
+        told = self._told[index] if self._told else was
+        left = {*was.left, *self._left.get(index, ())}
+        if index in self._found:
+            new = now._replace(is_sure=not is_cold or _follows(was, now))
+            if was.address != self._found[index] or _follows(was, now):
+                left.add(was.address)
+        else:
+            # The leader may have the address that is about to be left, and a disk that began empty has none.
+            may_lack = not is_cold and (self._is_anew or not told.is_sure)
+            is_lacking = may_lack and told.address not in (was.address, *was.left)
+            if (is_lacking or was.address in told.left) and now.move <= told.move:
+                was = was._replace(address=told.address, is_sure=False)
+            new = now._replace(is_sure=True) if _follows(was, now) else was._replace(is_sure=False)
+            left.add(was.address)
+        return new._replace(left=tuple(sorted(left - {new.address})))
 
 
 def _follows(was: Place, now: Place) -> bool:

@@ -191,7 +191,8 @@ async def test_a_full_disk_stops_the_node_and_loses_nothing_that_it_accepted(tmp
             node, data = pair.spawn("--first-start", preexec_fn=limit_files, **streams), bytearray()
         await read_until(node.stdout.fileno(), data, lambda: node.poll() is not None)
         assert node.returncode == 1
-        assert node.stderr.read().splitlines()[-1].startswith(b"error: the controller failed: b")
+        last = node.stderr.read().splitlines()[-1].decode()
+        assert last.startswith(f"error: the controller failed: {tmp_path / 'b'}")
         accepted = sum(event["event"] == "accepted" for event in events(data + node.stdout.read()))
         await pair.restart_into_file()
         await until(lambda: len(pair.got) > accepted)
@@ -200,10 +201,12 @@ async def test_a_full_disk_stops_the_node_and_loses_nothing_that_it_accepted(tmp
         assert got == lines[: len(got)]
 
 
-async def test_a_signal_to_a_node_that_is_exiting_leaves_it_its_exit_code(tmp_path):
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGHUP])
+async def test_a_signal_to_a_node_that_is_exiting_leaves_it_its_exit_code(tmp_path, number):
     async with Pair(tmp_path) as pair:
         node = await pair.serve("--first-start")
+        node.terminate()
         while node.poll() is None:
-            node.terminate()
+            node.send_signal(number)
             await asyncio.sleep(0.0005)
         assert node.returncode == 0
