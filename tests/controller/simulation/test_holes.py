@@ -100,6 +100,7 @@ ONCE_FAILED = {
     "what it had delivered there had lost its window": (outages, 600317101),
     "a removed liar that served only headers was asked again at each hole": (fate, 620001226),
     "a new member lacked what lay before a hole": (hardship, 600350651),
+    "two gaps with one ancestor waited for each other": (hardship, 700040586),
     "the holders of the old history left unread": (relapses, 960),
 }
 

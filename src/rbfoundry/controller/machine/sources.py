@@ -201,6 +201,8 @@ class Sources:
         for other in (each for searches in self._asked.values() for each in searches if search.bodies):
             if other is search or other.expected != ref or other.lane is not search.lane or not other.bodies:
                 continue
+            if self._context.now > other.until + self._context.timing.stall:  # it has had no turn since
+                continue
             if search.holders is None or other.holders is None:  # it must find each slow source itself
                 is_first = not search.left_to or search.left_to[0] != ref or search.left_to[1] is other
                 if is_first and max(other.served.values(), default=_LACKS) == _LACKS:
