@@ -1,6 +1,6 @@
 # The answer `above` lapses when another group leaves the file
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the testing of the fixes for inventories. Commit 2488c30d never asks the question, and reads the weaker requirement from the start.
 
@@ -12,3 +12,7 @@ Then Pier leaves the file, and it was the only group that said `no` and `none`. 
 **Cause.** `Values._merged` looks for the answer only if `Table.may_span` finds a sign of merging in today's file. By reading, the same happens when the last blank of a merged region goes.
 
 **Script.** `scripts/fleet3/answer_above_lapses.py`.
+
+**Fix.** An answer is a sign of merged cells too.
+
+**Test.** `tests/fleet/test_spans_and_dates.py`.

@@ -1,6 +1,6 @@
 # A code after the budget passes for a split number, and a large inventory is refused
 
-Status: open
+Status: fixed
 
 Rank 3. Found by the testing of the fixes for inventories. It is new with the fix of [split-number-with-decimals](split-number-with-decimals.md): commit 2488c30d reads each file as clear.
 
@@ -12,3 +12,7 @@ With 1,250 rows the file is refused, since it raises over 1,000 questions. `rows
 **Cause.** `rows._split_numbers` now accepts any second field that begins with three digits, even where every row has both fields and the table's width.
 
 **Script.** `scripts/fleet3/codes_pass_for_split_numbers.py`.
+
+**Fix.** Only decimals or words may follow the three digits.
+
+**Test.** `test_a_code_after_a_budget_is_no_split_number`.

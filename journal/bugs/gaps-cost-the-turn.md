@@ -1,6 +1,6 @@
 # A worker for a moment costs an engineer the turn
 
-Status: open
+Status: fixed
 
 Rank 3. Found by the testing of the fixes for the sharing of workers. It takes no fault, and commit 2488c30d gives the same figures.
 
@@ -12,3 +12,7 @@ If the first keeps four searches open instead, the second gets 38 CPU-seconds an
 **Cause.** `Shares._charge` sets `waited` to 0 whenever the engineer gets a worker. That happens for some milliseconds between the other's requests, so the turn of [many-origins-get-no-worker](many-origins-get-no-worker.md) never comes.
 
 **Script.** `scripts/fleet3/gaps_cost_the_turn.py`.
+
+**Fix.** Time with a worker is taken off the time waited, and no longer wipes it out.
+
+**Test.** `test_a_moment_with_a_worker_costs_no_turn`.

@@ -1,6 +1,6 @@
 # One worker that stays short of memory keeps a sharded check from ending
 
-Status: open
+Status: fixed
 
 Rank 2. Found by the testing of the fixes for checks. The wait is new with the fix of [short-worker-ends-check](short-worker-ends-check.md): commit 2488c30d ends the same check `inconclusive` after 27 s.
 
@@ -12,3 +12,7 @@ After 180 s it has been handed back ten times, by all three workers, and is stil
 **Cause.** `_require_memory` in `Prover._on_shards` hands the job back from the director, though it is a host that lacks memory. The next director borrows all hosts again, with that one. Nothing shuns it, and the job's `delay` names ranges and not the worker.
 
 **Script.** `scripts/fleet3/short_host_stalls_shards.py`.
+
+**Fix.** The director counts such a host as lost, and does not invite it again. The check is handed back only if every host is short.
+
+**Test.** `tests/shard/test_short_hosts.py`.

@@ -20,3 +20,14 @@ def test_many_origins_get_whole_turns_beside_a_stream_of_short_requests(workers)
     assert max(had[200:]) == 1
     assert "0" * int(20 * TURN_SECONDS + 10) not in "".join(map(str, had))
     assert "1" * 20 in "".join(map(str, had))
+
+
+def test_a_moment_with_a_worker_costs_no_turn():
+    shares, had = Shares(), ""
+    for origin in range(36):
+        shares.put(f"origin {origin}", Claim(f"origin {origin}", frozenset(["ann"]), 0, place=origin + 1))
+    for tick in range(2000):
+        shares.put("short", Claim("short", frozenset(["bob"]), 0.05) if tick % 20 else None)
+        list(shares.balance(1, tick / 20))
+        had += str(1 - shares.given["short"])
+    assert had.count("1") > len(had) / 5

@@ -293,6 +293,7 @@ def test_a_split_number_with_more_digits_after_it(tmp_path, split, column):
     assert "fields" in [key[0] for key in asked]
 
 
-def test_a_version_after_a_budget_is_no_split_number(tmp_path):
-    rows = "Ashby,5,1 crash,90,", "Moor,5,1 crash,90,127.0.1", "Weir,5,1 crash,90,"
+@pytest.mark.parametrize("code", ["127.0.1", "001a.2b3c.4d51", "012-0341"])
+def test_a_code_after_a_budget_is_no_split_number(tmp_path, code):
+    rows = "Ashby,5,1 crash,90,", f"Moor,5,1 crash,90,{code}", "Weir,5,1 crash,90,"
     assert not keys(read(tmp_path, lines("Group,Controllers,Failure kind,Budget,Firmware", *rows)))

@@ -9,7 +9,7 @@ LIARS = "Region,Group,Size,Max crashes,Max liars,Budget"
 
 
 @pytest.mark.parametrize(
-    "unsure", ["31-05-15", "1999-12-31", "1970-01-01", "0000-00-00", "Mar 15", "31/01/05"]
+    "unsure", ["31-05-15", "1999-12-31", "1970-01-01", "0000-00-00", "9999-12-31", "Mar 15", "31/01/05"]
 )
 def test_skipping_planned_controllers_drops_none_whose_date_is_unsure(tmp_path, unsure):
     dates = "2999-06-01", *["2015-03-12"] * 3, unsure
@@ -21,7 +21,9 @@ def test_skipping_planned_controllers_drops_none_whose_date_is_unsure(tmp_path, 
     assert sizes(read(tmp_path, text, answers={future: "count"})) == {"North": 5}
 
 
-@pytest.mark.parametrize(("region", "none"), [("", ""), ("North", "0"), ("North", "-")])
+@pytest.mark.parametrize(
+    ("region", "none"), [("", ""), ("North", "0"), ("North", "-"), ("North", "N-0"), ("North", "0 liars")]
+)
 def test_liars_that_may_have_been_merged_over_two_groups(tmp_path, region, none):
     rows = "North,Harbour,10,1,2,200", f"{region},Quarry,10,3,,200", f"South,Moor,7,3,{none},100"
     key = "blank", "Max liars"
@@ -57,3 +59,31 @@ def test_a_port_on_one_row_is_for_all_only_on_the_first(tmp_path, at, ports):
 def test_rows_that_have_become_zero_bytes(tmp_path):
     with pytest.raises(InputError, match="line 3: a run of zero bytes"):
         read(tmp_path, lines(LIARS, "North,Harbour,10,,2,200", "\0" * 24 + "South,Moor,7,3,,100"))
+
+
+def test_the_answer_holds_when_the_sign_of_merged_cells_has_gone(tmp_path):
+    text = lines(LIARS, "North,Harbour,10,1,2,200", "North,Quarry,10,3,,200")
+    groups = read(tmp_path, text, both="separately", answers={("blank", "Max liars"): "above"}).groups
+    assert groups[1].faults == ("byzantine:2", "crash:3")
+
+
+@pytest.mark.parametrize("end", ["2020-03-01", "28/06/20"])
+@pytest.mark.parametrize("is_listed", [True, False])
+def test_an_end_may_span_each_next_group_until_one_is_counted(tmp_path, end, is_listed):
+    ends = {"Harbour": end, "Quarry": "", "Mill": "", "Dam": ""}
+    if is_listed:
+        header, rows = "Group,Controller,Failure kind,Budget,Decommissioned", []
+        for name, its in ends.items():
+            rows += f"{name},{name}-1,1 crash,40,{its}", *(f",{name}-{at},,," for at in range(2, 6))
+    else:
+        header, regions = "Region,Group,Size,Failure kind,Budget,Decommissioned", ("North", "", "South", "")
+        rows = [f"{one},{name},5,1 crash,40,{ends[name]}" for one, name in zip(regions, ends, strict=True)]
+    answers = {("value", "Decommissioned", end): "skip", ("blank", "Decommissioned", "Harbour"): "skip"}
+    for name, answer in ("Quarry", "skip"), ("Mill", "count"):
+        key = "blank", "Decommissioned", name
+        assert keys(read(tmp_path, lines(header, *rows), inactive="skip", answers=answers)) == [key]
+        answers[key] = answer
+    assert sizes(read(tmp_path, lines(header, *rows), inactive="skip", answers=answers)) == {
+        "Mill": 5,
+        "Dam": 5,
+    }

@@ -77,7 +77,7 @@ class _Engineer:
     """How many workers they have had lately. It makes engineers take turns if they outnumber the workers."""
     workers: int = 0
     waited: float = 0.0
-    """For how long their searches have had no worker."""
+    """For how much longer their searches have lately had no worker than some."""
     turn_until: float = 0.0
     claims: KeyedQueue[ProblemId] = field(default_factory=KeyedQueue)
     """Youngest first."""
@@ -206,8 +206,7 @@ class Shares:
         if workers:
             self._age(engineer)
             if engineer.waited >= TURN_SECONDS:
-                engineer.turn_until = self._now + TURN_SECONDS
-            engineer.waited = 0.0
+                engineer.turn_until, engineer.waited = self._now + TURN_SECONDS, 0.0
             engineer.workers += workers
             self._charged[problem_id][engineer.name] += workers
             self.given[problem_id] += workers
@@ -249,8 +248,8 @@ class Shares:
         if engineer.recent_at != self._now:
             kept = math.exp((engineer.recent_at - self._now) / MEMORY_SECONDS)
             engineer.recent = engineer.recent * kept + engineer.workers * (1 - kept)
-            is_waiting = engineer.claims and not engineer.workers
-            engineer.waited = engineer.waited + self._now - engineer.recent_at if is_waiting else 0.0
+            waited = engineer.waited + (self._now - engineer.recent_at) * (-1 if engineer.workers else 1)
+            engineer.waited = max(waited, 0.0) if engineer.claims else 0.0
             engineer.recent_at = self._now
 
 

@@ -42,7 +42,7 @@ DATE = (
 )
 # Systems write "no date" as the day from which they count, or as the last day of the year 99 or 9999.
 _LAST_ZERO, _FIRST_START = (2001, 1, 1), (1910,)
-_NEVER = ((1969, 12, 31), (1970, 1, 1), (1999, 12, 31))
+_NEVER = ((1969, 12, 31), (1970, 1, 1), (1999, 12, 31), (9999, 12, 31))
 _DECIMAL = re.compile(r"\+?\d{1,12}(?:[.,]\d{1,12})?(?:e[+-]?\d{1,2})?")
 
 

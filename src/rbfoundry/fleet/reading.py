@@ -1,5 +1,6 @@
 """What the steps of reading an inventory share: the options, a table, its rows, and the open questions."""
 
+import re
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
@@ -9,7 +10,7 @@ from itertools import pairwise, zip_longest
 from statistics import median_low
 from typing import Literal, NamedTuple
 
-from rbfoundry.fleet.cells import CROSSES
+from rbfoundry.fleet.cells import CROSSES, fault_count, reads, step_limit
 from rbfoundry.fleet.claims import Claims
 from rbfoundry.fleet.grid import Row, Sheet, fold, letter, quoted, tidy
 from rbfoundry.fleet.kinds import Both
@@ -69,13 +70,13 @@ class Table:
         index = bisect_left(self._filled[column], entry.row.number, key=lambda one: one.row.number)
         return self._filled[column][index - 1] if index else None
 
-    def may_span(self, entry: "Entry", column: int) -> "Entry | None":
+    def may_span(self, entry: "Entry", column: int, is_answered: bool = False) -> "Entry | None":
         """The entry above whose cell may have been merged over this one's, if the file gives a sign of it.
 
         Other merged cells are a sign, and so is a column that has another way than a blank to say "none".
         """
         above = self.filled_above(entry, column) if self.sheet.separator is not None else None
-        if not above or self.is_merged:
+        if not above or self.is_merged or is_answered:
             return above
         has_sign = self._has_merged_places or column in self._columns_that_say_none
         return above if has_sign and not _says_none(above.row.cell(column)) else None
@@ -134,7 +135,9 @@ class Table:
 
 
 def _says_none(cell: str) -> bool:
-    return fold(cell) in CROSSES or bool(PLACEHOLDER.fullmatch(fold(cell)))
+    if fold(cell) in CROSSES or PLACEHOLDER.fullmatch(fold(cell)) or re.match("(0|zero|no) ", fold(cell)):
+        return True
+    return any(reads(read, cell) and not read(cell) for read in (step_limit, fault_count))
 
 
 @dataclass(eq=False, slots=True)

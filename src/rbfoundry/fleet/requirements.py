@@ -74,7 +74,8 @@ class Values:
         first = self._entries[0]
         table = first.table
         for column in table.roles.get(role, ()) if role not in ("size", "count") else ():
-            if above := table.may_span(first, column):
+            is_answered = bool(self._reading.interview.known("blank", table.title(column)))
+            if above := table.may_span(first, column, is_answered):
                 text = f"The column {quoted(table.title(column))} is blank below another group's value."
                 key, place = ("blank", table.title(column)), first.place(column)
                 if not (answer := self._reading.ask(key, place, text, _BLANK, [first.group])):

@@ -152,8 +152,7 @@ def _check_widths(table: Table, reading: Reading) -> None:
 def _split_numbers(table: Table) -> Iterator[tuple[Entry, str]]:
     """An unquoted `1,200` leaves a row its width if it runs into an empty field.
 
-    A pair such as `90,200` is two values where most rows have both. Whatever follows the number is no
-    evidence against it, unless it makes an address or a version of the second field.
+    A pair such as `90,200` is two values where most rows have both. Decimals or words may follow.
     """
     for column in table.roles.get("budget", ()) if table.sheet.separator == "," else ():
         given = [entry for entry in table.entries if entry.row.cell(column)]
@@ -161,7 +160,7 @@ def _split_numbers(table: Table) -> Iterator[tuple[Entry, str]]:
         number = r"\d{1,3},\d{3}" if 2 * len(filled) <= len(given) else r"\d,\d{3}|\d{2,3},0\d\d"
         for entry in filled:
             both = ",".join(entry.row.cells[column : column + 2])
-            if re.match(rf"\D*({number})(?!\d|\.\d+\.)", both):
+            if re.fullmatch(rf"\D*({number})(\.\d+)?(\D*| [^\W\d].*)", both):
                 yield entry, both
 
 

@@ -44,10 +44,11 @@ def read_statuses(table: Table, groups: set[str], reading: Reading) -> None:
         if len(values) > 1 and not is_known and answer != "status" and "status" not in table.chosen:
             check_unread(table, column, "unknown", reading)
             columns.remove(column)
-    for entry in table.entries if columns else ():
+    for index, entry in enumerate(table.entries if columns else ()):
         said = {one: status_of(entry.row.cell(one), one, entry.fate == "group row") for one in columns}
-        for column in columns if table.is_merged else ():
-            if said[column] == "silent" and status_of(_spanning(entry, column), column, False) == "out":
+        for column in columns if index else ():
+            cell = said[column] == "silent" and _spanning(entry, table.entries[index - 1], column)
+            if cell and status_of(cell, column, False) in ("out", "unknown"):
                 said[column] = "spanned"
         entry.is_active = "in" in said.values()
         for column, status in said.items():
@@ -57,12 +58,13 @@ def read_statuses(table: Table, groups: set[str], reading: Reading) -> None:
                     break
 
 
-def _spanning(entry: Entry, column: int) -> str:
-    """The cell of its group's first controller, if only blanks stand below that as far as this entry."""
-    table, group = entry.table, entry.table.roles["group"][0]
-    above = None if entry.row.cell(column) or entry.row.cell(group) else table.filled_above(entry, column)
-    is_first = above and above.group == entry.group and above["group"] and above["controller"]
-    return above.row.cell(column) if above and is_first else ""
+def _spanning(entry: Entry, before: Entry, column: int) -> str:
+    """The cell that has ended the row `before`, if it may have been merged over this one too."""
+    table = entry.table
+    if entry.row.cell(column) or before.fate != OUT or not (above := table.may_span(entry, column)):
+        return ""
+    is_first = table.is_merged and above["group"] and above["controller"]
+    return above.row.cell(column) if is_first or "controller" not in table.roles else ""
 
 
 def _ask_status(
@@ -79,8 +81,8 @@ def _ask_status(
         text = f"The column {quoted(title)} is blank in some rows, which may not be in service."
         reading.count_or_skip(("blank", title), [entry], column, text, "blank")
     elif status == "spanned" and not said & {"in", "out"}:
-        text = f"The column {quoted(title)} ends the first row of {quoted(entry.name)}, and may have been "
-        text += "merged over its other rows."
+        text = f"The column {quoted(title)} is blank for {quoted(entry.name)}, below an end that may have "
+        text += "been merged over it."
         reading.count_or_skip(("blank", title, entry.name), [entry], column, text, "")
     elif status == "unsure" and "out" not in said and skips_planned:
         # That answer is about planned controllers, and this one may have been in service for years.

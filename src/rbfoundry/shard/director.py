@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from rbfoundry.check.conclude import Stopped
+from rbfoundry.check.store import NO_MEMORY
 from rbfoundry.core.accounts import Accounts
 from rbfoundry.core.verdict import Reason
 from rbfoundry.shard.balance import borders_are_thin, choose_moves, in_step, is_lopsided
@@ -113,6 +114,8 @@ class Director:
         self._lost: set[int] = set()
         self._broken_links: set[frozenset[str]] = set()
         """Pairs of addresses that could not reach each other. Neither joins while the other answers."""
+        self._short: set[str] = set()
+        """The addresses that have lacked memory, and are not invited again."""
         self._polls = 0
         self._is_deserted = False
         self._begin_by = timing.gather
@@ -201,7 +204,7 @@ class Director:
         return [
             (address, Invite(self._check, self._job, address, self._address))
             for address in self.workers[:MAX_SHARDS]
-            if address not in members
+            if address not in members and address not in self._short
         ]
 
     def _begin(self) -> Outgoing:
@@ -400,6 +403,13 @@ class Director:
         report = self._watches[incarnation].report
         return report is not None and report.idle and report.epoch == self._epoch
 
+    def _leaves_out(self, incarnation: int) -> bool:
+        """A host that cannot allocate what its limit allows counts as lost, unless it is the last."""
+        members = self.plan.members if self.plan else ()
+        self._short |= {member.address for member in members if member.incarnation == incarnation}
+        self._lost.add(incarnation)
+        return any(member.address not in self._short for member in members)
+
     def _take_report(self, report: Report) -> None:
         watch = self._watches[report.incarnation]
         watch.heard_at = self._heard_at = self._clock
@@ -410,6 +420,8 @@ class Director:
             return
         if report.violation is not None:
             self.ending = report.violation
+        elif report.problem == NO_MEMORY and self._leaves_out(report.incarnation):
+            return
         elif report.problem is not None and self.plan:
             where = name_ranges(self.plan.ranges_of(report.incarnation))
             self.ending = Stopped(Reason.MEMORY_LIMIT, f"the shard of {where} is full: {report.problem}")
