@@ -62,7 +62,7 @@ import random
 
 from msgspec.structs import replace
 
-from rbfoundry.ledger import election
+from rbfoundry.ledger import election, forks
 from rbfoundry.ledger.claims import NO_ELECTORS, UNCLAIMED, Register
 from rbfoundry.ledger.detours import Detours
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, START, Disk, Entry, Identity, Place, Position
@@ -129,6 +129,8 @@ class Machine:
         """The caller keeps this up to date, also while there is no leader."""
         self.moves: dict[int, int] = {}
         """The version of each replica's latest move, by which the caller sends. It replaces this at each."""
+        self.may_be_a_copy = False
+        """The caller sets this if the folder is a copy, or has yet to run and may be one (`forks.py`)."""
         self.places = Places(index, disk)
         """The caller tells it where it sends."""
 
@@ -462,6 +464,7 @@ class Machine:
             else:
                 self._cold_since = now if self._cold_since is None else self._cold_since
                 if now - self._cold_since >= turn * PATIENCE_TICKS:
+                    forks.require_saved_entries(self.log, (report.saved for report in reports))
                     self._stand(reports, cold=True)
 
     def _ask_again_once_identified(self) -> None:
@@ -482,7 +485,10 @@ class Machine:
 
     def _stand(self, reports: list[Report], *, cold: bool) -> None:
         views = [r.header.view for r in reports if r.header.identity == self.disk.meta.identity]
-        self._enter(election.next_view(self.index, max([self.view, *views])))
+        highest = max([self.view, *views])
+        if cold and self.may_be_a_copy:
+            highest, self.may_be_a_copy = highest + forks.views_to_skip(self.incarnation), False
+        self._enter(election.next_view(self.index, highest))
         if cold:
             self.places.save(is_cold=True)
         self._campaign = election.Campaign(self._report(self.incarnation), cold=cold)
@@ -633,7 +639,8 @@ class Machine:
 
     def _report(self, to_incarnation: int) -> Report:
         blank, leaderless, fit = self.disk.meta.blank, self._leaderless(), self.lag is Lag.LITTLE
-        known = self._answered_by(), self.basis, *self._whereabouts()
+        saved = START if (view := self.log.view_at(self.commit)) is None else Position(view, self.commit)
+        known = self._answered_by(), self.basis, *self._whereabouts(), saved
         return Report(self._header(), to_incarnation, self.log.last, blank, leaderless, fit, *known)
 
     def _whereabouts(self) -> tuple[frozenset[int], frozenset[int], tuple[Place, ...]]:

@@ -66,6 +66,8 @@ class Report(_Message, frozen=True):
     """The replicas that the sender's disk last knew at other addresses (`places.py`)."""
     returned: frozenset[int] = frozenset()
     places: tuple[Place, ...] = ()
+    saved: Position = START
+    """The last entry that the sender knows to be saved."""
 
 
 class Elect(_Message, frozen=True):
