@@ -20,4 +20,6 @@ With `--restored`, both ledgers are restored from the first on right clocks. The
 
 All folders and messages can be the same in both. The command that made the later ledger saw nothing of the earlier one, so it could not have written their order down. New credentials for a new ledger prevent it.
 
+**What failed.** A birth that is in the future by the chooser's clock was ranked last. That picks the right ledger only until the false time has passed. It also picks the wrong one of two ledgers with true births, if the chooser's clock is a minute behind the later birth.
+
 **Tests.** `test_of_two_restores_the_later_is_chosen_though_their_source_was_made_on_a_fast_clock` in `tests/ledger/test_old_machines.py`. The one after it is expected to fail.

@@ -7,7 +7,7 @@ from contextlib import closing
 
 import pytest
 
-from rbfoundry.ledger.disk import Identity, Meta
+from rbfoundry.ledger.disk import Identity, Meta, Place
 from rbfoundry.ledger.machine import Machine
 from testbed.ledger.memory import MemoryDisk
 from testbed.ledger.rig import ALL, read
@@ -49,6 +49,7 @@ async def assert_only_the_copies_go(rig, client, saved: dict[bytes, bytes], *num
     await until(client, lambda health: all(r.recovered for r in health.replicas) or set_aside(rig)[2:])
     assert set_aside(rig) == list(numbers)
     assert await read(client, saved) == saved
+    assert "may hold records that this ledger lacks" in (await client.health()).explanation
 
 
 @trial
@@ -84,14 +85,33 @@ async def test_nor_does_one_that_was_copied_before_the_first_start(rig, client):
     await assert_only_the_copies_go(rig, client, saved, 4)
 
 
-UNSEEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a disk's image is not known for a copy"
-)
+def first_view_at(host: str, incarnation: int) -> int:
+    """That of a cold start, on a disk which last ran on the host `home` and shows no sign of being a copy."""
+    places = {one: tuple(Place(f"{one}:{port}", 0, True) for port in ALL) for one in ("home", host)}
+    machine = Machine(0, incarnation, MemoryDisk(Meta(Identity("a"), blank=False, places=places["home"])), 0)
+    machine.places.use(places[host])
+    machine._stand([], cold=True)
+    return machine.view
 
 
-@pytest.mark.parametrize("is_known_for_a_copy", [True, pytest.param(False, marks=UNSEEN)])
-def test_a_copy_starts_in_another_view_than_its_original(is_known_for_a_copy):
-    original, copy = (Machine(0, name, MemoryDisk(Meta(Identity("a"), blank=False)), 0) for name in (1, 2))
-    copy.may_be_a_copy = is_known_for_a_copy
-    original._stand([], cold=True), copy._stand([], cold=True)
-    assert copy.view != original.view
+def test_images_of_the_disks_start_in_another_view_at_five_other_addresses():
+    assert first_view_at("elsewhere", 1) != first_view_at("home", 2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that they are a copy")
+def test_so_they_do_at_the_same_addresses_in_another_network():
+    assert first_view_at("home", 1) != first_view_at("home", 2)
+
+
+@trial
+async def test_the_original_cannot_know_that_its_copy_has_run_and_so_starts(rig, client):
+    def content() -> dict:
+        return {path: path.read_bytes() for one in original[1] for path in one.rglob("*") if path.is_file()}
+
+    saved, original = await run_and_stop(rig, {}), (rig.addresses, rig.folders)
+    before = content()
+    copy_elsewhere(rig, *ALL)
+    await run(rig, "only in the copy", 3)
+    assert content() == before
+    rig.addresses, rig.folders = original
+    await run_and_stop(rig, saved)

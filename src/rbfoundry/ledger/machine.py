@@ -486,7 +486,7 @@ class Machine:
     def _stand(self, reports: list[Report], *, cold: bool) -> None:
         views = [r.header.view for r in reports if r.header.identity == self.disk.meta.identity]
         highest = max([self.view, *views])
-        if cold and self.may_be_a_copy:
+        if cold and (self.may_be_a_copy or self.places.are_all_new):
             highest, self.may_be_a_copy = highest + forks.views_to_skip(self.incarnation), False
         self._enter(election.next_view(self.index, highest))
         if cold:

@@ -73,6 +73,10 @@ class Places:
         return tuple(place.address for place in self._now)
 
     @property
+    def are_all_new(self) -> bool:
+        return bool(self._now and self._disk.meta.places) and self._is_anew
+
+    @property
     def unfound(self) -> frozenset[int]:
         """The relisted replicas that have yet to answer at their new addresses."""
         return self.relisted.difference(self._found)

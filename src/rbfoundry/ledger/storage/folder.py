@@ -214,10 +214,11 @@ def last_set_aside(folder: Path) -> str | None:
 
 
 def _advice(aside: Path) -> str:
-    """Five current replicas hold all that their own ledger saved, and nothing of another's."""
+    """Five current replicas hold all that their own ledger saved, and nothing of another's or a copy's."""
     with contextlib.suppress(DiskUnusable, InputError):
         was, now = read_label(aside), read_label(aside.parent)
-        if was and now and not was.meta.blank and now.meta.origin not in (None, was.meta.origin):
+        is_foreign = was and now and now.meta.origin not in (None, was.meta.origin)
+        if was and not was.meta.blank and (is_foreign or not (aside / _YIELDS_FILE).exists()):
             return "It may hold records that this ledger lacks, and `rbfoundry ledger restore` can read it"
     return "Check the disk, and delete that folder once all five are current"
 
