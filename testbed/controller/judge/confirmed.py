@@ -60,7 +60,11 @@ def order_across_folders(record):
             met = {member, *record.programs[member].incarnations[earlier.incarnation].timed}
             traceless |= not terms[1].faults.is_lasting(terms[1].roster, met)
         first = min(each.number for each in terms)
-        if within_the_models(record, first, earlier.at):
+        since = earlier.at
+        if earlier.confirmed_at is None:  # only its run's claim need be on other disks, and that is older
+            began = record.programs[member].incarnations[earlier.incarnation].at
+            since = max(began, record.last_reunion(since))
+        if within_the_models(record, first, since):
             may_lose = (hurried or traceless) and has_lost_time(record, member, earlier, later)
         else:
             may_lose = has_fallen_behind(record, member, earlier, later)
@@ -132,7 +136,10 @@ def within_the_models(record, number, since, down=()):
 
 
 def _lacking(record, correct):
-    """Each confirmed line that a correct member lacks, although the faults have left a holder."""
+    """Each confirmed line that a correct member lacks, although the faults have left a holder.
+
+    Until its epoch is closed, one holder that runs is enough, even a removed one after too many faults.
+    """
     got = {member: {event.line for event in record.programs[member].events} for member in correct}
     for origin, sent, batch in _confirmed(record):
         members = [
@@ -143,31 +150,34 @@ def _lacking(record, correct):
         if not members:
             continue
         down = list(filter(record.is_lost, record.programs))
-        if within_the_models(record, batch.place[0], batch.at, down):
+        is_offered = not record.is_closed(batch) and any(
+            record.programs[each].runs for each in record.holders(sent.line)
+        )
+        if is_offered or within_the_models(record, batch.place[0], batch.at, down):
             for member in members:
                 yield member, batch, f"{member} lacks {record.tell(sent.line)}, which {origin} confirmed"
 
 
 def confirmed_arrives(record, correct):
-    """A confirmed line reaches every correct member, unless a share was signed after it in its lane.
+    """A confirmed line reaches every correct member, unless a share was agreed after it in its lane.
 
     A removed key keeps no share once its epochs are closed, or a disk would grow with every removal. So a
     full history may drop its lines before a new folder or a slow program gets them.
     """
     for member, batch, lack in _lacking(record, correct):
-        if record.is_cramped and record.removal(batch.origin):
+        if record.has_no_share(batch):
             program = record.programs[member]
             overtaken = (each for each in program.events if each.kind == MISSED and each.origin is None)
             began = max(each.at for each in (program.incarnations[0], *program.losses(), *overtaken))
             if began >= record.closed_at(batch):
                 continue
         later = (each for each in record.lane(batch.lane) if (each.at, each.place) > (batch.at, batch.place))
-        if sum(each.size for each in later) < record.share:
+        if sum(each.size for each in record.agreed(later)) < record.share:
             raise Violation(f"confirmed and lost{' in a closed epoch' * record.is_closed(batch)}", lack)
 
 
 def skips_have_evidence(record, correct):
-    """Where every history has room for everything and no link is slow, no confirmed line is skipped."""
+    """Where every history has room for everything, no confirmed line is skipped, however slow the links."""
     if not record.is_cramped:
         for _, batch, lack in _lacking(record, correct):
             raise Violation(f"confirmed and skipped{' in a closed epoch' * record.is_closed(batch)}", lack)

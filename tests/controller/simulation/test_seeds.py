@@ -44,15 +44,11 @@ STILL_FAIL = {
     (outages.simulate, 600328556): "a removed member runs on while a lane waits for a removed liar",
     (hardship.simulate, 600395381): "a removed member runs on after a further change",
     (hardship.simulate, 600370898): "not traced: a line stays unconfirmed",
-    (relapses.simulate, 600430968): "not traced: a `missed` without a cause, after an upgrade",
-    (relapses.simulate, 600430661): "not traced: a needless `replayed`",
     (relapses.simulate, 630000707): "not traced: a member stays behind",
     (simulate, 630001497): "not traced: a member stays behind",
     (simulate, 610001395): "not traced: a member stays behind",
     (outages.simulate, 610000232): "not traced: a member stays behind",
-    (relapses.simulate, 620001075): "not traced: a `missed` without a cause, after an upgrade",
     (relapses.simulate, 600414563): "not traced: one member lacks a line",
-    (outages.simulate, 910000117): "not traced: a needless `replayed`",
 }
 
 
