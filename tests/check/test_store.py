@@ -104,6 +104,14 @@ def test_a_full_store_says_so(limits, reason):
     assert 1000 <= len(store) < 10_000 and store.bytes_used <= limits[0]
 
 
+def test_a_full_sink_is_a_limit_and_no_lack_of_memory():
+    store, sink = Store(space_of(), Room(1 << 30)), Sink(capacity=1)
+    store.seed(sink)
+    for call in sink.take, lambda: store.raise_if_full(sink.native.status):
+        with pytest.raises(StoreFullError, match="all the successors"):
+            call()
+
+
 @pytest.mark.parametrize("room", range(0, 9000, 397))
 def test_a_store_tells_its_limit_from_a_failed_allocation(room):
     space = space_of()

@@ -50,7 +50,7 @@ class Room:
 class Sink:
     """Where successors wait until a store takes them. A router sends some elsewhere.
 
-    With a `capacity`, it is out of memory once it holds that many bytes.
+    With a `capacity`, it is full once it holds that many bytes.
     """
 
     def __init__(self, router: Any = ffi.NULL, capacity: int = 0) -> None:
@@ -68,9 +68,15 @@ class Sink:
         return bool(self.native.paused)
 
     def take(self) -> bytes:
-        if self.native.status != lib.DONE:
-            raise MemoryError("no memory for more successors")
+        _require_successors(self.native.status)
         return drain(self.native.made)
+
+
+def _require_successors(status: int) -> None:
+    if status == lib.SINK_FULL:
+        raise StoreFullError(Reason.MEMORY_LIMIT, "no room for all the successors of one state")
+    if status == lib.NO_MEMORY:
+        raise MemoryError("no memory for more successors")
 
 
 def drain(buffer: Any) -> bytes:
@@ -129,8 +135,7 @@ class Store:
         self._require_stored(part.start, part.stop)
         position = ffi.new("uint64_t *", part.start)
         status = lib.store_expand(self.native, position, part.stop, sink.native)
-        if status == lib.NO_MEMORY:
-            raise MemoryError("no memory for more successors")
+        _require_successors(status)
         end = position[0]
         return range(part.start, end), self.states(end, end + 1) if status == lib.VIOLATION else None
 
@@ -147,6 +152,7 @@ class Store:
         if status == lib.NO_MEMORY:
             full = f"no room for more than {len(self):,} states in {self.bytes_used:,} bytes"
             raise StoreFullError(Reason.MEMORY_LIMIT, NO_MEMORY if self._may_take_one() else full)
+        _require_successors(status)
 
     def _may_take_one(self) -> bool:
         """Whether the limits allow another state, with the larger index that it may need."""

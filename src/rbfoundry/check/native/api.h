@@ -23,7 +23,7 @@ enum Order {
     SWEEP_FIRST = 16,
     RELAYS_FIRST = 32
 };
-enum Status { DONE, MORE, VIOLATION, STATE_LIMIT, NO_MEMORY };
+enum Status { DONE, MORE, VIOLATION, STATE_LIMIT, NO_MEMORY, SINK_FULL };
 enum NoEstimate { OUT_OF_MEMORY = -1, OUT_OF_TIME = -2 };
 
 typedef struct {

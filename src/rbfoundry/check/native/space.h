@@ -203,7 +203,7 @@ static inline uint8_t *emit(const Space *space, Sink *sink, const uint8_t *state
     if (successor)
         copy_state(successor, state, space->width);
     else if (sink)
-        sink->status = NO_MEMORY;
+        sink->status = fits ? NO_MEMORY : SINK_FULL;
     return successor;
 }
 
