@@ -10,6 +10,5 @@ Then 4 is put back from an early image, 5 is empty, and both start with the firs
 **Promise.** A saved record is safe while lost, empty, corrupt and old disks total at most two.
 
 **Cause.** 0.6.0 keeps no places, so no disk has the first address in `Place.left`. Folders 2 and 3 find replica 1 relisted but not returned, and they and the image make three.
-There is evidence that goes unused: folder 1 and the image hold data but no places, while 2 and 3 have run with them since the upgrade.
 
 **Script.** `scripts/places3/rivals_tour.py left_before_an_upgrade`, with `RBF_OLD` naming 0.6.0.

@@ -17,3 +17,5 @@ All stop, and start with the right list. Five disks with data, none of which eve
 The other four disks do not overrule it, since they have not left the wrong address.
 
 **Script.** `scripts/places3/slips_tour.py swapped_beside_an_empty_disk` and `own_address_as_a_name`.
+
+**Way out.** `ledger move 5` to the address that it has.

@@ -14,3 +14,5 @@ If the change was made during that stop, the last list with which the ledger ran
 The candidate and the voters have by then saved the old address as left, though the ledger never ran without it.
 
 **Script.** `scripts/places3/slips_tour.py one_keeps_the_last_list` and `one_is_left_out_of_the_restarts`.
+
+**Way out.** Restart replica 3 with the new list.
