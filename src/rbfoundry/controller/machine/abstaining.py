@@ -1,7 +1,7 @@
 """Rule 12: among liars, a member that has lost its folder does not vote where it may have voted before.
 
 Only the peers that counted its votes can hand them back, and one that is away may be the only one. So it
-waits for all of them, or asks for a round, whose slots are new.
+waits for all of them, or asks for a round, whose slots are new. Until then it counts as a fault.
 """
 
 from rbfoundry.controller.machine import rows
@@ -23,19 +23,31 @@ class Abstaining:
         """Whether it may have cast votes in this epoch that it does not know of."""
         context = self._context
         has_lost = self._is_noted or (context.suspect and not self._settling.passes_for_new)
-        return has_lost and not self._has_learned and context.running.quorums.has_liars
+        return has_lost and not self._has_learned and bool(context.epoch and context.epoch.quorums.has_liars)
+
+    def awaited(self) -> set[bytes]:
+        """The peers that have yet to hand its votes back."""
+        if not self.is_unsure:
+            return set()
+        spoken = (link.peer.key for link in self._context.common_links() if link.introduced)
+        return {peer.key for peer in self._context.running.peers}.difference(spoken)
 
     def stuck(self) -> list[Lane]:
         """The lanes in which only this keeps it from voting."""
-        lanes = self._context.lanes.values() if self.is_unsure else ()
-        return [lane for lane in lanes if lane.caught_up and not lane.own]
+        context = self._context
+        if not (awaited := self.awaited()):
+            return []
+        context.lane(2 * min(context.peers[key].number for key in awaited))  # if nobody has broadcast yet
+        return [lane for lane in context.lanes.values() if lane.caught_up and not lane.own]
 
     def advance(self) -> bool:
-        """Returns whether the last peer has just handed its votes back."""
+        """Returns whether the last peer has just handed its votes back, or the operator has spoken for it."""
         if not self.is_unsure:
             return False
-        links = [peer.link for peer in self._context.running.peers]
-        self._note(all(link and link.common and link.introduced for link in links))
+        context = self._context
+        self._note(
+            not self.awaited() or (self._settling.is_attested and context.heard and not context.suspect)
+        )
         return self._has_learned
 
     def end_epoch(self) -> None:

@@ -6,6 +6,7 @@ from hashlib import sha256
 
 from rbfoundry.controller.events import Health
 from rbfoundry.controller.machine import rows
+from rbfoundry.controller.machine.abstaining import Abstaining
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.confirming import Confirming
 from rbfoundry.controller.machine.context import Context
@@ -28,6 +29,10 @@ OF_THE_MARGIN = OUTSIDE, UNCOVERED  # how the warnings begin that are normal for
 OVERDUE = "an accepted broadcast is overdue: a quorum has not confirmed it"
 SUSPECT = "this member's folder is empty or old, so it sends only urgent broadcasts until more peers answer: "
 CUT_SHORT = "this member's folder is empty or old, and it cannot catch up until more of these peers answer: "
+ABSTAINS = (
+    "this member's folder is empty or old, so it does not vote "
+    "until a round or an epoch begins, it is attested, or these peers answer: "
+)
 UNSETTLED = "this member confirms nothing until it is attested, or more of these peers answer: "
 UNTOLD = (
     "this member confirms nothing until these removed members are told. "
@@ -48,6 +53,7 @@ HASHES = "the hashes of delivered broadcasts take over 1 GiB: close the earlier 
 CHANGING = "a change of epoch is under way: the old one runs until a quorum is ready for the new"
 REMOVED = "this member has been removed: it sends and delivers nothing, and stops once it has handed over"
 
+_OFTEN_BRIEF = (*OF_THE_MARGIN, SUSPECT, CUT_SHORT, ABSTAINS, UNSETTLED, UNTOLD, UNINHERITED)
 _UNTIL_CLOSING = " (removed, until closing)"
 _MOST_HASH_BYTES = 1 << 30
 _MISSED_SECONDS = 3600  # for which a loss stays a warning, so that monitoring sees it
@@ -82,11 +88,12 @@ class Watch:
         confirming: Confirming,
         log: Log,
         holdings: Holdings,
+        abstaining: Abstaining,
     ) -> None:
         self._context, self._epochs, self._vouching, self._handovers = context, epochs, vouching, handovers
         self._losses, self._settling, self._confirming, self._log = losses, settling, confirming, log
         self._chains = chains
-        self._holdings = holdings
+        self._holdings, self._abstaining = holdings, abstaining
         self.started = False
         self.has_backlog: Callable[[], bool] = bool
         self.leavers: Callable[[], list[Peer]] = list
@@ -103,7 +110,7 @@ class Watch:
     @property
     def is_caught_up(self) -> bool:
         """A late answer can show a member that has started that its folder is old."""
-        return self.started and not self._context.suspect
+        return self.started and not (self._context.suspect or self._abstaining.is_unsure)
 
     def health(self) -> Health:
         context, epoch = self._context, self._context.epoch
@@ -246,6 +253,8 @@ class Watch:
             waits[SUSPECT if context.suspect and not settling.informed else UNSETTLED] = awaited - untold
         if context.suspect and settling.informed and not context.running.quorums.is_lasting(context.spoken()):
             waits[CUT_SHORT] = {peer.key for peer in context.running.peers if peer.link is None}
+        if self.started and not context.suspect:
+            waits[ABSTAINS] = self._abstaining.awaited()
         if self._confirming.waiting_since <= due:
             waits[UNHELD] = self._confirming.awaited()
         return [
@@ -298,7 +307,7 @@ class Watch:
             # A process that was paused has not yet had the time to finish its write.
             lasting = (
                 context.timing.overdue
-                if text.startswith((*OF_THE_MARGIN, SUSPECT, CUT_SHORT, UNSETTLED, UNTOLD, UNINHERITED))
+                if text.startswith(_OFTEN_BRIEF)
                 else context.timing.retry * (text == HUNG)
             )
             if text not in self._raised | {CHANGING, FLOODED} and self._since[text] <= context.now - lasting:

@@ -11,7 +11,7 @@
 | 6 and 9, prune and give up | `pruning` |
 | 7 and 11, change and ask | `epochs`, `discarding`, `bundles`, `leaving`, `bequests`, `wills`, `holdings` |
 | 8 and 10, hand over and close | `listing`, `handover`, `losses` |
-| 12, start | `starting`, `reader`, `positions` |
+| 12, start | `starting`, `abstaining`, `reader`, `positions` |
 | 13, settle | `settling`, `claims` |
 """
 
@@ -126,6 +126,7 @@ class Parts:
             self.confirming,
             self.log,
             self.holdings,
+            self.abstaining,
         )
         self.bequests = Bequests(context, chains, self.handovers, self.imported, self.holdings, self.log)
         self.wills = Wills(context, self.bequests, self.holdings, self.claims, self.settling)

@@ -66,8 +66,10 @@ class Rules(Dispatching):
     def _advance_epoch(self) -> None:
         context, epochs = self.context, self.epochs
         if context.epoch:
-            for lane in context.lanes.values() if self.abstaining.advance() else ():
-                self.voting.resume(lane)
+            if self.abstaining.advance():
+                for lane in context.lanes.values():
+                    self.voting.resume(lane)
+                self.vouching.tell_all()
             epochs.ask([*self.vouching.stuck, *self.abstaining.stuck()])
         epochs.advance(
             bool(context.epoch) or self.starting.may_join([context.peers[key] for key in self.roster])
