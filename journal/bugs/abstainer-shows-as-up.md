@@ -12,10 +12,8 @@ Among four, with one dead, every alarm that follows the fifth or a later move of
 
 **Cause.** `Watch` and the level that a member tells its peers look only at `context.suspect`, which ends while `Abstaining.is_unsure` holds. A member on an empty folder also does not know that its peers refuse it further rounds.
 
-In a group where nobody else had broadcast yet, it did not ask for its round at all.
-
 **Fix.** A member that may not vote says that it has not caught up. It and its peers therefore show it as `recovering`, and `faults_left` counts it.
-Its health names the peers that it waits for, whether or not it knows that its round is refused. It asks for the round without waiting for a broadcast, and `attest` ends the wait too.
+Its health names the peers that it waits for, whether or not it knows that its round is refused. `attest` ends the wait too.
 
 **What stays.** While a peer is away, a fifth move or a ninth loss of one member's folder finds no round left. One is earned each day.
 The member then counts as a fault until that peer returns, it is attested, an epoch begins, or a round is granted to it or to another member. The script's cases fail at that point, where they wait for `up`.
@@ -25,4 +23,4 @@ If the others are no quorum without it, an alarm waits ten seconds for its origi
 
 **Cost.** Among liars, a member that has lost its folder while a peer is away is `up` only after its round.
 
-**Tests.** The last three of `tests/controller/simulation/test_abstaining.py`. The very last shows what stays, and is expected to fail.
+**Tests.** The last two of `tests/controller/simulation/test_abstaining.py`. The very last shows what stays, and is expected to fail.

@@ -98,15 +98,6 @@ def test_it_counts_as_a_fault_and_names_the_absent_peer_until_it_votes(is_moved,
     assert delay(world, "a", urgent=True) < 0.05
 
 
-def test_it_asks_for_its_round_although_nobody_else_has_broadcast():
-    world = World.running("two-liars-7")
-    world.crash("g")
-    lose_b_again(world)
-    assert world.shows("a", "b") == "up"
-    world.crash("f")
-    assert delay(world, "a", urgent=True) < 0.05
-
-
 @pytest.mark.xfail(strict=True, reason="journal/bugs/abstainer-shows-as-up.md")
 def test_it_votes_at_once_however_often_its_folder_has_moved_beside_a_dead_peer():
     assert out_of_rounds(is_moved=True).shows("a", "b") == "up"

@@ -34,11 +34,8 @@ class Abstaining:
 
     def stuck(self) -> list[Lane]:
         """The lanes in which only this keeps it from voting."""
-        context = self._context
-        if not (awaited := self.awaited()):
-            return []
-        context.lane(2 * min(context.peers[key].number for key in awaited))  # if nobody has broadcast yet
-        return [lane for lane in context.lanes.values() if lane.caught_up and not lane.own]
+        lanes = self._context.lanes.values() if self.is_unsure else ()
+        return [lane for lane in lanes if lane.caught_up and not lane.own]
 
     def advance(self) -> bool:
         """Returns whether the last peer has just handed its votes back, or the operator has spoken for it."""
