@@ -91,6 +91,9 @@ class Daemon:
                     await services.enter_async_context(listener.serving(local))
                 await self._serve(controller, listener, printer, intake)
             intake.finish()
+        except Removed:
+            intake.finish()
+            raise
         finally:  # Closing the controller has answered the last broadcasts.
             await listener.part()
             has_answered = await printer.drain()

@@ -161,6 +161,21 @@ async def test_a_stop_answers_every_line_truly_for_as_long_as_the_reader_takes_s
         assert sorted(pair.got) == sorted([*lines, b"ALARM", b"next"])
 
 
+async def test_a_removal_answers_an_urgent_line_even_if_those_before_it_found_no_room(tmp_path):
+    async with Pair(tmp_path, share=100_000) as pair:
+        node, data, heal = await cut_off_with_a_full_window(pair, numbered(20, "line", 10_000))
+        await read_until(node.stdout.fileno(), data, lambda: b'"unconfirmed":10,' in data)
+        pair.new_epoch("a")
+        await pair.a.reconfigure(*pair.files())
+        await until(lambda: pair.a.health().epoch == 2)
+        heal()
+        data += await asyncio.to_thread(node.stdout.read)
+        assert await ended(node) == 3
+        await until(lambda: b"ALARM" in pair.got)
+        assert answers(data) == list(range(1, 22))
+        assert verdicts(data).count("accepted") == len(pair.got)
+
+
 async def test_a_stop_answers_an_urgent_line_even_if_those_before_it_found_no_room(tmp_path):
     async with Pair(tmp_path, share=100_000) as pair:
         node, data, _ = await cut_off_with_a_full_window(pair, numbered(20, "line", 10_000))
