@@ -14,6 +14,7 @@ ONCE_FAILED = {
     "only a removed member showed a liar's batch": (relapses, 700035857),
     "a peer showed a liar's batch only in a later `Hello`": (relapses, 700039358),
     "a new key that passed for lost held back its own broadcasts": (relapses, 770000880),
+    "a key of which an old folder learned at its next start passed for new": (relapses, 700051620),
     "a member that was leaving dropped a word that its successor needed": (outages, 600412732),
     "a list of old history was judged under the next model before it was read again": (relapses, 710000396),
     "a holder of old history left a network with just an honest set of holders": (outages, 600388767),

@@ -74,6 +74,8 @@ class Readers:
 
     def save(self) -> None:
         """An event is committed together with every open reader's position for it."""
+        if self.context.suspect and self.lost_keys < len(self.context.numbered):
+            self.doubt_all_keys()
         if self.log.last >= self._covered:
             for reader in self._readers:
                 self._update(reader)
@@ -107,7 +109,7 @@ class Readers:
         return run
 
     def doubt_all_keys(self) -> None:
-        """A peer has met this member, and this folder does not remember it. So no key is sure to be new."""
+        """This folder is empty or old, or has forgotten a peer. So no key is sure to be new."""
         self.lost_keys = len(self.context.numbered)
         rows.write_note(self.context.store, "lost keys", self.lost_keys)
 
