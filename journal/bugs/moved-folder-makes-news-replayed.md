@@ -1,6 +1,6 @@
 # After a folder has moved, a new alarm comes as `replayed`
 
-Status: open
+Status: fixed
 
 Rank 2. Found by the testing of the fixes for controllers, on real processes ([script](scripts/programs2/moved_folder_makes_news_replayed.py)). It came with [the fix for an earlier run's broadcasts](earlier-run-passes-for-news.md): commit 2488c30d gives a `delivery`.
 
@@ -12,3 +12,7 @@ A program that acts only on a `delivery`, as the manual tells it to, drops the c
 
 **Cause.** `Starting.on_hello` calls `doubt_up_to` for every head whenever the start is suspect, which a copy is. `Readers._narrow` then merges that `shown` place into the word of every series that ever began without a position, however long ago its doubt was settled.
 Only the runs that have spoken to this member are exempt. A position that this folder gave out cannot have been followed by a lost folder's events unless the program itself went back, so such a series need not doubt them.
+
+**Fix.** What a suspect start is shown, and the keys of which it learns, are doubted only by series that began without a position in that start, or in an earlier one that had not yet caught up.
+
+**Test.** `test_a_program_with_its_position_gets_news_as_deliveries_after_its_folder_has_moved` in `tests/controller/simulation/test_repeats.py`.

@@ -9,3 +9,7 @@ Rank 3. Found by the testing of the fixes for controllers, with an embedded memb
 **Promise.** "A new task takes the place of a task that has ended." The manual and the known issues warn only programs that have several readers.
 
 **Cause.** `Bookmark.place_of` leaves out the main task's lent place only for callers that have borrowed it, and takes the slowest of the rest.
+
+**Why the fix was kept.** A program with two readers makes the same calls from the same code, and without the fix one of them skips commands unseen. These repeats are marked, and come once for each function. The manual now says so.
+
+**Test.** `test_a_lone_reader_that_goes_on_through_another_function_gets_no_repeats`, expected to fail.

@@ -233,3 +233,17 @@ async def test_a_reader_that_tries_again_in_a_new_task_after_another_has_read_an
         await read_up_to(rig.nodes["a"], commands[0])
         await asyncio.create_task(read_up_to(rig.nodes["a"], commands[4]))
         assert await asyncio.create_task(read_up_to(rig.nodes["a"], commands[5])) == commands
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/one-reader-goes-back.md")
+async def test_a_lone_reader_that_goes_on_through_another_function_gets_no_repeats(tmp_path):
+    async with Rig(tmp_path, "eager", "ab", "crash:0") as rig:
+        rig.stop_reading("a")
+        await rig.send("b", commands := numbered(6))
+
+        async def read_the_rest():
+            return await read_up_to(rig.nodes["a"], commands[5])
+
+        await read_up_to(rig.nodes["a"], commands[0])
+        await asyncio.create_task(read_up_to(rig.nodes["a"], commands[3]))
+        assert await asyncio.create_task(read_the_rest()) == commands[3:]

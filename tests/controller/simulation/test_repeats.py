@@ -3,6 +3,7 @@
 import pytest
 
 from testbed.controller import hardship, outages, relapses
+from testbed.controller.world import World
 
 ONCE_FAILED = {
     "an earlier run's batch lay past the word of an origin that had gone back": (relapses, 600430245),
@@ -29,3 +30,28 @@ def test_a_seed_that_once_failed(fault):
 
 def test_a_later_runs_batch_is_new_though_its_clock_went_back_before_it_was_informed():
     assert outages.simulate(770000503)["delivery"]
+
+
+@pytest.mark.parametrize("origin", ["a", "e"])
+def test_a_program_with_its_position_gets_news_as_deliveries_after_its_folder_has_moved(origin):
+    world = World.running("crash-4")
+    world.restores_copies = True
+    world.stop("d")
+    world.start("d", gives_position=False)
+    world.send("a")
+    world.rest()
+    world.stop("d")
+    world.lose_folder("d", world["d"].backup())
+    if origin == "e":
+        world.change("two-crashes-5", "abcde")
+    else:
+        world.crash("a")
+        world.start("a")
+    world.run(5)
+    [alarm] = world.send(origin, gap=5, urgent=True)
+    world.crash(origin)
+    world.start(origin)
+    world.run(5)
+    world.start("d")
+    world.run(30)
+    assert world.got("d", kind="delivery")[-1] == alarm

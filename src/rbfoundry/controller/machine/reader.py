@@ -48,6 +48,11 @@ class Readers:
         self._told: set[int] = set()  # the lanes whose origins spoke before the other peers had
         self._handled = self._saved_handled = rows.read_note(context.store, "handled", int, 0)
         self._doubting = rows.read_note(context.store, "doubting", list[int], [])  # series that lacked bounds
+        # A copy may only have moved. So its suspicion touches only the series that began without a position
+        # in this start, or in an earlier one that had not yet caught up.
+        self._wary = self._saved_wary = rows.read_note(context.store, "wary", list[int], [])
+        self._shown: dict[int, Place] = {}  # to a suspect start, by lane
+        self._suspect_keys = 0  # how many it had heard of
         self._save_at: float | None = None
         for id in (2 * context.number, 2 * context.number + 1):
             self.bounds[id] = self.seen(id)
@@ -57,7 +62,8 @@ class Readers:
         doubt = Doubt(log.last if from_oldest else self.offered, lanes=not self._is_new)
         if after is None and doubt != Doubt():
             done = 0 if from_oldest else self._handled if bookmark is None else self.number_of(bookmark)
-            after = done + positions.begin(done, log.last, doubt).offset
+            begun = positions.begin(done, log.last, doubt)
+            after, self._wary = done + begun.offset, [*self._wary, begun.end][-_MOST_DOUBTING:]
         position = after or 0
         run = positions.find(position)
         if run is None or position - run.offset > min(run.last, log.last):
@@ -74,12 +80,27 @@ class Readers:
 
     def save(self) -> None:
         """An event is committed together with every open reader's position for it."""
-        if self.context.suspect and self.lost_keys < len(self.context.numbered):
-            self.doubt_all_keys()
+        self._save_wary()
         if self.log.last >= self._covered:
             for reader in self._readers:
                 self._update(reader)
             self._covered = min((reader.tail.last for reader in self._readers), default=1 << 62)
+
+    def _save_wary(self) -> None:
+        context = self.context
+        if context.suspect and self._suspect_keys < len(context.numbered):
+            self._suspect_keys = len(context.numbered)
+            self._narrow_wary()
+        if (wary := self._wary if context.suspect else []) != self._saved_wary:
+            self._saved_wary = wary
+            rows.write_note(context.store, "wary", wary)
+
+    def _wary_runs(self) -> list[Run]:
+        return [self.positions.last_of(run) for run in map(self.positions.find, self._wary) if run]
+
+    def _narrow_wary(self) -> None:
+        for run in self._wary_runs():
+            self._narrow(run)
 
     def _update(self, reader: "Reader") -> None:
         reader.tail = self._narrow(reader.tail)
@@ -100,8 +121,12 @@ class Readers:
                 doubt.keys = len(context.numbered)
             self.positions.save(run)
         words = {id: word.then(self._words.get(id, Word())) for id, word in doubt.words.items()}
-        if doubt.words != words:
-            doubt.words = words
+        keys = doubt.keys
+        if self._suspect_keys and any(each is run for each in self._wary_runs()):
+            words = {id: word.then(Word(shown=self._shown.get(id, NOWHERE))) for id, word in words.items()}
+            keys = keys and max(keys, self._suspect_keys)
+        if (doubt.words, doubt.keys) != (words, keys):
+            doubt.words, doubt.keys = words, keys
             self.positions.save(run)
         if doubt.is_open and run.end not in self._doubting:
             self._doubting = [*self._doubting, run.end][-_MOST_DOUBTING:]
@@ -109,7 +134,7 @@ class Readers:
         return run
 
     def doubt_all_keys(self) -> None:
-        """This folder is empty or old, or has forgotten a peer. So no key is sure to be new."""
+        """A peer has met this member, and this folder does not remember it. So no key is sure to be new."""
         self.lost_keys = len(self.context.numbered)
         rows.write_note(self.context.store, "lost keys", self.lost_keys)
 
@@ -118,6 +143,13 @@ class Readers:
         self.see(lane, ref)
         if lane >> 1 != self.context.number:
             self._note(lane, Word(shown=ref.place))
+
+    def suspect_up_to(self, lane: int, ref: Ref) -> None:
+        """Some peer shows this batch to a suspect start."""
+        self.see(lane, ref)
+        if ref.place > self._shown.get(lane, NOWHERE):
+            self._shown[lane], self._suspect_keys = ref.place, len(self.context.numbered)
+            self._narrow_wary()
 
     def is_settled(self, lane: int) -> bool:
         return lane in self.bounds

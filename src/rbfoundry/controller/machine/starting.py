@@ -138,7 +138,7 @@ class Starting:
             if header.lane >> 1 < len(context.numbered):
                 lane, ref = context.lane(header.lane), ref_of(context.group, header)
                 self._chains.check_header(lane, ref, header)
-                self._readers.doubt_up_to(lane.id, ref)
+                self._readers.suspect_up_to(lane.id, ref)
 
     def on_caught_up(self, link: Link, message: CaughtUp) -> None:
         self._readers.on_caught_up(2 * link.peer.number + message.urgent, message)
