@@ -1,6 +1,6 @@
 # A removed node exits without answering lines that it has broadcast
 
-Status: open
+Status: fixed
 
 Rank 2. Found by the recorder of the controllers' programs (seed 82, in a change of key), on real processes ([script](scripts/programs2/removal_drops_held_answers.py)). Commit 2488c30d has it too.
 
@@ -11,3 +11,7 @@ A program that sends its unanswered lines again, to the member with its new key,
 **Promise.** "Lines that got no answer before a clean stop were not broadcast. If a stop cannot write every answer, the node exits with 1."
 
 **Cause.** `Daemon.run` calls `intake.finish()` after its `async with`, which `Removed` leaves as an exception. The held answers never reach the printer, so `Printer.drain` finds nothing unwritten.
+
+**Fix.** A removal refuses the waiting lines too, which lets the held answers out. It still exits with 3 if nobody reads them.
+
+**Test.** `test_a_removal_answers_an_urgent_line_even_if_those_before_it_found_no_room` in `tests/controller/runtime/test_input.py`.
