@@ -1,14 +1,8 @@
-# Leads and loose judges that are still open
+# Leads that are still open
 
 The testing of the fixes for 0.7.0 left these. None has been followed to its end.
 
-## Allowances in the controllers' simulator that excuse too much
-
-[The others have been narrowed](narrower-allowances.md). These are left:
-
-- `has_left_in_vain` excuses a pair's confirmed lines if the old key's folder is thrown away and the partner fails before the pair is whole. `keys` could refuse that change instead.
-- `_was_skipped_before_a_wait` also excuses an old line that the member has neither got nor skipped. Only the count of `missed` then shows it.
-- `Member` reads the machine's `started` and `epoch` to decide when an origin's word must count.
+[The second review](second-review-of-the-judges.md#allowances-that-could-hide-harm) has dealt with the loose judges that were listed here.
 
 ## Controllers
 
