@@ -37,3 +37,51 @@ The same runs broke the unchanged judge 11 times. Two new kinds are now in `STIL
 
 `send_all_eats_payload` became weaker. Its verdict forgives a loss that comes with an error, and the port no longer takes the restart's error first. With a verdict that forgives no loss, it passes too.
 The other five are as strict. `pair_with_liar_model_stalls` also passes if all three lines must be confirmed. `removal_takes_confirmed --pair` has no verdict. `interrupted_rollout_unchanged` was only read.
+
+## Later changes
+
+These came after the review above, and were read apart from their authors.
+
+| Change | Verdict |
+|---|---|
+| Relapses 910002381 loses its expected failure | Stricter |
+| `old-is-silent` is caught by plain seed 281 | As strict. In the old scenario nothing is skipped any more. The seed passes without the mutant, which breaks 2 of the first 600 |
+| `totals-are-trusted` patches `window_start` | The same line in its new place |
+| `a-skip-undoes-a-delivery` is caught by a scripted run | As strict for that fix. The judge alone does not object to that needless `unconfirmed` |
+| The liars serve nothing in `test_a_false_count_does_not_outlive_the_members_that_believed_it` | Stricter. Its new members had never skipped |
+| A start with later files is no longer refused in `test_edges.py` | Right, since that was the bug. Rival files are still refused while the member runs |
+| `record_programs.py` holds only confirmed lines to their order after a lost folder | That is what the promise says |
+| `testbed/ledger/operations.py` | It is new since 0.6.0, and all but one of its changes added faults. `relist` had come to end beside two empty disks in only 22 of 100 seeds. That workload still passed 400 seeds, and the test now runs both |
+| `history` in `judge_withdrawals.py` | It has now run, with `--seed 1 --seconds 240 --every 60`. It held 60 times, through 3 withdrawals and 83 faults |
+
+## Allowances that could hide harm
+
+Each of these was narrowed or taken out. `test_allowances.py` has records on both sides of the first four.
+
+| Allowance | Before | Now |
+|---|---|---|
+| An earlier group had too many faults | No confirmed line was owed | It is owed while one holder runs and its epoch is open, even a removed holder. That shows the wait in relapses 700059099 of its day, which ends when a dead member returns |
+| A removed key keeps no share | Any short history or slow link in the run | A member that has had the batch must have a short history |
+| A share came after a confirmed line | Whatever its origin had signed | Only what was delivered, or vouched for by a quorum |
+| `Member` reads the machine to learn when an origin's word counts | A machine that never took the word could replay for ever | Nothing that is signed after the whole group has rested may be replayed |
+| A slow link | It excused the skip of a confirmed line although every history had room | Taken out |
+| `_was_skipped_before_a_wait` | An old line before a wait | Taken out. Some sound runs may now be refused |
+| After a wrong clock, a start may follow one peer's | For any later line | Not if the later line is confirmed. Relapses 700043767 now fails |
+
+Three changes accept runs that were refused.
+
+| Seeds | The judge now allows | Why |
+|---|---|---|
+| Relapses 600430968, 620001075 | A `missed` for history from before 0.6.0 whose remaining holders could all be liars | The member cannot take it, and silence is worse. A `missed` while a believed holder is only cut off still fails |
+| Outages 910000117, relapses 600430661 | A first start that doubts as it enters its epoch, if its two seconds are over and it has a quorum | Rule 12 says so. The simulator had looked one sync too late |
+| Outages 630001082 | An unconfirmed line that outranks a later one, if clocks went back and the earlier group lost too many folders since that line's run began | Only the run's claim protects the order, and both disks that had it were lost under `crash:1` |
+
+These stay. To count them, each was switched off in about 49,000 fresh runs, of which 10,000 restored old files.
+
+| Allowance | Runs that needed it | Why it stays |
+|---|---|---|
+| An unconfirmed line outranks a confirmed one | 26 within the models | No rule orders two runs that never met. It takes a group of which half may fail, which need not be a pair |
+| Confirmed lines come reversed, or twice | 9 and 16, all with old files | The earlier group had more faults than its model allows, and sees no change |
+| `has_left_in_vain` | 1 | The manual says to keep the old folder. Without it two disks of a pair are gone |
+| A confirmed line waits behind a hole | 2 | It costs time, and health names the member |
+| `_may_pass_for_history` | 0 | It concerns only a stolen key's lines. It still does not ask whether another holder was in reach |
