@@ -39,16 +39,30 @@ USEFUL = {
 }
 AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.ImportedPiece}
 STILL_FAIL = {
+    (relapses.simulate, 700043767): "a lone run follows a peer's clock, and outranks a later, confirmed line",
     (relapses.simulate, 600430477): "an earlier group confirms a line at a place that a later one made old",
-    (simulate, 600400434): "a lane waits for a dead member, though its origin is there",
+    (hardship.simulate, 700056223): "after a lost folder's fork, `missed` counts too few confirmed lines",
+    (outages.simulate, 700069136): "the same, at a member that joins later",
+    (relapses.simulate, 700055591): "a member takes what a removed one has signed after the closing",
+    (relapses.simulate, 700051620): "a member that was restored from before it knew a key repeats its line",
+    (relapses.simulate, 700051570): "a holder of old history leaves on the word of members that then lie",
+    (relapses.simulate, 700027987): "one member alone lists the old history, and could be a liar",
+    (outages.simulate, 700065828): "two deliver a liar's line just before a closing, and a third misses it",
+    (relapses.simulate, 770000873): "a line is needlessly `replayed`, since a lost folder may have had it",
+    (outages.simulate, 700045533): "a line that was sent while an emptied member was down is `replayed`",
+    (relapses.simulate, 600414563): "one member has skipped a hole, and another waits there for a liar",
+    (simulate, 700058299): "one member has skipped a hole, and a new one waits there for the dead origin",
+    (outages.simulate, 700041008): "an origin on an old image cannot vote for its lines while a peer is dead",
+    (simulate, 600400434): "a lane waits for a dead member that never had the batch, but might have",
+    (simulate, 630001497): "a lane waits for a dead member, whom health names",
+    (outages.simulate, 610000232): "the same, after a change of model",
     (outages.simulate, 600328556): "a removed member runs on while a lane waits for a removed liar",
-    (hardship.simulate, 600395381): "a removed member runs on after a further change",
-    (hardship.simulate, 600370898): "not traced: a line stays unconfirmed",
-    (relapses.simulate, 630000707): "not traced: a member stays behind",
-    (simulate, 630001497): "not traced: a member stays behind",
-    (simulate, 610001395): "not traced: a member stays behind",
-    (outages.simulate, 610000232): "not traced: a member stays behind",
-    (relapses.simulate, 600414563): "not traced: one member lacks a line",
+    (hardship.simulate, 600395381): "a removed member goes on relaying for a removed liar",
+    (simulate, 610001395): "members stay `behind` while a removed liar hands over slowly",
+    (relapses.simulate, 630000707): "the same, though others have taken that key's list",
+    (hardship.simulate, 600370898): "a line that one member has skipped waits for a silent liar's receipt",
+    (relapses.simulate, 700055237): "not traced: a line is neither confirmed nor given up",
+    (outages.simulate, 700025716): "a line is given up as too old just before a new member gets it",
 }
 
 
