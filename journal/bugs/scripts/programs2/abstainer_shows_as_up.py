@@ -1,7 +1,7 @@
 """Among liars, folders are moved or lost again and again while a member is dead. Give the name of a case.
 
-It fails if an alarm that is sent once the others are `up` takes over three seconds to be confirmed.
-In the control nobody is dead.
+It fails if an alarm that is sent once the others are `up` takes over three seconds to be confirmed, or if
+they never are. In the control nobody is dead.
 """
 
 import asyncio
@@ -35,7 +35,10 @@ async def scenario(g):
             if not is_lost:
                 shutil.copytree(left, g.data(name))
         await asyncio.gather(*map(g.start, names))
-        await rig.require("being up", lambda: g.all_up(members[:-1]), 90)
+        if not await rig.within(90, lambda: g.all_up(members[:-1])):
+            health = await g.health("a")
+            g.say("not up:", health["members"], health["faults_left"], health["warnings"])
+            return True
         await g.stop(other)
         began, health = time.monotonic(), await g.health("a")
         await g.send("b", [f"ALARM {turn}"], urgent=True, seconds=90)

@@ -187,8 +187,14 @@ class Imported:
 
     @property
     def needs_witnesses(self) -> bool:
-        """Whether this member joined later, and too few stand behind what some member says that it has."""
-        context, has = self._context, max(self._log.imported_total, self._honest_total())
+        """Whether this member joined later, and too few stand behind what some member says that it has.
+
+        A total counts only while its lists may still come, since its members may lie or have been removed.
+        """
+        context, has = self._context, self._log.imported_total + self._log.gone_total
+        if any(link.common for link in self._asking):
+            totals = {key: total for key, total in self._totals().items() if context.peers[key].bit}
+            has = max(has, self._honest_total(totals))
         return self._is_new and context.joined > context.chain.first.number and has < self._saved.claimed
 
     @property
