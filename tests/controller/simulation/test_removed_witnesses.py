@@ -1,4 +1,4 @@
-"""A member that joins lets no removed holder of the history from before 0.6.0 go while it still lacks that."""
+"""A new member lets no removed holder of the history from before 0.6.0 go while it still lacks that."""
 
 from testbed.controller import relapses
 
