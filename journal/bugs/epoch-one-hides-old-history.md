@@ -11,3 +11,7 @@ If 0.6.0 is given `keys --after`, they report it.
 
 **Cause.** [The fix](too-few-list-old-history.md) takes a group for upgraded only if its first certificate has a number above 1, and its test was narrowed to that case. But 0.6.0 converted folders under any first certificate.
 Its manual told operators to use `--after`, but named no `epoch` for programs that call `make_group`. `make_group` assumes the same when it judges a later change.
+
+**Why it is open.** To the other three, that group is a new one in which a liar claims to have old history. Reporting the claim would let a liar cause a `missed` in every new group, which `test_a_liar_causes_no_report_beside_enough_holders_or_without_an_upgrade` forbids.
+
+**Test.** The earlier test for epoch 1 is back in `test_levelling.py`, expected to fail.

@@ -1,6 +1,6 @@
 # A lone group on a network is `unfinished` on two idle workers
 
-Status: fixed
+Status: the manual was wrong, and is corrected
 
 Rank 4. Found by the testing of the fixes for a fleet's outcomes.
 
@@ -12,6 +12,6 @@ Rank 4. Found by the testing of the fixes for a fleet's outcomes.
 
 **Script.** `scripts/places2/lone_network_group_unfinished.py`.
 
-**Fix.** A request is due a core for each search, but no more cores than the cluster has workers. The manual says so.
+**Tried and undone.** Asking for no more cores than the cluster has workers made [paused workers change an answer](paused-workers-give-none-found.md). `unfinished` is true of such a search, so the manual and the reason now state the rule, and the script still shows `unfinished`.
 
 **Test.** `tests/fleet/test_lone_group.py`.

@@ -1,6 +1,6 @@
 # Paused workers make a group `none-found` and not `unfinished`
 
-Status: open
+Status: fixed
 
 Rank 3. Found by the testing of the fixes for a fleet's outcomes. It is new: commit 2488c30d said `unfinished` in four runs of five, and found plans in the other.
 
@@ -11,3 +11,7 @@ Rank 3. Found by the testing of the fixes for a fleet's outcomes. It is new: com
 **Cause.** `solve._lack` takes the size of the cluster from `status().workers` after the search. That leaves out `silent_workers`, and by reading also workers that died or are restarting.
 
 **Script.** `scripts/fleet3/paused_workers_give_none_found.py`.
+
+**Fix.** The change that counted workers is undone, since nothing tells a small cluster from one whose workers have died.
+
+**Test.** `tests/fleet/test_lone_group.py`.

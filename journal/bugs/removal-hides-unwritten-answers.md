@@ -1,6 +1,6 @@
 # A removed node exits with 3 although it could not write every answer
 
-Status: open
+Status: fixed
 
 Rank 3. Found by the testing of [the fix for held answers](removal-drops-held-answers.md), on real processes ([script](scripts/programs2/removal_hides_unwritten_answers.py)). Commit 2488c30d has it too.
 
@@ -10,3 +10,7 @@ It takes a pipe that cannot be widened, such as one that an earlier stop has wid
 **Promise.** "If a stop cannot write every answer, the node exits with 1."
 
 **Cause.** `Daemon.run` looks at `has_answered` and `printer.error` only after its `try`, which `Removed` leaves as an exception.
+
+**Fix.** Unwritten answers go before the removal, so the node exits with 1. Its next start exits with 3.
+
+**Test.** `tests/controller/runtime/test_removed_daemon.py`.

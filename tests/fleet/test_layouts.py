@@ -286,7 +286,7 @@ def test_a_split_number_among_rows_that_fill_the_next_column(tmp_path, split, ot
 
 
 @pytest.mark.parametrize("column", ["Max steps", "Note"])
-@pytest.mark.parametrize("split", ["1,200.00", "1,200.50", "1,200 per 10 s"])
+@pytest.mark.parametrize("split", ["1,200.00", "1,200.50", "1,200 per 10 s", "1,200 (2027)"])
 def test_a_split_number_with_more_digits_after_it(tmp_path, split, column):
     rows = "Ashby,5,1 crash,90,", f"Moor,5,1 crash,{split}", "Weir,5,1 crash,90,"
     asked = keys(read(tmp_path, lines(f"Group,Controllers,Failure kind,Budget,{column}", *rows)))

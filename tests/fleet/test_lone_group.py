@@ -1,4 +1,4 @@
-"""A group that has had the workers to itself has had its share of them."""
+"""A search on a network is due a core for each kind of origin, however few workers answer."""
 
 from unittest.mock import Mock
 
@@ -7,12 +7,10 @@ import pytest
 from rbfoundry.fleet.solve import _lack
 
 
-@pytest.mark.parametrize(("workers", "is_starved"), [(2, False), (3, True), (0, True)])
-def test_two_cores_are_enough_for_three_kinds_of_origin_if_there_are_no_more(workers, is_starved):
-    request = Mock(
-        state="done", unserved=(), question=Mock(seconds=6), effort=Mock(seconds=6, cpu_seconds=11.5)
-    )
+@pytest.mark.parametrize(("cpu_seconds", "is_starved"), [(6, True), (11.5, True), (15, False)])
+def test_three_kinds_of_origin_need_three_cores(cpu_seconds, is_starved):
+    effort = Mock(seconds=6, cpu_seconds=cpu_seconds)
+    request = Mock(state="done", unserved=(), question=Mock(seconds=6), effort=effort)
     request.plans = [Mock(origin=name, optimal=False) for name in "abc"]
     request.fronts = [Mock(origins=[name]) for name in "abc"]
-    client = Mock(status=lambda: Mock(workers=[Mock()] * workers))
-    assert bool(_lack(request, client)) == is_starved
+    assert bool(_lack(request)) == is_starved

@@ -9,7 +9,17 @@ LIARS = "Region,Group,Size,Max crashes,Max liars,Budget"
 
 
 @pytest.mark.parametrize(
-    "unsure", ["31-05-15", "1999-12-31", "1970-01-01", "0000-00-00", "9999-12-31", "Mar 15", "31/01/05"]
+    "unsure",
+    [
+        "31-05-15",
+        "1999-12-31",
+        "1970-01-01",
+        "0000-00-00",
+        "9999-12-31",
+        "Mar 15",
+        "Dec 20 10:00",
+        "31/01/05",
+    ],
 )
 def test_skipping_planned_controllers_drops_none_whose_date_is_unsure(tmp_path, unsure):
     dates = "2999-06-01", *["2015-03-12"] * 3, unsure

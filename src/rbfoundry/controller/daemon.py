@@ -77,6 +77,7 @@ class Daemon:
         listener = Listener(controller, options.marks)
         printer = Printer(controller, self._stop.set, binary=options.binary)
         intake = Intake(controller, printer, options.marks, binary=options.binary, confirm=options.confirm)
+        removal: Removed | None = None
         try:
             async with AsyncExitStack() as services:
                 # A start that cannot listen must leave the folder as it was, or it would be no first start.
@@ -91,12 +92,14 @@ class Daemon:
                     await services.enter_async_context(listener.serving(local))
                 await self._serve(controller, listener, printer, intake)
             intake.finish()
-        except Removed:
+        except Removed as error:
             intake.finish()
-            raise
+            removal = error
         finally:  # Closing the controller has answered the last broadcasts.
             await listener.part()
             has_answered = await printer.drain()
+        if removal and has_answered:
+            raise removal
         if printer.error is not None:
             raise ControllerStopped(
                 f"the controller stopped, as its output cannot be written: {printer.error.strerror}"

@@ -127,10 +127,11 @@ def when(cell: str, today: date, is_end: bool = False) -> Literal["past", "ahead
     """None unless every way to read the date agrees, and none of them may stand for "no date"."""
     if not re.fullmatch(DATE, text := fold(cell)):
         return None
+    text = re.sub(r"[ t]\d\d?:.*", "", text)
     if re.fullmatch(rf"{MONTH} ([0-2]\d|3[01])", text):  # a day in any year, or a year
         return None
     now, said = (today.year, today.month, today.day), set[Literal["past", "ahead"] | None]()
-    for day in _days(re.sub(r"[ t]\d\d?:.*", "", text)):
+    for day in _days(text):
         is_unset = day <= _LAST_ZERO if is_end else day < _FIRST_START or day in _NEVER
         is_now = day == now[: len(day)] and (is_end or day != now)
         said.add(None if is_unset or is_now else "past" if day <= now else "ahead")

@@ -160,7 +160,7 @@ def _split_numbers(table: Table) -> Iterator[tuple[Entry, str]]:
         number = r"\d{1,3},\d{3}" if 2 * len(filled) <= len(given) else r"\d,\d{3}|\d{2,3},0\d\d"
         for entry in filled:
             both = ",".join(entry.row.cells[column : column + 2])
-            if re.fullmatch(rf"\D*({number})(\.\d+)?(\D*| [^\W\d].*)", both):
+            if re.fullmatch(rf"\D*({number})(\.\d+)?(\D*| \D.*)", both):
                 yield entry, both
 
 

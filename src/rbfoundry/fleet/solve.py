@@ -30,7 +30,7 @@ DEFAULT_SECONDS = 48.0
 _SURVEY = 0.15  # the share of the time in which every shape is searched
 _MOST_REPEATS = 5
 _STARVED = (
-    "The time was up before its search had had its share of a core: "
+    "The time was up before its search had had most of a core, for each kind of origin on a network: "
     "use more workers, or ask for this group alone with `rbfoundry search`."
 )
 _WORK = {"none-found": None, "found": AGAIN_SECONDS}  # the seconds that each outcome gets, in this order
@@ -104,9 +104,7 @@ def solve(
                 seconds * (1 - _SURVEY),
             )
         )
-        unfinished |= {
-            one: why for one, name in searched.items() if (why := _lack(client.request(name), client))
-        }
+        unfinished |= {one: why for one, name in searched.items() if (why := _lack(client.request(name)))}
         # The other sizes are searched by way of these.
         kin = {_family(one): why for one, why in unfinished.items()}
         unfinished |= {
@@ -125,7 +123,7 @@ def solve(
             requests[question],
             refusals.get(ids[question]),
             offers=offers.get(question.problem(), ()) if question in sized else (),
-            unfinished=unfinished.get(question) or _lack(requests[question], client),
+            unfinished=unfinished.get(question) or _lack(requests[question]),
         )
         for question in members
         for group in members[question]
@@ -190,11 +188,10 @@ def _family(question: api.Question) -> tuple[frozenset[str], int | None]:
     return frozenset(question.faults), question.max_steps
 
 
-def _lack(request: api.Request, client: Client) -> str:
+def _lack(request: api.Request) -> str:
     """Why its search is no ground for `none-found`, if it is not.
 
     One that has an answer ends by the clock, though a group's own budget may rule that answer out.
-    Each of its searches is due a core, as far as the cluster has cores.
     """
     if request.state == "cancelled":
         return "Its search was cancelled on the cluster: run again."
@@ -203,10 +200,7 @@ def _lack(request: api.Request, client: Client) -> str:
         return ""
     optimal = {plan.origin for plan in request.plans if plan.optimal}
     searches = sum(optimal.isdisjoint(front.origins) for front in request.fronts) if request.plans else 1
-    core = api.WHOLE_CORE * min(effort.seconds, seconds)
-    if searches > 1 and core <= effort.cpu_seconds < searches * core:
-        searches = min(searches, len(client.status().workers) or searches)
-    return _STARVED if effort.cpu_seconds < searches * core else ""
+    return _STARVED if effort.cpu_seconds < searches * api.WHOLE_CORE * min(effort.seconds, seconds) else ""
 
 
 def _label(groups: list[Group]) -> str:

@@ -165,3 +165,10 @@ def test_the_count_is_passed_on_by_members_that_got_none_of_the_history():
     for name in "abc":
         lose_folder(rig, name, 30)
     assert [missed(rig, name) for name in "abc"] == [[60]] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/epoch-one-hides-old-history.md")
+def test_old_history_that_too_few_hold_is_delivered_or_reported_under_a_first_certificate():
+    rig = four({"a": settings(3)})
+    rig.run(60)
+    assert replayed(rig, "d") or missed(rig, "d")
