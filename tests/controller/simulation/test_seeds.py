@@ -41,6 +41,7 @@ AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.
 STILL_FAIL = {
     (relapses.simulate, 700043767): "a lone run follows a peer's clock, and outranks a later, confirmed line",
     (relapses.simulate, 600430477): "an earlier group confirms a line at a place that a later one made old",
+    (relapses.simulate, 700100158): "the same, and new members report it as `missed`",
     (hardship.simulate, 700056223): "after a lost folder's fork, `missed` counts too few confirmed lines",
     (outages.simulate, 700069136): "the same, at a member that joins later",
     (relapses.simulate, 700055591): "a member takes what a removed one has signed after the closing",
@@ -52,6 +53,7 @@ STILL_FAIL = {
     (relapses.simulate, 600414563): "one member has skipped a hole, and another waits there for a liar",
     (simulate, 700058299): "one member has skipped a hole, and a new one waits there for the dead origin",
     (outages.simulate, 700041008): "an origin on an old image cannot vote for its lines while a peer is dead",
+    (outages.simulate, 700100793): "a folder that began empty holds back a line while a member is dead",
     (simulate, 600400434): "a lane waits for a dead member that never had the batch, but might have",
     (simulate, 630001497): "a lane waits for a dead member, whom health names",
     (outages.simulate, 610000232): "the same, after a change of model",
