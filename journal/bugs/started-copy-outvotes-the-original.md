@@ -16,7 +16,7 @@ The four sound disks are set aside, and `status` advises a restore from the copy
 **Fix.** Reports name the sender's last saved entry. A log that would win a cold start, but lacks those of three others, is set aside. A cold start on folders that may be copies skips a random number of views, so its entries differ from the original's.
 `status` no longer advises deleting a folder that was set aside for differing entries.
 
-**Cost.** A new, restored, upgraded or copied ledger's view jumps by up to 100,000 at its first start.
+**Cost.** A new, restored or copied ledger's view jumps by up to 100,000 at its first start.
 
 **What remains.** Images of whole disks that run at the same addresses in another network, or under `up`, show no sign of being a copy. Skipping at every cold start would cover them, but a local cluster starts with each command, and `watermark` holds a billion views.
 Two copies skip alike once in 20,000 times. A replica knows as saved only what it has applied or noted in `floor`, and cannot compare entries that its log has dropped.
