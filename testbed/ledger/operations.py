@@ -102,6 +102,7 @@ class Operator:
             "recovering",
             identity=machine.disk.meta.identity,
             head_view=machine.log.last.view,
+            blank=machine.disk.meta.blank,
             view=machine.view,
             places=machine.disk.meta.places,
             relisted=tuple(other + 1 for other in machine.places.relisted),

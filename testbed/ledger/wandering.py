@@ -61,6 +61,18 @@ class Wanderer(Operator):
         if self._places[index] not in self._sites.running:
             self._start(index)
 
+    def go_with_one_list_left_as_it_was(self) -> None:
+        """For two cold starts. The last leader wins each, so it must have the new list."""
+        sites, last, index = self._sites, self._listed, self._chance.choice(self._movable)
+        followers = [i for i in EVERYONE if i != index and not sites.running[last[i]].machine.leadership]
+        misled = self._chance.choice(followers)
+        self._send(index, self._new_address())
+        for _ in range(2):
+            self._start(*EVERYONE)
+            sites.start(misled, self._places[misled], last, sites.folders[misled])
+            self.settle()
+        self._start(*EVERYONE)
+
     def _wait_for(self, index: int) -> None:
         for _ in range(200):
             if not self._sites.running[self._places[index]].machine.is_current:

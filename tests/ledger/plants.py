@@ -145,7 +145,7 @@ def leave_an_address_before_the_next_answers(patch):
     save = machine.Places.save
 
     def hastily(self, **more):
-        self._found = dict.fromkeys(range(5))
+        self._answered, self._joined = dict.fromkeys(range(5), ""), set(range(5))
         save(self, **more)
 
     patch.setattr(machine.Places, "save", hastily)

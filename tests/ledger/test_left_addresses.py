@@ -2,7 +2,17 @@
 
 from contextlib import closing
 
+import pytest
+from msgspec.structs import replace
+
+from rbfoundry.ledger.disk import START, Meta, Place
+from rbfoundry.ledger.messages import Header, Report, Status
+from rbfoundry.ledger.places import Places
+from rbfoundry.ledger.storage.volume import Volume
+from testbed.ledger.memory import MemoryDisk
 from testbed.ledger.rig import ALL
+from testbed.ledger.sites import Sites
+from testbed.ledger.wandering import Wanderer
 from tests.ledger.test_moves import until_running
 from tests.ledger.test_new_lists import assert_no_start, copy_elsewhere, run_and_stop
 from tests.ledger.test_processes import rig, start_settled, trial, until
@@ -65,3 +75,65 @@ async def test_an_old_disk_from_a_replicas_time_away_holds_up_no_start(rig, clie
     assert "an earlier address" not in (await until_running(client, *ALL)).summary
     rig.kill(*ALL)
     await run_and_stop(rig, saved)
+
+
+def start_misled(rig, number: int, wrong) -> None:
+    listed, rig.addresses = rig.addresses, wrong
+    rig.start(number)
+    rig.addresses = listed
+
+
+async def run_with_one_misled(rig, number: int, wrong) -> None:
+    start_misled(rig, number, wrong), rig.start(*set(ALL) - {number})
+    with closing(rig.client()) as told:
+        await until(told, lambda health: health.available and health.replicas[number - 1].recovered)
+    rig.kill(*ALL)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_one_list_that_is_not_brought_up_to_date_holds_up_no_start(seed):
+    operator = Wanderer(Sites(seed))
+    operator.go_with_one_list_left_as_it_was()
+    operator.settle()
+
+
+@trial
+async def test_nor_do_two_addresses_that_were_swapped_beside_an_empty_disk(rig, client):
+    saved = await run_and_stop(rig, {})
+    rig.wipe(5)
+    await run_with_one_misled(rig, 3, [*rig.addresses[:3], *reversed(rig.addresses[3:])])
+    await run_and_stop(rig, saved)
+
+
+@trial
+async def test_nor_does_a_replicas_own_address_that_was_written_as_a_name(rig, client):
+    saved = await run_and_stop(rig, {})
+    await run_with_one_misled(rig, 5, [*rig.addresses[:4], rig.addresses[4]._replace(host="localhost")])
+    await run_and_stop(rig, saved)
+
+
+@trial
+async def test_a_left_folder_of_a_release_that_kept_no_addresses_starts_no_rival(rig, client):
+    saved, first = await run_and_stop(rig, {}), (rig.addresses, rig.folders)
+    for folder in rig.folders:
+        with closing(Volume(folder)) as volume:
+            volume.save(replace(volume.meta, places=()))
+    rig.copy_disk(4)
+    for numbers in (1,), (2, 3):
+        copy_elsewhere(rig, *numbers)
+        saved = await run_and_stop(rig, saved)
+    rig.addresses, rig.folders = first
+    rig.put_back_old_disk(4), rig.wipe(5)
+    await assert_no_start(rig, "an earlier address for replica 1")
+
+
+@pytest.mark.parametrize("status", Status)
+def test_a_process_at_a_left_address_is_back_only_once_three_others_have_taken_it_in(status):
+    listed = [Place(f"home:{number}", 0, False) for number in ALL]
+    saved = Place("away:1", 0, True, ("home:1",)), *(one._replace(is_sure=True) for one in listed[1:])
+    places = Places(1, disk := MemoryDisk(Meta(places=saved)))
+    places.use(listed), places.hear(saved)
+    places.note_answer(Report(Header(0, 7, None, 0, status), 1, START, False, True, address="home:1"))
+    places.save()
+    assert disk.meta.places[0].left == (("home:1",) if status is Status.DOUBTFUL else ("away:1",))
+    assert places.unfound == ({0} if status is Status.DOUBTFUL else set())

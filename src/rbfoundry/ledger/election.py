@@ -90,7 +90,10 @@ def disks_needed(*, is_first: bool) -> int:
 
 def disks_in_place(everyone: Collection[Report | Vote]) -> int:
     """How many hold data, where the ledger last knew them. 0 if they may be what it has left behind."""
-    accounts = [Account(d.last.view, d.header.view, d.places, d.relisted, d.returned) for d in everyone]
+    accounts = [
+        Account(d.header.sender, d.blank, d.last.view, d.header.view, d.places, d.relisted, d.returned)
+        for d in everyone
+    ]
     if returned_in(accounts):
         return 0
     relisted = relisted_in(accounts)

@@ -196,8 +196,13 @@ def relisted(replicas: Sequence[ReplicaStatus]) -> list[ReplicaStatus]:
 
 
 def _accounts(replicas: Sequence[ReplicaStatus]) -> list[Account]:
+    def indexes(numbers: Iterable[int]) -> list[int]:
+        return [number - 1 for number in numbers]
+
     return [
-        Account(r.head_view, r.view, r.places, [n - 1 for n in r.relisted], [n - 1 for n in r.returned])
+        Account(
+            r.number - 1, r.blank, r.head_view, r.view, r.places, indexes(r.relisted), indexes(r.returned)
+        )
         for r in replicas
         if _same_origin(r.identity, main_identity(replicas))
     ]

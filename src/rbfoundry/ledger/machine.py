@@ -640,7 +640,7 @@ class Machine:
     def _report(self, to_incarnation: int) -> Report:
         blank, leaderless, fit = self.disk.meta.blank, self._leaderless(), self.lag is Lag.LITTLE
         saved = START if (view := self.log.view_at(self.commit)) is None else Position(view, self.commit)
-        known = self._answered_by(), self.basis, *self._whereabouts(), saved
+        known = self._answered_by(), self.basis, *self._whereabouts(), saved, self.places.own_address
         return Report(self._header(), to_incarnation, self.log.last, blank, leaderless, fit, *known)
 
     def _whereabouts(self) -> tuple[frozenset[int], frozenset[int], tuple[Place, ...]]:

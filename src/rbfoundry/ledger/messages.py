@@ -68,6 +68,8 @@ class Report(_Message, frozen=True):
     places: tuple[Place, ...] = ()
     saved: Position = START
     """The last entry that the sender knows to be saved."""
+    address: str = ""
+    """The sender's own, by its list."""
 
 
 class Elect(_Message, frozen=True):

@@ -14,6 +14,7 @@ its disk does not count as one with data. That works both ways:
 
 An old disk has missed changes, so only those whose logs end in the latest view say who is relisted. Nor is it
 heeded that a replica has returned, if a disk that is no earlier saw that return and has run with it since.
+One whose list alone is out of date is not heeded either, since the replica's own disk shows where it is.
 
 A list that shares no address with the saved one is that of a copy of the whole ledger, and relists nobody.
 """
@@ -24,12 +25,14 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from rbfoundry.ledger.disk import Disk, Place
-from rbfoundry.ledger.messages import Relayed, Report
+from rbfoundry.ledger.messages import Relayed, Report, Status
 
 
 class Account(NamedTuple):
     """What one disk says of the five addresses."""
 
+    replica: int
+    is_blank: bool
     last_view: int
     promised_view: int
     places: Sequence[Place]
@@ -37,10 +40,17 @@ class Account(NamedTuple):
     returned: Collection[int]
 
     def overrules(self, other: "Account", index: int) -> bool:
-        """Each has the replica at an address that the other knows it to have left, and this is no earlier."""
-        if not self.places or index in self.relisted:
+        """This is that replica's disk from the address which the other knows, and so no left folder.
+
+        Or each has it at an address that the other knows it to have left, and this is no earlier.
+        """
+        if not self.places:
             return False
         own, theirs = self.places[index], other.places[index]
+        if self.replica == index != other.replica and own.address == theirs.address:
+            return True
+        if index in self.relisted:
+            return False
         is_earlier = (self.last_view, self.promised_view) < (other.last_view, other.promised_view)
         return not is_earlier and theirs.address in own.left and own.address in theirs.left
 
@@ -52,17 +62,21 @@ def relisted_in(accounts: Collection[Account]) -> set[int]:
 
 def returned_in(accounts: Collection[Account]) -> set[int]:
     claims = ((one, index) for one in accounts for index in one.returned)
-    return {index for one, index in claims if not any(other.overrules(one, index) for other in accounts)}
+    heeded = {index for one, index in claims if not any(other.overrules(one, index) for other in accounts)}
+    # Such a folder has not run since before addresses were kept, and may be at one that was left back then.
+    return heeded | (relisted_in(accounts) & {a.replica for a in accounts if not (a.is_blank or a.places)})
 
 
 class Places:
     def __init__(self, index: int, disk: Disk) -> None:
-        self._disk = disk
+        self._index, self._disk = index, disk
         self._now: Sequence[Place] = ()
         self._told: Sequence[Place] = ()
         self._left: dict[int, set[str]] = {}
-        self._found: dict[int, str | None] = {index: None}
-        """This one and those that have answered, each with the address at which it says it has stayed."""
+        self._answered: dict[int, str] = {}
+        """Each with the address at which it says that it is."""
+        self._joined = {index}
+        """This one, and those that were past recovering when they answered."""
         self._is_anew = self._is_saved = True
         self.relisted = frozenset[int]()
         self.returned = frozenset[int]()
@@ -73,13 +87,17 @@ class Places:
         return tuple(place.address for place in self._now)
 
     @property
+    def own_address(self) -> str:
+        return self._now[self._index].address if self._now else ""
+
+    @property
     def are_all_new(self) -> bool:
         return bool(self._now and self._disk.meta.places) and self._is_anew
 
     @property
     def unfound(self) -> frozenset[int]:
         """The relisted replicas that have yet to answer at their new addresses."""
-        return self.relisted.difference(self._found)
+        return frozenset(index for index in self.relisted if not self._is_found(index))
 
     def would_misdirect(self, relayed: Relayed, via: int) -> bool:
         """Whether its sender means another machine. Lists that differ even for `via` cannot be compared."""
@@ -109,9 +127,15 @@ class Places:
                 self._is_saved = False
 
     def note_answer(self, report: Report) -> None:
-        sender = report.header.sender
-        has_stayed = report.places and sender not in report.relisted
-        self._found[sender] = report.places[sender].address if has_stayed else None
+        self._answered[report.header.sender] = report.address
+        if report.header.status is not Status.DOUBTFUL:
+            self._joined.add(report.header.sender)
+
+    def _is_found(self, index: int) -> bool:
+        """An old machine answers too. So at a left address, three others must have taken the replica in."""
+        saved = () if self._is_anew else self._disk.meta.places[index].left
+        is_left = self._now[index].address in (*saved, *self._left.get(index, ()))
+        return index in self._joined or (index in self._answered and not is_left)
 
     def save(self, *, is_cold: bool = False) -> None:
         """Call it before helping the ledger to run on them.
@@ -133,9 +157,10 @@ class Places:
         was = now._replace(is_sure=True) if self._is_anew else self._disk.meta.places[index]
         told = self._told[index] if self._told else was
         left = {*was.left, *self._left.get(index, ())}
-        if index in self._found:
+        if self._is_found(index):
             new = now._replace(is_sure=not is_cold or _follows(was, now))
-            if was.address != self._found[index] or _follows(was, now):
+            # Its own address may only be spelled anew. If it has left, the others say so.
+            if _follows(was, now) or (index != self._index and was.address != self._answered[index]):
                 left.add(was.address)
         else:
             # The leader may have the address that is about to be left, and a disk that began empty has none.
