@@ -1,6 +1,6 @@
 # Two more slips in one list bar the next cold start, though the list is right again
 
-Status: open
+Status: fixed
 
 Rank 2. Found by the testing of the fix for [a mistyped list](mistyped-list-in-a-cold-start.md), which does not cover them. 2488c30d has both.
 
@@ -18,4 +18,6 @@ The other four disks do not overrule it, since they have not left the wrong addr
 
 **Script.** `scripts/places3/slips_tour.py swapped_beside_an_empty_disk` and `own_address_as_a_name`.
 
-**Way out.** `ledger move 5` to the address that it has.
+**Fix.** A report names the sender's own address, also if its disk is empty. A replica never concludes from its own list that it has left an address, and learns that from the others.
+
+**Tests.** `test_nor_do_two_addresses_that_were_swapped_beside_an_empty_disk` and the next in `tests/ledger/test_left_addresses.py`.

@@ -1,6 +1,6 @@
 # An old machine that answers makes two disks forget that it was left, and the three start a rival ledger
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the testing of the fix for [refilled disks](refilled-disks-forget-left-addresses.md). 2488c30d has it too.
 
@@ -13,3 +13,7 @@ Then 4 and 5 are empty, and start with the first list, as do the three old machi
 So folders 2 and 3 find replica 1 in place, although the ledger has not run with it there since.
 
 **Script.** `scripts/places3/rivals_tour.py old_machine_answers`.
+
+**Fix.** At a left address, a replica counts as found only once it reports that it is past recovering, for which three others must answer it there.
+
+**Test.** `test_a_process_at_a_left_address_is_back_only_once_three_others_have_taken_it_in` in `tests/ledger/test_left_addresses.py`.

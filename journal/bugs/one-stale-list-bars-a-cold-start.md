@@ -1,6 +1,6 @@
 # One replica that still has the last list bars a cold start
 
-Status: open
+Status: fixed
 
 Rank 2. Found by the testing of the fix for [refilled disks](refilled-disks-forget-left-addresses.md), which brought it in. 2488c30d is not affected.
 
@@ -15,4 +15,8 @@ The candidate and the voters have by then saved the old address as left, though 
 
 **Script.** `scripts/places3/slips_tour.py one_keeps_the_last_list` and `one_is_left_out_of_the_restarts`.
 
-**Way out.** Restart replica 3 with the new list.
+**Fix.** A disk's word that a replica has returned is not heeded if that replica's own disk is from the address which the first one holds, since it is then no left folder.
+
+**What remains.** A start still waits for the right list if the replica that went has the latest log or an empty disk, if the one with the old list has the latest log, or if two other disks are bad.
+
+**Test.** `test_one_list_that_is_not_brought_up_to_date_holds_up_no_start` in `tests/ledger/test_left_addresses.py`.

@@ -62,10 +62,10 @@ class Wanderer(Operator):
             self._start(index)
 
     def go_with_one_list_left_as_it_was(self) -> None:
-        """For two cold starts. The last leader wins each, so it must have the new list."""
-        sites, last, index = self._sites, self._listed, self._chance.choice(self._movable)
-        followers = [i for i in EVERYONE if i != index and not sites.running[last[i]].machine.leadership]
-        misled = self._chance.choice(followers)
+        """For two cold starts. The last leader wins each, so it must reach everyone and be reached."""
+        sites, last = self._sites, self._listed
+        followers = [index for index in EVERYONE if not sites.running[last[index]].machine.leadership]
+        index, misled = self._chance.sample(followers, 2)
         self._send(index, self._new_address())
         for _ in range(2):
             self._start(*EVERYONE)
