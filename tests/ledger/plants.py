@@ -129,6 +129,14 @@ def count_a_disk_at_any_address(patch):
 
 
 def relay_to_any_address(patch):
+    """A voter that takes no old machine for its replica's return would hide this, so that rule goes too."""
+    note_answer = machine.Places.note_answer
+
+    def trustingly(self, report):
+        note_answer(self, report)
+        self._joined.add(report.header.sender)
+
+    patch.setattr(machine.Places, "note_answer", trustingly)
     patch.setattr(machine.Places, "would_misdirect", lambda *_, **__: False)
 
 
