@@ -61,13 +61,16 @@ class Wanderer(Operator):
         if self._places[index] not in self._sites.running:
             self._start(index)
 
-    def go_with_one_list_left_as_it_was(self) -> None:
+    def go_with_one_list_left_as_it_was(self, *, loses_its_disk: bool = False) -> None:
         """For two cold starts. The last leader wins each, so it must reach everyone and be reached."""
         sites, last = self._sites, self._listed
         followers = [index for index in EVERYONE if not sites.running[last[index]].machine.leadership]
         index, misled = self._chance.sample(followers, 2)
         self._send(index, self._new_address())
-        for _ in range(2):
+        for is_lost in False, loses_its_disk:
+            if is_lost:
+                self._leave(index)
+                sites.folders[index] = Folder()
             self._start(*EVERYONE)
             sites.start(misled, self._places[misled], last, sites.folders[misled])
             self.settle()

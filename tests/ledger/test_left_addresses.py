@@ -10,6 +10,7 @@ from rbfoundry.ledger.messages import Header, Report, Status
 from rbfoundry.ledger.places import Places
 from rbfoundry.ledger.storage.volume import Volume
 from testbed.ledger.memory import MemoryDisk
+from testbed.ledger.promises import Violation
 from testbed.ledger.rig import ALL
 from testbed.ledger.sites import Sites
 from testbed.ledger.wandering import Wanderer
@@ -97,12 +98,20 @@ def test_one_list_that_is_not_brought_up_to_date_holds_up_no_start(seed):
     operator.settle()
 
 
-@trial
-async def test_nor_do_two_addresses_that_were_swapped_beside_an_empty_disk(rig, client):
-    saved = await run_and_stop(rig, {})
-    rig.wipe(5)
-    await run_with_one_misled(rig, 3, [*rig.addresses[:3], *reversed(rig.addresses[3:])])
-    await run_and_stop(rig, saved)
+@pytest.mark.xfail(strict=True, raises=Violation, reason="an empty disk does not show where it is")
+def test_nor_does_it_if_the_replica_that_went_then_loses_its_disk():
+    Wanderer(Sites(0)).go_with_one_list_left_as_it_was(loses_its_disk=True)
+
+
+def test_nor_do_two_addresses_that_were_swapped_beside_an_empty_disk():
+    saved = tuple(Place(f"home:{number}", 0, True) for number in ALL)
+    places = Places(2, disk := MemoryDisk(Meta(places=saved)))
+    places.use([one._replace(is_sure=False) for one in (*saved[:3], saved[4], saved[3])])
+    for index in 3, 4:
+        header = Header(index, 7, None, 0, Status.DOUBTFUL)
+        places.note_answer(Report(header, 1, START, True, True, address=saved[index].address))
+    places.save(is_cold=True)
+    assert not any(place.left for place in disk.meta.places)
 
 
 @trial
