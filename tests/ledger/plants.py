@@ -129,6 +129,14 @@ def count_a_disk_at_any_address(patch):
 
 
 def relay_to_any_address(patch):
+    """A voter that takes no old machine for its replica's return would hide this, so that rule goes too."""
+    note_answer = machine.Places.note_answer
+
+    def trustingly(self, report):
+        note_answer(self, report)
+        self._joined.add(report.header.sender)
+
+    patch.setattr(machine.Places, "note_answer", trustingly)
     patch.setattr(machine.Places, "would_misdirect", lambda *_, **__: False)
 
 
@@ -145,7 +153,7 @@ def leave_an_address_before_the_next_answers(patch):
     save = machine.Places.save
 
     def hastily(self, **more):
-        self._found = dict.fromkeys(range(5))
+        self._answered, self._joined = dict.fromkeys(range(5), ""), set(range(5))
         save(self, **more)
 
     patch.setattr(machine.Places, "save", hastily)
