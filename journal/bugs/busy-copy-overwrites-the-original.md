@@ -1,6 +1,6 @@
 # One folder of a copy that has dropped the start of its log overwrites four sound disks
 
-Status: open
+Status: the skipping of views is undone. Still open for a copy that has had more elections than the original, as part of [that bug](started-copy-outvotes-the-original.md)
 
 Rank 1. Found by the testing of the fix for copies that were started (`ledger/forks.py`), which makes it worse. 2488c30d keeps the record in this case, since its copy has the earlier view.
 

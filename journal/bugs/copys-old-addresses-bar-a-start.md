@@ -1,6 +1,6 @@
 # One folder of a copy bars a cold start with its old addresses
 
-Status: open
+Status: the skipping of views is undone. Still open for a copy that has had more elections than the original, as part of [that bug](started-copy-outvotes-the-original.md)
 
 Rank 2. Found by the testing of the fix for copies that were started (`ledger/forks.py`), which brought it in. 2488c30d is not affected.
 

@@ -1,6 +1,6 @@
 # One folder of a copy that was started outvotes the original ledger
 
-Status: fixed, except for images of disks that ran at the same addresses or under `up`
+Status: fixed where three disks show that the copy's log lacks their saved entries. Otherwise open
 
 Rank 1. Found by trying whether `up`, which saves no addresses, can lose anything.
 
@@ -13,12 +13,12 @@ The four sound disks are set aside, and `status` advises a restore from the copy
 
 **Script.** `scripts/places2/started_copy_put_back.py`.
 
-**Fix.** Reports name the sender's last saved entry. A log that would win a cold start, but lacks those of three others, is set aside. A cold start on folders that may be copies skips a random number of views, so its entries differ from the original's.
+**Fix.** Reports name the sender's last saved entry. A log that would win a cold start, but lacks those of three others, is set aside.
 `status` no longer advises deleting a folder that was set aside for differing entries.
 
-**Cost.** A new, restored or copied ledger's view jumps by up to 100,000 at its first start.
+**What failed.** A cold start on folders that might be copies skipped a random number of views, so that its entries differed from the original's. That made the copy's log the latest however long the original had run. It then lost records that had been safe,
+with [two objectors](two-objectors-lose-to-a-copy.md) or a [busy copy](busy-copy-overwrites-the-original.md), and [barred a start](copys-old-addresses-bar-a-start.md). The views could also overflow `watermark`. It was undone.
 
-**What remains.** Images of whole disks that run at the same addresses in another network, or under `up`, show no sign of being a copy. Skipping at every cold start would cover them, but a local cluster starts with each command, and `watermark` holds a billion views.
-Two copies skip alike once in 20,000 times. A replica knows as saved only what it has applied or noted in `floor`, and cannot compare entries that its log has dropped.
+**What remains.** A copy's folder with the same views as the original's joins unnoticed. One with later views still wins in those two cases. A copy would need its own identity, as a restored ledger has.
 
-**Tests.** `tests/ledger/test_forks.py`, where one is expected to fail.
+**Tests.** `tests/ledger/test_forks.py`, where three are expected to fail.

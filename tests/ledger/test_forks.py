@@ -4,10 +4,12 @@ import asyncio
 import shutil
 import signal
 from contextlib import closing
+from types import SimpleNamespace
 
 import pytest
 
-from rbfoundry.ledger.disk import Identity, Meta, Place
+from rbfoundry.ledger.disk import DiskDiffers, Entry, Identity, Meta, Position
+from rbfoundry.ledger.forks import require_saved_entries
 from rbfoundry.ledger.machine import Machine
 from testbed.ledger.memory import MemoryDisk
 from testbed.ledger.rig import ALL, read
@@ -60,47 +62,25 @@ async def test_folders_of_a_copy_that_was_started_more_often_win_no_cold_start(r
     await assert_only_the_copies_go(rig, client, saved, 4, 5)
 
 
-@trial
-async def test_one_of_a_copy_that_was_started_as_often_does_not_pass_for_one_that_is_behind(rig, client):
-    await run_and_stop(rig, {})
-    saved = await fork(rig, 4)
-    rig.start(*ALL)
-    await assert_only_the_copies_go(rig, client, saved, 4)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="entries are compared by view and number alone")
+def test_a_copy_writes_no_entries_that_pass_for_its_originals():
+    original, copy = (Machine(0, name, MemoryDisk(Meta(Identity("a"), blank=False)), 0) for name in (1, 2))
+    original._stand([], cold=True), copy._stand([], cold=True)
+    assert copy.view != original.view
 
 
-@trial
-async def test_nor_does_it_join_the_running_ledger(rig, client):
-    await run_and_stop(rig, {})
-    saved = await fork(rig, 4)
-    of_the_copy = rig.folders[3].rename(rig.data / "of-the-copy")
-    await start_settled(rig, client, *ALL)
-    rig.kill(4), rig.wipe(4), of_the_copy.rename(rig.folders[3]), rig.start(4)
-    await assert_only_the_copies_go(rig, client, saved, 4)
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="two could be the copy's instead")
+def test_a_later_log_wins_no_cold_start_if_only_two_disks_hold_what_it_lacks():
+    (log := MemoryDisk(Meta()).log).append([Entry(5, b""), Entry(20, b"")])
+    with pytest.raises(DiskDiffers):
+        require_saved_entries(log, [Position(10, 2), Position(10, 2), Position(5, 1), Position(5, 1)])
 
 
-@trial
-async def test_nor_does_one_that_was_copied_before_the_first_start(rig, client):
-    saved = await fork(rig, 4)
-    rig.start(*ALL)
-    await assert_only_the_copies_go(rig, client, saved, 4)
-
-
-def first_view_at(host: str, incarnation: int) -> int:
-    """That of a cold start, on a disk which last ran on the host `home` and shows no sign of being a copy."""
-    places = {one: tuple(Place(f"{one}:{port}", 0, True) for port in ALL) for one in ("home", host)}
-    machine = Machine(0, incarnation, MemoryDisk(Meta(Identity("a"), blank=False, places=places["home"])), 0)
-    machine.places.use(places[host])
-    machine._stand([], cold=True)
-    return machine.view
-
-
-def test_images_of_the_disks_start_in_another_view_at_five_other_addresses():
-    assert first_view_at("elsewhere", 1) != first_view_at("home", 2)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that they are a copy")
-def test_so_they_do_at_the_same_addresses_in_another_network():
-    assert first_view_at("home", 1) != first_view_at("home", 2)
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="dropped entries cannot be compared")
+def test_nor_if_it_has_dropped_the_entries_that_differ():
+    log = SimpleNamespace(base=Position(20, 50), last=Position(20, 60), view_at=lambda op: None)
+    with pytest.raises(DiskDiffers):
+        require_saved_entries(log, [Position(10, 30)] * 4)
 
 
 @trial

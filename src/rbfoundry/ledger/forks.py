@@ -1,4 +1,4 @@
-"""What keeps a disk of a ledger's copy from passing for one of the original's.
+"""Notices a disk of a ledger's copy that is about to win the original's cold start, if three others show it.
 
 A copy of the whole ledger keeps its name. If both have run, their logs hold different saved entries.
 """
@@ -6,14 +6,6 @@ A copy of the whole ledger keeps its name. If both have run, their logs hold dif
 from collections.abc import Iterable
 
 from rbfoundry.ledger.disk import QUORUM, DiskDiffers, Log, Position
-
-_LEAST_SKIPPED, _MOST_SKIPPED = 1000, 100_000
-"""Two copies seldom skip alike, and `storage/watermark.py` has room for a billion views."""
-
-
-def views_to_skip(incarnation: int) -> int:
-    """In a copy's cold start. Entries are compared by their views, and the original would take the next."""
-    return _LEAST_SKIPPED + incarnation % (_MOST_SKIPPED - _LEAST_SKIPPED)
 
 
 def require_saved_entries(log: Log, saved: Iterable[Position]) -> None:

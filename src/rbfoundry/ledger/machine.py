@@ -129,8 +129,6 @@ class Machine:
         """The caller keeps this up to date, also while there is no leader."""
         self.moves: dict[int, int] = {}
         """The version of each replica's latest move, by which the caller sends. It replaces this at each."""
-        self.may_be_a_copy = False
-        """The caller sets this if the folder is a copy, or has yet to run and may be one (`forks.py`)."""
         self.places = Places(index, disk)
         """The caller tells it where it sends."""
 
@@ -485,10 +483,7 @@ class Machine:
 
     def _stand(self, reports: list[Report], *, cold: bool) -> None:
         views = [r.header.view for r in reports if r.header.identity == self.disk.meta.identity]
-        highest = max([self.view, *views])
-        if cold and (self.may_be_a_copy or self.places.are_all_new):
-            highest, self.may_be_a_copy = highest + forks.views_to_skip(self.incarnation), False
-        self._enter(election.next_view(self.index, highest))
+        self._enter(election.next_view(self.index, max([self.view, *views])))
         if cold:
             self.places.save(is_cold=True)
         self._campaign = election.Campaign(self._report(self.incarnation), cold=cold)

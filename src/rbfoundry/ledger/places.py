@@ -91,10 +91,6 @@ class Places:
         return self._now[self._index].address if self._now else ""
 
     @property
-    def are_all_new(self) -> bool:
-        return bool(self._now and self._disk.meta.places) and self._is_anew
-
-    @property
     def unfound(self) -> frozenset[int]:
         """The relisted replicas that have yet to answer at their new addresses."""
         return frozenset(index for index in self.relisted if not self._is_found(index))

@@ -81,7 +81,6 @@ class Incarnation:
         commit = max(state.applied.op, volume.floor)
         self.machine = Machine(index, secrets.randbits(63), volume, commit, time.time_ns() // 1000)
         self.machine.basis = basis(volume.table)
-        self.machine.may_be_a_copy = volume.copied or not volume.settled
         if stopped is not None:
             self.machine.resume(stopped)
         self._service = Service(self.machine, state, time.monotonic)
