@@ -85,3 +85,32 @@ These stay. To count them, each was switched off in about 49,000 fresh runs, of 
 | `has_left_in_vain` | 1 | The manual says to keep the old folder. Without it two disks of a pair are gone |
 | A confirmed line waits behind a hole | 2 | It costs time, and health names the member |
 | `_may_pass_for_history` | 0 | It concerns only a stolen key's lines. It still does not ask whether another holder was in reach |
+
+## The changes since 2488c30d
+
+These were read apart from their authors, and errors were planted to compare the old form with the new.
+
+| Change | Was the old test wrong? | Does the new one catch as much? |
+|---|---|---|
+| `missed_has_a_cause` allows for unattested old history | Yes. In both seeds at most one honest holder was left, who could have been a liar, and the manual asks for a report | It did not: only a member's first report was judged, so a rightful one excused all later ones. Each is now judged. A member that takes no old history fails 26 of 36 runs with an upgrade, and a count that is one too high fails both seeds. The old check added only those two seeds, which it refuses without any error too |
+| `Member._step` records a doubt in the tick of the entry | Yes. Rule 12 lets a member that is a quorum alone end its wait in that tick | Yes. In 120 runs, a first start that always doubts fails the same 18 under both, and one that does not wait fails the same 7 |
+| `order_across_folders` counts losses from the run's start | Yes. Under `crash:1`, two of three folders were lost within 0.3 s, and the third member had only just started | It did not: any earlier loss counted, even if that peer had since heard from the run again. Such a loss now excuses nothing |
+| `relay_to_any_address` removes two rules | Yes. Without the relay's rule alone, 500 seeds show no harm | In part. The plant breaks 6 of 100 seeds and its new half alone breaks none, so the harm is the relay's. But the simulator would no longer notice the loss of that rule, so `test_operations.py` now tests it directly |
+| `test_retired_reports.py` restarts the member | It asked for more than the manual, which lets members with rival certificates ignore each other | Yes, and it pins the refusal of a running member. It fails if no certificate is ever dropped |
+| `test_edges.py` loses a refusal | Yes, it contradicted the test above | Yes. `test_discarding.py` fails if a start drops a certificate for files of the same number, or one that has begun |
+| `test_lone_group.py` now expects `unfinished` | Not by the manual of its day, which was then changed. But its input is also that of [paused workers](../bugs/paused-workers-give-none-found.md), where `none-found` is a wrong answer | It pins both sides of the rule. This is a narrower promise, and no fix |
+| `test_levelling.py` gives its group an upgrade's first certificate | No | Yes. The old case stays as an expected failure |
+| `test_questions.py` uses 2999 for 9999, and `test_layouts.py` answers one more question | The reader now asks in both cases | Yes. `test_spans_and_dates.py` demands the question for 9999 |
+| `test_output.py` | No | Stricter. It adds SIGHUP and the whole path |
+| Seeds that left `STILL_FAIL` or lost their mark | No | Each still runs in a test |
+
+No further seed fails under the two narrowings, in 536 fresh runs or the 1,500 simulation tests that were run.
+One gap stays. A removed holder of old history that has exited counts as gone, even if it left too early. A plant that skipped two of its conditions for leaving broke none of the 36 runs.
+
+## A command that looked 0.54 s fresher
+
+`record_programs.py --n 3 --seed 82` reported that once. A second run was clean: none of 758 commands was dated more than 7 ms after the recorder's stamp, or after the end of its write to a pipe.
+
+The recorder stamps a command before it hands it over, and allows 0.5 s. The node dates a line from its last look at an input without it. So a write that waits at a full pipe, or a recorder that is held up, gives that report although the node keeps its rule.
+[A script](../bugs/scripts/programs/blocked_write_looks_fresh.py) shows the first on real processes: a command with an expiry of 2 s, whose write waited 4.5 s, came as a `delivery`. With room in the pipe it came as `expired`.
+That is the likely cause, but the first run's record was not examined. The recorder's check is unchanged, and it now also notes when each write ended, so another report will tell.

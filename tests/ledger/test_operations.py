@@ -4,8 +4,10 @@ from collections import Counter
 
 import pytest
 
-from testbed.ledger.operations import simulate_new_lists, simulate_operations, simulate_rivals
+from rbfoundry.ledger.messages import Probe, Relayed
+from testbed.ledger.operations import Operator, simulate_new_lists, simulate_operations, simulate_rivals
 from testbed.ledger.promises import Violation
+from testbed.ledger.sites import Sites
 from testbed.ledger.wandering import simulate_wandering
 from tests.ledger import plants
 
@@ -53,6 +55,20 @@ def test_those_do_if_a_changed_address_is_overlooked(plant, monkeypatch):
     with pytest.raises(Violation, match=r"rewrote|two leaders"):
         for seed in range(100):
             simulate_new_lists(seed)
+
+
+@pytest.mark.parametrize(
+    ("differing", "is_passed_on"), [((), True), ((2,), False), ((3,), True), ((1, 2), True)]
+)
+def test_nothing_is_relayed_to_another_address_than_its_sender_means(differing, is_passed_on):
+    """A second rule hides the lack of this one from the simulator."""
+    Operator(sites := Sites(0))
+    sites.run(15)
+    machines = {replica.index: replica.machine for replica in sites.running.values()}
+    header, via = machines[0]._header(), machines[1]
+    meant = tuple("away:1" if index in differing else own for index, own in enumerate(via.places.addresses))
+    via.receive(Relayed(header, 2, via.moves, Probe(header, False), meant))
+    assert any(to == 2 and isinstance(message, Relayed) for to, message in via.flush()) == is_passed_on
 
 
 def test_replicas_that_wander_by_the_list_alone_always_start_and_leave_no_rival():

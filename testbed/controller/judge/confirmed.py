@@ -60,16 +60,33 @@ def order_across_folders(record):
             met = {member, *record.programs[member].incarnations[earlier.incarnation].timed}
             traceless |= not terms[1].faults.is_lasting(terms[1].roster, met)
         first = min(each.number for each in terms)
-        since = earlier.at
-        if earlier.confirmed_at is None:  # only its run's claim need be on other disks, and that is older
-            began = record.programs[member].incarnations[earlier.incarnation].at
-            since = max(began, record.last_reunion(since))
-        if within_the_models(record, first, since):
+        if within_the_models(record, first, _at_risk_since(record, member, earlier)):
             may_lose = (hurried or traceless) and has_lost_time(record, member, earlier, later)
         else:
             may_lose = has_fallen_behind(record, member, earlier, later)
         if not may_lose:
             raise _older_wins(record, earlier, later, "across a lost folder")
+
+
+def _at_risk_since(record, member, sent):
+    """Of an unconfirmed line, only its run's claim need be on other disks, and that is older than the line.
+
+    So an earlier loss counts too, unless that peer had heard from the run again before the line was read.
+    """
+    if sent.confirmed_at is not None:
+        return sent.at
+    began = max(record.programs[member].incarnations[sent.incarnation].at, record.last_reunion(sent.at))
+    unmended = (
+        loss.at
+        for peer, program in record.programs.items()
+        for loss in program.losses()
+        if peer != member
+        and loss.at >= began
+        and not any(
+            loss.at <= each.at <= each.heard.get(member, -1) < sent.at for each in program.incarnations
+        )
+    )
+    return min([sent.at, *unmended])
 
 
 def _could_not_wait(record, member, start, earlier, later):

@@ -207,8 +207,10 @@ def missed_has_a_cause(record):
     Or it counts unsigned history that too few are left to attest, which is better reported than passed over.
     """
     for member, program in record.honest():
-        first = {event.origin: event for event in reversed(program.events) if event.kind == MISSED}
-        for event in first.values():
+        reports = [event for event in program.events if event.kind == MISSED]
+        first = {event.origin: event for event in reversed(reports) if event.origin}
+        # Holders of unsigned history may return, so that cause, unlike the others, can end.
+        for event in [*first.values(), *(each for each in reports if each.origin is None)]:
             signed = [
                 batch
                 for batch in record.batches.values()
@@ -217,7 +219,7 @@ def missed_has_a_cause(record):
             flooded = any(_is_flooded(record, lane) for lane in {batch.lane for batch in signed})
             if flooded or any(map(record.is_closed, signed)) or record.old_before(signed):
                 continue
-            told = sum(each.count for each in program.events if each.kind == MISSED and each.at == event.at)
+            told = sum(each.count for each in reports if each.at == event.at)
             if event.origin is not None or told > _unbelievable(record, member, event.at):
                 raise Violation("needless miss", f"{member} missed lines of {event.origin} with no cause")
 

@@ -165,6 +165,15 @@ def test_old_history_may_be_missed_only_if_its_holders_could_all_be_liars(holder
         totality.missed_has_a_cause(s.record)
 
 
+def test_a_rightful_report_of_old_history_excuses_no_later_one():
+    s = Story()
+    s.record.programs["a"].converted = 2
+    s.miss("c", None, 2)
+    s.miss("c", None, 3)
+    with pytest.raises(Violation, match="no cause"):
+        totality.missed_has_a_cause(s.record)
+
+
 @pytest.mark.parametrize("seed", [600430968, 620001075])
 def test_a_new_member_may_report_old_history_that_too_few_attest(seed):
     assert Relapses(seed).run()["missed"]
@@ -209,17 +218,19 @@ def test_a_first_start_that_is_a_quorum_alone_may_doubt_as_it_enters_its_epoch(r
     assert run().run()["replayed"]
 
 
-@pytest.mark.parametrize("is_confirmed", [False, True])
-def test_an_earlier_loss_of_a_runs_claim_excuses_no_confirmed_line_for_outranking(is_confirmed):
+@pytest.mark.parametrize(("is_confirmed", "has_heard"), [(False, False), (True, False), (False, True)])
+def test_an_earlier_loss_of_a_runs_claim_excuses_outranking_only_while_it_matters(is_confirmed, has_heard):
     s = Story()
     s.certify("abc", faults=Faults(((0, 1),)))
     s.restart("b", kept_until=-1)
+    if has_heard:
+        s.record.programs["b"].incarnations[-1].heard["a"] = s.tick()
     s.give("a", s.sign("a"), version="2")
     s.certify("ade", faults=Faults(((0, 1),)))
     s.restart("a", kept_until=-1, clock_error=-3600)
     s.give("a", s.sign("a"), version="1")
     s.a.sent[0].confirmed_at = s.a.sent[0].at if is_confirmed else None
-    with pytest.raises(Violation, match="older wins") if is_confirmed else nullcontext():
+    with pytest.raises(Violation, match="older wins") if is_confirmed or has_heard else nullcontext():
         confirmed.order_across_folders(s.record)
 
 

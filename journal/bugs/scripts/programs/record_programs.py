@@ -151,6 +151,7 @@ class Piped:
                     data += b"\n"
                     while data:
                         data = data[node.stdin.write(data) :]
+                    one["written"] = now()  # A full pipe holds the write up, and the node cannot see that.
 
     def read(self, node, lines):
         rest, answered = b"", 0
