@@ -27,3 +27,7 @@ The same command, on a noisier machine, whose processors waited up to 10 s in a 
 | Alarms a second | 13,614; 14,029; 18,556 | 15,865; 16,055; 16,222 |
 
 Only the last pair ran undisturbed. There the rate is 13% lower, and the p99 3 ms higher.
+
+## At 9037861f
+
+On a quiet machine, the median rate was 13% lower than that of 0.6.0, the p99 on loopback the same within its spread, and the p99 across sites 3 ms higher. [Figures](../../docs/figures.md#controllers) has every run.

@@ -253,3 +253,28 @@ rather than with the other sections. A command's time includes starting Python.
 | `ledger backup`; `ledger restore` | 448; 470 | 483; 900 |
 | `withdraw --dry-run`; `audit` | 237; 798 | 633; 2,342 |
 | `up` and `down` | 1,563 | 1,503 |
+
+## Controllers: 0.6.0 against 0.5.0
+
+| Scenario | Target for the p99 | p99 | p99 of 0.5.0 | Median | Median of 0.5.0 |
+|---|---|---|---|---|---|
+| `loopback` | 20 | **26, 24, 26** | 25, 23, 26 | 11 to 14 | 10 |
+| The same on a RAM disk, with `TMPDIR=/dev/shm` | | 17, 19, 17 | 15, 16, 24 | 6 | 4 to 5 |
+| `sites`: four sites with a round trip of 20 ms, 1% loss each way, and two members of one site down | 100 | 70, 70, 72 | 74, 73, 71 | 38 to 39 | 35 to 37 |
+| The same with 20 ms each way, `--round-trip-ms 40` | 100 | **128, 132, 129** | 286, 279, 277 | 66 to 69 | 68 to 70 |
+| The same with `node --datagrams` | 100 | 85, 87, 86 | | | |
+| `spam`: two liars broadcast alarms as fast as the group takes them | 100 | 45, 42, 55 | 159, 152, 137 | 16 to 17 | 60 to 79 |
+| `files`: the liars broadcast payloads of 1 MiB | 100 | 98, 75, 72 | 274, 133, 135 | 30 to 34 | 35 to 45 |
+
+At this rate most batches hold one alarm, so batching saves nothing, and an alarm on loopback is 1 to 3 ms slower than in 0.5.0. It waits for four syncs in a row, and the busiest
+member uses about two thirds of a core. Between sites the benchmark delays and drops IP packets, so the kernel's TCP recovers them, at a cost of at least one round trip each.
+
+| Figure | Target | Measured | 0.5.0 |
+|---|---|---|---|
+| `rate`: alarms a second, when all 16 send as fast as they can | 10,000 | 18,300; 19,800; 20,600 | 2,300; 2,500; 2,400 |
+| `idle`: bytes a second that seven members send in all | 500 | 392 each time | 2,814 each time |
+| `lone`: segments in three seconds with one alarm, for seven members and 43 messages | 85, of which 42 are heartbeats | 85 each time | 211, 211, 169 |
+| The largest member's peak memory in any scenario | 100 MiB | 68, 69, 68 | 87, 86, 84 |
+
+Bytes and segments are the kernel's count, without TCP's headers and bare acknowledgements. A run of `rate` lasts only two to three seconds.
+The medians, `spam`, `idle`, `lone` and the first row of `sites` are from earlier runs of this release. Sixteen members that all flooded the group with files peaked at 96 MiB in one run.
