@@ -1,0 +1,20 @@
+# Lists that differ among the replicas bar every cold start after a refill
+
+Status: open
+
+Rank 2. Found by the [last check of the cluster](../testing/last-check-of-the-cluster.md), with `testbed.recorders.cluster --seed 92101`. 2488c30d is not affected.
+
+**How it showed.** Each replica reaches the others through its own proxies, so the five lists differ. No list ever changes. One replica is down while another is refilled, and all five then become current.
+After a change of leader, all five are stopped and started. Nothing starts, at that try or the next: "The list has an earlier address for replica 4, so these folders may have been left behind. Start the ledger with its last list and folders."
+Those are its last list and folders.
+
+It takes three ways of writing one replica's address: its own, the earlier leader's and the candidate's. With one name among IP addresses the ledger started, since that replica's own disk overrules the claim.
+[Recovery](../../docs/recovery.md) asks for one way on every machine, but says only that a list with another does not follow a move.
+
+**Promise.** "Three or more replicas restarted: Start all five", in [recovery](../../docs/recovery.md). Within two bad disks all five catch up with no operator.
+
+**Cause.** This is read from `ledger/places.py` and the folders' `meta`. In `_next`, the empty disk takes the leader's address for the replica that is down. When that replica answers with its own address, the leader's counts as left, and every disk hears of it.
+The leader still lists it. In a cold start the replica is still recovering, so `_is_found` does not find it at a left address. The earlier leader then saves the candidate's address, with its own as left, and reports that replica as returned from then on.
+In the recorder's run, replica 3 listed port 41317 for replica 1 and held `["45267", 0, false, ["41317"]]`. Replicas 4 and 5 also held 41317 as left.
+
+**Script.** `scripts/last/spelling_counts_as_left.py`.
