@@ -1,6 +1,6 @@
 # A member takes what a removed key signed after the closing
 
-Status: open
+Status: fixed for a closing that follows the manual
 
 Rank 1. Found by the simulator, in relapse seed 700055591.
 
@@ -8,6 +8,8 @@ Rank 1. Found by the simulator, in relapse seed 700055591.
 
 **Cause.** A member noted that it had everything only in the tick after the one in which it said that it was level. If that next tick brought the closing, it counted itself as lacking the closed epochs, and so believed a removed member about them.
 
-**Tried.** It makes the note in the same commit as the status (`machine/holdings.py`). That makes the seeds pass, but has yet to be checked on enough others.
+**Fix.** It makes the note in the same commit as the status (`machine/holdings.py`).
 
-**Tests.** Expected failures in `tests/controller/simulation/test_seeds.py`.
+**What stays.** A member that is closed before all are `up`, or while a delivery or a handover is still under way, may really lack something. It believes a removed member as rule 10 says, until it has been level with everyone.
+
+**Test.** The seed is in `tests/controller/simulation/test_closing.py`.

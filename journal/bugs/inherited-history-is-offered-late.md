@@ -1,6 +1,6 @@
 # A new member is `up` without the old history that its partner has just taken
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the simulator, in outage seed 700100562 and relapse seed 700051570.
 
@@ -8,6 +8,8 @@ Rank 1. Found by the simulator, in outage seed 700100562 and relapse seed 700051
 
 **Cause.** A member said at once that it had taken the removed member, but offered the history only after ten quiet seconds. Meanwhile its peers counted themselves as having the past, and no longer listened to the holder.
 
-**Tried.** A member offers what it has gained as soon as it has read a removed member's list, and so before it says that it has taken that member (`machine/imported.py`). That makes the seeds pass, but has yet to be checked on enough others.
+**Fix.** A member offers what it has gained as soon as it has read a removed member's list, and so before it says that it has taken that member (`machine/imported.py`).
 
-**Tests.** Expected failures in `tests/controller/simulation/test_seeds.py`.
+**Cost.** One more short message to each peer for each such list.
+
+**Tests.** `tests/controller/simulation/test_closing.py` has both seeds and a scripted case.

@@ -212,8 +212,16 @@ class Holdings:
 
     # Becoming whole.
 
-    def advance(self, is_level: Callable[[Link], bool], lacks_nothing: Callable[[bool], bool]) -> None:
-        """`lacks_nothing` is about what the members have, and if it is given True the removed ones too."""
+    def advance(
+        self,
+        has_all_of: Callable[[Link], bool],
+        is_level: Callable[[Link], bool],
+        lacks_nothing: Callable[[bool], bool],
+    ) -> None:
+        """`lacks_nothing` is about what the members have, and if it is given True the removed ones too.
+
+        It does not wait until it has said that it `is_level`, since the next tick may bring the closing.
+        """
         context, own = self._context, self._own
         if context.suspect:
             self._change(forgot=not self._attested)
@@ -223,10 +231,12 @@ class Holdings:
             return
         links = [peer.link for peer in context.running.peers]
         if (
-            all(link and link.started and link.level and link.told_level for link in links)
+            all(
+                link and link.started and link.level and (link.told_level or is_level(link)) for link in links
+            )
             and not self.awaited(for_others=True)
             and lacks_nothing(True)
         ):
             self._change(whole=number, forgot=False)
         elif self._whole_among(context.common_links()) > own.whole and lacks_nothing(False):
-            self._change(whole=self._whole_among(filter(is_level, context.common_links())))
+            self._change(whole=self._whole_among(filter(has_all_of, context.common_links())))

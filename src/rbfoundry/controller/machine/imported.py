@@ -286,7 +286,17 @@ class Imported:
             self._saved.read[link.peer.key] = reading.total
             context.levels_changed = True
             self._report_soon()
+            if link in self._leavers:
+                self._offer_inherited()
         self._save()
+
+    def _offer_inherited(self) -> None:
+        """Before the peers hear that the removed member has been taken, or they would seem to have it all."""
+        total, lacking = self._announced
+        if self._log.imported_total > total:
+            offer = self._log.imported_offer(min(lacking, self._lacking()))
+            for link in self._context.common_links():
+                link.say(offer)
 
     def _turn_page(self, link: Link, reading: _Reading) -> None:
         reading.cursor, reading.data = reading.page_end, bytearray()

@@ -118,7 +118,7 @@ class Rules(Dispatching):
         self.confirming.advance()
         self.pruning.make_room()
         if context.suspect or self.watch.started:
-            self.holdings.advance(self._has_all_of, self._lacks_nothing)
+            self.holdings.advance(self._has_all_of, self._is_level, self._lacks_nothing)
         self.bequests.advance()
         self.wills.advance()
         if context.suspect and self.starting.is_over():
