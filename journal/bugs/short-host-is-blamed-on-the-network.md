@@ -1,6 +1,6 @@
 # A check that waits for a worker's memory blames the network
 
-Status: open
+Status: partly fixed
 
 Rank 3. Found by the testing of the fix of [short-host-stalls-shards](short-host-stalls-shards.md), which brought it in. 2488c30d ends the same check `inconclusive`.
 
@@ -13,3 +13,5 @@ Other sharded checks still end, and this one ends 20 s after the limit is lifted
 **Cause.** `Director._leaves_out` keeps the short addresses to itself and logs nothing. `_Fills._rest` takes every host that did not stay for one that is cut off.
 
 **Script.** `scripts/last/short_host_and_small_shards.py too_large_for_all`.
+
+**Fix.** The reason now names both causes. It still does not name the worker, and that has no test.

@@ -1,6 +1,6 @@
 # Lists that differ among the replicas bar every cold start after a refill
 
-Status: open
+Status: partly fixed
 
 Rank 2. Found by the [last check of the cluster](../testing/last-check-of-the-cluster.md), with `testbed.recorders.cluster --seed 92101`. 2488c30d is not affected.
 
@@ -18,3 +18,11 @@ The leader still lists it. In a cold start the replica is still recovering, so `
 In the recorder's run, replica 3 listed port 41317 for replica 1 and held `["45267", 0, false, ["41317"]]`. Replicas 4 and 5 also held 41317 as left.
 
 **Script.** `scripts/last/spelling_counts_as_left.py`.
+
+It also failed `test_every_promise_holds_and_the_judge_would_see_each_broken`, whose links have proxies too.
+
+**Fix.** A disk takes no addresses from a replica whose list differs from its own even for that replica. Behind such proxies, disks therefore do not pool their left addresses.
+
+**Open.** Lists that agree for the leader, but write another replica's address in three ways, can still do this. A refilled disk cannot tell the leader's spelling from an address that is about to be left. Undoing the pooling would bring back [a rival ledger](refilled-disks-forget-left-addresses.md), which is worse.
+
+**Tests.** `test_a_leaders_proxies_are_not_taken_for_left_addresses`, and the next, which is expected to fail.

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from rbfoundry.ledger.disk import START, Meta, Place
 from rbfoundry.ledger.messages import Header, Report, Status
-from rbfoundry.ledger.places import Places
+from rbfoundry.ledger.places import Account, Places, returned_in
 from rbfoundry.ledger.storage.volume import Volume
 from testbed.ledger.memory import MemoryDisk
 from testbed.ledger.promises import Violation
@@ -141,8 +141,38 @@ def test_a_process_at_a_left_address_is_back_only_once_three_others_have_taken_i
     listed = [Place(f"home:{number}", 0, False) for number in ALL]
     saved = Place("away:1", 0, True, ("home:1",)), *(one._replace(is_sure=True) for one in listed[1:])
     places = Places(1, disk := MemoryDisk(Meta(places=saved)))
-    places.use(listed), places.hear(saved)
+    places.use(listed), places.hear(saved, 2)
     places.note_answer(Report(Header(0, 7, None, 0, status), 1, START, False, True, address="home:1"))
     places.save()
     assert disk.meta.places[0].left == (("home:1",) if status is Status.DOUBTFUL else ("away:1",))
     assert places.unfound == ({0} if status is Status.DOUBTFUL else set())
+
+
+def left_after_a_refill(leaders_list):
+    """Replica 2 is refilled by replica 1 while replica 5 is down, which then answers."""
+    places = Places(1, disk := MemoryDisk(Meta()))
+    places.use([Place(f"home:{number}", 0, False) for number in ALL])
+    places.hear(tuple(Place(address, 0, True) for address in leaders_list), 0), places.save()
+    places.note_answer(
+        Report(Header(4, 7, None, 0, Status.RECOVERED), 1, START, False, True, address="home:5")
+    )
+    places.save()
+    return [address for place in disk.meta.places for address in place.left]
+
+
+def test_a_leaders_proxies_are_not_taken_for_left_addresses():
+    assert not left_after_a_refill([f"proxy:{number}" for number in ALL])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/spelling-counts-as-left.md")
+def test_nor_is_its_own_spelling_of_one_address():
+    assert not left_after_a_refill([*(f"home:{number}" for number in range(1, 5)), "name:5"])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/folder-without-addresses-bars-a-start.md"
+)
+def test_a_folder_without_addresses_at_a_new_one_bars_no_start_of_four_current_disks():
+    places = [Place(f"home:{number}", 0, True) for number in ALL]
+    current = [Account(index, False, 9, 9, places, {4}, ()) for index in range(4)]
+    assert not returned_in([*current, Account(4, False, 0, 0, (), (), ())])

@@ -241,7 +241,7 @@ class Machine:
                 self._on_vote(message)
             elif self.leadership is not None:
                 self.leadership.acknowledge(message)
-                self.places.note_left(message.places)
+                self.places.note_left(message.places, message.header.sender)
                 self.commit = max(self.commit, min(message.commit, self.log.last.op))
 
     def tick(self) -> None:
@@ -516,7 +516,7 @@ class Machine:
             self.status = Status.DOUBTFUL
             self._reports.clear()
         if granted and elect.cold:
-            self.places.hear(elect.places)
+            self.places.hear(elect.places, candidate.sender)
             self.places.save(is_cold=True)
         condition = self.disk.meta.blank, *self._whereabouts(), self.log.last
         vote = Vote(self._header(), candidate.incarnation, elect.round, granted, *condition)
@@ -590,7 +590,7 @@ class Machine:
         following = self._following
         self.leader, following.basis, following.is_useless = leader.sender, append.basis, append.useless
         self._patience.leader_heard()
-        self.places.hear(append.places)
+        self.places.hear(append.places, leader.sender)
         if self.status is Status.DOUBTFUL:
             self._outbox.append((leader.sender, Ack(self._header(), append.beat, 0, None)))
             return

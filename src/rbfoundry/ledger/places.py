@@ -109,15 +109,19 @@ class Places:
         self.returned = self.relisted & {index for index, (was, new) in pairs if new.address in was.left}
         self._is_saved = False
 
-    def hear(self, told: Sequence[Place]) -> None:
-        """Take what a leader's or a candidate's disk holds."""
-        if told != self._told:
-            self._told, self._is_saved = told, False
-            self.note_left(told)
+    def _is_comparable(self, theirs: Sequence[Place], sender: int) -> bool:
+        """Not if the two lists differ even for the sender, as they do behind a proxy for each link."""
+        return not (theirs and self._now) or theirs[sender].address == self._now[sender].address
 
-    def note_left(self, theirs: Sequence[Place]) -> None:
+    def hear(self, told: Sequence[Place], sender: int) -> None:
+        """Take what a leader's or a candidate's disk holds."""
+        if told != self._told and self._is_comparable(told, sender):
+            self._told, self._is_saved = told, False
+            self.note_left(told, sender)
+
+    def note_left(self, theirs: Sequence[Place], sender: int) -> None:
         """Take the left addresses that any disk of this ledger knows."""
-        for index, place in enumerate(theirs):
+        for index, place in enumerate(theirs if self._is_comparable(theirs, sender) else ()):
             if place.left and not (known := self._left.setdefault(index, set())).issuperset(place.left):
                 known.update(place.left)
                 self._is_saved = False

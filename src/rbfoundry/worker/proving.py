@@ -182,7 +182,7 @@ class _Fills:
     async def _rest(self, stayed: int) -> None:
         workers, shunned = await self._reservation.count_workers(), len(self._reservation.ask.shunned)
         short = f"only {stayed} of {stayed + shunned} workers stay in it"
-        why = f"it fills its shards, and {short}: can they reach each other?"
+        why = f"it fills its shards, and {short}: can they reach each other, and has each the memory?"
         if 2 * shunned > workers:  # This worker may be the one that is cut off.
             raise Unable(why)
         await self._reservation.rest(self._pause, why)
