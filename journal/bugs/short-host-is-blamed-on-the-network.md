@@ -1,6 +1,6 @@
 # A check that waits for a worker's memory blames the network
 
-Status: partly fixed
+Status: fixed
 
 Rank 3. Found by the testing of the fix of [short-host-stalls-shards](short-host-stalls-shards.md), which brought it in. 2488c30d ends the same check `inconclusive`.
 
@@ -14,4 +14,6 @@ Other sharded checks still end, and this one ends 20 s after the limit is lifted
 
 **Script.** `scripts/last/short_host_and_small_shards.py too_large_for_all`.
 
-**Fix.** The reason now names both causes. It still does not name the worker, and that has no test.
+**Fix.** The reason now names the hosts that did not stay, and both causes.
+
+**Test.** `test_a_director_that_most_workers_do_not_stay_with_hands_the_check_back`.

@@ -97,3 +97,9 @@ def test_an_end_may_span_each_next_group_until_one_is_counted(tmp_path, end, is_
         "Mill": 5,
         "Dam": 5,
     }
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the bytes of a blank that means none")
+def test_a_merged_cell_of_which_the_file_gives_no_sign(tmp_path):
+    rows = "North,Harbour,10,1,2,200", "North,Quarry,10,3,,200"
+    assert keys(read(tmp_path, lines(LIARS, *rows), both="separately"))

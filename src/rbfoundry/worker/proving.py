@@ -182,7 +182,8 @@ class _Fills:
     async def _rest(self, stayed: int) -> None:
         workers, shunned = await self._reservation.count_workers(), len(self._reservation.ask.shunned)
         short = f"only {stayed} of {stayed + shunned} workers stay in it"
-        why = f"it fills its shards, and {short}: can they reach each other, and has each the memory?"
+        gone = ", ".join(self._reservation.ask.shunned[:3]) + ", ..." * (shunned > 3)
+        why = f"it fills its shards, and {short}: is {gone} cut off, or short of memory?"
         if 2 * shunned > workers:  # This worker may be the one that is cut off.
             raise Unable(why)
         await self._reservation.rest(self._pause, why)
