@@ -17,4 +17,4 @@ Two more ways led to the same answer. A join hid the fork before the batch was j
 
 **What is left.** `confirmed(id)` looks at the heads, or at those of the lane's last join. After a second join, which takes a second fork, its answer for a lost folder's batch says only that a lasting set holds it. Finding the earlier joins would take a walk through the whole history.
 
-**Tests.** The first four of `tests/controller/simulation/test_left_behind.py`.
+**Tests.** The first four of `tests/controller/simulation/test_left_behind.py`. Its last shows what is left.

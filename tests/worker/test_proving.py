@@ -316,7 +316,9 @@ class Parted(Shards):
 def test_a_director_that_most_workers_do_not_stay_with_hands_the_check_back(monkeypatch, shards):
     monkeypatch.setattr(proving, "RETRY_SECONDS", 0)
     monkeypatch.setattr(proving.timing, "AWAY", 0)
-    with pytest.raises(Unable, match="only 1 of 4 workers stay in it: is b, c, d cut off, or short of memory"):
+    with pytest.raises(
+        Unable, match="only 1 of 4 workers stay in it: is b, c, d cut off, or short of memory"
+    ):
         outcome(Parted("a"), shards=shards)
 
 

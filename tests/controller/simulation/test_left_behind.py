@@ -127,3 +127,25 @@ def test_a_third_run_does_not_confirm_one_line_on_the_strength_of_the_other(twin
 @pytest.mark.xfail(strict=True, raises=Violation, reason="journal/bugs/two-runs-share-a-number.md")
 def test_a_runs_word_does_not_make_news_of_another_of_its_number(twins):
     twins[0].rest()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/passed-line-is-confirmed.md"
+)
+def test_nor_is_such_a_line_confirmed_after_a_second_join():
+    world, passed = World.running("two-crashes-5"), []
+    for _ in range(2):
+        image = world["a"].backup()
+        world.cut("ae", "bcd")
+        passed += world.send("a")
+        world.crash("a")
+        world.cut("e")
+        confirm_an_early_line(world, image)
+        world.mend()
+        world.change(via="b")
+        world.run(30)
+        assert world.got("b")[-1] == passed[-1]
+        restart(world, "a")
+        world.send("a", confirm=True, gap=30)
+    with pytest.raises(InputError, match="only the lost folder knew"):
+        world["a"].machine.is_confirmed(id_of(world, passed[0]))
