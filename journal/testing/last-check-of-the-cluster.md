@@ -49,3 +49,17 @@ The scripts are in `journal/bugs/scripts`.
 | `last/unused_folders_tour.py` | Both ways [bar a start](../bugs/folder-without-addresses-bars-a-start.md) |
 | `last/short_hosts_tour.py` | All five ways held |
 | `last/short_host_and_small_shards.py` | Four ways held as written, and `all_the_others_suffice` was run only at n=12. `too_large_for_all` waits [with a wrong reason](../bugs/short-host-is-blamed-on-the-network.md) |
+
+`cluster.shapes --seed 92105 --seconds 120 --short` also held, with 1,145 calls, 54 faults and 337 jobs.
+
+## The runs on c84656c5
+
+That commit has the first fix for the failed start. Seed 92101 ran for less time than when it failed, so **the failed run has not been repeated in full.**
+
+| Command | Result |
+|---|---|
+| `cluster --seed 92101 --seconds 270 --workers 3` | Not finished in time, and so not judged |
+| `cluster --seed 92106 --seconds 210 --workers 3` | OK: 0 of 10 tests of evidence broken; 0 of 31 tests of plans and steering broken over 347 requests; 0 of 54 tests broken; 13126 calls, 32 faults, 3057 jobs |
+| `last/spelling_counts_as_left.py` | Held |
+| `last/one_replica_behind_proxies.py` | [The start is still barred](../bugs/one-replica-behind-proxies-bars-a-start.md) |
+| `places3/operator_walk.py 92113 240` | 80 steps held |
