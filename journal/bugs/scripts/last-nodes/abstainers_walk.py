@@ -81,7 +81,7 @@ async def scenario(g):
             await asyncio.gather(*map(g.start, alive))
         else:
             await move(g, "a")
-        if not await rig.within(18, lambda: g.all_up(alive)):  # noqa: B023
+        if not await rig.within(18, lambda: g.all_up(alive)):
             g.say("it waits after turn", turn)
             await g.show()
             break
