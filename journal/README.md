@@ -193,6 +193,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [A fourth reading of the controller's tests, and of its status query](testing/fourth-reading-of-the-controller.md)
 - [A fifth reading of the controller: wrong clocks, rights, and upgrades under load](testing/fifth-reading-of-the-controller.md)
 - [The last check of the promises before 0.6.0](testing/last-check-of-the-promises.md)
+- [The last check of the controllers after the round of fixes](testing/last-check-of-the-controllers.md)
 - [A second reading of moves, probes and restarts](testing/operations-review.md)
 - [0.3.0 against 0.4.0, side by side](testing/release-timing.md), and 0.5.0 against 0.6.0
 - [Figures of releases 0.4.0 and 0.5.0](testing/figures-of-earlier-releases.md)
