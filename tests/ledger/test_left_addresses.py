@@ -160,6 +160,18 @@ def left_after_a_refill(leaders_list):
     return [address for place in disk.meta.places for address in place.left]
 
 
+def test_a_replica_that_answers_from_its_own_address_is_found_behind_a_proxy_that_passes_for_left():
+    saved = tuple(Place(f"home:{number}", 0, True) for number in range(1, 5))
+    own = *saved, Place("proxy:5", 0, True)
+    places = Places(1, disk := MemoryDisk(Meta(places=own)))
+    places.use(own), places.hear((*saved, Place("other:5", 0, True, ("proxy:5",))), 0)
+    places.note_answer(
+        Report(Header(4, 7, None, 0, Status.DOUBTFUL), 1, START, False, True, address="home:5")
+    )
+    places.save(is_cold=True)
+    assert disk.meta.places == own and not places.returned
+
+
 def test_a_leaders_proxies_are_not_taken_for_left_addresses():
     assert not left_after_a_refill([f"proxy:{number}" for number in ALL])
 

@@ -132,9 +132,12 @@ class Places:
             self._joined.add(report.header.sender)
 
     def _is_found(self, index: int) -> bool:
-        """An old machine answers too. So at a left address, three others must have taken the replica in."""
+        """An old machine answers too. So at a left address, three others must have taken the replica in.
+
+        Its own word on its address counts, since a list may only spell that in a way that passes for left.
+        """
         saved = () if self._is_anew else self._disk.meta.places[index].left
-        is_left = self._now[index].address in (*saved, *self._left.get(index, ()))
+        is_left = self._answered.get(index) in (*saved, *self._left.get(index, ()))
         return index in self._joined or (index in self._answered and not is_left)
 
     def save(self, *, is_cold: bool = False) -> None:
