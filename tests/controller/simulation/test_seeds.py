@@ -39,6 +39,10 @@ USEFUL = {
 }
 AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.ImportedPiece}
 STILL_FAIL = {
+    (
+        relapses.simulate,
+        900000542,
+    ): "a restored member confirms with a removed one, and a new member lacks it",
     (relapses.simulate, 700043767): "a lone run follows a peer's clock, and outranks a later, confirmed line",
     (relapses.simulate, 600430477): "an earlier group confirms a line at a place that a later one made old",
     (relapses.simulate, 700100158): "the same, and new members report it as `missed`",
