@@ -63,3 +63,8 @@ That commit has the first fix for the failed start. Seed 92101 ran for less time
 | `last/spelling_counts_as_left.py` | Held |
 | `last/one_replica_behind_proxies.py` | [The start is still barred](../bugs/one-replica-behind-proxies-bars-a-start.md) |
 | `places3/operator_walk.py 92113 240` | 80 steps held |
+
+## The run on 03f823c1
+
+That commit has the second fix, and the last change to the code. Its author repeated the failed run in full, with the recorder unchanged: `cluster --seed 92101 --seconds 420 --workers 3`.
+All 95 tests held, over 29,118 calls, 76 faults and 7,038 jobs. The scripts `last/one_replica_behind_proxies.py` and `last/spelling_counts_as_left.py` held too.
