@@ -2,15 +2,16 @@
 
 It is a shortcut that can only say "no violation here". What it leaves open or finds too hard goes to the SAT
 solver. Steps 1 and 2 of export/ENCODING.md.j2 let it look for a final state, in which crashers too have heard
-every correct node and taken every step. Steps 8, 10 and 11 say which placements are enough.
+their sure senders and taken every step. A node's *sure* senders are the correct nodes that are not cut off
+from it. Steps 8, 10 and 11 say which placements are enough.
 
 A step is *taken* with a value if one of its triggers holds for the value in that state and, for a `send`, the
 lock holds the value. Each branch decides whether one step is taken with 0, and three bounds follow:
 
 1. The steps taken with 1 are among those that follow when every message with 1 arrives, the liars send them
    all, and no `send` passes a lock known to hold 0. Only the locks of those steps can hold 1.
-2. A step that correct nodes' taken steps enable is taken with 0, unless it is a `send` whose lock can hold 1.
-3. Each step taken with 0 was first enabled by earlier such steps and some help: messages of faulty nodes. The
+2. A step that sure senders' taken steps enable is taken with 0, unless it is a `send` whose lock can hold 1.
+3. Each step taken with 0 was first enabled by earlier such steps and some help: other senders' messages. The
    node still has that help in the final state, so it must not force, as in 2, a step known to be untaken.
 
 A violation needs a delivery of 1, or a correct node that cannot deliver 0. It also needs a delivery of 0, or
@@ -28,7 +29,7 @@ from typing import Any
 
 from rbfoundry.recheck._native import ffi, lib
 from rbfoundry.recheck.placement import full_placements
-from rbfoundry.recheck.reader import Faults, Listed, Placement, ranks
+from rbfoundry.recheck.reader import Faults, Listed, Placement, paired_with, ranks
 from rbfoundry.recheck.wiring import Inbox, Wiring
 
 MOST_PLACEMENTS = 50_000
@@ -122,6 +123,7 @@ class Bounds:
         question, placement, everyone = self._question, self.left[-1], self._wiring.everyone
         question.liars, question.faulty = placement.liars, placement.faulty
         question.correct = everyone & ~placement.faulty
+        question.sure = [question.correct & ~paired_with(placement.cut, at) for at in range(self._wiring.n)]
         question.counted = everyone & ~placement.ignored
         question.effort = self._effort
         answer = lib.rule_out(question)

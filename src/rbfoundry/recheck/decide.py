@@ -99,10 +99,10 @@ def recheck_plan(
     """
 
     def decide(deadline: float) -> Recheck:
-        (n, links, _), allowed, rules = read_plan(
+        (n, links, *_), allowed, rules = read_plan(
             text, network_text, faults, ranks, lambda: check_clock(deadline)
         )
-        wiring = Wiring(n, rules)
+        wiring = Wiring(n, rules, allowed.cuts)
         messages = messages_of(wiring)
         steps = last_delivery(n, rules, allowed.placements, lambda *_: 1, deadline)
         result = Recheck(

@@ -1,21 +1,34 @@
 """A logic program whose solutions are a protocol's final states, so that no solution means no violation.
 
 Any violating run can be continued to a final state that still violates a property, with crashers acting like
-correct nodes whose further messages are lost. The adversary's choices fix such a state: the faulty nodes,
-each lock's value, and how many faulty senders' messages each node takes. The sends are derived from those, so
-there are no rounds and no bound on them. The numbered steps are those of the proof in export/ENCODING.md.j2.
+correct nodes whose further messages are lost. The adversary's choices fix such a state: the faulty nodes, the
+cut pairs, each lock's value, and how many messages each node takes from senders that are *unsure*: faulty, or
+cut off from it. The sends are derived from those, so there are no rounds and no bound on them. The numbered
+steps are those of the proof in export/ENCODING.md.j2.
 """
 
 from collections.abc import Hashable
-from itertools import pairwise, product
+from itertools import combinations, pairwise, product
 
 from rbfoundry.recheck.placement import choose_nodes, needs_every_fault, standing_for
 from rbfoundry.recheck.program import FALSE, Program
-from rbfoundry.recheck.reader import Faults, Listed, Placement, Rule, ranks
+from rbfoundry.recheck.reader import Faults, Listed, Placement, Rule, pair, paired_with, ranks
 from rbfoundry.recheck.wiring import Feeds, Inbox, Wiring
 
 Lock = tuple[int, str]
 """A node and a type."""
+
+CutOff = tuple[int, ...]
+"""By sender, whether it is cut off from a given node."""
+
+
+def _cut_together(n: int, cuts: frozenset[int]) -> list[int]:
+    """The pairs that some cut holds, in the fewest sets such that no cut holds only a part of one."""
+    sets: dict[frozenset[int], int] = {}
+    for node, other in combinations(range(n), 2):
+        if holders := frozenset(cut for cut in cuts if cut & pair(node, other)):
+            sets[holders] = sets.get(holders, 0) | pair(node, other)
+    return [*sets.values()]
 
 
 class Encoding:
@@ -28,18 +41,22 @@ class Encoding:
         self.values = (0, 1) if faults.liars else (0,)
         # Whether each lock that a `send` obeys holds 1. It is false for one that stays empty.
         self.locks: dict[Lock, int] = {}
-        # By node, type and cell, a unary number: how many faulty senders' messages with 0 the node takes.
+        # By node, type and cell, a unary number: how many unsure senders' messages with 0 the node takes.
         self.takes: dict[tuple[int, str, int], list[int]] = {}
         # Whether every message on offer is taken.
         self.flooded = self.program.choice()
         self._sends: list[list[tuple[Rule, int]]] = [[] for _ in self.values]  # by value, with their gates
         self._acts: dict[tuple[int, str, int, int], int] = {}
         self._senders: dict[tuple[Feeds, int], dict[int, int]] = {}
-        self._offers: dict[tuple[Feeds, int], list[int]] = {}
-        self._arrivals: dict[Feeds, list[int]] = {}
+        self._offers: dict[tuple[Feeds, int, CutOff], list[int]] = {}
+        self._arrivals: dict[tuple[Feeds, CutOff], list[int]] = {}
         self._tests: dict[tuple[int, Inbox, int], int] = {}
         # By node: whether it lies, crashes, does either, and whether its deliveries do not count.
         self.liar, self.crasher, self.faulty, self.ignored = ([FALSE] * wiring.n for _ in range(4))
+        # By set of pairs that are only ever cut together, whether they are.
+        self.cut = {pairs: self.program.choice() for pairs in _cut_together(wiring.n, faults.cuts)}
+        self._cut_off = [self._cut_off_from(node) for node in range(wiring.n)]
+        self._most_unsure = [faults.total + wiring.n - cut_off.count(FALSE) for cut_off in self._cut_off]
         if isinstance(faults, Listed):
             self._place_as_listed(faults)
         else:
@@ -47,6 +64,10 @@ class Encoding:
         self._derive_acts()
         self._sort_classes()
         self.unsafe, self.stuck = self._violations()
+
+    def _cut_off_from(self, node: int) -> CutOff:
+        choices = {other: self.cut[pairs] for pairs in self.cut for other in ranks(paired_with(pairs, node))}
+        return tuple(self._by_rank(choices))
 
     def _place_anywhere(self, faults: Faults) -> None:
         program = self.program
@@ -75,17 +96,19 @@ class Encoding:
         program.forbid(*(-self.placed(one) for one in placements))
 
     def placed(self, placement: Placement) -> int:
-        """Whether exactly these nodes lie, are faulty and have deliveries that do not count."""
+        """Whether the liars, the faulty nodes, the ignored ones and the cut are exactly these."""
         sets = (
             (self.liar, placement.liars),
             (self.faulty, placement.faulty),
             (self.ignored, placement.ignored),
         )
-        return self.program.all(
+        of_nodes = [
             literal if nodes >> node & 1 else -literal
             for by_node, nodes in sets
             for node, literal in enumerate(by_node)
-        )
+        ]
+        of_pairs = [choice if placement.cut & pairs else -choice for pairs, choice in self.cut.items()]
+        return self.program.all(of_nodes + of_pairs)
 
     def families(self) -> list[list[list[int]]]:
         """Ways to group each value's sends of a type: by the types that they test, and by their triggers.
@@ -119,21 +142,25 @@ class Encoding:
             self._senders[feeds, value] = {sender: self.program.any(ways[sender]) for sender in sorted(ways)}
         return self._senders[feeds, value]
 
-    def _offered(self, feeds: Feeds, cell: int) -> list[int]:
-        """A unary number: how many of a cell's faulty senders have a message with 0 on offer."""
-        if (feeds, cell) not in self._offers:
+    def _may_be_lost(self, sender: int, node: int) -> int:
+        return self.program.any([self.crasher[sender], self._cut_off[node][sender]])
+
+    def _offered(self, node: int, feeds: Feeds, cell: int) -> list[int]:
+        """A unary number: how many of a cell's unsure senders have a message with 0 on offer."""
+        if (key := (feeds, cell, self._cut_off[node])) not in self._offers:
             program, sent = self.program, self._sent(feeds, 0)
             offers = [
-                program.any([self.liar[sender], program.all([self.crasher[sender], sent.get(sender, FALSE)])])
-                for sender in ranks(cell)
+                program.any([self.liar[s], program.all([self._may_be_lost(s, node), sent.get(s, FALSE)])])
+                for s in ranks(cell)
             ]
-            most = min(len(offers), self.faults.total)
-            self._offers[feeds, cell] = [program.at_least(offers, k + 1) for k in range(most)]
-        return self._offers[feeds, cell]
+            most = min(len(offers), self._most_unsure[node])
+            self._offers[key] = [program.at_least(offers, k + 1) for k in range(most)]
+        return self._offers[key]
 
     def _taken(self, node: int, inbox: Inbox, cell: int) -> list[int]:
         """A unary number: how many of those messages reach the node."""
-        program, offered, key = self.program, self._offered(inbox.feeds, cell), (node, inbox.test.type, cell)
+        program, key = self.program, (node, inbox.test.type, cell)
+        offered = self._offered(node, inbox.feeds, cell)
         if key not in self.takes:
             self.takes[key], fewer = [], -self.liar[node]
             for enough in offered:
@@ -142,23 +169,23 @@ class Encoding:
                 program.forbid(-self.flooded, -self.faulty[0], more)  # step 7
                 self.takes[key].append(more)
                 fewer = more
-        if not self.faults.crashes:
+        if not self.faults.crashes and not self.cut:
             return self.takes[key]
-        # A crasher's message counts only once its send is derived.
-        return [program.all(pair) for pair in zip(self.takes[key], offered, strict=True)]
+        # A message that is no liar's counts only once its send is derived.
+        return [program.all(both) for both in zip(self.takes[key], offered, strict=True)]
 
     def _by_rank(self, by_sender: dict[int, int]) -> list[int]:
         """Counts that keep each sender in its place share their partial sums, whoever else they count."""
         return [by_sender.get(rank, FALSE) for rank in range(self.wiring.n)]
 
-    def _arrived(self, feeds: Feeds) -> list[int]:
-        """The messages with 0 that are sure to arrive, which are the correct senders'."""
-        if feeds not in self._arrivals:
+    def _arrived(self, node: int, feeds: Feeds) -> list[int]:
+        """The messages with 0 that are sure to arrive: those of correct senders that are not cut off."""
+        if (key := (feeds, self._cut_off[node])) not in self._arrivals:
             sent = self._sent(feeds, 0)
-            self._arrivals[feeds] = self._by_rank(
-                {s: self.program.all([sent[s], -self.crasher[s]]) for s in sent}
+            self._arrivals[key] = self._by_rank(
+                {s: self.program.all([sent[s], -self._may_be_lost(s, node)]) for s in sent}
             )
-        return self._arrivals[feeds]
+        return self._arrivals[key]
 
     def _test(self, node: int, inbox: Inbox, value: int) -> int:
         program, test = self.program, inbox.test
@@ -168,8 +195,9 @@ class Encoding:
             return program.at_least(self._by_rank(heard), test.threshold)
         helped = [literal for cell in inbox.cells for literal in self._taken(node, inbox, cell)]
         if len(inbox.cells) > 1:
-            helped = [program.at_least(helped, k + 1) for k in range(min(test.threshold, self.faults.total))]
-        return program.at_least(self._arrived(inbox.feeds), test.threshold, helped)
+            most = min(test.threshold, self._most_unsure[node])
+            helped = [program.at_least(helped, k + 1) for k in range(most)]
+        return program.at_least(self._arrived(node, inbox.feeds), test.threshold, helped)
 
     def _trigger(self, node: int, inboxes: tuple[Inbox, ...], value: int) -> int:
         tests = []
@@ -226,7 +254,7 @@ class Encoding:
             [program.all([self._acts.get((node, "", 0, value), FALSE), -skip]) for node, skip in ignored]
             for value in (0, 1)
         )
-        two_nodes = program.at_least([program.any(pair) for pair in zip(zero, one, strict=True)], 2)
+        two_nodes = program.at_least([program.any(both) for both in zip(zero, one, strict=True)], 2)
         integrity = program.all([-self.liar[0], program.any(one)])
         consistency = program.all([program.any(zero), program.any(one), two_nodes])
         left_out = program.any([program.all([-a, -b]) for a, b in zip(zero, self.faulty, strict=True)])

@@ -46,13 +46,15 @@ def _with_more(wiring: Wiring, chosen: int, count: int) -> list[int]:
 
 def _first_in_class(wiring: Wiring, one: Placement) -> Placement:
     """The placement's twin in which each class starts with its liars, followed by its crashers."""
+    if one.cut and one.cut not in wiring.cuts:
+        raise ValueError("the classes were formed without this placement's cut")
     liars = faulty = 0
     for members in wiring.classes:
         if one.faulty & members:
             nodes = [1 << node for node in ranks(members)]
             liars |= sum(nodes[: (one.liars & members).bit_count()])
             faulty |= sum(nodes[: (one.faulty & members).bit_count()])
-    return Placement(liars, faulty, one.uniform)
+    return one._replace(liars=liars, faulty=faulty)
 
 
 def standing_for(wiring: Wiring, placements: tuple[Placement, ...]) -> list[Placement]:

@@ -1,6 +1,7 @@
 """The re-checker's own reader: protocol text in, rules over ranks out.
 
-A set of nodes is a bit mask over ranks. The product's parser explains mistakes; this one only refuses them.
+A set of nodes is a bit mask over ranks, and a set of pairs is one such mask for each node, side by side in
+one integer. The product's parser explains mistakes; this one only refuses them.
 """
 
 import re
@@ -25,16 +26,17 @@ class UnreadableError(ValueError):
 
 
 class Placement(NamedTuple):
-    """The liars, all the faulty nodes, and whether the crashers' deliveries count."""
+    """The liars, all the faulty nodes, whether the crashers' deliveries count, and the cut pairs."""
 
     liars: int
     faulty: int
     uniform: bool
+    cut: int = 0
 
     @classmethod
-    def of(cls, liars: int, faulty: int, uniform: bool) -> "Placement":
+    def of(cls, liars: int, faulty: int, uniform: bool, cut: int = 0) -> "Placement":
         """The one way to write it: without a crasher, `uniform` says nothing."""
-        return cls(liars, faulty, uniform and liars != faulty)
+        return cls(liars, faulty, uniform and liars != faulty, cut)
 
     @property
     def ignored(self) -> int:
@@ -53,11 +55,20 @@ class Faults(NamedTuple):
     def total(self) -> int:
         return self.liars + self.crashes
 
+    @property
+    def cuts(self) -> frozenset[int]:
+        """Links fail only on a network."""
+        return frozenset()
+
 
 class Listed(NamedTuple):
-    """Only these placements occur. The numbers are the most liars, crashers and faulty nodes of any."""
+    """Only these placements occur. The numbers are the most liars, crashers and faulty nodes of any.
+
+    `cuts` holds the placements' sets of cut pairs, but for the empty one.
+    """
 
     placements: tuple[Placement, ...]
+    cuts: frozenset[int]
     liars: int
     crashes: int
     total: int
@@ -65,9 +76,8 @@ class Listed(NamedTuple):
     @classmethod
     def of(cls, placements: Collection[Placement]) -> "Listed":
         counts = [(one.liars, one.faulty & ~one.liars, one.faulty) for one in placements]
-        return cls(
-            tuple(sorted(placements)), *(max(map(int.bit_count, c)) for c in zip(*counts, strict=True))
-        )
+        most = (max(map(int.bit_count, sets)) for sets in zip(*counts, strict=True))
+        return cls(tuple(sorted(placements)), frozenset(each.cut for each in placements) - {0}, *most)
 
 
 class Test(NamedTuple):
@@ -92,6 +102,16 @@ def ranks(mask: int) -> Iterator[int]:
         lowest = mask & -mask
         yield lowest.bit_length() - 1
         mask ^= lowest
+
+
+def pair(node: int, other: int) -> int:
+    """The set that holds just this pair, in both directions."""
+    return 1 << node * MAX_NODES + other | 1 << other * MAX_NODES + node
+
+
+def paired_with(pairs: int, node: int) -> int:
+    """The nodes that form one of the pairs with this node."""
+    return pairs >> node * MAX_NODES & (1 << MAX_NODES) - 1
 
 
 class _Line:

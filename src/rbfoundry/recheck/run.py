@@ -6,21 +6,23 @@ Every `failed` from the re-checker is a violation in the final state of such a r
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from rbfoundry.recheck.reader import ORIGIN, ranks
+from rbfoundry.recheck.reader import ORIGIN, paired_with, ranks
 from rbfoundry.recheck.wiring import Inbox, Wiring
 
 
 class Adversary(NamedTuple):
     """The choices that fix a run.
 
-    `takes[node, type, value, cell]` is how many messages the node accepts from faulty senders in the cell:
-    the first on offer. `locks[node, type]` is the value that the node waits for before it sends that type.
+    `takes[node, type, value, cell]` is how many messages the node accepts from the cell's senders that are
+    faulty or cut off from it: the first on offer. `locks[node, type]` is the value that the node waits for
+    before it sends that type.
     """
 
     liars: int = 0
     faulty: int = 0
     takes: Mapping[tuple[int, str, int, int], int] = {}
     locks: Mapping[tuple[int, str], int] = {}
+    cut: int = 0
 
 
 class Run:
@@ -43,16 +45,17 @@ class Run:
         ]
 
     def _holds(self, node: int, inbox: Inbox, value: int) -> bool:
-        liars, faulty, takes, _ = self.adversary
+        liars, faulty, takes, _, cut = self.adversary
+        unsure = faulty | paired_with(cut, node)
         test, feeds, cells = inbox
         offered = liars
         for index, senders in feeds:
             offered |= self.fired[value][index] & senders
-        heard = (offered & ~faulty).bit_count()
+        heard = (offered & ~unsure).bit_count()
         if takes:
             for cell in cells:
                 heard += min(
-                    (offered & faulty & cell).bit_count(), takes.get((node, test.type, value, cell), 0)
+                    (offered & unsure & cell).bit_count(), takes.get((node, test.type, value, cell), 0)
                 )
         return heard >= test.threshold
 

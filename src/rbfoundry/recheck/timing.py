@@ -1,13 +1,13 @@
 """The re-checker's own `delay` and `steps` for listed placements. It plays all of them, with no shortcut.
 
-The runs go side by side: a set of runs is an integer with one bit for each set of silent nodes.
+The runs go side by side: a set of runs is an integer with one bit for each set of silent nodes and cut.
 """
 
 import heapq
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 
-from rbfoundry.recheck.reader import ORIGIN, Placement, Rule, Test, ranks
+from rbfoundry.recheck.reader import ORIGIN, Placement, Rule, Test, pair, ranks
 from rbfoundry.recheck.solver import check_clock
 
 Message = tuple[int, int, str]
@@ -16,10 +16,17 @@ Message = tuple[int, int, str]
 
 class _Runs:
     def __init__(
-        self, n: int, rules: tuple[Rule, ...], silences: list[int], takes: Callable[[int, int], int]
+        self, n: int, rules: tuple[Rule, ...], runs: list[tuple[int, int]], takes: Callable[[int, int], int]
     ) -> None:
         self._takes = takes
-        self._awake = [int("".join("10"[silent >> node & 1] for silent in silences), 2) for node in range(n)]
+        self._awake = [int("".join("10"[silent >> node & 1] for silent, _ in runs), 2) for node in range(n)]
+        with_cut: dict[int, int] = defaultdict(int)
+        for bit, (_, cut) in enumerate(reversed(runs)):
+            with_cut[cut] |= 1 << bit
+        self._lost = [  # by sender and receiver, the runs in which that pair is cut
+            [sum(with_cut[cut] for cut in with_cut if cut & pair(sender, to)) for to in range(n)]
+            for sender in range(n)
+        ]
         self.waiting = self._awake.copy()  # by node, the runs in which it is correct and has not delivered
         self.now = 0
         self.times: list[int] = []  # a heap of the keys of `_arriving`
@@ -47,7 +54,7 @@ class _Runs:
             return
         for target in ranks(rule.targets[node] if runs else 0):
             message, time = (node, target, rule.type), self.now + self._takes(node, target)
-            if fresh := runs & ~self._sent[message]:
+            if fresh := runs & ~self._sent[message] & ~self._lost[node][target]:
                 self._sent[message] |= fresh
                 if time not in self._arriving:
                     self._arriving[time] = defaultdict(int)
@@ -77,9 +84,11 @@ def last_delivery(
 ) -> int | None:
     """When the last correct node delivers, in the worst placement with a correct origin, or None for never.
 
-    The faulty nodes are silent, and `takes(sender, receiver)` is the time that a message needs.
+    The faulty nodes are silent, a cut pair carries nothing, and `takes(sender, receiver)` is the time that a
+    message needs.
     """
-    runs = _Runs(n, rules, sorted({one.faulty for one in placements if not one.faulty & ORIGIN}), takes)
+    distinct = {(each.faulty, each.cut) for each in placements if not each.faulty & ORIGIN}
+    runs = _Runs(n, rules, sorted(distinct), takes)
     while any(runs.waiting):
         if not runs.times:
             return None

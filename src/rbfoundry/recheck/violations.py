@@ -36,12 +36,13 @@ class Questions:
         encoding, takes = self._encoding, {}
         for (node, kind, cell), number in encoding.takes.items():
             takes[node, kind, 0, cell] = len(solution.intersection(number))
-            takes[node, kind, 1, cell] = encoding.faults.total
+            takes[node, kind, 1, cell] = cell.bit_count()
         adversary = Adversary(
             liars=nodes_in(solution, encoding.liar),
             faulty=nodes_in(solution, encoding.faulty),
             takes=takes,
             locks={lock: int(choice in solution) for lock, choice in encoding.locks.items()},
+            cut=sum(pairs for pairs, choice in encoding.cut.items() if choice in solution),
         )
         run = Run(encoding.wiring, adversary)
         run.finish(patient=True)

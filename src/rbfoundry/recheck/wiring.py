@@ -1,8 +1,8 @@
-"""Who can hear what from whom, worked out once from the rules. It knows nothing of faults or solvers."""
+"""Who can hear what from whom, worked out once from the rules. It knows nothing of solvers."""
 
 from typing import NamedTuple
 
-from rbfoundry.recheck.reader import ORIGIN, Rule, Test, ranks
+from rbfoundry.recheck.reader import ORIGIN, Rule, Test, paired_with, ranks
 
 Feeds = tuple[tuple[int, int], ...]
 """Pairs of a rule's index and the senders whose messages by that rule reach a given node."""
@@ -26,12 +26,16 @@ def _split(blocks: list[int], masks: set[int]) -> list[int]:
 
 
 class Wiring:
-    """`inboxes[rule, node]` holds a rule's tests at each node that runs it."""
+    """`inboxes[rule, node]` holds a rule's tests at each node that runs it.
 
-    def __init__(self, n: int, rules: tuple[Rule, ...]) -> None:
+    `cuts` are the sets of pairs that may be cut. Nodes that any of them tells apart are in different classes.
+    """
+
+    def __init__(self, n: int, rules: tuple[Rule, ...], cuts: frozenset[int] = frozenset()) -> None:
         self.n = n
         self.everyone = (1 << n) - 1
         self.rules = rules
+        self.cuts = cuts
         self.classes = self._interchangeable()
         self.inboxes: dict[tuple[int, int], tuple[Inbox, ...]] = {}
         for members in self.classes:
@@ -40,8 +44,8 @@ class Wiring:
                     self.inboxes[index, node] = inboxes
 
     def _interchangeable(self) -> list[int]:
-        """Sets of nodes within which any permutation maps the rules to themselves."""
-        masks = {ORIGIN}
+        """Sets of nodes within which any permutation maps the rules to themselves, and each cut to itself."""
+        masks = {ORIGIN, *(paired_with(cut, node) for cut in self.cuts for node in range(self.n))}
         for rule in self.rules:
             targets = {rule.targets[node] for node in ranks(rule.at)} if rule.targets else set()
             if len(targets) > 1:

@@ -79,7 +79,7 @@ def _order_cycles(program: Program) -> None:
 
 def claim(text: str, n: int, faults: Faults | Listed) -> list[list[int]]:
     """Clauses that have a solution exactly when some run of the protocol violates a property."""
-    encoding = Encoding(Wiring(n, read(text, n, faults)), faults)
+    encoding = Encoding(Wiring(n, read(text, n, faults), faults.cuts), faults)
     encoding.program.forbid(-encoding.unsafe, -encoding.stuck)
     for family in dict.fromkeys(tuple(family) for group in encoding.families() for family in group):
         if len(family) >= SMALLEST_FAMILY:  # The order implies this, but only after trying every permutation.

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import jinja2
 
-from rbfoundry.recheck.reader import Faults, Listed, Rule, ranks, read
+from rbfoundry.recheck.reader import MAX_NODES, Faults, Listed, Rule, paired_with, ranks, read
 
 
 def _promela_set(mask: int) -> str:
@@ -13,6 +13,11 @@ def _promela_set(mask: int) -> str:
 
 def _tla_set(mask: int) -> str:
     return "{" + ", ".join(map(str, ranks(mask))) + "}"
+
+
+def _tla_pairs(pairs: int) -> str:
+    sets = {1 << node | 1 << other for node in range(MAX_NODES) for other in ranks(paired_with(pairs, node))}
+    return "{" + ", ".join(map(_tla_set, sorted(sets))) + "}"
 
 
 def _targets(rule: Rule) -> dict[int, int]:
@@ -30,7 +35,13 @@ TEMPLATES = jinja2.Environment(
     lstrip_blocks=True,
     keep_trailing_newline=True,
 )
-TEMPLATES.filters.update(promela_set=_promela_set, tla_set=_tla_set, targets=_targets)
+TEMPLATES.filters.update(
+    promela_set=_promela_set,
+    tla_set=_tla_set,
+    tla_pairs=_tla_pairs,
+    targets=_targets,
+    paired_with=paired_with,
+)
 
 
 def model_files(text: str, n: int, faults: Faults | Listed) -> dict[str, str]:
@@ -39,9 +50,10 @@ def model_files(text: str, n: int, faults: Faults | Listed) -> dict[str, str]:
     named = [kind for rule in rules for kind in (*(test.type for test in rule.tests), rule.type) if kind]
     types = list(dict.fromkeys(named)) or ["UNUSED"]
     placements = faults.placements if isinstance(faults, Listed) else ()
+    cuts = {cut: number for number, cut in enumerate([0, *sorted(faults.cuts)])}
     return {
         name: TEMPLATES.get_template(f"{name}.j2").render(
-            n=n, faults=faults, placements=placements, rules=rules, types=types
+            n=n, faults=faults, placements=placements, cuts=cuts, rules=rules, types=types
         )
         for name in ("protocol.pml", "run-spin.sh", "Broadcast.tla", "Broadcast.cfg")
     }

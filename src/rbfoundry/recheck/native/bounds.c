@@ -27,7 +27,7 @@ static inline Nodes heard(const Test *test, const Nodes *steps) {
     return senders;
 }
 
-/* Whether a trigger holds on correct nodes' `steps` and `help` by type. NULL stands for all possible help. */
+/* Whether a trigger holds on sure senders' `steps` and `help` by type. NULL stands for all possible help. */
 static inline bool enabled(Question *q, int row, int node, int value, const Nodes *steps, const Nodes *help) {
     const Step *step = &q->step[row][node];
     q->effort -= step->triggers;
@@ -35,7 +35,7 @@ static inline bool enabled(Question *q, int row, int node, int value, const Node
         const Test *t = step->trigger[i].test, *end = t + step->trigger[i].tests;
         if (value && t == end) continue;
         for (; t < end; t++) {
-            Nodes sent = heard(t, steps) & (help ? q->correct : ~(Nodes)0);
+            Nodes sent = heard(t, steps) & (help ? q->sure[node] : ~(Nodes)0);
             if (COUNT(sent | ((help ? help[t->type] : q->liars) & t->senders)) < t->threshold) break;
         }
         if (t == end) return true;
@@ -93,7 +93,7 @@ static bool helped(Question *q, const Bounds *b, int node, const Test *test, int
         return true;
     }
     Nodes sent = heard(test, b->zero), before = help[test->type];
-    Nodes sure = (sent & q->correct) | (before & test->senders);
+    Nodes sure = (sent & q->sure[node]) | (before & test->senders);
     Nodes offered = (sent | (q->liars & test->senders)) & ~sure;
     int lacking = test->threshold - COUNT(sure);
     if (lacking <= 0) return helped(q, b, node, test + 1, tests - 1, help);

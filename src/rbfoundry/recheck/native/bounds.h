@@ -27,7 +27,7 @@ typedef struct {
 typedef struct {
     int rows, type[ROWS];
     bool obeys_lock[ROWS];
-    Nodes at[ROWS], class_of[NODES];
+    Nodes at[ROWS], class_of[NODES], sure[NODES]; /* `sure` senders' messages must reach the node */
     Step step[ROWS][NODES];
     Nodes liars, faulty, correct, counted; /* `counted` are the nodes whose deliveries count */
     int64_t effort, branches;              /* how many more triggers may be tried; how many branches were */
