@@ -5,12 +5,14 @@ import lzma
 import re
 from hashlib import sha256
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from rbfoundry import api
 from rbfoundry.cli import rollouts
 from rbfoundry.controller.bundle import Bundle, Proof
 from rbfoundry.controller.keys import public_key
@@ -90,6 +92,21 @@ def test_a_changed_dossier_is_refused_with_the_cause(desk, change, cause):
     Path("dossier.html").write_bytes(change(Path("dossier.html").read_bytes()))
     said = check(desk, code=10)
     assert said.startswith("REFUSED") and cause in said
+
+
+def test_a_dossier_says_which_faults_each_model_had_injected(desk, monkeypatch):
+    storms = [
+        {"models": ["crash:1"], "liars": [], "crashers": [1], "cut": [], "faults": ["kill"]},
+        {"models": ["byzantine:1,cut:1"], "liars": [2], "crashers": [], "cut": [[0, 3]], "faults": ["fork"]},
+    ]
+    report = {"ledger_format": 8, "nodes": list("abcdef"), "storms": storms}
+    run = api.LiveRun("confirmed", "w", "runs/1", 0, report)
+    monkeypatch.setattr(stand_in, "api", SimpleNamespace(**vars(api) | {"LiveRun": lambda *_: run}))
+    desk.roll()
+    write(desk)
+    page = Path("dossier.html").read_text()
+    assert "<code>crash:1</code>, with b crashing: kill" in page
+    assert "<code>byzantine:1,cut:1</code>, with c lying and a to d cut: fork" in page
 
 
 def test_only_the_assessors_key_counts(desk):

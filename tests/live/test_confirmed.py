@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from rbfoundry.core.model import Model
+from rbfoundry.core.problem import Problem
 from rbfoundry.live import OriginPlan, orders, run_live, run_plans
 from rbfoundry.live.stage import Stage
 from testbed.known import source
@@ -92,3 +93,16 @@ def test_a_liar_that_gets_its_orders_late_still_lies_in_the_storm(tmp_path, monk
     result = run_plans(plans, problem, folder=tmp_path, proven=True, slowest=5, seed=4)
     assert (result.liars, result.outcome) == ([2], "confirmed")
     assert "silence" in result.faults
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_each_fault_model_of_a_network_gets_its_own_faults(tmp_path, seed):
+    models = ["crash:1", "byzantine:1", "crash:0"]
+    problem = Problem.on_network(problem_of("pair-8").network_text, models)
+    result = run_plans(saved("pair-8")[0], problem, folder=tmp_path, blind=True, slowest=5, seed=seed)
+    assert result.outcome == "confirmed", result.summary()
+    assert {"kill", "forgery", "conflicting values"} <= set(result.faults)
+    crashing, lying = result.storms
+    assert (crashing.models, crashing.liars, len(crashing.crashers)) == (["crash:1"], [], 1)
+    assert (lying.models, len(lying.liars), lying.crashers) == (["byzantine:1"], 1, [])
+    assert b"forgery" in (tmp_path / "storm-2" / f"node-{lying.liars[0]}.jsonl").read_bytes()

@@ -13,7 +13,7 @@ from functools import cache
 from hashlib import sha256
 from importlib.metadata import version
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -246,8 +246,8 @@ def _gaps_in_proofs(bundle: Bundle, proofs: tuple[api.Proof, ...]) -> Iterator[s
             yield f"the text with the key {key[:12]} has no record of a confirmed live run"
         elif all(run.is_outdated for run in runs):
             yield (
-                "its live run is from release 0.6.0 or earlier, and may have lacked drills or faults: "
-                "ask for a new dossier"
+                "its live run is from release 0.6.0 or earlier, or from 0.7.0 under several fault models, "
+                "and may have lacked drills or faults: ask for a new dossier"
             )
 
 
@@ -285,6 +285,21 @@ def compare_page(data: bytes, dossier: Dossier, findings: list[Finding], trusted
     return True
 
 
+def _faulty_in(storm: dict[str, Any], names: list[str] | None) -> str:
+    """Which nodes and links a live run's storm made faulty. Only the nodes of a network have names."""
+
+    def name(node: int) -> str:
+        return names[node] if names else f"node {node}"
+
+    parts = {
+        "lying": [name(node) for node in storm["liars"]],
+        "crashing": [name(node) for node in storm["crashers"]],
+        "cut": [f"{name(node)} to {name(other)}" for node, other in storm["cut"]],
+    }
+    listed = " and ".join(f"{', '.join(which)} {how}" for how, which in parts.items() if which)
+    return f"with {listed or 'no faulty controller'}"
+
+
 def _page(dossier: Dossier, findings: list[Finding], key: bytes) -> bytes:
     history = defaultdict(list)
     for number, run in dossier.log.items():
@@ -305,6 +320,7 @@ def _page(dossier: Dossier, findings: list[Finding], key: bytes) -> bytes:
             Found=api.Found,
             DOUBTED=DOUBTED,
             charges_of=charges_of,
+            faulty_in=_faulty_in,
         )
     )
     return page.encode(errors="replace") + b"\n"

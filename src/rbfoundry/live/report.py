@@ -3,10 +3,10 @@
 import shutil
 import time
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any, Literal, NamedTuple
 
 import msgspec
 from msgspec import UNSET, UnsetType
@@ -17,6 +17,28 @@ from rbfoundry.live.audit import Finding
 
 KEPT_RUNS = 100  # of each outcome
 _ABANDONED_SECONDS = 86_400
+
+
+class Storm(msgspec.Struct, frozen=True):
+    """One placement of the faults on real nodes, and the kinds of fault that were seen to happen under it."""
+
+    models: list[str]  # that allow this placement, and for which it was drawn
+    liars: list[int]
+    crashers: list[int]
+    cut: list[tuple[int, int]]  # pairs of nodes whose connection was kept down
+    faults: list[str]
+
+    def summary(self) -> str:
+        return (
+            f"liars {self.liars}, crashers {self.crashers}; injected: {', '.join(self.faults) or 'nothing'}"
+        )
+
+
+class Logs(NamedTuple):
+    """What one storm leaves: the script's notes with their times, and the files by node and name."""
+
+    timeline: list[tuple[float, str]]
+    files: Mapping[tuple[int, str], bytes]
 
 
 class LiveResult(msgspec.Struct, frozen=True, kw_only=True):
@@ -31,9 +53,10 @@ class LiveResult(msgspec.Struct, frozen=True, kw_only=True):
     seed: int
     n: int
     fault: str
-    liars: list[int]
+    liars: list[int]  # of the first storm
     crashers: list[int]
-    faults: list[str]  # the kinds that were seen to happen
+    faults: list[str]  # the kinds that were seen to happen, in any storm
+    storms: list[Storm] = []
     drills: int  # single broadcasts that were judged, each with its own faulty nodes
     placements: int = 0  # ways in which to choose the model's faulty nodes
     placements_covered: int = 0  # by those drills
@@ -58,7 +81,10 @@ class LiveResult(msgspec.Struct, frozen=True, kw_only=True):
             f"{headline} (n={self.n}, {self.fault}, seed {self.seed}, {self.seconds:.1f} s)",
             self.reason,
             *(f"{finding.violation}: {finding.detail}" for finding in self.findings[1:]),
-            f"liars {self.liars}, crashers {self.crashers}; injected: {', '.join(self.faults) or 'nothing'}",
+            *(
+                f"under {' and '.join(storm.models)}: " * (len(self.storms) > 1) + storm.summary()
+                for storm in self.storms
+            ),
         ]
         if self.nodes:
             lines.append(f"the nodes are {', '.join(f'{at} {name}' for at, name in enumerate(self.nodes))}")
@@ -81,21 +107,23 @@ class LiveResult(msgspec.Struct, frozen=True, kw_only=True):
         return "\n".join(lines)
 
 
-def write_folder(
-    result: LiveResult,
-    bundle: Bundle,
-    timeline: list[tuple[float, str]],
-    files: Mapping[tuple[int, str], bytes],
-) -> None:
+def write_folder(result: LiveResult, bundle: Bundle, storms: Sequence[Logs]) -> None:
+    """The nodes' files of each storm after the first go into a subfolder."""
     folder = Path(result.folder)
     if bundle.origins:
         (folder / "plans.json").write_bytes(msgspec.json.encode({"plans": bundle.origins}))
     else:
         (folder / "protocol.rbp").write_text(bundle.source, encoding="utf-8")
-    for (node, name), data in files.items():
-        if data or name == "log":
-            (folder / (f"node-{node}.jsonl" if name == "log" else f"node-{node}.txt")).write_bytes(data)
-    story = "".join(f"{seconds:8.3f}  {text}\n" for seconds, text in timeline)
+    story = ""
+    for number, (timeline, files) in enumerate(storms, 1):
+        home = folder
+        if number > 1:
+            (home := folder / f"storm-{number}").mkdir(exist_ok=True)
+            story += f"\nOn new nodes, whose files are in {home.name}:\n"
+        for (node, name), data in files.items():
+            if data or name == "log":
+                (home / (f"node-{node}.jsonl" if name == "log" else f"node-{node}.txt")).write_bytes(data)
+        story += "".join(f"{seconds:8.3f}  {text}\n" for seconds, text in timeline)
     (folder / "report.txt").write_text(f"{result.summary()}\n\n{story}", encoding="utf-8")
     (folder / "report.json").write_bytes(msgspec.json.format(msgspec.json.encode(result)) + b"\n")
 

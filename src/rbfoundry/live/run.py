@@ -4,7 +4,9 @@ import asyncio
 import re
 import time
 from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
 from pathlib import Path
+from random import Random
 from statistics import mean
 from typing import Any
 
@@ -22,14 +24,13 @@ from rbfoundry.core.trace import Trace, TraceError
 from rbfoundry.live.drills.placements import LEAST_DRILLS
 from rbfoundry.live.hints import Hint, find_hint
 from rbfoundry.live.host import Host, LocalHost
+from rbfoundry.live.play import Play
 from rbfoundry.live.report import LiveResult, write_folder
 from rbfoundry.live.script import Script
-from rbfoundry.live.stage import NodeFailed, NodeLost, Spoiled, Stage
 from rbfoundry.live.subject import Subject, placement_of
 
 DEADLINE_SECONDS = 120.0
 _MOST_HOPS = 200  # one after another in a run; the time that they take is added to its limit
-_TRIES = 3  # at a run in which every faulty node plays its part
 
 
 async def run_live_async(
@@ -150,38 +151,33 @@ async def _run(
         raise
     seconds += round(_MOST_HOPS * subject.longest_seconds)
     deadline = asyncio.get_running_loop().time() + seconds
-    false_starts: list[tuple[float, str]] = []
-    lost_machine = False
+    rng, plays = Random(seed), list[Play]()
     try:
-        for _ in range(_TRIES):
-            stage = Stage(subject, seed, hosts or [local], seconds)
-            script, unfinished, spoiled = Script(stage, seed), "", False
-            try:
-                async with asyncio.timeout_at(deadline):
-                    await (script.under_faults(placement) if trace is None else script.along(trace))
-            except TimeoutError:
-                unfinished = f"the nodes were not quiet after {seconds:g} seconds"
-            except (NodeLost, NodeFailed) as error:
-                unfinished, spoiled = str(error), isinstance(error, Spoiled)
-            finally:
-                files = await stage.close()
-            lost_machine |= stage.lost_machine
-            for (node, name), data in sorted(files.items()):
-                if name == "errors" and b"Traceback" in data:  # it may have had no order to answer since
-                    unfinished, spoiled = f"node {node} stopped on an error: see node-{node}.txt", False
-            if script.findings or not spoiled:
+        if trace is not None:
+            parts = [(partial(Script.along, trace=trace), subject.models)]
+        else:
+            drawn = {placement: subject.models} if placement else subject.draw_placements(rng)
+            parts = [
+                (partial(Script.under_faults, placement=each, with_drills=number == 0), models)
+                for number, (each, models) in enumerate(drawn.items())
+            ]
+        for part, models in parts:
+            plays.append(last := Play(subject, models, hosts or [local], seed, seconds))
+            await last.perform(part, rng, deadline)
+            if last.script.findings or last.unfinished:
                 break
-            false_starts.append((0.0, f"a try was given up: {unfinished}"))
     finally:
         await local.close()
+    first, unfinished = plays[0].script, last.unfinished
     findings = sorted(
-        script.findings, key=lambda found: (found.violation != violation, found.violation not in shown)
+        last.script.findings, key=lambda found: (found.violation != violation, found.violation not in shown)
     )
-    if not script.deliveries and not findings and not unfinished:
+    deliveries, storms = sum(play.script.deliveries for play in plays), [play.storm() for play in plays]
+    if not all(play.script.deliveries for play in plays) and not findings and not unfinished:
         unfinished = "no correct node delivered anything, so there was nothing to audit"
     if shown and not findings and not unfinished:
         unfinished = f"the trace shows {shown[0]} in the replayer, but the nodes' logs do not"
-    if script.drills < LEAST_DRILLS and not findings and not unfinished:
+    if first.drills < LEAST_DRILLS and not findings and not unfinished:
         unfinished = "the drills were not all judged"
     if look and not findings and not unfinished:
         if blind:
@@ -190,33 +186,32 @@ async def _run(
     result = LiveResult(
         outcome="violated" if findings else "unfinished" if unfinished else "confirmed",
         violation=findings[0].violation if findings else None,
-        reason=findings[0].detail
-        if findings
-        else unfinished or f"{script.deliveries} deliveries passed the audit",
+        reason=findings[0].detail if findings else unfinished or f"{deliveries} deliveries passed the audit",
         findings=findings,
         checked=checked,
         seed=seed,
         n=subject.faults.n,
         fault=subject.faults.fault,
-        liars=stage.liars,
-        crashers=stage.crashers,
-        faults=sorted(script.faults | ({"lost machine"} if lost_machine else set())),
-        drills=script.drills,
-        placements=script.placements,
-        placements_covered=script.placements_covered,
-        broadcasts=sum(map(len, script.broadcast.values())),
-        deliveries=script.deliveries,
-        messages=script.messages,
+        liars=storms[0].liars,
+        crashers=storms[0].crashers,
+        faults=sorted({fault for storm in storms for fault in storm.faults}),
+        storms=storms,
+        drills=first.drills,
+        placements=first.placements,
+        placements_covered=first.placements_covered,
+        broadcasts=sum(len(payloads) for play in plays for payloads in play.script.broadcast.values()),
+        deliveries=deliveries,
+        messages=first.messages,
         expected_messages=round(mean(subject.messages.values())),
         nodes=subject.names if subject.network else UNSET,
-        prices=script.prices if subject.network else UNSET,
+        prices=first.prices if subject.network else UNSET,
         speed=subject.speed if subject.network else UNSET,
         hosts=min(len(hosts), subject.faults.n) or 1,
         seconds=round(time.monotonic() - began, 3),
         folder=str(folder),
     )
     try:
-        write_folder(result, subject.bundle, false_starts + script.timeline, files)
+        write_folder(result, subject.bundle, [play.logs() for play in plays])
     except OSError as error:
         if not findings:
             raise

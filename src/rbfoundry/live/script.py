@@ -30,7 +30,7 @@ class Script:
     `faults` has what the nodes' logs show, and what the script itself did once its orders were answered.
     """
 
-    def __init__(self, stage: Stage, seed: int) -> None:
+    def __init__(self, stage: Stage, rng: random.Random) -> None:
         self.findings: list[Finding] = []
         self.timeline: list[tuple[float, str]] = []
         self.faults: set[str] = set()
@@ -39,7 +39,7 @@ class Script:
         self.broadcast: defaultdict[int, list[str]] = defaultdict(list)
         self.prices: dict[str, int] = {}
         self._stage, self._subject = stage, stage.subject
-        self._rng, self._began = random.Random(seed), time.monotonic()
+        self._rng, self._began = rng, time.monotonic()
         self._disks: dict[int, Disk] = {}
         self._told_to_die: list[int] = []
         self._vouching = False  # until then, nothing but the protocol can deliver
@@ -117,10 +117,9 @@ class Script:
             raise NodeLost(f"nodes {restless} still had work to do after all their timeouts had passed")
         return not self.findings
 
-    async def under_faults(self, placement: Placement | None) -> None:
+    async def under_faults(self, placement: Placement, *, with_drills: bool) -> None:
         """On a network it ends after the storm, since the later acts test the runtime and not the plans."""
         stage, subject = self._stage, self._stage.subject
-        placement = placement or subject.draw_placement(self._rng)
         liars, crashers = list(ranks(placement.liars)), list(ranks(placement.crashers))
         model, correct = subject.faults, len(stage.nodes) - len(liars) - len(crashers)
         disks = (
@@ -129,7 +128,8 @@ class Script:
         await stage.open(placement, [node for node, disk in disks.items() if disk != "empty"])
         self._note(f"started {model.n} nodes; liars {liars}, crashers {crashers}")
         old = [node for node, disk in disks.items() if disk == "old"]
-        goes_on = await self._calm() and await self._storm(old) and not subject.network
+        await (self._calm() if with_drills else self._warm_up())
+        goes_on = not self.findings and await self._storm(old) and not subject.network
         if goes_on and await self._change_epoch() and disks:
             await self._repair(disks)
 
@@ -140,7 +140,20 @@ class Script:
         disks = {node: self._rng.choice(_DISKS) for node in crashers}
         return disks | {self._rng.choice(crashers): self._rng.choice(_DISKS[1:])}
 
-    async def _calm(self) -> bool:
+    async def _warm_up(self) -> None:
+        """Stands for the calm before each later storm. Liars overhear broadcasts that they can replay."""
+        stage = self._stage
+        given: _Orders = {node: [orders.Do("AddDelays")] for node in stage.nodes}
+        for node in stage.liars:
+            given[node].append(orders.Listen([stage.keys[liar] for liar in stage.liars]))
+        await self._tell(given)
+        await stage.settle()
+        self._note("all are connected")
+        talker = self._rng.choice(self._talkers())
+        await stage.tell(talker, self._order_to_broadcast(talker, 1))
+        await stage.settle()
+
+    async def _calm(self) -> None:
         """The drills, and beside them a few broadcasts with no fault but delay, to count the messages."""
         stage, subject = self._stage, self._subject
         placed = place(subject.protocol(0), subject.faults, self._rng)
@@ -174,7 +187,6 @@ class Script:
         counted = list(stage.statuses.values())  # A later reset would have votes sent again.
         if await self._audit(drills=placed):
             self._count(talkers, counted)
-        return not self.findings
 
     def _count(self, talkers: list[int], statuses: list[orders.Status]) -> None:
         subject = self._subject

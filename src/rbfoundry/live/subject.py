@@ -1,5 +1,6 @@
 """What a live run puts on its nodes: one protocol for every origin, or plans on a network. Does no I/O."""
 
+from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 from random import Random
@@ -83,25 +84,36 @@ class Subject:
     def links(self, node: int) -> tuple[Link | None, ...]:
         return self.network.links[node] if self.network else (Link(0, 0),) * len(self.names)
 
-    def draw_placement(self, rng: Random) -> Placement:
-        """One of the largest that leave an origin correct, without which there would be nothing to audit."""
+    def draw_placements(self, rng: Random) -> dict[Placement, list[str]]:
+        """The faults of each storm, with the fault models that it stands for.
+
+        Each model gets one of its largest placements that leave an origin correct, without which there would
+        be nothing to audit. A model that allows no fault needs no storm of its own.
+        """
         faults = self.faults
         if isinstance(faults, Model):
             count = min(faults.f, faults.n - 1)
             first = rng.randrange(faults.n)  # neighbours are the worst case for rings and committees
             neighbours = [(first + offset) % faults.n for offset in range(count)]
-            return placement_of(
-                rng.sample(neighbours if rng.random() < 0.7 else range(faults.n), count), faults
-            )
-        origins = mask(self.origins)
-        return rng.choice(
-            worst_placements([one for one in faults.placements if origins & ~one.faulty], faults.n)
-        )
+            faulty = rng.sample(neighbours if rng.random() < 0.7 else range(faults.n), count)
+            return {placement_of(faulty, faults): self.models}
+        origins, drawn = mask(self.origins), defaultdict[Placement, list[str]](list)
+        for model in faults.models:
+            allowed = faults._replace(models=(model,)).placements
+            worst = worst_placements([each for each in allowed if origins & ~each.faulty], faults.n)
+            most = max(map(_kinds_of_fault, worst))
+            worst = [each for each in worst if _kinds_of_fault(each) == most]
+            drawn[rng.choice([each for each in worst if each in drawn] or worst)].append(model.fault)
+        return {each: models for each, models in drawn.items() if _kinds_of_fault(each)} or drawn
 
 
 def placement_of(faulty: Sequence[int], model: Model) -> Placement:
     """The liars come first."""
     return Placement(mask(faulty[: model.liars]), mask(faulty[model.liars :]), model.uniform)
+
+
+def _kinds_of_fault(placement: Placement) -> int:
+    return bool(placement.liars) + bool(placement.crashers)
 
 
 def _longest_delay(network: Network) -> int:

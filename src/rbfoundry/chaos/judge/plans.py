@@ -108,7 +108,10 @@ def _in_plans(request: api.Request) -> Iterator[str]:
         ):
             yield "its live run was confirmed without all its drills"
         elif "fork" in run.report["faults"] and not any(
-            run.report["nodes"][liar] in run.report["prices"] for liar in run.report["liars"]
+            run.report["nodes"][liar] in run.report["prices"]
+            for storm in run.report["storms"]
+            if "fork" in storm["faults"]
+            for liar in storm["liars"]
         ):
             yield "its live run names a fork, though no liar had a plan"
 
