@@ -27,7 +27,7 @@ from rbfoundry.recheck.export.claims import RefutedError, claim_files
 from rbfoundry.recheck.export.folder import write_folder
 from rbfoundry.recheck.export.models import model_files
 from rbfoundry.recheck.network import read_plan
-from rbfoundry.recheck.reader import Faults
+from rbfoundry.recheck.reader import Faults, Listed, Placement
 from testbed.known import ANSWERS, DATA, source
 from testbed.model_checkers import tlc
 from testbed.near_misses import ACKED_RING, COMMITTEE
@@ -317,6 +317,19 @@ def test_spin_agrees_on_plans(tmp_path, case):
     assert not parser.parse(files["Broadcast.tla"].encode()).root_node.has_error
     write_folder(tmp_path, files)
     assert spin(tmp_path) == (PASSED if case["verdict"] == "verified" else VIOLATED)
+
+
+FORWARDING = "protocol forward\n{}on broadcast: send A to others, deliver\nat others on A from all: deliver\n"
+
+
+@needs_spin
+@pytest.mark.parametrize(("declared", "expected"), [("signed\n", PASSED), ("", VIOLATED)])
+def test_spin_lets_a_liar_forge_only_unsigned_values(tmp_path, declared, expected):
+    files = model_files(FORWARDING.format(declared), 3, Listed.of([Placement(0b100, 0b100, False)]))
+    parser = tree_sitter.Parser(tree_sitter.Language(tree_sitter_tlaplus.language()))
+    assert not parser.parse(files["Broadcast.tla"].encode()).root_node.has_error
+    write_folder(tmp_path, files)
+    assert spin(tmp_path) == expected
 
 
 PAIR = [networks.FOLDER / "pair-8.json", "--network", networks.FOLDER / "pair-8.toml"]

@@ -9,7 +9,7 @@ A step is *taken* with a value if one of its triggers holds for the value in tha
 lock holds the value. Each branch decides whether one step is taken with 0, and three bounds follow:
 
 1. The steps taken with 1 are among those that follow when every message with 1 arrives, the liars send them
-   all, and no `send` passes a lock known to hold 0. Only the locks of those steps can hold 1.
+   all if they can, and no `send` passes a lock known to hold 0. Only the locks of those steps can hold 1.
 2. A step that sure senders' taken steps enable is taken with 0, unless it is a `send` whose lock can hold 1.
 3. Each step taken with 0 was first enabled by earlier such steps and some help: other senders' messages. The
    node still has that help in the final state, so it must not force, as in 2, a step known to be untaken.
@@ -122,6 +122,7 @@ class Bounds:
             return None
         question, placement, everyone = self._question, self.left[-1], self._wiring.everyone
         question.liars, question.faulty = placement.liars, placement.faulty
+        question.forgers = self._wiring.forgers(placement.liars)
         question.correct = everyone & ~placement.faulty
         question.sure = [question.correct & ~paired_with(placement.cut, at) for at in range(self._wiring.n)]
         question.counted = everyone & ~placement.ignored

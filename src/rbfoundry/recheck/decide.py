@@ -12,7 +12,7 @@ from typing import Literal, NamedTuple
 from rbfoundry.recheck._native import ffi, lib
 from rbfoundry.recheck.cost import count_steps, messages_of
 from rbfoundry.recheck.network import read_plan
-from rbfoundry.recheck.reader import Faults, Listed, UnreadableError, read
+from rbfoundry.recheck.reader import Faults, Listed, UnreadableError, is_signed, read
 from rbfoundry.recheck.solver import SOLVER, NoAnswerError, check_clock
 from rbfoundry.recheck.timing import last_delivery
 from rbfoundry.recheck.violations import find_violation
@@ -76,7 +76,7 @@ def recheck(
 
     def decide(deadline: float) -> Recheck:
         faults = Faults(liars, crashes, uniform)
-        wiring = Wiring(n, read(text, n, faults))
+        wiring = Wiring(n, read(text, n, faults), signed=is_signed(text))
         steps = count_steps(wiring, faults.total, deadline)
         return _decide(wiring, faults, len(messages_of(wiring)), steps, deadline)
 
@@ -102,7 +102,7 @@ def recheck_plan(
         (n, links, *_), allowed, rules = read_plan(
             text, network_text, faults, ranks, lambda: check_clock(deadline)
         )
-        wiring = Wiring(n, rules, allowed.cuts)
+        wiring = Wiring(n, rules, allowed.cuts, is_signed(text))
         messages = messages_of(wiring)
         steps = last_delivery(n, rules, allowed.placements, lambda *_: 1, deadline)
         result = Recheck(

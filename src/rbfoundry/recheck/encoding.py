@@ -11,7 +11,7 @@ from collections.abc import Hashable
 from itertools import combinations, pairwise, product
 
 from rbfoundry.recheck.placement import choose_nodes, needs_every_fault, standing_for
-from rbfoundry.recheck.program import FALSE, Program
+from rbfoundry.recheck.program import FALSE, TRUE, Program
 from rbfoundry.recheck.reader import Faults, Listed, Placement, Rule, pair, paired_with, ranks
 from rbfoundry.recheck.wiring import Feeds, Inbox, Wiring
 
@@ -191,7 +191,11 @@ class Encoding:
         program, test = self.program, inbox.test
         if value:  # every message with 1 arrives (step 6)
             sent = self._sent(inbox.feeds, 1)
-            heard = {s: program.any([self.liar[s], sent.get(s, FALSE)]) for s in ranks(test.senders)}
+            exists = self.liar[0] if self.wiring.signed else TRUE
+            heard = {
+                s: program.any([program.all([self.liar[s], exists]), sent.get(s, FALSE)])
+                for s in ranks(test.senders)
+            }
             return program.at_least(self._by_rank(heard), test.threshold)
         helped = [literal for cell in inbox.cells for literal in self._taken(node, inbox, cell)]
         if len(inbox.cells) > 1:

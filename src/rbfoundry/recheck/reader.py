@@ -246,18 +246,28 @@ def _read_roles(lines: list[_Line], n: int, sets: dict[str, int]) -> None:
         raise lines[-1].refuse(f"roles that add up to {n - 1}")
 
 
+def _code(text: str) -> list[tuple[int, str]]:
+    """The lines that hold more than a comment, with their numbers."""
+    code = [(number, line.partition("#")[0].strip()) for number, line in enumerate(_LINE_END.split(text), 1)]
+    return [(number, line) for number, line in code if line]
+
+
+def is_signed(text: str) -> bool:
+    """Whether each message bears the origin's signature on its value, so that liars cannot make one up."""
+    return [line for _, line in _code(text)[1:2]] == ["signed"]
+
+
 def read(text: str, n: int, faults: Faults | Listed) -> tuple[Rule, ...]:
     """The rules of `text` in a group of `n`, one action each, without those that run nowhere."""
     if not 1 <= n <= MAX_NODES or min(faults.liars, faults.crashes) < 0:
         raise UnreadableError(f"expected 1 to {MAX_NODES} nodes and no negative number of faults")
-    code = [(number, line.partition("#")[0].strip()) for number, line in enumerate(_LINE_END.split(text), 1)]
-    code = [(number, line) for number, line in code if line]
+    code = _code(text)
     if not code or not _HEADER.fullmatch(code[0][1]):
         raise UnreadableError("expected 'protocol NAME' first")
     everyone = (1 << n) - 1
     sets = {"origin": ORIGIN, "all": everyone, "others": everyone - ORIGIN}
     f = None if isinstance(faults, Listed) else faults.total
-    lines = [_Line(number, line, n, f, sets) for number, line in code[1:]]
+    lines = [_Line(number, line, n, f, sets) for number, line in code[1 + is_signed(text) :]]
     role_count = sum(line.tokens[-1] == "role" for line in lines)
     try:
         _read_roles(lines[:role_count], n, sets)

@@ -34,7 +34,7 @@ class Run:
     def __init__(self, wiring: Wiring, adversary: Adversary) -> None:
         self.wiring = wiring
         self.adversary = adversary
-        self.values = (0, 1) if adversary.liars else (0,)
+        self.values = (0, 1) if wiring.forgers(adversary.liars) else (0,)
         self.fired = [[0] * len(wiring.rules) for _ in (0, 1)]
         self._locks: dict[tuple[int, str], int] = {}
         self._waiting = [

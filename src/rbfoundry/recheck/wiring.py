@@ -29,19 +29,27 @@ class Wiring:
     """`inboxes[rule, node]` holds a rule's tests at each node that runs it.
 
     `cuts` are the sets of pairs that may be cut. Nodes that any of them tells apart are in different classes.
+    If the messages are `signed`, the value 1 exists only under an origin that lies.
     """
 
-    def __init__(self, n: int, rules: tuple[Rule, ...], cuts: frozenset[int] = frozenset()) -> None:
+    def __init__(
+        self, n: int, rules: tuple[Rule, ...], cuts: frozenset[int] = frozenset(), signed: bool = False
+    ) -> None:
         self.n = n
         self.everyone = (1 << n) - 1
         self.rules = rules
         self.cuts = cuts
+        self.signed = signed
         self.classes = self._interchangeable()
         self.inboxes: dict[tuple[int, int], tuple[Inbox, ...]] = {}
         for members in self.classes:
             for index, inboxes in self._inboxes_at(next(ranks(members))).items():
                 for node in ranks(members):
                     self.inboxes[index, node] = inboxes
+
+    def forgers(self, liars: int) -> int:
+        """Those of the liars that can send the value 1."""
+        return 0 if self.signed and not liars & ORIGIN else liars
 
     def _interchangeable(self) -> list[int]:
         """Sets of nodes within which any permutation maps the rules to themselves, and each cut to itself."""

@@ -15,7 +15,7 @@ from rbfoundry.recheck.clauses import Clauses
 from rbfoundry.recheck.encoding import Encoding
 from rbfoundry.recheck.network import read_plan
 from rbfoundry.recheck.program import FALSE, Program
-from rbfoundry.recheck.reader import Faults, Listed, read
+from rbfoundry.recheck.reader import Faults, Listed, is_signed, read
 from rbfoundry.recheck.wiring import Wiring
 
 # Ordering a cycle pair by pair takes a third of the cube of its size in clauses.
@@ -79,7 +79,7 @@ def _order_cycles(program: Program) -> None:
 
 def claim(text: str, n: int, faults: Faults | Listed) -> list[list[int]]:
     """Clauses that have a solution exactly when some run of the protocol violates a property."""
-    encoding = Encoding(Wiring(n, read(text, n, faults), faults.cuts), faults)
+    encoding = Encoding(Wiring(n, read(text, n, faults), faults.cuts, is_signed(text)), faults)
     encoding.program.forbid(-encoding.unsafe, -encoding.stuck)
     for family in dict.fromkeys(tuple(family) for group in encoding.families() for family in group):
         if len(family) >= SMALLEST_FAMILY:  # The order implies this, but only after trying every permutation.

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import jinja2
 
-from rbfoundry.recheck.reader import MAX_NODES, Faults, Listed, Rule, paired_with, ranks, read
+from rbfoundry.recheck.reader import MAX_NODES, Faults, Listed, Rule, is_signed, paired_with, ranks, read
 
 
 def _promela_set(mask: int) -> str:
@@ -53,7 +53,13 @@ def model_files(text: str, n: int, faults: Faults | Listed) -> dict[str, str]:
     cuts = {cut: number for number, cut in enumerate([0, *sorted(faults.cuts)])}
     return {
         name: TEMPLATES.get_template(f"{name}.j2").render(
-            n=n, faults=faults, placements=placements, cuts=cuts, rules=rules, types=types
+            n=n,
+            faults=faults,
+            placements=placements,
+            cuts=cuts,
+            rules=rules,
+            types=types,
+            signed=is_signed(text),
         )
         for name in ("protocol.pml", "run-spin.sh", "Broadcast.tla", "Broadcast.cfg")
     }

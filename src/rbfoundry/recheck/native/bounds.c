@@ -30,13 +30,14 @@ static inline Nodes heard(const Test *test, const Nodes *steps) {
 /* Whether a trigger holds on sure senders' `steps` and `help` by type. NULL stands for all possible help. */
 static inline bool enabled(Question *q, int row, int node, int value, const Nodes *steps, const Nodes *help) {
     const Step *step = &q->step[row][node];
+    Nodes lying = value ? q->forgers : q->liars;
     q->effort -= step->triggers;
     for (int i = 0; i < step->triggers; i++) {
         const Test *t = step->trigger[i].test, *end = t + step->trigger[i].tests;
         if (value && t == end) continue;
         for (; t < end; t++) {
             Nodes sent = heard(t, steps) & (help ? q->sure[node] : ~(Nodes)0);
-            if (COUNT(sent | ((help ? help[t->type] : q->liars) & t->senders)) < t->threshold) break;
+            if (COUNT(sent | ((help ? help[t->type] : lying) & t->senders)) < t->threshold) break;
         }
         if (t == end) return true;
     }

@@ -29,8 +29,8 @@ typedef struct {
     bool obeys_lock[ROWS];
     Nodes at[ROWS], class_of[NODES], sure[NODES]; /* `sure` senders' messages must reach the node */
     Step step[ROWS][NODES];
-    Nodes liars, faulty, correct, counted; /* `counted` are the nodes whose deliveries count */
-    int64_t effort, branches;              /* how many more triggers may be tried; how many branches were */
+    Nodes liars, forgers, faulty, correct, counted; /* `forgers` can send 1; `counted` deliveries count */
+    int64_t effort, branches; /* how many more triggers may be tried; how many branches were */
     float merit[ROWS][NODES]; /* a running mean of how many of a step's two branches end at once */
 } Question;
 
