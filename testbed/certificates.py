@@ -30,7 +30,7 @@ def unproven(source, n, faults=(), origins=()):
 def _with_placements(n, placements):
     """The fields for a full mesh, on which these placements and their parts may fail."""
     domains, faults = {}, ["crash:0"]
-    for number, (liars, crashers, uniform) in enumerate(placements):
+    for number, (liars, crashers, uniform, *_) in enumerate(placements):
         units = {kind: unit for kind, unit in (("byzantine", liars), ("crash", crashers)) if unit}
         domains |= {f"{kind}{number}": (unit,) for kind, unit in units.items()}
         faults.append(",".join([f"{kind}:1@{kind}{number}" for kind in units] + ["uniform"] * uniform))

@@ -37,12 +37,12 @@ PLANTS = [
         "size_of(heard) < test->count",
         "!heard || size_of(heard) < test->count - 1",
     ),
-    Plant("threshold-one-liar-only", SPREAD, "type, liar) & ~lies)", "type, liar))"),
+    Plant("threshold-one-liar-only", SPREAD, "liar, unsure) & ~lies)", "liar, unsure))"),
     Plant(
         "threshold-sender-counts-twice",
         SPREAD,
-        "rule->targets[crasher] & ~*reached",
-        "rule->targets[crasher]",
+        "rule->targets[sender] & ~*reached",
+        "rule->targets[sender]",
     ),
     Plant(
         "threshold-first-test-only",
@@ -56,7 +56,7 @@ PLANTS = [
     Plant(
         "threshold-help-from-liars-only",
         DECIDE,
-        "test->senders & ~look->choices->correct",
+        "test->senders & unsure_at(look->choices, rank_of(endangered))",
         "test->senders & look->choices->faulty.liars",
     ),
     Plant(
@@ -112,7 +112,7 @@ PLANTS = [
     Plant("placement-ignores-next", PROTOCOL, "if self.uses_next:", "if False:"),
     Plant("placement-ignores-senders", PROTOCOL, ", (test.senders for test in rule.tests))", ")"),
     Plant("placement-uniform-ignored", SPACE, "index < space->uniform_count", "false"),
-    Plant("network-flag-ignored", PLACEMENTS, "setdefault((uniform, liars", "setdefault((liars"),
+    Plant("network-flag-ignored", PLACEMENTS, "setdefault((uniform, cut, liars", "setdefault((cut, liars"),
     Plant(
         "network-crashers-uncounted",
         PLACEMENTS,
@@ -214,7 +214,7 @@ PLANTS = [
     ),
     Plant("literal-send-ignores-the-lock", LITERAL, "rule->action == RELAY || !(", "true || !("),
     Plant("literal-crashers-owe-steps", LITERAL, "sink) && has(choices->correct, node))", "sink))"),
-    Plant("literal-liars-stay-silent", LITERAL, "value, faulty, liars, sink", "value, faulty, 0, sink"),
+    Plant("literal-liars-stay-silent", LITERAL, "node), liars, sink", "node), 0, sink"),
     Plant(
         "visited-trusts-the-hash",
         STORE,

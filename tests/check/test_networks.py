@@ -10,6 +10,7 @@ import pytest
 
 from rbfoundry.check import check, space
 from rbfoundry.check.orders import ORDERS, SWEEPS
+from rbfoundry.check.placements import Listed
 from rbfoundry.core import accounts
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.errors import InputError
@@ -100,7 +101,8 @@ def fall_into(monkeypatch, trap, protocol, adversary):
             for each in TRAPS[trap](protocol, adversary)
         }
         kept = sorted(shares.values(), key=lambda each: not each.uniform)
-        return array("I", [nodes for each in kept for nodes in each[:2]]), sum(each.uniform for each in kept)
+        pairs = array("I", [nodes for each in kept for nodes in each[:2]])
+        return Listed(pairs, sum(each.uniform for each in kept))
 
     monkeypatch.setattr(space, "listed_placements", listed)
 
@@ -139,7 +141,7 @@ def test_the_accounts_miss_no_single_placement_that_is_left_out_or_replaced(monk
     rng, real, tried = random.Random(4), space.listed_placements, 0
     for _ in range(50):
         problem, protocol = start(rng)
-        pairs, uniform = real(protocol.classes(), problem.adversary)
+        pairs, uniform, _ = real(protocol.classes(), problem.adversary)
         for index in range(len(pairs) // 2 if len(pairs) > 2 else 0):
             before, after = pairs[: 2 * index], pairs[2 * index + 2 :]
             changes = [
@@ -148,7 +150,7 @@ def test_the_accounts_miss_no_single_placement_that_is_left_out_or_replaced(monk
             ]
             changes += [(pairs, uniform - 1)] * (index + 1 == uniform)
             for changed in changes:
-                monkeypatch.setattr(space, "listed_placements", lambda *_, changed=changed: changed)
+                monkeypatch.setattr(space, "listed_placements", lambda *_, changed=changed: Listed(*changed))
                 assert check(protocol, problem.adversary, key="none").outcome != "verified"
                 tried += 1
         monkeypatch.undo()

@@ -4,7 +4,8 @@ import random
 import msgspec
 import pytest
 
-from rbfoundry.core.adversary import Adversary, Faults, Placement, parse_adversary, warnings_of
+from rbfoundry.core.adversary import Adversary, Faults, Placement, parse_adversary
+from rbfoundry.core.caveats import warnings_of
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.network_file import parse_network
@@ -31,7 +32,9 @@ def test_placements_are_those_of_the_definition_and_bad_requests_are_refused():
                 parse_adversary(network, faults)
         else:
             listed = parse_adversary(network, faults).placements
-            assert listed == tuple(sorted((mask(lying), mask(rest), flag) for lying, rest, flag in expected))
+            assert listed == tuple(
+                sorted((mask(lying), mask(rest), flag, 0) for lying, rest, flag in expected)
+            )
     assert 40 < refused < 200
 
 

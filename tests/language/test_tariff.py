@@ -90,7 +90,7 @@ def test_a_plan_is_floodable_just_if_one_placements_liars_can_trigger_a_relay():
                 for rule in protocol.rules
                 if rule.action is Action.RELAY and rule.tests
                 for rank in ranks(rule.at)
-                for liars, _, _ in problem.adversary.placements
+                for liars, *_ in problem.adversary.placements
             )
             assert floodable(protocol, problem.adversary) == expected
             found.append(expected)

@@ -3,11 +3,13 @@
 from array import array
 from functools import lru_cache
 from itertools import product
+from typing import NamedTuple
 
 from rbfoundry.core.accounts import tally_placements
 from rbfoundry.core.adversary import Adversary, Placement
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import MAX_NODES, Model
+from rbfoundry.core.pairs import ROW_BITS
 from rbfoundry.core.protocol import ORIGIN, mask, ranks
 
 MAX_PLACEMENTS = 1_000_000
@@ -54,26 +56,35 @@ def placements(classes: tuple[int, ...], model: Model, *, only_full: bool) -> "a
     return array("I", ordered.tobytes())
 
 
-@lru_cache(maxsize=64)
-def listed_placements(classes: tuple[int, ...], adversary: Adversary) -> tuple["array[int]", int]:
-    """Pairs as above, and how many of the first are uniform.
+class Listed(NamedTuple):
+    """Pairs of masks as above, how many of the first are uniform, and each one's cut, if any has one."""
 
-    They are the adversary's own, but only one of those that a swap within `classes` turns into each other.
+    faulty: "array[int]"
+    uniform: int
+    cuts: bytes = b""
+
+
+@lru_cache(maxsize=64)
+def listed_placements(classes: tuple[int, ...], adversary: Adversary) -> Listed:
+    """The adversary's own, but only one of those that a swap within `classes` turns into each other.
+
+    They must have the same cut. Its ends are correct in both, so the swap need move none of them.
     None is left out for being smaller than another: journal/networks/placements.md says why.
     """
     groups = [part for part in classes if part & part - 1]
     alone = ~sum(groups)
     kept: dict[tuple[int, ...], Placement] = {}
     for placement in adversary.placements:
-        liars, crashers, uniform = placement
+        liars, crashers, uniform, cut = placement
         shares = [(faulty & part).bit_count() for part in groups for faulty in (liars, crashers)]
-        kept.setdefault((uniform, liars & alone, crashers & alone, *shares), placement)
+        kept.setdefault((uniform, cut, liars & alone, crashers & alone, *shares), placement)
     ordered = sorted(kept.values(), key=_place_in_list)
-    pairs = array("I", [nodes for liars, crashers, _ in ordered for nodes in (liars, crashers)])
-    return pairs, sum(placement.uniform for placement in ordered)
+    pairs = array("I", [nodes for each in ordered for nodes in (each.liars, each.crashers)])
+    cuts = [each.cut.to_bytes(ROW_BITS**2 // 8, "little") for each in ordered] if adversary.cuts_links else []
+    return Listed(pairs, sum(placement.uniform for placement in ordered), b"".join(cuts))
 
 
 def _place_in_list(placement: Placement) -> tuple[int, ...]:
     """The search starts from the end, and a counterexample with few faults is the easiest to follow."""
-    liars, crashers, uniform = placement
-    return -uniform, -(liars & ORIGIN), -(crashers & ORIGIN), -placement.faulty.bit_count()
+    liars, crashers, uniform, cut = placement
+    return -uniform, -(liars & ORIGIN), -(crashers & ORIGIN), -placement.faulty.bit_count(), -cut.bit_count()

@@ -4,6 +4,7 @@ A state is `width` opaque bytes that include the placement of the faulty nodes. 
 depend only on the protocol, the model and the reductions, so every process that builds the space agrees.
 """
 
+from functools import lru_cache
 from typing import Any
 
 from rbfoundry.check._native import ffi, lib
@@ -14,6 +15,7 @@ from rbfoundry.core.accounts import THRESHOLD_WEIGHTS, Reduction, class_weights
 from rbfoundry.core.adversary import Adversary, Faults
 from rbfoundry.core.deadline import NEVER, Deadline
 from rbfoundry.core.model import MAX_NODES
+from rbfoundry.core.pairs import partners
 from rbfoundry.core.protocol import ORIGIN, Action, Protocol, Rule
 
 __all__ = ["Space", "TooLargeError"]
@@ -51,19 +53,21 @@ class Space:
         is_reduced = reduce.includes(Reduction.PLACEMENTS)
         classes = protocol.classes() if is_reduced else tuple(1 << rank for rank in range(model.n))
         if isinstance(model, Adversary):
-            faults, uniform = listed_placements(classes, model)
+            faults, uniform, cuts = listed_placements(classes, model)
             self._weights = ffi.new("Weights *", class_weights(classes))
         else:
             faults = placements(classes, model, only_full=is_reduced and model.f + 2 <= model.n)
-            uniform, self._weights = None, _WEIGHTS
-        self._placements = ffi.from_buffer("Placement[]", faults)  # the kernel points to it and the weights
+            uniform, cuts, self._weights = None, b"", _WEIGHTS
+        # The kernel points to these two and to the weights.
+        self._placements = ffi.from_buffer("Placement[]", faults)
+        self._cuts = ffi.from_buffer("Cut[]", cuts) if cuts else ffi.NULL
         code: list[int] = []
         for at, tests, action, kind, to, ring in self.rules:
             code += (at, action, kind, to, min(ring, MAX_NODES), len(tests))
             for tested, count, senders in tests:
                 code += (tested, min(count, MAX_NODES + 1), senders)
         self.native = native = lay_out(
-            model, types, reduce, code, len(self.rules), self._placements, uniform, self._weights
+            model, types, reduce, code, len(self.rules), self._placements, uniform, self._weights, self._cuts
         )
         self.width: int = lib.space_width(native)
         if reduce is Reduction.NONE and self.width > MAX_LITERAL_WIDTH:
@@ -103,6 +107,7 @@ def lay_out(
     faults: Any,
     uniform: int | None = None,
     weights: Any = _WEIGHTS,
+    cuts: Any = ffi.NULL,
 ) -> Any:
     """The kernel's space, from the code and the placements that native/api.h describes.
 
@@ -111,13 +116,23 @@ def lay_out(
     if not isinstance(model, Adversary):
         most, uniform = (model.liars, model.f), len(faults) * model.uniform
     else:
-        most = max(map(int.bit_count, model.liar_sets)), max(map(int.bit_count, model.faulty_sets))
+        most = max(map(int.bit_count, model.liar_sets)), _most_unsure(model)
     native = lib.space_new(
-        model.n, types, *most, _STAGES[reduce], code, rules, faults, len(faults), uniform, weights
+        model.n, types, *most, _STAGES[reduce], code, rules, faults, cuts, len(faults), uniform, weights
     )
     if not native:
         raise MemoryError("no memory for a state space")
     return ffi.gc(native, lib.free)
+
+
+@lru_cache(maxsize=64)
+def _most_unsure(adversary: Adversary) -> int:
+    """The most senders whose messages to one node need not arrive: the faulty ones, and those cut from it."""
+    widest = {
+        cut: max(partners(cut, rank).bit_count() for rank in range(adversary.n))
+        for cut in (0, *adversary.cuts)
+    }
+    return max(each.faulty.bit_count() + widest[each.cut] for each in adversary.placements)
 
 
 def _require_in_bounds(protocol: Protocol, model: Faults) -> None:

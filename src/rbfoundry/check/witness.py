@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 
 from rbfoundry.check._native import ffi, lib
 from rbfoundry.check.space import Space
+from rbfoundry.core.pairs import Pairs, listed, partners
 from rbfoundry.core.protocol import ORIGIN, Action, Rule, Test, ranks
 from rbfoundry.core.step import Node, Program
 from rbfoundry.core.trace import Deliver, Receive, Send, Step, Trace, TraceError
@@ -49,7 +50,8 @@ class _Outline:
         self.attack = attack
         self.liars: int = attack.faulty.liars
         self.crashers: int = attack.faulty.crashers
-        self.correct = self.protocol.everyone & ~self.liars & ~self.crashers
+        self.correct: int = self.protocol.everyone & ~self.liars & ~self.crashers
+        self.cut: Pairs = int.from_bytes(ffi.buffer(attack.cut.partners), "little")
         self.firings: list[_Firing] = []
         self.sends: dict[tuple[int, int], list[_Firing]] = {}  # by (type, value), in order
         self.deliveries: tuple[list[_Firing], list[_Firing]] = ([], [])  # those that count, by value
@@ -63,6 +65,10 @@ class _Outline:
                 firing = _Firing(len(self.firings), node, value, rule, rule.targets(node))
                 self.firings.append(firing)
                 index.append(firing)
+
+    def sure_at(self, node: int) -> int:
+        """The senders whose messages must reach a correct node."""
+        return self.correct & ~partners(self.cut, node)
 
     def wrong_deliveries(self) -> list[_Firing]:
         """Deliveries in the run that break integrity or consistency. They need no final state."""
@@ -98,7 +104,7 @@ class _Outline:
             choice = lying | honest  # a lie needs no steps to lead up to it
         else:
             # A faulty message may oblige this node to do more, so it takes no more than the kernel did.
-            choice = {sender: send for sender, send in honest.items() if self.correct >> sender & 1}
+            choice = {sender: send for sender, send in honest.items() if self.sure_at(node) >> sender & 1}
             if len(choice) < count:
                 choice |= self._help(node, kind, lying | honest)
         return dict(list(choice.items())[:count])
@@ -107,7 +113,7 @@ class _Outline:
         taken = {}
         for channel in self.attack.channel[0 : self.attack.channels]:
             if channel.type == kind:
-                faulty = channel.senders & ~self.correct
+                faulty = channel.senders & ~self.sure_at(node)
                 for sender in [sender for sender in offered if faulty >> sender & 1][: channel.help[node]]:
                     taken[sender] = offered[sender]
         return taken
@@ -138,7 +144,7 @@ class _Slice:
     def trace(self) -> Trace:
         """The kept steps alone. A node is listed as faulty only if the run needs it to be.
 
-        That is a placement on a network too, where any of a placement's liars alone make one.
+        That is a placement on a network too, where any of a placement's liars alone, with no cut, make one.
         """
         steps = self._steps(None)
         heard = {step.sender for step in steps if isinstance(step, Receive)}
@@ -171,12 +177,15 @@ class _Slice:
             for rank, node in nodes.items():
                 values = set()
                 for sender, (kind, value), to in arriving:
-                    if to >> rank & 1 and node.receive(sender, kind, value):
+                    must_arrive = to >> rank & outline.sure_at(rank) >> sender & 1
+                    if must_arrive and node.receive(sender, kind, value):
                         steps.append(Receive(rank, sender, names[kind], value))
                         values.add(value)
                 for value in values:
                     act(rank, node, node.program.rules, value)
-        trace = Trace(tuple(ranks(outline.liars)), tuple(ranks(outline.crashers)), tuple(steps))
+        trace = Trace(
+            tuple(ranks(outline.liars)), tuple(ranks(outline.crashers)), tuple(steps), listed(outline.cut)
+        )
         return trace, all(node.delivered == 0 for node in nodes.values())
 
     def _steps(self, nodes: dict[int, Node[int]] | None) -> list[Step]:

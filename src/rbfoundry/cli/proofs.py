@@ -74,7 +74,7 @@ def prove_plans(plans: Sequence[OriginPlan], problem: Problem, seconds: float = 
 
 def _plan_proof(source: str, ranked: Problem, seconds: float) -> Proof:
     """A verdict depends on the text and the placements alone, so alike origins and groups share one."""
-    subject = sha256(msgspec.msgpack.encode((source, ranked.n, ranked.adversary.placements))).digest()
+    subject = sha256(repr((source, ranked.n, ranked.adversary.placements)).encode()).digest()
     if subject not in _proven:
         verdict = prove_plan(source, ranked, seconds=seconds).verdict
         _proven[subject] = _proof(verdict, f"the plan from {ranked.ranks[0]} is not verified")

@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 
 from rbfoundry.core.adversary import Adversary, Faults
 from rbfoundry.core.model import MAX_NODES, Model
+from rbfoundry.core.pairs import ROW_BITS, Pairs
 from rbfoundry.core.protocol import Protocol, ranks
 
 HASH_SPACE = 1 << 32  # a range is an interval of the top 32 bits of a state's hash
@@ -110,11 +111,15 @@ def weight(rank: int, *, lies: bool) -> int:
 
 
 class Weights(NamedTuple):
-    """Odd numbers: one for each rank as a crasher, one for each as a liar, and one for being uniform."""
+    """Odd numbers: one for each rank as a crasher, one for each as a liar, and one for being uniform.
+
+    `cut` has one for each bit of a set of pairs.
+    """
 
     crashing: tuple[int, ...]
     lying: tuple[int, ...]
     uniform: int
+    cut: tuple[int, ...] = ()
 
 
 THRESHOLD_WEIGHTS = Weights(
@@ -133,7 +138,9 @@ def class_weights(classes: tuple[int, ...]) -> Weights:
 
     owners = [next((part for part in classes if part >> rank & 1), 0) for rank in range(MAX_NODES)]
     crashing, lying = (tuple(drawn(f"{kind} {part}") for part in owners) for kind in ("crashing", "lying"))
-    return Weights(crashing, lying, drawn("uniform"))
+    return Weights(
+        crashing, lying, drawn("uniform"), tuple(drawn(f"cut {bit}") for bit in range(ROW_BITS**2))
+    )
 
 
 def imbalance(accounts: Accounts, protocol: Protocol, model: Faults) -> str | None:
@@ -214,15 +221,19 @@ def tally_listed(classes: tuple[int, ...], adversary: Adversary) -> Tally:
 
     It weighs every placement and chooses none, so it cannot share a wrong choice with the checker.
     """
-    crashing, lying, flag = class_weights(classes)
+    crashing, lying, flag, severed = class_weights(classes)
 
     @cache
     def product(nodes: int, lies: bool) -> int:
         return prod((lying if lies else crashing)[rank] for rank in ranks(nodes)) % CHECKSUMS
 
+    @cache
+    def of_cut(cut: Pairs) -> int:
+        return prod(severed[bit] for bit in ranks(cut)) % CHECKSUMS
+
     checksums = {
-        product(liars, True) * product(crashers, False) * (flag if uniform else 1) % CHECKSUMS
-        for liars, crashers, uniform in adversary.placements
+        product(liars, True) * product(crashers, False) * (flag if uniform else 1) * of_cut(cut) % CHECKSUMS
+        for liars, crashers, uniform, cut in adversary.placements
     }
     return Tally(len(checksums), sum(checksums) % CHECKSUMS)
 

@@ -1,77 +1,51 @@
-"""Fault models on a network, and the placements of faulty nodes that they allow. Knows nothing of links.
+"""The placements of faulty nodes and cut links that some fault models allow. Knows nothing of prices.
 
 This is all that a proof on a network depends on. A set of nodes is a bit mask over ranks.
 """
 
-import re
-from collections.abc import Sequence
-from enum import StrEnum
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
 from functools import lru_cache
-from itertools import accumulate
+from itertools import accumulate, product
 from typing import Any, NamedTuple
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.families import ONLY_EMPTY, Family, largest, sets_of, with_all, with_any
 from rbfoundry.core.model import Model
 from rbfoundry.core.network import MAX_NETWORK_NODES, Network
+from rbfoundry.core.pairs import Pairs, pairs_of, touching
 from rbfoundry.core.protocol import ranks
+from rbfoundry.core.terms import (
+    FORMS,
+    FaultModel,
+    Kind,
+    Term,
+    parse_models,
+    term_from_json,
+    term_to_json,
+)
+
+__all__ = ["FaultModel", "Kind", "Term", "parse_models"]
 
 MAX_PLACEMENTS = 50_000
 MAX_LISTING_STEPS = 100_000
-
-_TERM = re.compile(r"((?ai:byzantine|crash|outage))\s*:\s*([0-9]{1,6})(?:\s*@\s*([A-Za-z0-9_.-]+))?")
-_FORMS = (
-    "terms such as byzantine:1, crash:1@site or outage:1@site, joined by commas, and then perhaps ,uniform"
-)
+MAX_ROUTE_SETS = 5_000  # that the sites of one model can take with them
 
 
 class Placement(NamedTuple):
-    """Only a placement with a crasher can be `uniform`."""
+    """Only a placement with a crasher can be `uniform`.
+
+    `cut` holds only pairs of correct nodes, since no message to or from a faulty node need arrive anyway.
+    """
 
     liars: int
     crashers: int
     uniform: bool = False
+    cut: Pairs = 0
 
     @property
     def faulty(self) -> int:
         return self.liars | self.crashers
-
-
-class Kind(StrEnum):
-    BYZANTINE = "byzantine"
-    CRASH = "crash"
-    OUTAGE = "outage"
-
-
-class Term(NamedTuple):
-    """Faults in up to `most` of `units`. `domain` is their name as it was written, which may be nothing."""
-
-    kind: Kind
-    most: int
-    domain: str
-    units: tuple[int, ...]
-
-    @property
-    def fault(self) -> str:
-        return f"{self.kind}:{self.most}" + (f"@{self.domain}" if self.domain else "")
-
-    @property
-    def nodes(self) -> int:
-        """Those that are in a unit."""
-        nodes = 0
-        for unit in self.units:
-            nodes |= unit
-        return nodes
-
-
-class FaultModel(NamedTuple):
-    terms: tuple[Term, ...]
-    uniform: bool
-
-    @property
-    def fault(self) -> str:
-        """The model as `parse_adversary` reads it."""
-        return ",".join([term.fault for term in self.terms] + ["uniform"] * self.uniform)
 
 
 class Adversary(NamedTuple):
@@ -90,7 +64,7 @@ class Adversary(NamedTuple):
 
     @property
     def placements(self) -> tuple[Placement, ...]:
-        """In ascending order, so the first has no faulty node. Raises InputError if there are too many."""
+        """In ascending order, so the first has no fault. Raises InputError if there are too many."""
         return _listed(self).placements
 
     @property
@@ -104,15 +78,25 @@ class Adversary(NamedTuple):
         return _listed(self).liar_sets
 
     @property
+    def cuts(self) -> tuple[Pairs, ...]:
+        """Their different sets of cut pairs in ascending order, without the empty one."""
+        return _listed(self).cuts
+
+    @property
+    def cuts_links(self) -> bool:
+        """Whether some placement cuts a pair."""
+        return bool(self.cuts)
+
+    @property
     def idle_uniform(self) -> FaultModel | None:
         """A model that asks for `uniform` against liars, if no placement at all is uniform."""
         lying = (one for one in self.models if any(t.kind is Kind.BYZANTINE and t.most for t in one.terms))
         model = next((one for one in lying if one.uniform), None)
         return model if model and not any(one.uniform for one in self.placements) else None
 
-    def placement(self, liars: int, crashers: int) -> Placement | None:
-        """The one with exactly these nodes. If it is there with both flags, the uniform one promises more."""
-        both = (Placement(liars, crashers, uniform) for uniform in (True, False))
+    def placement(self, liars: int, crashers: int, cut: Pairs = 0) -> Placement | None:
+        """The one with exactly these faults. If it is there with both flags, it is the uniform one."""
+        both = (Placement(liars, crashers, uniform, cut) for uniform in (True, False))
         return next((placement for placement in both if placement in _listed(self).members), None)
 
     def is_quorum(self, members: int) -> bool:
@@ -126,7 +110,7 @@ class Adversary(NamedTuple):
 
     def is_covered_by(self, *models: Model) -> bool:
         """Whether a protocol that is verified under all those models is verified here, in any ranks."""
-        return all(
+        return not self.cuts_links and all(
             any(
                 model.n == self.n
                 and liars.bit_count() <= model.liars
@@ -134,17 +118,11 @@ class Adversary(NamedTuple):
                 and uniform <= model.uniform
                 for model in models
             )
-            for liars, crashers, uniform in self.placements
+            for liars, crashers, uniform, _ in self.placements
         )
 
     def to_json(self) -> list[Any]:
-        return [
-            {
-                "terms": [[kind.value, most, domain, list(units)] for kind, most, domain, units in terms],
-                "uniform": flag,
-            }
-            for terms, flag in self.models
-        ]
+        return [{"terms": list(map(term_to_json, terms)), "uniform": flag} for terms, flag in self.models]
 
     @classmethod
     def from_json(cls, n: Any, data: Any) -> "Adversary":
@@ -152,17 +130,12 @@ class Adversary(NamedTuple):
 
         It lists no placements, so a replica can afford it. Too many are refused when they are first needed.
         """
-        models = []
-        for model in data:
-            terms = tuple(
-                Term(Kind(kind), most, name, tuple(units)) for kind, most, name, units in model["terms"]
-            )
-            numbers = [n, *(number for term in terms for number in (term.most, *term.units))]
-            names = [type(term.domain) for term in terms]
-            if {*map(type, numbers)} != {int} or {*names} != {str} or type(model["uniform"]) is not bool:
-                raise TypeError('expected terms of a kind, a count, a domain and units, and a flag "uniform"')
-            models.append(FaultModel(terms, model["uniform"]))
-        _require_shape(adversary := cls(n, tuple(models)))
+        models = tuple(
+            FaultModel(tuple(map(term_from_json, each["terms"])), each["uniform"]) for each in data
+        )
+        if type(n) is not int or not all(terms and type(flag) is bool for terms, flag in models):
+            raise TypeError('expected a number of nodes, and models with terms and a flag "uniform"')
+        _require_shape(adversary := cls(n, models))
         return adversary
 
 
@@ -173,7 +146,7 @@ Faults = Model | Adversary
 def parse_adversary(network: Network, faults: Sequence[str]) -> Adversary:
     """Over the network's ranks. Raises InputError, also if a proof under them would say too little."""
     if not faults:
-        raise InputError(f"no fault model is given: expected {_FORMS}")
+        raise InputError(f"no fault model is given: expected {FORMS}")
     adversary = Adversary(network.n, parse_models(network, faults))
     trusted = everyone = (1 << network.n) - 1
     for model in adversary.models:
@@ -193,16 +166,14 @@ def parse_adversary(network: Network, faults: Sequence[str]) -> Adversary:
     return adversary
 
 
-def parse_models(network: Network, faults: Sequence[str]) -> tuple[FaultModel, ...]:
-    """Lists no placements, and so checks only how they are written."""
-    return tuple(dict.fromkeys(_model(network, fault) for fault in faults))
-
-
 def require_quick_to_list(network: Network, faults: Sequence[str]) -> None:
     """Raises InputError. Few placements may still take minutes to list, if many terms and units overlap."""
     terms = (term for model in parse_models(network, faults) for term in model.terms)
     steps = (
-        min(term.most, network.n) * sum(map(int.bit_count, term.units)) + len(term.units) for term in terms
+        min(term.most, network.n) * (sum(map(int.bit_count, term.units)) + len(term.transits))
+        + len(term.units)
+        + len(term.spans)
+        for term in terms
     )
     if any(total > MAX_LISTING_STEPS for total in accumulate(steps)):
         raise InputError(
@@ -211,92 +182,111 @@ def require_quick_to_list(network: Network, faults: Sequence[str]) -> None:
         )
 
 
-def warnings_of(adversary: Adversary, network: Network) -> list[str]:
-    """Where the models promise less than an engineer might take them to."""
-    found = []
-    if idle := adversary.idle_uniform:
-        found.append(f"uniform adds nothing to {idle._replace(uniform=False).fault}, which has no crashes.")
-    for term in (term for model in adversary.models for term in model.terms):
-        if term.kind is Kind.OUTAGE and any(unit.bit_count() >= 3 for unit in term.units):
-            found.append(
-                f"{term.fault} covers the loss of a whole unit or of one node in it. Partial losses, of "
-                f"several nodes of a unit but not all, need {term._replace(kind=Kind.CRASH).fault}."
-            )
-        if left_out := network.names((1 << network.n) - 1 & ~term.nodes):
-            found.append(
-                f"The domain {term.domain} leaves out {', '.join(left_out)}, so {term.fault} never makes "
-                f"{'it' if len(left_out) == 1 else 'them'} fail."
-            )
-    return list(dict.fromkeys(found))
-
-
-def _model(network: Network, fault: str) -> FaultModel:
-    parts = [part.strip() for part in fault.split(",")]
-    uniform = len(parts) > 1 and parts[-1].lower() == "uniform"
-    terms = []
-    for part in parts[: len(parts) - uniform]:
-        place = f"the fault model {fault[:80]!r} has the term {part[:80]!r}"
-        if not (match := _TERM.fullmatch(part)):
-            raise InputError(f"{place}: expected {_FORMS}")
-        if (units := network.domains.get(match[3] or "node")) is None:
-            known = ", ".join(list(network.domains)[:20])
-            raise InputError(f"{place}, but the network has no such domain: expected one of {known}")
-        terms.append(Term(Kind(match[1].lower()), int(match[2]), match[3] or "", units))
-    return FaultModel(tuple(terms), uniform)
-
-
 class _Listed(NamedTuple):
     placements: tuple[Placement, ...]
     members: frozenset[Placement]
     faulty_sets: tuple[int, ...]
     liar_sets: tuple[int, ...]
+    cuts: tuple[Pairs, ...]
+
+
+_Choices = dict[Pairs, Family]
+"""The sets of nodes that some terms can choose, by the pairs that the choice cuts."""
 
 
 def _require_shape(adversary: Adversary) -> None:
     n, models = adversary
-    units = [unit for model in models for term in model.terms for unit in term.units]
-    if not (1 <= n <= MAX_NETWORK_NODES and models and all(0 < unit < 1 << n for unit in units)):
+    terms = [term for model in models for term in model.terms]
+    fits = 1 <= n <= MAX_NETWORK_NODES and bool(models)
+    for term in terms if fits else ():
+        pairs = (pair for _, pairs in (*term.spans, *term.transits) for pair in pairs)
+        fits &= all(0 < unit < 1 << n for unit in term.units) and all(
+            0 <= one < other < n for one, other in pairs
+        )
+        fits &= all(circuits > 0 for circuits, _ in term.spans)
+        fits &= all(not site or site in term.units for site, _ in term.transits)
+    if not fits:
         raise InputError(f"these are not the fault models of a network of {n} nodes")
 
 
 @lru_cache(maxsize=32)
 def _listed(adversary: Adversary) -> _Listed:
     _require_shape(adversary)
-    n, models = adversary
     found: set[Placement] = set()
-    for terms, uniform in models:
-        lying = crashing = ONLY_EMPTY
-        for term in terms:
-            if term.kind is Kind.BYZANTINE:
-                lying = _with_term(lying, term, n)
-            else:
-                crashing = _with_term(crashing, term, n)
-        crasher_sets = sets_of(crashing)
-        for liars in sets_of(lying):
-            besides = {crashers & ~liars for crashers in crasher_sets}
-            found.update(Placement(liars, crashers, uniform and crashers != 0) for crashers in besides)
-            if len(found) > MAX_PLACEMENTS:
-                raise InputError(
-                    f"{adversary.fault} has more than the limit of {MAX_PLACEMENTS:,} placements on this "
-                    "network: ask for fewer faults, or for `outage` in place of `crash`"
-                )
+    for model in adversary.models:
+        for some in _placements(model, adversary):
+            found.update(some)
+            _require_few(len(found), adversary)
     return _Listed(
         tuple(sorted(found)),
         frozenset(found),
-        tuple(largest((liars | crashers for liars, crashers, _ in found), n)),
-        tuple(largest((liars for liars, _, _ in found), n)),
+        tuple(largest((liars | crashers for liars, crashers, _, _ in found), adversary.n)),
+        tuple(largest((liars for liars, _, _, _ in found), adversary.n)),
+        tuple(sorted({cut for _, _, _, cut in found if cut})),
     )
 
 
-def _with_term(family: Family, term: Term, n: int) -> Family:
-    """Each set, with the nodes of each choice that the term allows."""
+def _require_few(placements: int, adversary: Adversary) -> None:
+    if placements > MAX_PLACEMENTS:
+        raise InputError(
+            f"{adversary.fault} has more than the limit of {MAX_PLACEMENTS:,} placements on this "
+            "network: ask for fewer faults, or for `outage` in place of `crash`"
+        )
+
+
+def _placements(model: FaultModel, adversary: Adversary) -> Iterable[list[Placement]]:
+    """Some at a time, so that the caller can stop at its limit. One may come more than once."""
+    lying = crashing = {0: ONLY_EMPTY}
+    severed = {0}
+    for term in model.terms:
+        if term.kind is Kind.CUT:
+            severed = _with_spans(severed, term, adversary)
+        elif term.kind is Kind.BYZANTINE:
+            lying = _with_term(lying, term, adversary.n)
+        else:
+            crashing = _with_term(crashing, term, adversary.n)
+    for (lie_cut, liar_family), (crash_cut, crasher_family) in product(lying.items(), crashing.items()):
+        crasher_sets = sets_of(crasher_family)
+        for liars in sets_of(liar_family):
+            besides = {crashers & ~liars for crashers in crasher_sets}
+            for cut in {lie_cut | crash_cut | spans for spans in severed}:
+                yield [
+                    Placement(liars, each, model.uniform and each != 0, cut and cut & ~touching(liars | each))
+                    for each in besides
+                ]
+
+
+def _with_spans(cuts: set[Pairs], term: Term, adversary: Adversary) -> set[Pairs]:
+    """Each set of pairs, with those that depend on any spans whose circuits the term can cut."""
+    spent = dict.fromkeys(cuts, 0)  # the fewest circuits that it takes
+    for circuits, dependents in term.spans:
+        pairs = pairs_of(dependents)
+        for cut, before in list(spent.items()):
+            if before + circuits < spent.get(cut | pairs, term.most + 1):
+                spent[cut | pairs] = before + circuits
+        _require_few(len(spent), adversary)
+    return set(spent)
+
+
+def _with_term(chosen: _Choices, term: Term, n: int) -> _Choices:
+    """Each choice, with each that the term allows. A whole site may also take the routes through it."""
     choices, add = set(term.units), with_any
     if term.kind is Kind.OUTAGE:
         choices, add = choices | {1 << rank for rank in ranks(term.nodes)}, with_all
+    transits = [(site, pairs_of(routed)) for site, routed in term.transits]
     for _ in range(term.most):
-        before = family
-        for nodes in choices:
-            family |= add(before, nodes, n)
-        if family == before:
+        grown = defaultdict(int, chosen)
+        for cut, family in chosen.items():
+            for nodes in choices:
+                grown[cut] |= add(family, nodes, n)
+            for site, routed in transits:
+                grown[cut | routed] |= with_all(family, site, n)
+            if len(grown) > MAX_ROUTE_SETS:
+                raise InputError(
+                    f"{term.fault} can cut more than the limit of {MAX_ROUTE_SETS:,} different sets of "
+                    "routes on this network: ask for fewer faults"
+                )
+        if grown == chosen:
             break
-    return family
+        chosen = dict(grown)
+    return chosen

@@ -31,10 +31,10 @@ class Model:
     @classmethod
     def parse(cls, n: int, fault: str) -> "Model":
         """Read a model such as `byzantine:1,crash:1,uniform`."""
-        if "@" in fault or "outage" in fault.lower():
+        if "@" in fault or "outage" in fault.lower() or "cut" in fault.lower():
             raise InputError(
-                f"the fault model is {fault[:80]!r}, but `@` and `outage` need a network file, given with "
-                f"--network: without one, expected {_FORMS}"
+                f"the fault model is {fault[:80]!r}, but `@`, `outage` and `cut` need a network file, given "
+                f"with --network: without one, expected {_FORMS}"
             )
         parts = [part.strip() for part in fault.lower().split(",")]
         counted = [_PART.fullmatch(part) for part in parts if part != "uniform"]

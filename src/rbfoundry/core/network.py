@@ -4,13 +4,14 @@ Nodes are numbered by their place in `Network.nodes`, and a set of them is a bit
 """
 
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from rbfoundry.core.errors import InputError
+from rbfoundry.core.pairs import ROW_BITS, Pairs, moved
 from rbfoundry.core.protocol import mask, ranks
 
-MAX_NETWORK_NODES = 16
+MAX_NETWORK_NODES = ROW_BITS
 
 
 class Link(NamedTuple):
@@ -23,14 +24,27 @@ class Link(NamedTuple):
 TO_ONESELF = Link(0, 0)
 
 
+class Span(NamedTuple):
+    """A link between two sites that passes through no other. `pairs` are cut once all its circuits are."""
+
+    sites: tuple[str, ...]
+    circuits: int
+    pairs: Pairs
+
+
 @dataclass(frozen=True, slots=True)
 class Network:
-    """`links[i][j]` is None where there is no link. `domains` includes the built-in `site` and `node`."""
+    """`links[i][j]` is None where there is no link. `domains` includes the built-in `site` and `node`.
+
+    `transits` has the pairs that are routed through each site. Only there may a site have no nodes.
+    """
 
     nodes: tuple[str, ...]
     sites: Mapping[str, int]
     links: tuple[tuple[Link | None, ...], ...]
     domains: Mapping[str, tuple[int, ...]]
+    spans: tuple[Span, ...] = ()
+    transits: Mapping[str, Pairs] = field(default_factory=dict)
 
     @property
     def n(self) -> int:
@@ -52,6 +66,7 @@ class Network:
         if missing := [name for name in self.nodes if name not in names]:
             raise InputError(f"the ranks leave out {_shown(missing)}: expected every node of the network")
         order = [self.nodes.index(name) for name in names]
+        new_ranks = [names.index(name) for name in self.nodes]
 
         def move(nodes: int) -> int:
             return mask(new for new, old in enumerate(order) if nodes >> old & 1)
@@ -61,6 +76,8 @@ class Network:
             {site: move(members) for site, members in self.sites.items()},
             tuple(tuple(self.links[one][other] for other in order) for one in order),
             {domain: tuple(map(move, units)) for domain, units in self.domains.items()},
+            tuple(span._replace(pairs=moved(span.pairs, new_ranks)) for span in self.spans),
+            {site: moved(pairs, new_ranks) for site, pairs in self.transits.items()},
         )
 
 

@@ -4,16 +4,17 @@ import re
 import tomllib
 from collections.abc import Collection
 from functools import lru_cache
-from itertools import product
 from pathlib import Path
 from typing import Any
 
 from rbfoundry.core.errors import InputError
+from rbfoundry.core.link_entries import End, Entry, Standing, dependencies, require_no_clash, standings
 from rbfoundry.core.network import MAX_NETWORK_NODES, TO_ONESELF, Link, Network
-from rbfoundry.core.protocol import ranks
+from rbfoundry.core.pairs import between, listed
 
 MAX_BYTES = 65_536
 MAX_FIGURE = 10_000  # for a price and for a delay
+MAX_CIRCUITS = 100
 
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
 # The TOML reader needs memory in the square of a key's parts, which is gigabytes within MAX_BYTES.
@@ -21,16 +22,17 @@ _LONG_KEY = re.compile(r"""(?:\.[ \t]*+(?:[\w-]++|"(?:\\.|[^"\\\n])*+"|'[^'\n]*+
 _TOO_LONG = f"longer than the limit of {MAX_BYTES:,} bytes"
 _KINDS: dict[type, str] = {dict: "a table", list: "a list"}
 _AN_ENTRY = '{ between = ["a", "b"], price = 10, delay = 5 }'
+_SOME_NODES = 'a list of one or more nodes, such as ["a1", "a2"]'
 
 
 def read_network(path: Path | str) -> str:
-    """The text of a network file, once `parse_network` has accepted it. An error names the file."""
+    """The text of a network file, once `require_unambiguous` has accepted it. An error names the file."""
     try:
         with open(path, "rb") as file:
             data = file.read(MAX_BYTES + 1)
         if len(data) > MAX_BYTES:
             raise InputError(_TOO_LONG)
-        parse_network(text := data.decode("utf-8-sig"))
+        require_unambiguous(text := data.decode("utf-8-sig"))
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}") from None
     except UnicodeDecodeError:
@@ -40,32 +42,50 @@ def read_network(path: Path | str) -> str:
     return text
 
 
-@lru_cache(maxsize=512)
+def require_unambiguous(text: str) -> None:
+    """The test of a file that a user gives. Raises InputError, also if it lists a link twice.
+
+    `parse_network` lets the later entry win, since ledgers and rollouts hold files that rely on that.
+    """
+    require_no_clash(_read(text)[1])
+
+
 def parse_network(text: str) -> Network:
     """Its nodes are in the file's order. Raises InputError."""
+    return _read(text)[0]
+
+
+@lru_cache(maxsize=512)
+def _read(text: str) -> tuple[Network, list[Standing]]:
     file = _toml(text)
     _require_keys(file, "the top of the file", ("lan", "links", "sites", "domains"))
-    sites = _table(file.get("sites"), "[sites]", 'a table of sites, such as a = ["a1", "a2"]')
-    for table in ("sites", "domains"):
-        _refuse_strays(file, table)
-    nodes, named = _nodes(sites)
+    table = _table(file.get("sites"), "[sites]", 'a table of sites, such as a = ["a1", "a2"]')
+    for header in ("sites", "domains"):
+        _refuse_strays(file, header)
+    nodes, named = _nodes(table)
     lan = _table(file.get("lan"), "lan", "the links within a site, such as lan = { price = 1, delay = 1 }")
     _require_keys(lan, "lan", ("price", "delay"))
-    entries: list[tuple[int, int, Link | None]] = [(named[s], named[s], _link(lan, "lan")) for s in sites]
-    for number, entry in enumerate(_list(file.get("links", []), "links", f"a list of {_AN_ENTRY}", 0), 1):
-        entries.append(_entry(entry, f"links, entry {number}", named))
+    within_sites = _link(lan, "lan")
+    values = _list(file.get("links", []), "links", f"a list of {_AN_ENTRY}", 0)
+    entries = [_entry(value, f"links, entry {number}", named) for number, value in enumerate(values, 1)]
+    sites = {site: named[site].nodes for site in table if named[site].nodes}
+    passed = {site for entry in entries for site in entry.via}
+    if idle := [site for site in table if site not in sites and site not in passed]:
+        raise InputError(f"[sites] {idle[0]} is empty: expected {_SOME_NODES}, unless some `via` names it")
+    standing = standings(entries)
     links: list[list[Link | None]] = [[None] * len(nodes) for _ in nodes]
-    for one_end, other_end, link in entries:
-        for one, other in product(ranks(one_end), ranks(other_end)):
+    layers = [(between(site, site), within_sites) for site in sites.values()]
+    for pairs, link in [*layers, *((owned, entry.link) for entry, _, owned in standing)]:
+        for one, other in listed(pairs):
             links[one][other] = links[other][one] = link
     for rank in range(len(nodes)):
         links[rank][rank] = TO_ONESELF
-    domains = {"site": tuple(named[site] for site in sites), "node": tuple(named[node] for node in nodes)}
+    domains = {"site": tuple(sites.values()), "node": tuple(named[node].nodes for node in nodes)}
     for domain, units in _table(file.get("domains", {}), "[domains]", "a table of domains").items():
         if domain in domains:
             raise InputError(f"[domains] {domain}: this domain is built in, so give yours another name")
         domains[domain] = _units(units, f"[domains] {_name(domain, '[domains]')}", named)
-    return Network(nodes, {site: named[site] for site in sites}, tuple(map(tuple, links)), domains)
+    return Network(nodes, sites, tuple(map(tuple, links)), domains, *dependencies(standing)), standing
 
 
 def _toml(text: str) -> dict[str, Any]:
@@ -93,43 +113,73 @@ def _refuse_strays(file: dict[str, Any], table: str) -> None:
             raise InputError(f"[{table}] {key}: move `{key}` to the top of the file, above every [header]")
 
 
-def _nodes(sites: dict[str, Any]) -> tuple[tuple[str, ...], dict[str, int]]:
-    """The nodes in order, and the set that each node's or site's name stands for."""
-    named = {_name(site, "[sites]"): 0 for site in sites}
+def _nodes(sites: dict[str, Any]) -> tuple[tuple[str, ...], dict[str, End]]:
+    """The nodes in order, and what each node's or site's name stands for."""
+    named = {_name(site, "[sites]"): End(site, 0) for site in sites}
     homes: dict[str, str] = {}
     for site, members in sites.items():
         place = f"[sites] {site}"
-        for member in _list(members, place, 'a list of one or more nodes, such as ["a1", "a2"]'):
+        for member in _list(members, place, _SOME_NODES, 0):
             if _name(member, place) in named:
                 other = f"a node of the site {homes[member]}" if member in homes else "the name of a site"
                 raise InputError(
                     f"{place}: {member!r} is already {other}: no two nodes or sites share a name"
                 )
-            named[member] = 1 << len(homes)
-            named[site] |= named[member]
+            named[member] = End(site, 1 << len(homes))
+            named[site] = End(site, named[site].nodes | named[member].nodes)
             homes[member] = site
     if not 2 <= len(homes) <= MAX_NETWORK_NODES:
         raise InputError(f"[sites]: expected 2 to {MAX_NETWORK_NODES} nodes in all, but it has {len(homes)}")
     return tuple(homes), named
 
 
-def _entry(value: Any, place: str, named: dict[str, int]) -> tuple[int, int, Link | None]:
+def _entry(value: Any, place: str, named: dict[str, End]) -> Entry:
     entry = _table(value, place, _AN_ENTRY)
-    _require_keys(entry, place, ("between", "price", "delay", "absent"))
-    ends = _list(entry.get("between"), f"{place}, between", 'two nodes or sites, such as ["a", "b"]')
-    if len(ends) != 2:
-        raise InputError(f"{place}, between: expected two nodes or sites, but it has {len(ends)}")
-    one, other = (_known(end, f"{place}, between", named) for end in ends)
-    place += f" (between {ends[0]} and {ends[1]})"
-    if (one | other).bit_count() < 2:
-        raise InputError(f"{place}: both ends are the same one node: a link must join different nodes")
+    _require_keys(entry, place, ("between", "price", "delay", "absent", "via", "circuits"))
+    names = _list(entry.get("between"), f"{place}, between", 'two nodes or sites, such as ["a", "b"]')
+    if len(names) != 2:
+        raise InputError(f"{place}, between: expected two nodes or sites, but it has {len(names)}")
+    one, other = (_known(name, f"{place}, between", named) for name in names)
+    place += f" (between {names[0]} and {names[1]})"
+    if one == other and one.nodes.bit_count() < 2:
+        what = "one node" if one.nodes else "site, which has no nodes"
+        raise InputError(f"{place}: both ends are the same {what}: a link must join different nodes")
     if "absent" not in entry:
-        return one, other, _link(entry, place)
+        via = _via(entry.get("via", []), f"{place}, via", (one, other), named)
+        circuits = _circuits(entry, place, is_span=not via and one.site != other.site)
+        return Entry(place, (one, other), _link(entry, place), via, circuits)
     if entry["absent"] is not True:
         raise InputError(f"{place}: absent is {_shown(entry['absent'])}: expected true, or leave it out")
     if "price" in entry or "delay" in entry:
         raise InputError(f"{place}: an absent link has no price or delay, so remove those or `absent`")
-    return one, other, None
+    if "via" in entry or "circuits" in entry:
+        raise InputError(f"{place}: an absent link has no `via` or `circuits`, so remove those or `absent`")
+    return Entry(place, (one, other), None)
+
+
+def _via(value: Any, place: str, ends: tuple[End, End], named: dict[str, End]) -> tuple[str, ...]:
+    passed = {end.site for end in ends}
+    for name in _list(value, place, 'a list of the sites on the way, such as ["hub"]', 0):
+        if (site := _known(name, place, named).site) != name:
+            raise InputError(f"{place}: {name} is a node: expected a site, such as its site {site}")
+        if site in passed:
+            raise InputError(f"{place}: {site} is on the route twice: list each site between the ends once")
+        passed.add(site)
+    if value and (empty := [end.site for end in ends if not end.nodes]):
+        raise InputError(f"{place}: the route ends at {empty[0]}, which has no nodes, so it links nothing")
+    return tuple(value)
+
+
+def _circuits(entry: dict[str, Any], place: str, *, is_span: bool) -> int:
+    if "circuits" in entry and not is_span:
+        raise InputError(
+            f"{place}: only a span has `circuits`, and that is an entry between different sites with no `via`"
+        )
+    if type(circuits := entry.get("circuits", 1)) is not int or not 1 <= circuits <= MAX_CIRCUITS:
+        raise InputError(
+            f"{place}: circuits is {_shown(circuits)}: expected an integer from 1 to {MAX_CIRCUITS}"
+        )
+    return circuits
 
 
 def _link(entry: dict[str, Any], place: str) -> Link:
@@ -146,12 +196,16 @@ def _link(entry: dict[str, Any], place: str) -> Link:
     return Link(entry["price"], entry["delay"])
 
 
-def _units(value: Any, place: str, named: dict[str, int]) -> tuple[int, ...]:
+def _units(value: Any, place: str, named: dict[str, End]) -> tuple[int, ...]:
     units = []
     for number, unit in enumerate(_list(value, place, 'a list of units, such as [["a1", "b1"], ["a2"]]'), 1):
         members, here = 0, f"{place}, unit {number}"
         for member in _list(unit, here, 'a list of one or more nodes or sites, such as ["a1", "b1"]'):
-            members |= _known(member, here, named)
+            if not (nodes := _known(member, here, named).nodes):
+                raise InputError(
+                    f"{here}: the site {member} has no nodes, and only a term over @site takes its routers"
+                )
+            members |= nodes
         units.append(members)
     return tuple(dict.fromkeys(units))
 
@@ -165,7 +219,7 @@ def _name(value: Any, place: str) -> str:
     return value
 
 
-def _known(value: Any, place: str, named: dict[str, int]) -> int:
+def _known(value: Any, place: str, named: dict[str, End]) -> End:
     if _name(value, place) not in named:
         raise InputError(f"{place}: {value!r} is not in [sites]: expected one of {', '.join(named)}")
     return named[value]

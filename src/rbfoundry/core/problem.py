@@ -6,12 +6,14 @@ from functools import lru_cache
 from hashlib import sha256
 from typing import NamedTuple, NewType
 
-from rbfoundry.core.adversary import Adversary, Faults, parse_adversary, warnings_of
+from rbfoundry.core.adversary import Adversary, Faults, parse_adversary
+from rbfoundry.core.caveats import assumption_of, warnings_of
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.network import Network
 from rbfoundry.core.network_file import parse_network
 from rbfoundry.core.shapes import canonical_order
+from rbfoundry.core.terms import parse_models
 
 FamilyId = NewType("FamilyId", str)
 """Names problems whose protocols may serve each other: all the sizes of some models, or all the tariffs."""
@@ -135,6 +137,11 @@ class Problem:
         network, adversary = _read(self.network_text, self.faults, parse_network(self.network_text).nodes)
         return warnings_of(adversary, network)
 
+    @property
+    def assumption(self) -> str:
+        """Which links of its network are assumed to stay up, in one sentence."""
+        return assumption_of(Adversary(self.n, parse_models(parse_network(self.network_text), self.faults)))
+
     def is_quorum(self, members: int) -> bool:
         """Whether these ranks include every node outside some placement's faulty ones."""
         return any(model.is_quorum(members) for model in self.models)
@@ -172,7 +179,7 @@ class Problem:
 
     @property
     def proof_identity(self) -> Identity:
-        """Leaves the links out. Problems with one such digest have the same proofs, whatever the tariff."""
+        """Leaves out prices, delays and missing links. Problems with one such digest have the same proofs."""
         return _identity(self, False)
 
     def _read(self) -> tuple[Network, Adversary]:

@@ -1,6 +1,7 @@
 """Replays a trace against the literal semantics. Knows nothing of how the trace was found."""
 
 from rbfoundry.core.adversary import Adversary, Faults
+from rbfoundry.core.pairs import Pair, pairs_of, partners
 from rbfoundry.core.properties import violations
 from rbfoundry.core.protocol import Protocol, mask, ranks
 from rbfoundry.core.step import Node, Program
@@ -9,15 +10,23 @@ from rbfoundry.core.trace import Receive, Send, Step, Trace, TraceError
 VALUES = (0, 1)
 
 
-def is_uniform(model: Faults, liars: tuple[int, ...], crashers: tuple[int, ...]) -> bool:
+def is_uniform(
+    model: Faults, liars: tuple[int, ...], crashers: tuple[int, ...], cut: tuple[Pair, ...] = ()
+) -> bool:
     """Whether deliveries by these crashers count. Raises TraceError unless the model has this placement."""
+    if not all(0 <= rank < model.n for pair in cut for rank in pair):
+        raise TraceError(f"the cut pairs are {list(cut)}: expected ranks below {model.n}")
     if not isinstance(model, Adversary):
         if len(liars) > model.liars or len(crashers) > model.crashes:
             raise TraceError(f"{len(liars)} liars and {len(crashers)} crashers are outside {model.fault}")
+        if cut:
+            raise TraceError(f"the trace cuts links, which {model.fault} does not allow")
         return model.uniform
-    if (placement := model.placement(mask(liars), mask(crashers))) is None:
+    if (placement := model.placement(mask(liars), mask(crashers), pairs_of(cut))) is None:
+        severed = f", with the cut pairs {list(cut)}," if cut else ""
         raise TraceError(
-            f"the liars {list(liars)} and the crashers {list(crashers)} are not a placement of {model.fault}"
+            f"the liars {list(liars)} and the crashers {list(crashers)}{severed} are not a placement of "
+            f"{model.fault}"
         )
     return placement.uniform
 
@@ -26,14 +35,20 @@ class Run:
     """The state of a whole group. `nodes` holds every node that is not a liar."""
 
     def __init__(
-        self, protocol: Protocol, model: Faults, liars: tuple[int, ...], crashers: tuple[int, ...]
+        self,
+        protocol: Protocol,
+        model: Faults,
+        liars: tuple[int, ...],
+        crashers: tuple[int, ...],
+        cut: tuple[Pair, ...] = (),
     ) -> None:
         faulty = liars + crashers
         if protocol.n != model.n:
             raise TraceError(f"the protocol is for n = {protocol.n}, but the model has n = {model.n}")
         if len(set(faulty)) < len(faulty) or not all(0 <= rank < model.n for rank in faulty):
             raise TraceError(f"the faulty nodes are {list(faulty)}: expected distinct ranks below {model.n}")
-        self.uniform = is_uniform(model, liars, crashers)
+        self.uniform = is_uniform(model, liars, crashers, cut)
+        self.cut = pairs_of(cut)
         self.model = model
         self.crashers = frozenset(crashers)
         self.correct = protocol.everyone & ~mask(faulty)
@@ -75,7 +90,7 @@ class Run:
             if any(node.has_step(value) for value in VALUES):
                 return False
             for message, receivers in node.sent.items():
-                for receiver in ranks(receivers & self.correct):
+                for receiver in ranks(receivers & self.correct & ~partners(self.cut, rank)):
                     if not self.nodes[receiver].received.get(message, 0) >> rank & 1:
                         return False
         return True
@@ -94,7 +109,7 @@ class Run:
 
 def replay(protocol: Protocol, model: Faults, trace: Trace) -> tuple[str, ...]:
     """The properties that the last state violates. Raises TraceError at a step that is not allowed."""
-    run = Run(protocol, model, trace.liars, trace.crashers)
+    run = Run(protocol, model, trace.liars, trace.crashers, trace.cut)
     for number, step in enumerate(trace.steps, 1):
         try:
             run.take(step)

@@ -3,7 +3,8 @@
 A vertex is a *part*: nodes of which any two can swap places with no change to anything.
 """
 
-from collections.abc import Callable, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Mapping, Sequence
 from functools import lru_cache
 from hashlib import sha256
 from typing import Any
@@ -11,6 +12,7 @@ from typing import Any
 from rbfoundry.core.adversary import Adversary
 from rbfoundry.core.labelling import Colours, canonical_labels, numbered
 from rbfoundry.core.network import MAX_NETWORK_NODES, Link
+from rbfoundry.core.pairs import Pairs, ends, listed, moved, swapped
 from rbfoundry.core.protocol import ORIGIN, mask, ranks, split
 
 Links = Sequence[Sequence[Link | None]]
@@ -24,18 +26,19 @@ _CRASHERS, _UNIFORM = MAX_NETWORK_NODES, 2 * MAX_NETWORK_NODES  # places in a pl
 @lru_cache(maxsize=32)
 def twins(adversary: Adversary) -> tuple[int, ...]:
     """The sets of nodes within which any two can swap places and leave the same placements."""
-    numbers = {
-        liars | crashers << _CRASHERS | uniform << _UNIFORM
-        for liars, crashers, uniform in adversary.placements
-    }
+    by_cut: dict[Pairs, set[int]] = defaultdict(set)
+    for liars, crashers, uniform, cut in adversary.placements:
+        by_cut[cut].add(liars | crashers << _CRASHERS | uniform << _UNIFORM)
 
     def can_swap(low: int, high: int) -> bool:
         gap, at_low = high - low, (1 | 1 << _CRASHERS) << low
-        return all(
-            number ^ differing ^ differing << gap in numbers
-            for number in numbers
-            if (differing := (number ^ number >> gap) & at_low)
-        )
+        for cut, numbers in by_cut.items():
+            images = by_cut.get(swapped(cut, low, high), set())
+            for number in numbers:
+                differing = (number ^ number >> gap) & at_low
+                if number ^ differing ^ differing << gap not in images:
+                    return False
+        return True
 
     return _classes(adversary.n, can_swap)
 
@@ -44,40 +47,46 @@ class PlacementShape:
     """`parts` divides the nodes, and each part lies within one set of `twins`."""
 
     def __init__(self, adversary: Adversary, parts: Sequence[int]) -> None:
-        self._placements, self._parts = adversary.placements, parts
+        self._placements, self._parts, self._cuts = adversary.placements, parts, (0, *adversary.cuts)
+        cut_ends = {cut: ends(cut) for cut in self._cuts}
+        hit = [(liars, crashers, cut_ends[cut]) for liars, crashers, _, cut in self._placements]
         self._holding = [
-            [index for index, placement in enumerate(self._placements) if placement[kind] & part & -part]
+            [index for index, nodes in enumerate(hit) if nodes[kind] & part & -part]
             for part in parts
-            for kind in (0, 1)  # where the part's first node lies, and where it crashes
+            for kind in range(3)  # where the part's first node lies, crashes, and is an end of a cut pair
         ]
 
     def signatures(self, colours: Colours) -> list[tuple[tuple[int, ...], ...]]:
-        """For each part, the placements in which its first node is faulty, by the colours that they hold."""
+        """For each part, the placements that hit its first node, by the colours that they hold."""
         weights = [0] * MAX_NETWORK_NODES
         for part, colour in zip(self._parts, colours, strict=False):
             for rank in ranks(part):
                 weights[rank] = 1 << _COUNT_BITS * colour
-        shades = numbered(self._weighed(weights, _COUNT_BITS * MAX_NETWORK_NODES))
+        looks = [
+            tuple(sorted(weights[one] + weights[other] for one, other in listed(cut))) for cut in self._cuts
+        ]
+        cuts = dict(zip(self._cuts, numbered(looks), strict=True))
+        shades = numbered(self._weighed(weights, _COUNT_BITS * MAX_NETWORK_NODES, cuts))
         seen = [tuple(sorted(map(shades.__getitem__, indexes))) for indexes in self._holding]
-        return list(zip(seen[::2], seen[1::2], strict=True))
+        return list(zip(seen[::3], seen[1::3], seen[2::3], strict=True))
 
     def digest(self, order: Sequence[int]) -> str:
         """Of the placements, after the node `order[i]` has become rank `i`."""
-        weights = [0] * MAX_NETWORK_NODES
-        for new, old in enumerate(order):
-            weights[old] = 1 << new
-        return sha256(repr(sorted(self._weighed(weights, MAX_NETWORK_NODES))).encode()).hexdigest()
+        new_ranks = {old: new for new, old in enumerate(order)}
+        weights = [1 << new_ranks[old] if old in new_ranks else 0 for old in range(MAX_NETWORK_NODES)]
+        cuts = {cut: moved(cut, new_ranks) for cut in self._cuts}
+        return sha256(repr(sorted(self._weighed(weights, MAX_NETWORK_NODES, cuts))).encode()).hexdigest()
 
-    def _weighed(self, weights: Sequence[int], bits: int) -> list[int]:
-        """For each placement, one number that holds its liars' weight, its crashers' and its flag."""
+    def _weighed(self, weights: Sequence[int], bits: int, cuts: Mapping[Pairs, int]) -> list[int]:
+        """For each placement, one number of its liars' weight, its crashers', its flag and its cut."""
         low, high = [0], [0]
         for table, some in ((low, weights[:8]), (high, weights[8:])):
             for weight in some:
                 table += [total + weight for total in table]
         return [
-            (uniform << bits | low[crashers & 255] + high[crashers >> 8]) << bits
+            ((cuts[cut] << 1 | uniform) << bits | low[crashers & 255] + high[crashers >> 8]) << bits
             | low[liars & 255] + high[liars >> 8]
-            for liars, crashers, uniform in self._placements
+            for liars, crashers, uniform, cut in self._placements
         ]
 
 

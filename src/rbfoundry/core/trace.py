@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 from rbfoundry.core.errors import InputError
+from rbfoundry.core.pairs import Pair
 
 
 class TraceError(InputError):
@@ -34,13 +35,17 @@ Step = Receive | Send | Deliver
 
 @dataclass(frozen=True, slots=True)
 class Trace:
+    """`cut` has the pairs of correct nodes between which no message need arrive."""
+
     liars: tuple[int, ...]
     crashers: tuple[int, ...]
     steps: tuple[Step, ...]
+    cut: tuple[Pair, ...] = ()
 
     def to_json(self) -> dict[str, Any]:
         steps = [_step_to_json(step) for step in self.steps]
-        return {"liars": list(self.liars), "crashers": list(self.crashers), "steps": steps}
+        cut = {"cut": [list(pair) for pair in self.cut]} if self.cut else {}
+        return {"liars": list(self.liars), "crashers": list(self.crashers), **cut, "steps": steps}
 
     @classmethod
     def from_json(cls, data: Any) -> "Trace":
@@ -49,7 +54,14 @@ class Trace:
             _numbers(data, "liars", "the trace"),
             _numbers(data, "crashers", "the trace"),
             tuple(_step_from_json(step, f"step {number}") for number, step in enumerate(steps, 1)),
+            tuple(map(_pair, _field(data, "cut", list, "the trace"))) if "cut" in data else (),
         )
+
+
+def _pair(data: Any) -> Pair:
+    if type(data) is not list or [type(rank) for rank in data] != [int, int]:
+        raise TraceError('the trace: expected "cut" to be a list of pairs of ranks')
+    return data[0], data[1]
 
 
 def _step_to_json(step: Step) -> dict[str, Any]:

@@ -38,7 +38,7 @@ def review(protocol: Protocol, model: Faults) -> dict[str, list[str]]:
 def review_plan(adversary: Adversary) -> dict[str, list[str]]:
     """The same for a plan on a network."""
     crashing = [placement for placement in adversary.placements if placement.crashers]
-    counted = [adversary.placement(liars, crashers) for liars, crashers, _ in crashing]
+    counted = [adversary.placement(liars, crashers, cut) for liars, crashers, _, cut in crashing]
     extent = (
         f"For one broadcast from the plan's origin, in each of the {len(adversary.placements):,} placements "
         f"of {adversary.fault} and in whatever order messages arrive:"

@@ -89,7 +89,11 @@ def scenes(protocol: Protocol, trace: Trace, who: Who = node_list) -> list[Scene
 
 def ending(model: Faults, trace: Trace, violation: str, who: Who = node_list) -> str:
     correct = set(range(model.n)) - set(trace.liars) - set(trace.crashers)
-    counts = correct | set(trace.crashers) if is_uniform(model, trace.liars, trace.crashers) else correct
+    counts = (
+        correct | set(trace.crashers)
+        if is_uniform(model, trace.liars, trace.crashers, trace.cut)
+        else correct
+    )
     deliveries = [step for step in trace.steps if isinstance(step, Deliver) and step.node in counts]
     got = [[step.node for step in deliveries if step.value == value] for value in (0, 1)]
     if violation == "integrity":

@@ -253,6 +253,9 @@ def _translate(trace: Trace, nodes: Mapping[int, int], types: Mapping[str, str])
         liars, crashers = (
             tuple(sorted(nodes[rank] for rank in some)) for some in (trace.liars, trace.crashers)
         )
+        cut = sorted(
+            (min(nodes[one], nodes[other]), max(nodes[one], nodes[other])) for one, other in trace.cut
+        )
     except KeyError as error:
         raise TraceError(f"the trace names {error}, which this protocol does not have") from None
-    return Trace(liars, crashers, tuple(steps))
+    return Trace(liars, crashers, tuple(steps), tuple(cut))

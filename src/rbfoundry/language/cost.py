@@ -1,12 +1,12 @@
 """What a protocol costs: its messages and steps, and whether liars can make it send without limit.
 
-`steps` is the worst case over placements of silent nodes. Many placements run at once, each in its own
-bit (a lane) of a Python integer.
+`steps` is the worst case over placements of silent nodes and cut pairs, which carry nothing. Many placements
+run at once, each in its own bit (a lane) of a Python integer.
 """
 
 import itertools
 from array import array
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from functools import lru_cache
 from math import comb
 from typing import NamedTuple
@@ -14,7 +14,8 @@ from typing import NamedTuple
 from rbfoundry.core.adversary import Adversary, Faults
 from rbfoundry.core.deadline import NEVER, Deadline
 from rbfoundry.core.errors import InputError
-from rbfoundry.core.protocol import ORIGIN, Action, Protocol, Rule, Test, ranks
+from rbfoundry.core.pairs import Pair, Pairs, listed
+from rbfoundry.core.protocol import ORIGIN, Action, Protocol, Rule, Test, ranks, split
 
 MAX_PLACEMENTS = 1_000_000
 MAX_FLOOD_TRIES = 100_000
@@ -27,16 +28,25 @@ class Cost(NamedTuple):
     steps: int | None
 
 
+class Lanes(NamedTuple):
+    """One run: all its lanes, those in which each rank is not silent, and those in which each pair is cut.
+
+    `cut` has a pair in both orders, and only if some lane cuts it.
+    """
+
+    every: int
+    alive: list[int]
+    cut: Mapping[Pair, int] = {}
+
+
 def cost(protocol: Protocol, model: Faults, deadline: Deadline = NEVER) -> Cost:
     """Raises InputError if there are more than MAX_PLACEMENTS different placements to try, or TimeUpError."""
     slowest: int | None = 0
     sent: dict[tuple[int, int], int] = {}
-    for index, (every_lane, alive) in enumerate(silent_lanes(protocol, model)):
+    for index, run in enumerate(silent_lanes(protocol, model)):
         steps = None
-        for number, delivered in enumerate(
-            _rounds(protocol, every_lane, alive, {} if index else sent, deadline)
-        ):
-            if steps is None and delivered == alive:
+        for number, delivered in enumerate(_rounds(protocol, run, {} if index else sent, deadline)):
+            if steps is None and delivered == run.alive:
                 steps = number
         slowest = None if slowest is None or steps is None else max(slowest, steps)
     return Cost(_count(sent), slowest)
@@ -50,7 +60,7 @@ def messages_of(protocol: Protocol) -> int:
 def sends_of(protocol: Protocol) -> dict[tuple[int, int], int]:
     """The receivers of each sender and type, in the run without faults."""
     sent: dict[tuple[int, int], int] = {}
-    for _ in _rounds(protocol, 1, [1] * protocol.n, sent, NEVER):
+    for _ in _rounds(protocol, Lanes(1, [1] * protocol.n), sent, NEVER):
         pass
     return sent
 
@@ -126,25 +136,36 @@ def _can_satisfy(tests: tuple[Test, ...], free: int, liars: int, tries: Iterator
     return False
 
 
-Runs = list[tuple[int, list[int]]]
-"""For each run: the set of all its lanes, and a set of them for each rank."""
-
-
-def silent_lanes(protocol: Protocol, model: Faults) -> Runs:
-    """The lanes in which each rank is not silent. The first lane of the first run has no silent node."""
+def silent_lanes(protocol: Protocol, model: Faults) -> list[Lanes]:
+    """The first lane of the first run has no fault."""
     return _listed_lanes(model) if isinstance(model, Adversary) else _lanes(protocol.classes(), model.f)
 
 
 @lru_cache(maxsize=32)
-def _listed_lanes(adversary: Adversary) -> Runs:
+def _listed_lanes(adversary: Adversary) -> list[Lanes]:
     """Every placement with a correct origin, since nodes that the rules treat alike may fail differently."""
-    everyone = (1 << adversary.n) - 1
-    alive = {everyone & ~placement.faulty for placement in adversary.placements}
-    return _as_lanes(sorted((nodes for nodes in alive if nodes & ORIGIN), reverse=True), adversary.n)
+    honest = sorted({(each.faulty, each.cut) for each in adversary.placements if not each.faulty & ORIGIN})
+    alive = _as_lanes([(1 << adversary.n) - 1 & ~faulty for faulty, _ in honest], adversary.n)
+    return [
+        Lanes(*run, _cut_lanes([cut for _, cut in honest[index * LANES :][:LANES]]))
+        for index, run in enumerate(alive)
+    ]
+
+
+def _cut_lanes(cuts: Sequence[Pairs]) -> dict[Pair, int]:
+    by_cut: dict[Pairs, int] = {}
+    for lane, cut in enumerate(cuts):
+        if cut:
+            by_cut[cut] = by_cut.get(cut, 0) | 1 << lane
+    by_pair: dict[Pair, int] = {}
+    for cut, lanes in by_cut.items():
+        for one, other in listed(cut):
+            by_pair[one, other] = by_pair[other, one] = by_pair.get((one, other), 0) | lanes
+    return by_pair
 
 
 @lru_cache(maxsize=256)
-def _lanes(classes: tuple[int, ...], f: int) -> Runs:
+def _lanes(classes: tuple[int, ...], f: int) -> list[Lanes]:
     n = sum(part.bit_count() for part in classes)
     if len(classes) == n and may_pass_the_limit(n, f):
         raise _too_many(n, f)
@@ -157,11 +178,11 @@ def _lanes(classes: tuple[int, ...], f: int) -> Runs:
                 placements.append(placement | silent)
         if len(placements) > MAX_PLACEMENTS:
             raise _too_many(n, f)
-    return [(every, [every & ~lanes for lanes in silent]) for every, silent in _as_lanes(placements, n)]
+    return [Lanes(every, [every & ~lanes for lanes in silent]) for every, silent in _as_lanes(placements, n)]
 
 
-def _as_lanes(sets: Sequence[int], n: int) -> Runs:
-    """One lane for each set, and for each rank the lanes of the sets that hold it."""
+def _as_lanes(sets: Sequence[int], n: int) -> list[tuple[int, list[int]]]:
+    """One lane for each set. Each run has all its lanes, and for each rank those whose set holds it."""
     runs = []
     for start in range(0, len(sets), LANES):
         some = sets[start : start + LANES]
@@ -179,8 +200,7 @@ def _too_many(n: int, f: int) -> InputError:
 
 def _rounds(
     protocol: Protocol,
-    every_lane: int,
-    alive: list[int],
+    run: Lanes,
     sent: dict[tuple[int, int], int],
     deadline: Deadline,
 ) -> Iterator[list[int]]:
@@ -188,7 +208,10 @@ def _rounds(
 
     `sent` gets the receivers of each sender and type in the first lane.
     """
-    n, classes = protocol.n, protocol.classes()
+    n, (every_lane, alive, cut) = protocol.n, run
+    classes = protocol.classes()
+    if cut:  # An end of a cut pair may hear less than the rest of its class.
+        classes = split(protocol.everyone, {*classes, *(1 << end for end, _ in cut)})
     # Interchangeable nodes get the same messages, so each class has one inbox: [type][sender] -> lanes.
     inboxes = [[[0] * n for _ in protocol.types] for _ in classes]
     members = [ranks(part) for part in classes]
@@ -225,7 +248,7 @@ def _rounds(
                     changed[rule.type] |= part
                     inbox = inboxes[receiver][rule.type]
                     for rank in members[index]:
-                        inbox[rank] |= lanes & alive[rank]
+                        inbox[rank] |= lanes & alive[rank] & ~cut.get((rank, members[receiver][0]), 0)
         yield delivered
         if not any(changed):
             return

@@ -99,7 +99,7 @@ class Obstacles:
     @cached_property
     def divide(self) -> Divide | None:
         n, unheard = self.n, subsets(self.honest, self.n)
-        for liars, crashers, _ in self._uniform:
+        for liars, crashers, _, _ in self._uniform:
             correct = self.everyone & ~liars & ~crashers
             if has(unheard, correct) and (
                 slow := self.honest & holding_all(correct, n) & ~holding_all(crashers, n)

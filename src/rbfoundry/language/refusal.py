@@ -179,7 +179,7 @@ def _milder_faults(origins: Sequence[Problem]) -> Iterator[str]:
 def _one_step_milder(model: FaultModel) -> Iterator[FaultModel]:
     if model.uniform:
         yield model._replace(uniform=False)
-    for index, term in enumerate(model.terms):
+    for index, term in enumerate(each.on_nodes for each in model.terms):
         singles = tuple(1 << rank for rank in ranks(term.nodes))
         is_grouped = any(unit.bit_count() > 1 for unit in term.units)
         changes = [[term._replace(kind=Kind.OUTAGE)]] * (term.kind is Kind.CRASH and is_grouped)

@@ -12,7 +12,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.core.network import Link, Network
 from rbfoundry.core.protocol import Action, Protocol, ranks
 from rbfoundry.core.step import LocalRule, Program
-from rbfoundry.language.cost import at_least, sends_of, silent_lanes
+from rbfoundry.language.cost import Lanes, at_least, sends_of, silent_lanes
 
 _MOST_NAMED = 5  # missing links in one message
 
@@ -94,10 +94,8 @@ def charges(
     """All three are over the plan's ranks. Raises MissingLinkError or TimeUpError."""
     quick, programs = undelayed(protocol, network), [Program(protocol, rank) for rank in range(protocol.n)]
     slowest = 0
-    for every_lane, alive in silent_lanes(protocol, adversary):
-        if (
-            delay := _TimedRun(programs, _present(network), every_lane, alive).last_delivery(deadline)
-        ) is None:
+    for run in silent_lanes(protocol, adversary):
+        if (delay := _TimedRun(programs, _present(network), run).last_delivery(deadline)) is None:
             return quick
         slowest = max(slowest, delay)
     return quick._replace(delay=slowest)
@@ -108,14 +106,13 @@ def _present(network: Network) -> list[dict[int, Link]]:
 
 
 class _TimedRun:
-    """One broadcast in which each message takes its link's delay. A node acts in its lanes of `alive`."""
+    """One broadcast in which each message takes its link's delay. A cut pair carries nothing."""
 
-    def __init__(
-        self, programs: list[Program], links: list[dict[int, Link]], every_lane: int, alive: list[int]
-    ) -> None:
+    def __init__(self, programs: list[Program], links: list[dict[int, Link]], run: Lanes) -> None:
         n, types = len(programs), programs[0].types
-        self._programs, self._links, self._every_lane, self._alive = programs, links, every_lane, alive
-        self._waiting = list(alive)  # by rank: the lanes in which it has yet to deliver
+        self._programs, self._links = programs, links
+        self._every_lane, self._alive, self._cut = run
+        self._waiting = list(run.alive)  # by rank: the lanes in which it has yet to deliver
         self._sent = [[[0] * n for _ in range(types)] for _ in range(n)]  # [receiver][type][sender] -> lanes
         self._heard = [[[0] * n for _ in range(types)] for _ in range(n)]
         self._arrivals: list[tuple[int, int, int]] = []  # a heap of time, receiver and type
@@ -144,7 +141,7 @@ class _TimedRun:
             if action is Action.DELIVER:
                 self._waiting[rank] &= ~lanes
             for receiver in ranks(targets) if lanes else ():
-                if fresh := lanes & ~self._sent[receiver][kind][rank]:
+                if fresh := lanes & ~self._sent[receiver][kind][rank] & ~self._cut.get((rank, receiver), 0):
                     self._sent[receiver][kind][rank] |= fresh
                     arrival = now + self._links[rank][receiver].delay, receiver, kind
                     if arrival not in self._in_flight:

@@ -30,7 +30,10 @@ typedef struct {
     Nodes liars, crashers;
 } Placement;
 typedef struct {
-    uint64_t crashing[MAX_NODES], lying[MAX_NODES], uniform;
+    uint16_t partners[16];
+} Cut; /* for each node of a network, the correct nodes whose messages to it need not arrive */
+typedef struct {
+    uint64_t crashing[MAX_NODES], lying[MAX_NODES], uniform, cut[256];
 } Weights; /* the factors of a placement's checksum */
 typedef struct {
     uint64_t states, checksum;
@@ -101,6 +104,7 @@ typedef struct {
 typedef struct {
     int goal, firings, channels;
     Placement faulty;
+    Cut cut;
     Nodes counted; /* whose deliveries count */
     Nodes locked_to[2][MAX_TYPES], blocked[MAX_TYPES];
     Help channel[MAX_CHANNELS];
@@ -108,10 +112,11 @@ typedef struct {
 } Attack;
 
 /* `code` holds each rule as: at, action, type, to, next, number of tests, then type, count, senders of each.
-   The first `uniform_count` placements are uniform. The placements and the weights must outlive the space. */
-Space *space_new(int n, int types, int most_liars, int most_faulty, int stage, const uint32_t *code,
-                 int rules, const Placement *placements, uint32_t placement_count, uint32_t uniform_count,
-                 const Weights *weights);
+   The first `uniform_count` placements are uniform. They, their cuts if any, and the weights must outlive it.
+ */
+Space *space_new(int n, int types, int most_liars, int most_unsure, int stage, const uint32_t *code,
+                 int rules, const Placement *placements, const Cut *cuts, uint32_t placement_count,
+                 uint32_t uniform_count, const Weights *weights);
 size_t space_width(const Space *space);
 void space_set_order(Space *space, int branch, int order);
 int64_t space_estimate(const Space *space, int branch, uint32_t beam, uint64_t enough, double deadline);

@@ -7,25 +7,24 @@ static bool still_violates(const Space *space, const Choices *choices) {
 }
 
 /* Leaves each correct node only the faulty messages on one channel that the violation needs. */
-static void take_help_away(const Space *space, Choices *choices, int type, Nodes faulty) {
+static void take_help_away(const Space *space, Choices *choices, int type, Nodes senders) {
     EACH (node, choices->correct) {
         Nodes *help = &choices->given.senders[type][node];
         Nodes enough = *help;
-        *help &= ~faulty;
+        *help &= ~(senders & unsure_at(choices, node));
         while (*help != enough && !still_violates(space, choices))
             *help |= first_of(enough & ~*help);
     }
 }
 
 static void add_help(const Space *space, Choices *choices, Attack *attack, int type, Nodes senders) {
-    Nodes faulty = senders & ~choices->correct;
-    if (attack->goal == FINAL) take_help_away(space, choices, type, faulty);
+    if (attack->goal == FINAL) take_help_away(space, choices, type, senders);
     INVARIANT(attack->channels < MAX_CHANNELS);
     Help *help = &attack->channel[attack->channels++];
-    help->type = type;
-    help->senders = senders;
+    *help = (Help){.type = type, .senders = senders};
     EACH (node, space->everyone)
-        help->help[node] = (uint8_t)size_of(choices->given.senders[type][node] & faulty);
+        help->help[node] =
+            (uint8_t)size_of(choices->given.senders[type][node] & senders & unsure_at(choices, node));
 }
 
 /* Returns false if the state shows no violation. */
@@ -36,13 +35,14 @@ bool space_attack(const Space *space, const uint8_t *packed, Attack *attack) {
     attack->goal = expand(space, state, &choices, NULL);
     if (attack->goal == NOTHING) return false;
     attack->faulty = choices.faulty;
+    attack->cut = choices.cut;
     attack->counted = choices.counted;
-    attack->firings = 0;
-    attack->channels = 0;
+    attack->firings = attack->channels = 0;
+    Nodes unsure = space->everyone & (~choices.correct | choices.severed);
     for (int type = 0; type < space->types; type++)
-        EACH (sender, space->everyone & ~choices.correct) {
+        EACH (sender, unsure) {
             const Channel *channel = &space->type[type].channel[sender];
-            bool first = only(sender) == first_of(channel->senders & ~choices.correct);
+            bool first = only(sender) == first_of(channel->senders & unsure);
             if (first && channel->largest_count) add_help(space, &choices, attack, type, channel->senders);
         }
     Spread run[2];

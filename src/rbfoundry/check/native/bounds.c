@@ -13,23 +13,24 @@ typedef struct {
     Spread forged, least, most;
 } Outlook;
 
+/* The sender that a plane of faulty messages stands for at a node. */
+static Nodes sender_of(const Choices *choices, uint32_t plane, uint32_t node) {
+    return first_of(unsure_at(choices, node) & ~first_few(unsure_at(choices, node), (int)plane));
+}
+
 static void read_help(const Space *space, const uint8_t *state, Choices *choices, int index) {
     const Type *type = &space->type[index];
     Nodes *given = choices->given.senders[index];
     Nodes *allowed = choices->allowed.senders[index];
     fill_row(space, allowed, ALL_NODES);
     fill_row(space, given, choices->consistency ? ALL_NODES : choices->correct);
-    EACH (crasher, choices->faulty.crashers)
-        given[crasher] = ALL_NODES;
-    uint32_t plane = 0;
-    EACH (sender, space->everyone & ~choices->correct) {
-        if (plane < type->given.planes)
-            EACH (node, plane_of(state, type->given, plane))
-                given[node] |= only(sender);
-        if (plane < type->withheld.planes)
-            EACH (node, plane_of(state, type->withheld, plane))
-                allowed[node] &= ~only(sender);
-        plane++;
+    EACH (node, choices->faulty.crashers | choices->severed)
+        given[node] = has(choices->helped, node) ? ALL_NODES : ~unsure_at(choices, node);
+    for (uint32_t plane = 0; plane < type->withheld.planes; plane++) {
+        EACH (node, plane < type->given.planes ? plane_of(state, type->given, plane) : 0)
+            given[node] |= sender_of(choices, plane, node);
+        EACH (node, plane_of(state, type->withheld, plane))
+            allowed[node] &= ~sender_of(choices, plane, node);
     }
 }
 

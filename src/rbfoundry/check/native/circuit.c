@@ -73,11 +73,11 @@ static bool add_term(Gate *gate, const Rule *rule, int wire) {
     return true;
 }
 
-static void list_helps(const Space *space, const Choices *choices, const Circuit *circuit, Gate *gate) {
+static void list_helps(const Space *space, Nodes unsure, const Circuit *circuit, Gate *gate) {
     gate->lies = gate->help[0] = 0;
     gate->helps = 1;
     for (int type = 0; type < space->types; type++)
-        EACH (sender, space->everyone & ~choices->correct) {
+        EACH (sender, space->everyone & unsure) {
             Extra message = 0;
             for (int index = 0; index < gate->counters; index++)
                 if (gate->counter[index].type == type && has(gate->counter[index].senders, sender))
@@ -129,7 +129,7 @@ static bool build_circuit(const Space *space, const Choices *choices, Circuit *c
         }
     EACH (node, circuit->live) {
         Gate *gate = &circuit->gate[node];
-        list_helps(space, choices, circuit, gate);
+        list_helps(space, unsure_at(choices, node), circuit, gate);
         if (has(choices->helped, node))
             circuit->helped |= gate->own;
         else if (gate->own && gate->helps)

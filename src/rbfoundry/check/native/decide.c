@@ -21,6 +21,8 @@ static Nodes peers_of(const Outlook *look, const Rule *start, uint32_t node) {
     const Space *space = look->space;
     const Choices *choices = look->choices;
     Nodes peers = has(choices->correct, node) ? choices->correct : choices->faulty.crashers;
+    EACH (end, choices->severed)
+        peers &= has(unsure_at(choices, end), node) ? unsure_at(choices, end) : ~unsure_at(choices, end);
     peers &= writing_alike(space, start, node);
     uint32_t writes = start->writes;
     uint32_t reads = 0;
@@ -86,12 +88,12 @@ static bool decide_victim(const Outlook *look, Sink *sink) {
     return false;
 }
 
-/* Emits the state in which the planes of these faulty senders are flipped at `nodes`. */
+/* Emits the state in which the planes of these faulty senders are flipped at `nodes`, which are peers. */
 static void emit_help(const Outlook *look, Sink *sink, Field field, Nodes senders, Nodes nodes) {
     uint8_t *successor = emit(look->space, sink, look->state);
     if (!successor) return;
     EACH (sender, senders) {
-        uint32_t plane = (uint32_t)size_of(~look->choices->correct & (only(sender) - 1));
+        uint32_t plane = (uint32_t)size_of(unsure_at(look->choices, rank_of(nodes)) & (only(sender) - 1));
         INVARIANT(plane < field.planes);
         flip(successor, field, plane, nodes);
     }
@@ -102,7 +104,7 @@ static bool decide_message(const Outlook *look, Sink *sink, const Rule *rule, ui
                            uint32_t sender) {
     const Type *type = &look->space->type[index];
     const Channel *channel = &type->channel[sender];
-    Nodes faulty = faulty_on_channel(look->space, look->choices, index, sender);
+    Nodes faulty = on_channel(look->space, index, sender, unsure_at(look->choices, node));
     Nodes allowed = faulty & look->choices->allowed.senders[index][node];
     Nodes possible = allowed & look->least.offered.senders[index][node];
     int last = size_of(possible) < channel->largest_count ? size_of(possible) : channel->largest_count;
@@ -121,7 +123,7 @@ static bool decide_help(const Outlook *look, Sink *sink) {
         Nodes endangered = holds(&look->least, rule, &look->choices->allowed, look->bound[index]);
         if (!endangered) continue;
         for (const Test *test = rule->test; test < rule->test + rule->tests; test++)
-            EACH (sender, test->senders & ~look->choices->correct)
+            EACH (sender, test->senders & unsure_at(look->choices, rank_of(endangered)))
                 if (decide_message(look, sink, rule, rank_of(endangered), test->type, sender)) return true;
     }
     return false;

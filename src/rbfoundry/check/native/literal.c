@@ -44,7 +44,7 @@ static bool emit_steps(const Space *space, uint8_t *state, const Choices *choice
     }
     for (int type = 0; type < space->types; type++) {
         uint32_t own = box(space, node, type, value);
-        owed |= emit_receipts(space, state, node, type, value, choices->correct, 0, sink);
+        owed |= emit_receipts(space, state, node, type, value, ~unsure_at(choices, node), 0, sink);
         Nodes empty_lock = only(node) & ~plane_of(state, space->type[type].lock, 0) &
                            ~plane_of(state, space->type[type].lock, 1);
         EACH (receiver, may_send[type] & ~plane_of(state, space->sent, own)) {
@@ -69,9 +69,9 @@ static int outline(const Space *space, const uint8_t *state, Choices *choices, i
         choices->lock[0][type] = ~choices->lock[1][type];
         EACH (node, space->everyone) {
             Nodes received = plane_of(state, space->received, box(space, node, type, watched));
-            Nodes taken = choices->correct;
-            EACH (sender, received & ~choices->correct)
-                taken |= first_of(faulty_on_channel(space, choices, type, sender) & ~taken);
+            Nodes taken = ~unsure_at(choices, node);
+            EACH (sender, received & ~taken)
+                taken |= first_of(on_channel(space, type, sender, unsure_at(choices, node)) & ~taken);
             choices->given.senders[type][node] = taken;
         }
     }
@@ -80,11 +80,11 @@ static int outline(const Space *space, const uint8_t *state, Choices *choices, i
 
 static int expand_literal(const Space *space, uint8_t *state, Choices *choices, Sink *sink) {
     Nodes liars = choices->faulty.liars;
-    Nodes faulty = liars | choices->faulty.crashers;
     EACH (node, space->everyone & ~liars) /* first, so that a depth-first search tries them last */
         for (int type = 0; type < space->types; type++)
             EACH (value, BOTH)
-                emit_receipts(space, state, node, type, value, faulty, liars, sink);
+                emit_receipts(space, state, node, type, value, space->everyone & unsure_at(choices, node),
+                              liars, sink);
     bool final = true;
     EACH (node, space->everyone & ~liars)
         EACH (value, BOTH)

@@ -118,6 +118,9 @@ int store_expand(Store *store, uint64_t *next, uint64_t end, Sink *sink) {
             product *= space->weights->crashing[node];
         EACH (node, choices.faulty.liars)
             product *= space->weights->lying[node];
+        EACH (node, choices.severed)
+            EACH (other, choices.cut.partners[node])
+                product *= space->weights->cut[16 * node + other];
         add_to(&store->counters.placements, product);
     }
     return sink->status;

@@ -128,7 +128,7 @@ static void find_likenesses(const Space *space, Type *type, int index) {
     }
 }
 
-static void add_type(Space *space, int index, int liars, int faulty, uint32_t *used) {
+static void add_type(Space *space, int index, int liars, int unsure, uint32_t *used) {
     Nodes alike[MAX_NODES];
     Nodes readers = 0;
     Nodes relayers = 0;
@@ -152,7 +152,7 @@ static void add_type(Space *space, int index, int liars, int faulty, uint32_t *u
         shared |= type->channel[node].shared;
     }
     find_likenesses(space, type, index);
-    uint32_t faults = space->stage == LITERAL || !readers ? 0 : (uint32_t)faulty;
+    uint32_t faults = space->stage == LITERAL || !readers ? 0 : (uint32_t)unsure;
     type->lock = new_field(used, space->stage == LITERAL ? space->everyone : relayers, 2);
     type->rivalry = new_field(used, space->stage == FULL && liars && type->has_lock, 2);
     type->given = new_field(used, readers, shared ? faults : 0);
@@ -173,9 +173,9 @@ static Space *allocate_space(int rules) {
     return space;
 }
 
-Space *space_new(int n, int types, int most_liars, int most_faulty, int stage, const uint32_t *code,
-                 int rules, const Placement *placements, uint32_t placement_count, uint32_t uniform_count,
-                 const Weights *weights) {
+Space *space_new(int n, int types, int most_liars, int most_unsure, int stage, const uint32_t *code,
+                 int rules, const Placement *placements, const Cut *cuts, uint32_t placement_count,
+                 uint32_t uniform_count, const Weights *weights) {
     INVARIANT(n <= MAX_NODES && types <= MAX_TYPES && rules <= MAX_RULES && placement_count > 0);
     Space *space = allocate_space(rules);
     if (!space) return NULL;
@@ -183,6 +183,7 @@ Space *space_new(int n, int types, int most_liars, int most_faulty, int stage, c
     space->types = types;
     space->stage = stage;
     space->placements = placements;
+    space->cuts = cuts;
     space->placement_count = placement_count;
     space->uniform_count = uniform_count;
     space->weights = weights;
@@ -200,7 +201,7 @@ Space *space_new(int n, int types, int most_liars, int most_faulty, int stage, c
     for (int index = 0; index < rules && stage >= FULL; index++)
         add_implications(space, &space->rule[index]);
     for (int type = 0; type < types; type++)
-        add_type(space, type, most_liars, most_faulty, &used);
+        add_type(space, type, most_liars, most_unsure, &used);
     if (stage == LITERAL) {
         space->received = new_field(&used, space->everyone, (uint32_t)(n * types * 2));
         space->sent = new_field(&used, space->everyone, (uint32_t)(n * types * 2));
@@ -236,6 +237,10 @@ static bool open_state(const Space *space, const uint8_t *packed, uint8_t *state
     uint32_t index = plane_of(state, space->placement, 0);
     if (index >= space->placement_count) return false;
     choices->faulty = space->placements[index];
+    choices->cut = space->cuts ? space->cuts[index] : (Cut){0};
+    choices->severed = 0;
+    EACH (node, space->cuts ? space->everyone : 0)
+        choices->severed |= choices->cut.partners[node];
     choices->correct = space->everyone & ~choices->faulty.liars & ~choices->faulty.crashers;
     choices->counted = choices->correct | (index < space->uniform_count ? choices->faulty.crashers : 0);
     return true;

@@ -54,7 +54,7 @@ typedef struct {
     Nodes has_lock;               /* the nodes that `send` it */
     Field lock;                   /* a plane for each value */
     Field rivalry;                /* one bit for each Rivalry */
-    Field given, withheld;        /* a plane for each faulty node, in order of rank */
+    Field given, withheld;        /* a plane for each unsure sender, in order of rank */
 } Type;
 
 typedef struct {
@@ -91,6 +91,7 @@ struct Space {
     Nodes deliver_alike[MAX_NODES]; /* for each node, those that have the same deliver rules */
     size_t width;
     const Placement *placements;
+    const Cut *cuts;
     uint32_t placement_count, uniform_count;
     const Weights *weights;
     Field placement, consistency;
@@ -100,7 +101,7 @@ struct Space {
 };
 
 /* For each type and receiver, a set of senders. Only the number of faulty messages on a channel matters, so
-   k of them are always written as the channel's first k faulty senders, whoever really sent them. The
+   k of them are always written as the channel's first k unsure senders, whoever really sent them. The
    smaller of two such numbers is then the intersection of their sets. */
 typedef struct {
     Nodes senders[MAX_TYPES][MAX_NODES];
@@ -109,7 +110,9 @@ typedef struct {
 /* What is decided about the run's last state. */
 typedef struct {
     Placement faulty;
+    Cut cut;
     Nodes correct;
+    Nodes severed;    /* the ends of the cut pairs */
     Nodes counted;    /* whose deliveries count */
     Nodes helped;     /* who takes every faulty message */
     bool consistency; /* whether the search is for two values delivered, or for a node that is left out */
@@ -149,9 +152,14 @@ static inline Nodes first_few(Nodes nodes, int count) {
     return few;
 }
 
-/* The faulty senders on the channel that `sender` uses for this type. */
-static inline Nodes faulty_on_channel(const Space *space, const Choices *choices, int type, uint32_t sender) {
-    return space->type[type].channel[sender].senders & ~choices->correct;
+/* The senders whose messages to a node count as faulty: those that are faulty, and those cut from it. */
+static inline Nodes unsure_at(const Choices *choices, uint32_t node) {
+    return ~choices->correct | (has(choices->severed, node) ? choices->cut.partners[node] : 0);
+}
+
+/* Those of the `unsure` senders that are on the channel that `sender` uses for this type. */
+static inline Nodes on_channel(const Space *space, int type, uint32_t sender, Nodes unsure) {
+    return space->type[type].channel[sender].senders & unsure;
 }
 
 static inline uint64_t word_at(const uint8_t *bytes) {

@@ -6,7 +6,7 @@ typedef struct {
     Nodes sent[MAX_TYPES];               /* who has sent each type */
     Nodes wants[MAX_TYPES];              /* where a rule that sends it holds, whatever the lock says */
     Mail offered;                        /* all that has been sent, or that a liar could send */
-    Nodes reached[MAX_TYPES][MAX_NODES]; /* for crashers: the nodes that each has sent this type to */
+    Nodes reached[MAX_TYPES][MAX_NODES]; /* for crashers and ends of cuts: whom each has sent it to */
     Nodes fired[MAX_RULES];              /* by effect */
 } Spread;
 
@@ -32,6 +32,13 @@ static inline void fill_row(const Space *space, Nodes *row, Nodes senders) {
             row[node] = senders;
 }
 
+static inline Nodes lies_among(const Space *space, const Choices *choices, int type, Nodes unsure) {
+    Nodes lies = 0;
+    EACH (liar, choices->faulty.liars)
+        lies |= first_of(on_channel(space, type, liar, unsure) & ~lies);
+    return lies;
+}
+
 static void start_spread(const Space *space, const Choices *choices, int value, Spread *spread) {
     spread->value = value;
     spread->delivers = 0;
@@ -39,12 +46,11 @@ static void start_spread(const Space *space, const Choices *choices, int value, 
     memset(spread->wants, 0, sizeof spread->wants);
     memset(spread->fired, 0, (size_t)space->rules * sizeof(Nodes));
     for (int type = 0; type < space->types; type++) {
-        Nodes lies = 0;
-        EACH (liar, choices->faulty.liars)
-            lies |= first_of(faulty_on_channel(space, choices, type, liar) & ~lies);
-        fill_row(space, spread->offered.senders[type], lies);
-        EACH (crasher, choices->faulty.crashers)
-            spread->reached[type][crasher] = 0;
+        fill_row(space, spread->offered.senders[type], lies_among(space, choices, type, ~choices->correct));
+        EACH (node, choices->severed)
+            spread->offered.senders[type][node] = lies_among(space, choices, type, unsure_at(choices, node));
+        EACH (sender, choices->faulty.crashers | choices->severed)
+            spread->reached[type][sender] = 0;
     }
 }
 
@@ -68,21 +74,22 @@ static inline Nodes holds(const Spread *spread, const Rule *rule, const Mail *he
 static inline void send_from(const Space *space, const Choices *choices, Spread *spread, const Rule *rule,
                              Nodes senders) {
     Nodes *inbox = spread->offered.senders[rule->type];
-    Nodes correct = senders & choices->correct;
+    Nodes sure = senders & choices->correct & ~choices->severed;
     if (rule->next) {
-        EACH (sender, correct)
+        EACH (sender, sure)
             EACH (receiver, rule->targets[sender])
                 inbox[receiver] |= only(sender);
-    } else if (correct) {
+    } else if (sure) {
         EACH (receiver, rule->to)
-            inbox[receiver] |= correct;
+            inbox[receiver] |= sure;
     }
-    EACH (crasher, senders & ~correct) {
-        Nodes faulty = faulty_on_channel(space, choices, rule->type, crasher);
-        Nodes *reached = &spread->reached[rule->type][crasher]; /* a sender counts once */
-        EACH (receiver, rule->targets[crasher] & ~*reached)
-            inbox[receiver] |= first_of(faulty & ~inbox[receiver]);
-        *reached |= rule->targets[crasher];
+    EACH (sender, senders & ~sure) {
+        Nodes *reached = &spread->reached[rule->type][sender]; /* a sender counts once */
+        EACH (receiver, rule->targets[sender] & ~*reached) {
+            Nodes faulty = on_channel(space, rule->type, sender, unsure_at(choices, receiver));
+            inbox[receiver] |= has(faulty, sender) ? first_of(faulty & ~inbox[receiver]) : only(sender);
+        }
+        *reached |= rule->targets[sender];
     }
     spread->sent[rule->type] |= senders;
 }

@@ -26,7 +26,7 @@ INLINE void add_suited(const Gate *gate, Counts counts, const Lanes *suits, Lane
     }
 }
 
-/* Adds to `reach` until no rule does. Nodes outside `helped` hear only the correct ones, or with `suits`,
+/* Adds to `reach` until no rule does. Nodes outside `helped` hear only their sure senders, or with `suits`,
    also the faulty messages that it allows. */
 INLINE void reach_out(const Circuit *circuit, const Choices *choices, int value, Nodes helped,
                       Lanes (*suits)[MAX_HELPS], const Lanes *barred, Reach *reach) {
@@ -37,8 +37,8 @@ INLINE void reach_out(const Circuit *circuit, const Choices *choices, int value,
             if (!has(stale, node)) continue;
             stale &= ~only(node);
             const Gate *gate = &circuit->gate[node];
-            count_mail(circuit, gate, reach->sent, has(helped, node) ? circuit->live : choices->correct,
-                       counts);
+            count_mail(circuit, gate, reach->sent,
+                       has(helped, node) ? circuit->live : ~unsure_at(choices, node), counts);
             find_holding(gate, counts, has(helped, node) ? gate->lies : 0, value, holding);
             if (suits && !has(helped, node)) add_suited(gate, counts, suits[node], holding);
             reach->delivers[node] = holding[DELIVERS];
@@ -77,8 +77,8 @@ INLINE void try_helps(const Circuit *circuit, const Choices *choices, uint32_t n
     const Gate *gate = &circuit->gate[node];
     Counts fewest, most;
     Lanes must[MAX_WIRES + 1], may[MAX_WIRES + 1], suited = {0}, starves = {0}, delivers = {0};
-    count_mail(circuit, gate, batch->least.sent, choices->correct, fewest);
-    count_mail(circuit, gate, batch->most.sent, choices->correct, most);
+    count_mail(circuit, gate, batch->least.sent, ~unsure_at(choices, node), fewest);
+    count_mail(circuit, gate, batch->most.sent, ~unsure_at(choices, node), most);
     for (const Extra *help = gate->help; help < gate->help + gate->helps; help++) {
         find_holding(gate, fewest, *help, 0, must);
         find_holding(gate, most, *help, 0, may);

@@ -87,7 +87,7 @@ def _needed(adversary: Adversary) -> list[Placement]:
     A violation speaks of two nodes, of which one is the origin if that is correct. So there must be three
     nodes that could each be made worse, or two besides a correct origin.
     """
-    uniform_at = {(liars, crashers): uniform for liars, crashers, uniform in adversary.placements}
+    uniform_at = {(liars, crashers): uniform for liars, crashers, uniform, _ in adversary.placements}
 
     def is_needed(liars: int, crashers: int, uniform: bool) -> bool:
         spare = 0 if (liars | crashers) & ORIGIN else 1

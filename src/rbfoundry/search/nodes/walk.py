@@ -98,7 +98,7 @@ def _placements(group: Group) -> Any:
     if group.layout:
         placements = [
             (group.slots_of(slots(liars)), group.slots_of(slots(crashers)), uniform)
-            for liars, crashers, uniform in group.layout.placements
+            for liars, crashers, uniform, _ in group.layout.placements
         ]
     else:
         placements = [

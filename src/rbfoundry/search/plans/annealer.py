@@ -253,7 +253,7 @@ def _network(layout: Layout, most_sends: int) -> tuple[Any, Any]:
     )
     fields = network_fields(ffi, layout, most_sends) | {
         "can_fail": ffi.from_buffer("uint8_t[]", can_fail.to_bytes((n << n) // 8 + 1, "little")),
-        "placements": ffi.new("Placement[]", placements),
+        "placements": ffi.new("Placement[]", [one[:3] for one in placements]),
         "hostile": sum(one.faulty & ORIGIN for one in placements),
         "placement_count": len(placements),
     }

@@ -52,7 +52,7 @@ class Counting:
         self._excused: dict[
             int, int
         ] = {}  # by faulty nodes, the origin among them: whose deliveries never count
-        for liars, crashers, uniform in layout.placements:
+        for liars, crashers, uniform, _ in layout.placements:
             if (nodes := liars | crashers) & ORIGIN:
                 self._excused[nodes] = self._excused.get(nodes, nodes) & (liars if uniform else nodes)
         units = {unit for model in layout.adversary.models for term in model.terms for unit in term.units}
