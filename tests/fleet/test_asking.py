@@ -51,3 +51,16 @@ def test_a_cluster_with_little_room_answers_all_in_the_end(room):
 def test_a_cluster_with_no_room_is_not_asked_for_ever():
     with pytest.raises(api.Overloaded):
         asked(Cluster(0))
+
+
+def test_a_refusal_names_every_request_that_was_saved_beside_it():
+    cluster, together = Cluster(len(QUESTIONS)), threading.Barrier(NETWORKS_AT_ONCE, timeout=60)
+
+    def refuse_the_first():
+        if together.wait() == 0:
+            raise api.Forbidden("not that one")
+
+    cluster.on_submit = refuse_the_first
+    with pytest.raises(api.Forbidden) as raised:
+        ask_all(cluster, QUESTIONS[:NETWORKS_AT_ONCE], None, lambda left, delay: None, {})
+    assert {note.split()[1] for note in raised.value.__notes__} == cluster.open.keys()

@@ -196,3 +196,114 @@ def test_an_id_may_start_with_any_of_its_characters(address, name):
 def test_a_certificate_is_made_only_for_what_can_be_a_host(tmp_path, host):
     done = CliRunner().invoke(cli, ["credentials", str(tmp_path / "set"), "--host", host])
     assert (done.exit_code, (tmp_path / "set").exists()) == (2, False)
+
+
+def from_a_proxy(status, retry_after=None):
+    return Reply(status, b"<html>Not now</html>", True, retry_after=retry_after)
+
+
+CALLS = {
+    "whoami": (),
+    "submit": (QUESTION,),
+    "request": ("r",),
+    "follow": ("r",),
+    "search": (QUESTION,),
+    "requests": (),
+    "atlas": (),
+    "cancel": ("r",),
+    "show": ("0" * 8,),
+    "submit_check": (QUESTION,),
+    "check": ("c",),
+    "checks": (),
+    "cancel_check": ("c",),
+    "cancel_task": ("t",),
+    "status": (),
+    "alarms": (),
+    "alarm": (1,),
+    "start_audit": (),
+    "audit": ("a",),
+    "cancel_audit": ("a",),
+    "withdraw": ("b", False),
+    "metrics": (),
+}
+PASSING = [
+    *map(from_a_proxy, (408, 421, 425, 429, 500, 502, 503, 504, 520)),
+    refusal(429)._replace(retry_after=1),
+]
+
+
+def test_the_table_has_every_call_that_is_repeated():
+    assert {name for name in vars(Client) if not name.startswith("_")} == {*CALLS, "ready"}
+
+
+@pytest.mark.parametrize("passing", PASSING, ids=lambda reply: str(reply.status))
+@pytest.mark.parametrize("name", CALLS)
+def test_every_call_outlasts_a_proxys_passing_refusal(network, name, passing):
+    network.answer = lambda port, call: passing if len(network.calls) < 3 else refusal(409)
+    with pytest.raises(api.Conflict):
+        list(getattr(Client("127.0.0.1:1", TOKEN), name)(*CALLS[name]))
+    assert network.calls == network.calls[:1] * 3
+
+
+def test_only_a_submit_can_find_the_cluster_full(network):
+    network.answer = lambda port, call: refusal(429) if len(network.calls) < 3 else ME
+    assert Client("127.0.0.1:1", TOKEN).whoami().name == "ada"
+
+
+@pytest.mark.parametrize("status", [403, 404])
+def test_a_proxy_that_has_lost_its_route_is_waited_for_but_a_wrong_address_is_not(network, status):
+    client = Client("127.0.0.1:1", TOKEN)
+    network.answer = lambda port, call: from_a_proxy(status) if len(network.calls) in (1, 3) else ME
+    with pytest.raises(InputError, match="does not look like rbfoundry"):
+        client.whoami()
+    assert client.whoami() == client.whoami()
+
+
+@pytest.mark.parametrize(("asked", "waited"), [(5, 5), (3600, 20)])
+def test_a_proxy_is_left_alone_for_as_long_as_it_asks_and_patience_lasts(network, asked, waited):
+    network.answer = lambda port, call: from_a_proxy(429, asked) if len(network.calls) == 1 else ME
+    assert Client("127.0.0.1:1", TOKEN, patience=20).whoami().name == "ada"
+    assert network.now == pytest.approx(waited)
+
+
+def test_a_rate_limit_is_no_objection_to_a_token(network):
+    network.answer = lambda port, call: from_a_proxy(429)
+    assert [failure.is_foreign for failure in Client("127.0.0.1:1", TOKEN).objections().values()] == [False]
+
+
+ASKED = "--n 7 --fault crash:1 --budget 12"
+ENDINGS = [from_a_proxy(429), refusal(400), refusal(401), refusal(500), Reply(200, b"[]", True)]
+
+
+def give_up(network, monkeypatch, command, first, later):
+    """The command's result, and whether it named the work that its first call submitted."""
+    network.answer = lambda port, call: first if len(network.calls) == 1 else later
+    monkeypatch.setenv("RBFOUNDRY_TOKEN", TOKEN)
+    done = CliRunner().invoke(cli, f"{command} --cluster 127.0.0.1:1")
+    name = network.calls[0].target.rpartition("/")[2]
+    return done, done.stderr.count(f"`rbfoundry cancel {name}`") == 1
+
+
+@pytest.mark.parametrize("ending", ENDINGS, ids=lambda reply: str(reply.status))
+@pytest.mark.parametrize("command", [f"search {ASKED}", "audit"])
+def test_a_command_that_gives_up_names_what_it_submitted(network, monkeypatch, command, ending):
+    monkeypatch.setattr(api, "new_id", lambda: "a")
+    audit = Reply(200, b'{"id": "a", "total": 1}', True)
+    done, is_named = give_up(
+        network, monkeypatch, command, audit if command == "audit" else request("queued"), ending
+    )
+    assert len(network.calls) > 1 and is_named
+    assert done.exit_code == (1 if ending.status in (429, 500) else 2)
+
+
+@pytest.mark.parametrize("ending", [SILENT, from_a_proxy(429), refusal(401), Reply(200, b"[]", True)])
+@pytest.mark.parametrize("command", [f"search {ASKED}", f"submit {ASKED}", "audit"])
+def test_a_submit_that_may_be_saved_is_named(network, monkeypatch, command, ending):
+    assert give_up(network, monkeypatch, command, SILENT, ending)[1]
+
+
+@pytest.mark.parametrize("status", [400, 401, 429])
+@pytest.mark.parametrize("command", [f"search {ASKED}", f"submit {ASKED}", "audit"])
+def test_a_submit_that_was_refused_is_not_called_open(network, monkeypatch, command, status):
+    done, is_named = give_up(network, monkeypatch, command, refusal(status), refusal(status))
+    assert (done.exit_code, is_named) == (2, False)

@@ -3,6 +3,7 @@
 import io
 import sys
 from contextlib import suppress
+from copy import copy
 from importlib import import_module
 from typing import NoReturn
 
@@ -68,8 +69,12 @@ _SECTIONS = {
 }
 
 
-def _fail(reason: object, code: int) -> NoReturn:
-    click.echo(f"error: {reason}", err=True)
+def _fail(error: BaseException, code: int, reason: str | None = None) -> NoReturn:
+    """Notes on the error name the work that the command leaves open."""
+    if not isinstance(error, KeyboardInterrupt):
+        click.echo(f"error: {reason or error}", err=True)
+    for note in getattr(error, "__notes__", ()):
+        click.echo(note, err=True)
     sys.exit(code)
 
 
@@ -87,7 +92,43 @@ def _load(name: str) -> click.Command:
     return command
 
 
+def _refuse_repeats(command: click.Command, words: list[str]) -> None:
+    """Left to itself, click keeps an option's last value, and the result would seem to cover them all."""
+    context = click.Context(command, resilient_parsing=True)  # The real parse reports any other mistake.
+    single = {
+        option.name: copy(option)
+        for option in command.params
+        if isinstance(option, click.Option) and not option.multiple
+    }
+    for option in single.values():
+        option.multiple = True
+    collector = click.Command(None, params=[single.get(param.name, param) for param in command.params])
+    given, rest, _ = collector.make_parser(context).parse_args(list(words))
+    find = getattr(command, "get_command", lambda _context, _name: None)
+    for line in filter(None, (words, rest)):  # A subcommand comes first, or after its group's options.
+        if subcommand := find(context, line[0]):
+            _refuse_repeats(subcommand, line[1:])
+            if line is words:
+                return
+    for name, option in single.items():
+        first, *others = given.get(name or "") or [None]
+        if others := [value for value in others if value != first]:
+            spelling = "/".join(option.opts[:1] + option.secondary_opts[:1])
+            raise InputError(
+                f"{spelling} is given more than once, as {first!r} and {others[0]!r}, but takes one value: "
+                "leave one out, or run the command once for each"
+            )
+
+
 class _Commands(click.Group):
+    def resolve_command(
+        self, ctx: click.Context, args: list[str]
+    ) -> tuple[str | None, click.Command | None, list[str]]:
+        name, command, words = super().resolve_command(ctx, args)
+        if command and not ctx.resilient_parsing:
+            _refuse_repeats(command, words)
+        return name, command, words
+
     def list_commands(self, ctx: click.Context) -> list[str]:
         return [name for section in _SECTIONS.values() for name in section]
 
@@ -107,16 +148,14 @@ class _Commands(click.Group):
         except click.UsageError:
             raise  # click adds the usage to it
         except click.ClickException as error:
-            _fail(error.format_message(), error.exit_code)
+            _fail(error, error.exit_code, error.format_message())
         except BrokenPipeError:
             raise  # click ends quietly on it
         except OSError as error:  # such as a full disk
             _give_up_unwritten_output()
             _fail(error, FAILED)
         except KeyboardInterrupt as interrupt:
-            for note in getattr(interrupt, "__notes__", ()):
-                click.echo(note, err=True)
-            sys.exit(INTERRUPTED)
+            _fail(interrupt, INTERRUPTED)
 
 
 @click.group(

@@ -1,6 +1,14 @@
 """One attempt at a call: what is sent, and what can come of it."""
 
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
+
+Error = TypeVar("Error", bound=BaseException)
+
+
+def name_open_work(error: BaseException, kind: str, name: str) -> None:
+    note = f"{kind.title()} {name} may still be open: `rbfoundry cancel {name}` ends it."
+    if note not in getattr(error, "__notes__", ()):
+        error.add_note(note)
 
 
 class Call(NamedTuple):
@@ -15,14 +23,29 @@ class Call(NamedTuple):
     wait: float = 0
     may_stop_short: bool = False
 
+    @property
+    def submits(self) -> bool:
+        return self.method == "PUT"
+
+    def named_in(self, error: Error) -> Error:
+        """The error, with a note that names the work that this call submits, if it submits any."""
+        kind, _, name = self.target.partition("?")[0].removeprefix("/api/v1/").partition("s/")
+        if self.submits and kind in ("request", "check", "audit"):
+            name_open_work(error, kind, name)
+        return error
+
 
 class Reply(NamedTuple):
-    """A proxy may end a reply by closing the connection. Then HTTP cannot tell whether it `is_whole`."""
+    """A proxy may end a reply by closing the connection. Then HTTP cannot tell whether it `is_whole`.
+
+    Only a proxy sends `retry_after`, the seconds for which it wants no call.
+    """
 
     status: int
     body: bytes
     is_whole: bool
     go_on_before: str | None = None
+    retry_after: float | None = None
 
 
 class Failure(NamedTuple):

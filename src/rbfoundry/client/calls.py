@@ -2,14 +2,14 @@
 
 import time
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import contextmanager, nullcontext, suppress
 from typing import TypeVar
 from urllib.parse import urlencode
 
 import msgspec
 
 from rbfoundry import api
-from rbfoundry.client.attempts import Call, Reply
+from rbfoundry.client.attempts import Call, Reply, name_open_work
 from rbfoundry.client.session import Session
 from rbfoundry.core.errors import InputError
 from rbfoundry.system import timeouts
@@ -20,6 +20,16 @@ POLL_SHARE = 0.1  # of the time that a request has waited
 
 T = TypeVar("T")
 Work = TypeVar("Work", api.Request, api.Check, api.Audit)
+
+
+@contextmanager
+def naming(kind: str, name: str) -> Iterator[None]:
+    """Names submitted work in a note on any error that ends the wait for it."""
+    try:
+        yield
+    except BaseException as error:
+        name_open_work(error, kind, name)
+        raise
 
 
 class Client(Session):
@@ -52,9 +62,10 @@ class Client(Session):
     def search(self, question: api.Question, request_id: str | None = None) -> api.Request:
         """Submit, and wait until the request is closed."""
         began, request = time.monotonic(), self.submit(question, request_id, wait=FIRST_POLL_SECONDS)
-        while not request.closed:  # Hundreds that wait for minutes must not keep the ledger busy.
-            wait = min(max(POLL_SECONDS, (time.monotonic() - began) * POLL_SHARE), timeouts.LONGEST_POLL)
-            request = self.request(request.id, round(wait, 1))
+        with naming("request", request.id):
+            while not request.closed:  # Hundreds that wait for minutes must not keep the ledger busy.
+                wait = min(max(POLL_SECONDS, (time.monotonic() - began) * POLL_SHARE), timeouts.LONGEST_POLL)
+                request = self.request(request.id, round(wait, 1))
         return request
 
     def requests(
@@ -177,18 +188,21 @@ class Client(Session):
         """A long wait is made of short ones, since a frozen coordinator is noticed only at the end of one."""
         api.require_within("wait", wait, 0, api.MAX_WAIT)
         left = min(wait, timeouts.LONGEST_WAIT)
-        until = time.monotonic() + left
-        while True:
-            method, poll = "GET" if question is None else "PUT", min(left, timeouts.LONGEST_POLL)
-            work = self._call(method, path, kind, question, poll)
-            if work.closed or poll == left or (left := round(until - time.monotonic(), 3)) <= 0:
-                return work
-            question = None
+        until, poll = time.monotonic() + left, min(left, timeouts.LONGEST_POLL)
+        work = self._call("GET" if question is None else "PUT", path, kind, question, poll)
+        with nullcontext() if question is None else naming(kind.__name__, work.id):
+            while not (work.closed or poll == left or (left := round(until - time.monotonic(), 3)) <= 0):
+                work = self._call("GET", path, kind, None, poll := min(left, timeouts.LONGEST_POLL))
+        return work
 
     def _call(self, method: str, path: str, reply: type[T], body: object = None, wait: float = 0) -> T:
         target = f"/api/v1/{path}?wait={wait}" if wait else f"/api/v1/{path}"
         call = Call(method, target, None if body is None else msgspec.json.encode(body), wait)
-        return self._send(call, lambda got: msgspec.json.decode(got.body, type=reply))
+        try:
+            return self._send(call, lambda got: msgspec.json.decode(got.body, type=reply))
+        except api.Unavailable as error:
+            call.named_in(error)
+            raise
 
 
 def _query(**given: object) -> str:

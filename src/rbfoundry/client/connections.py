@@ -2,11 +2,12 @@
 
 import os
 import ssl
+from contextlib import suppress
 from http.client import BadStatusLine
 from pathlib import Path
 
 import urllib3
-from urllib3.exceptions import HTTPError, NewConnectionError, SSLError
+from urllib3.exceptions import HTTPError, InvalidHeader, NewConnectionError, SSLError
 
 from rbfoundry.access import Endpoint, why_untrusted
 from rbfoundry.client.attempts import Call, Failure, Reply
@@ -63,7 +64,10 @@ class Connections:
                 if len(body) > MAX_REPLY_BYTES:
                     response.close()
                     return Failure(f"the reply has over {MAX_REPLY_BYTES} bytes")
-            return Reply(response.status, bytes(body), is_whole, response.headers.get("Rbfoundry-Before"))
+            go_on_before, retry_after = response.headers.get("Rbfoundry-Before"), None
+            with suppress(InvalidHeader):
+                retry_after = urllib3.Retry().get_retry_after(response)
+            return Reply(response.status, bytes(body), is_whole, go_on_before, retry_after)
         except HTTPError as error:
             return _failure(error)
 

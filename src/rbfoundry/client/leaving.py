@@ -5,6 +5,7 @@ from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
 from rbfoundry import api
+from rbfoundry.client.attempts import name_open_work
 from rbfoundry.client.calls import Client
 from rbfoundry.core.errors import InputError
 
@@ -23,7 +24,7 @@ class Asked(NamedTuple):
 def cancelling(
     client: Client, on_cancelled: Callable[[api.Request], None] = lambda request: None
 ) -> Iterator[dict[str, Asked]]:
-    """Yields a table to keep by id. On Ctrl-C all in it is cancelled; a note on the error names the rest."""
+    """Yields a table to keep by id. On Ctrl-C all in it is cancelled. Notes on any error name the rest."""
     asked: dict[str, Asked] = {}
     try:
         yield asked
@@ -32,7 +33,10 @@ def cancelling(
             _cancel(client, asked, on_cancelled)
         _name(asked, interrupt)
         raise
-    except api.Unavailable as error:
+    except InputError as error:  # A submit that was refused saved nothing, unless the client has named it.
+        _name({name: work for name, work in asked.items() if work.is_acknowledged}, error)
+        raise
+    except Exception as error:
         _name(asked, error)
         raise
 
@@ -64,5 +68,4 @@ def _cancel(client: Client, asked: dict[str, Asked], on_cancelled: Callable[[api
 
 def _name(asked: dict[str, Asked], error: BaseException) -> None:
     for name, (question, _) in asked.items():
-        kind = "Request" if isinstance(question, api.Question) else "Check"
-        error.add_note(f"{kind} {name} may still be open: `rbfoundry cancel {name}` ends it.")
+        name_open_work(error, "request" if isinstance(question, api.Question) else "check", name)

@@ -78,6 +78,7 @@ class Session:
         self.ca_file = ca_file
         self.patience = timeouts.PATIENCE if patience is None else patience
         self._preferred = 0
+        self._has_been_served = False
         self._may_be_a_slip = patience is None and login is None
         self._borrowed = {
             place
@@ -110,7 +111,7 @@ class Session:
         causes: dict[Endpoint, str] = {}
         is_in_doubt = False  # whether an attempt may yet take effect
         while True:
-            failures, overloaded = [], None
+            failures, overloaded, asked_pauses = [], None, []
             for index, reply in self._round(call, grace, deadline):
                 where = self.endpoints[index]
                 if isinstance(reply, Failure):
@@ -119,24 +120,27 @@ class Session:
                     is_in_doubt |= not (reply.nobody_listens or reply.is_foreign)
                     continue
                 self._may_be_a_slip = False
+                if self._is_passing(call, reply):
+                    causes[where] = _reason(reply)
+                    is_in_doubt |= reply.status != 429
+                    asked_pauses.append(reply.retry_after or 0)
+                    continue
                 if reply.status == 500:  # a bug, which trying again would only repeat
                     raise api.Unavailable(f"{where}: {_explained(call, reply)}")
-                if reply.status > 500 or reply.status == 408:
-                    causes[where], is_in_doubt = _reason(reply), True
-                    continue
                 self._preferred = index
                 if reply.status == 429:  # Another copy of the call may find room, so all are heard first.
                     overloaded = _reason(reply)
                     continue
                 if reply.status >= 300:
-                    raise _ERRORS.get(reply.status, InputError)(_explained(call, reply))
+                    refusal = _ERRORS.get(reply.status, InputError)(_explained(call, reply))
+                    raise call.named_in(refusal) if is_in_doubt else refusal
+                self._has_been_served = True
                 try:
                     return read(reply)
                 except msgspec.DecodeError as error:
                     if reply.is_whole:
-                        raise InputError(
-                            f"the reply is not from this version of rbfoundry: {error}"
-                        ) from error
+                        unread = InputError(f"the reply is not from this version of rbfoundry: {error}")
+                        raise call.named_in(unread) from error
                     causes[where] = "the reply was cut short"
             if overloaded and is_in_doubt:
                 name = call.target.partition("?")[0].rpartition("/")[2]
@@ -149,13 +153,27 @@ class Session:
             said = "; ".join(f"{where}: {cause}" for where, cause in causes.items())
             all_failed = len(failures) == len(self.endpoints)
             if all_failed and all(failure.is_foreign for failure in failures):
-                raise InputError(said)
+                raise call.named_in(InputError(said)) if is_in_doubt else InputError(said)
             is_slip = self._may_be_a_slip and all(one.nobody_listens or one.is_foreign for one in failures)
             deadline = started + (min(self.patience, _UNKNOWN_ADDRESS_SECONDS) if is_slip else self.patience)
             if time.monotonic() + pause >= deadline:
                 raise api.Unavailable(f"the cluster does not answer ({said})")
-            time.sleep(pause)
+            time.sleep(max(pause, min([*(asked_pauses or [0]), deadline - time.monotonic()])))
             grace, pause = min(2 * grace, timeouts.LONGEST_GRACE), min(2 * pause, 0.5)
+
+    def _is_passing(self, call: Call, reply: Reply) -> bool:
+        """Whether a reply means "not now", from a coordinator or from a proxy in front of it."""
+        if reply.status < 400:
+            return False
+        is_from_a_proxy = reply.retry_after is not None or _refusal(reply) is None
+        match reply.status:
+            case 403 | 404:  # A proxy that bars a busy caller or has no backend, or else a wrong address.
+                return is_from_a_proxy and self._has_been_served
+            case 429:  # A coordinator says this only of a submit, when too much work is open.
+                return is_from_a_proxy or not call.submits
+            case 500:
+                return is_from_a_proxy
+        return reply.status in (408, 421, 425) or reply.status > 500
 
     def _ask_the_others(self, call: Call) -> Iterator[bytes]:
         """The reply of each coordinator that serves this call at once, but for the one that answered last."""
@@ -168,11 +186,12 @@ class Session:
         """Why each coordinator that does not take the token now does not. One attempt is made at each."""
         found = {}
         for endpoint in self.endpoints:
-            reply = self._attempt(endpoint, Call("GET", "/api/v1/me"), timeouts.FIRST_GRACE)
+            reply = self._attempt(endpoint, call := Call("GET", "/api/v1/me"), timeouts.FIRST_GRACE)
             if isinstance(reply, Failure):
                 found[endpoint] = reply
             elif reply.status != 200:
-                found[endpoint] = Failure(_reason(reply), is_foreign=reply.status < 500)
+                is_foreign = reply.status < 500 and not self._is_passing(call, reply)
+                found[endpoint] = Failure(_reason(reply), is_foreign=is_foreign)
         return found
 
     def _attempt(self, endpoint: Endpoint, call: Call, grace: float) -> Reply | Failure:
@@ -217,7 +236,7 @@ class Session:
             if isinstance(reply, Exception):
                 raise reply
             unanswered -= 1
-            if isinstance(reply, Reply) and reply.status == 429:
+            if isinstance(reply, Reply) and reply.status == 429 and not self._is_passing(call, reply):
                 unasked.clear()  # Another copy would only be one more to wait for.
             yield index, reply
 
@@ -244,7 +263,12 @@ def _explained(call: Call, reply: Reply) -> str:
 
 
 def _reason(reply: Reply) -> str:
+    return _refusal(reply) or f"HTTP {reply.status} from something that does not look like rbfoundry"
+
+
+def _refusal(reply: Reply) -> str | None:
+    """The words of a reply that has the form of a coordinator's refusal."""
     try:
         return msgspec.json.decode(reply.body, type=_Refusal).error
-    except msgspec.DecodeError:
-        return f"HTTP {reply.status} from something that does not look like rbfoundry"
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return None

@@ -90,10 +90,20 @@ def _submit(client: Client, unsent: dict[str, api.Question], pending: dict[str, 
                 if not pending:  # Otherwise each that ends makes room.
                     raise refusal
                 unsent[name], has_room = question, False
+            elif refusal:
+                # The command ends, and must name all that the submits beside this one may have saved.
+                for other, (other_name, other_question) in calls.items():
+                    pending[other_name] = Asked(other_question, not _is_refused(other))
+                raise refusal
             elif call.result().closed:
                 del pending[name]
             else:
                 pending[name] = Asked(question, is_acknowledged=True)
+
+
+def _is_refused(call: Future[api.Request]) -> bool:
+    error = call.exception()
+    return isinstance(error, InputError) and not getattr(error, "__notes__", ())
 
 
 def _may_overlap(under_way: Iterable[tuple[str, api.Question]]) -> bool:

@@ -6,6 +6,7 @@ from rbfoundry.cli.connect import consulting, workers_option
 from rbfoundry.cli.options import json_option
 from rbfoundry.cli.terminal import print_json, status_line
 from rbfoundry.client import Client
+from rbfoundry.client.calls import naming
 
 DISPUTED, UNDECIDED = 10, 20
 
@@ -22,9 +23,10 @@ def command(client: Client, as_json: bool) -> None:
     """
     with status_line() as show:
         audit = client.start_audit()
-        while not audit.done:
-            show(f"{audit.audited:,} of {audit.total:,} verdicts audited")
-            audit = client.audit(audit.id, wait=1.0)
+        with naming("audit", audit.id):
+            while not audit.done:
+                show(f"{audit.audited:,} of {audit.total:,} verdicts audited")
+                audit = client.audit(audit.id, wait=1.0)
     if as_json:
         print_json(audit)
     else:

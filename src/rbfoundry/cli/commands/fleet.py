@@ -44,11 +44,17 @@ _SUBCOMMANDS = {  # Each is `command` in cli/fleet_NAME.py.
 class _Fleet(click.Command):
     """Its first argument is an inventory, unless it names a subcommand."""
 
+    def list_commands(self, _context: click.Context) -> list[str]:
+        return list(_SUBCOMMANDS)
+
+    def get_command(self, _context: click.Context | None, name: str) -> click.Command | None:
+        module = f"rbfoundry.cli.fleet_{name.replace('-', '_')}"
+        return import_module(module).command if name in _SUBCOMMANDS else None
+
     def make_context(
         self, info_name: str | None, args: list[str], parent: click.Context | None = None, **extra: Any
     ) -> click.Context:
-        if args and args[0] in _SUBCOMMANDS:
-            other: click.Command = import_module(f"rbfoundry.cli.fleet_{args[0].replace('-', '_')}").command
+        if args and (other := self.get_command(parent, args[0])):
             return other.make_context(f"{info_name} {args[0]}", args[1:], parent, **extra)
         if args[1:] and not (any(word.startswith("-") for word in args[:2]) or os.path.exists(args[0])):
             raise InputError(f"`fleet` has no command {args[0][:80]!r}: expected {', '.join(_SUBCOMMANDS)}")
