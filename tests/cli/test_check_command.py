@@ -93,7 +93,7 @@ def test_a_likely_slip_is_pointed_out(tmp_path):
     ],
 )
 def test_bad_input(arguments, message):
-    result = run(RIGHT, *GROUP, *arguments)
+    result = run(RIGHT, *(GROUP[2:] if "--n" in arguments else GROUP), *arguments)
     assert (result.returncode, result.stdout) == (2, "")
     assert message in result.stderr and "Traceback" not in result.stderr
 

@@ -68,3 +68,8 @@ def test_an_argument_of_a_start_script_replaces_its_default(tmp_path, ran, given
     assert CliRunner().invoke(cli, words).exit_code == 0
     assert str(ran[-1]["data"]) == ("my data" if "--data" in given else "a b/data")
     assert str(ran[-1]["socket"]) == ("mine" if "--socket=mine" in given else "c d/socket")
+
+
+def test_an_option_before_a_subcommand_is_not_dropped(ran):
+    result = CliRunner().invoke(cli, "chaos --json check history")
+    assert result.exit_code == 2 and "--json does not apply to `check`" in result.stderr

@@ -123,7 +123,8 @@ def test_an_impossible_request_starts_no_cluster(cluster, tmp_path):
     ],
 )
 def test_bad_input(cluster, change, words):
-    message = cluster.call("search", *HOPELESS, *change, code=2)
+    options = dict([*zip(HOPELESS[::2], HOPELESS[1::2], strict=True), change])
+    message = cluster.call("search", *(word for pair in options.items() for word in pair), code=2)
     assert words in message
     assert "Traceback" not in message
 

@@ -92,9 +92,16 @@ def _load(name: str) -> click.Command:
     return command
 
 
-def _refuse_repeats(command: click.Command, words: list[str]) -> None:
-    """Left to itself, click keeps an option's last value, and the result would seem to cover them all."""
+def _refuse_dropped_options(command: click.Command, words: list[str]) -> None:
+    """Left to itself, click keeps an option's last value, and the result would seem to cover them all.
+
+    Nor does it pass a group's options on to a subcommand.
+    """
     context = click.Context(command, resilient_parsing=True)  # The real parse reports any other mistake.
+    find = getattr(command, "get_command", lambda _context, _name: None)
+    if words and (subcommand := find(context, words[0])):
+        _refuse_dropped_options(subcommand, words[1:])
+        return
     single = {
         option.name: copy(option)
         for option in command.params
@@ -104,12 +111,8 @@ def _refuse_repeats(command: click.Command, words: list[str]) -> None:
         option.multiple = True
     collector = click.Command(None, params=[single.get(param.name, param) for param in command.params])
     given, rest, _ = collector.make_parser(context).parse_args(list(words))
-    find = getattr(command, "get_command", lambda _context, _name: None)
-    for line in filter(None, (words, rest)):  # A subcommand comes first, or after its group's options.
-        if subcommand := find(context, line[0]):
-            _refuse_repeats(subcommand, line[1:])
-            if line is words:
-                return
+    if isinstance(command, click.Group) and given and rest and find(context, rest[0]):
+        raise InputError(f"{words[0]} does not apply to `{rest[0]}`: give that command's options after it")
     for name, option in single.items():
         first, *others = given.get(name or "") or [None]
         if others := [value for value in others if value != first]:
@@ -126,7 +129,7 @@ class _Commands(click.Group):
     ) -> tuple[str | None, click.Command | None, list[str]]:
         name, command, words = super().resolve_command(ctx, args)
         if command and not ctx.resilient_parsing:
-            _refuse_repeats(command, words)
+            _refuse_dropped_options(command, words)
         return name, command, words
 
     def list_commands(self, ctx: click.Context) -> list[str]:
