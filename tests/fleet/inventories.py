@@ -16,6 +16,13 @@ def read(tmp_path, content, **options):
     return read_inventory(content, ReadOptions(**options))
 
 
+def read_confirmed(tmp_path, content, answers=(), **options):
+    """As `read`, once the engineer has called each column of codes harmless."""
+    asked = keys(read(tmp_path, content, answers=dict(answers), **options))
+    confirmed = {key: "harmless" for key in asked if key[0] == "codes"}
+    return read(tmp_path, content, answers=dict(answers) | confirmed, **options)
+
+
 def sizes(inventory):
     return {group.name: group.problem or group.n for group in inventory.groups}
 

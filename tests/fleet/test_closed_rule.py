@@ -4,7 +4,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from tests.fleet.inventories import keys, read, sizes, workbook
+from tests.fleet.inventories import keys, sizes, workbook
+from tests.fleet.inventories import read_confirmed as read
 
 GROUPS = ("Ashby", "Carlton", "Denholm")
 COLUMNS = {
@@ -43,7 +44,7 @@ def as_csv(rows):
 
 
 @pytest.mark.parametrize("encoding", ["utf-8", "utf-16-le", "utf-16-be"])
-def test_a_rich_register_asks_nothing(tmp_path, encoding):
+def test_a_rich_register_asks_nothing_once_its_codes_are_confirmed(tmp_path, encoding):
     (tmp_path / "fleet.txt").write_text("\ufeff" + as_csv(register()), encoding)
     assert sizes(read(tmp_path, tmp_path / "fleet.txt")) == SEVENS
 

@@ -101,11 +101,10 @@ def test_a_code_unlike_the_others(tmp_path, title, usual, odd):
     rows = [f"A,RTU-{k},1 crash,30,{usual.format(k) if k else odd}" for k in range(8)]
     text = lines(f"Group,Controller,Kind,Budget,{title}", *rows)
     assert keys(read(tmp_path, text)) == [("column", title)]
-    answers = {("column", title): "values", ("value", title, odd): "skip"}
+    answers = {("column", title): "values", ("value", title, odd): "skip", ("codes", title): "harmless"}
     assert sizes(read(tmp_path, text, answers=answers)) == {"A": 7}
 
 
-@pytest.mark.xfail(strict=True, reason="Nothing in the file sets a code apart that has the usual shape")
 def test_a_rack_for_retired_units_that_is_named_like_the_others(tmp_path):
     rows = [f"A,RTU-{k},1 crash,30,R{k or 9}" for k in range(8)]
     assert sizes(read(tmp_path, lines("Group,Controller,Kind,Budget,Rack", *rows))) != {"A": 8}

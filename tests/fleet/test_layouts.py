@@ -3,7 +3,8 @@
 import pytest
 
 from rbfoundry.fleet.titles import sort_of
-from tests.fleet.inventories import keys, lines, read, sizes, with_sheet, workbook
+from tests.fleet.inventories import keys, lines, sizes, with_sheet, workbook
+from tests.fleet.inventories import read_confirmed as read
 
 LISTED = "Group,Controller,Failure kind,Budget"
 COUNTS = "Group,Controllers,Budget,Max crashes,Max liars"
@@ -27,8 +28,9 @@ def test_a_row_of_another_width(tmp_path, row):
 
 def test_one_question_for_a_program_that_leaves_out_the_last_empty_fields(tmp_path):
     text = lines(COUNTS, "Harbour,7,90,3", "Quarry,7,90,3", "Moor,7,90,,2")
-    assert keys(read(tmp_path, text)) == [("rows", "fields")]
-    assert set(sizes(read(tmp_path, text, answers={("rows", "fields"): "any"})).values()) == {7}
+    answers = {("blank", "Max crashes"): "none"}
+    assert keys(read(tmp_path, text, answers=answers)) == [("rows", "fields")]
+    assert set(sizes(read(tmp_path, text, answers=answers | {("rows", "fields"): "any"})).values()) == {7}
 
 
 def rings(block, each, after=""):
@@ -102,7 +104,8 @@ def test_a_retired_requirement_sets_no_limit(tmp_path):
     text = lines(
         "Group,Size,Kind,Budget,Max steps,Status", "A,7,1 liar,60,2,Retired", "A,7,2 liars,90,,Active"
     )
-    (group,) = read(tmp_path, text, inactive="skip", both="separately").groups
+    answers = {("blank", "Max steps"): "none"}
+    (group,) = read(tmp_path, text, inactive="skip", both="separately", answers=answers).groups
     assert (group.fault, group.max_steps, group.problem) == ("byzantine:2", None, None)
 
 

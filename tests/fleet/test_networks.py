@@ -126,6 +126,7 @@ def run(text, *options, extra="", live="confirmed", outcome="found"):
 
 
 def test_a_group_moves_to_plans_and_back_and_keeps_its_keys():
+    Path("fleet.mapping.toml").write_text('codes.Site = "harmless"')
     sized, epochs = inventory(Network="", Budget=99).replace("Network", "Network file"), []
     for text, why in (
         (sized, ""),

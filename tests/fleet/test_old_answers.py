@@ -2,6 +2,7 @@
 
 import pytest
 
+from rbfoundry.core.errors import InputError
 from rbfoundry.fleet.questions import load_answers
 from tests.fleet.inventories import keys, lines, read
 
@@ -27,3 +28,8 @@ def test_it_settles_the_pair_that_was_shown_and_no_other(tmp_path, comment):
 
 def test_without_its_comment_it_names_no_pair_and_so_settles_none(tmp_path):
     assert asked(tmp_path, ANSWER, "Charlton") == [("alike", "Carlton", "Charlton")]
+
+
+def test_two_answers_to_one_question_are_refused_in_any_letter_case(tmp_path):
+    with pytest.raises(InputError, match="answers one question twice"):
+        asked(tmp_path, 'inactive.Status = "skip"\ninactive.STATUS = "count"', "Quarry")

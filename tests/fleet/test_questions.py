@@ -17,7 +17,8 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.fleet import cells, inventory, outside
 from rbfoundry.fleet.claims import Unbalanced
 from rbfoundry.fleet.questions import Question, load_answers, save_questions
-from tests.fleet.inventories import keys, read, sizes, workbook
+from tests.fleet.inventories import keys, sizes, workbook
+from tests.fleet.inventories import read_confirmed as read
 
 HEADER = "Group,Controller,Failure kind,Budget"
 SEVENS = {"North": 7, "South": 7}
@@ -108,7 +109,7 @@ def test_one_question_and_its_answer(tmp_path, text, key, answer, after):
         listed("Description,Device type", '"Bay controller, 33 kV",RTU', "Siemens RTU,IED"),
     ],
 )
-def test_an_ordinary_file_asks_nothing(tmp_path, text):
+def test_an_ordinary_file_asks_only_about_its_codes(tmp_path, text):
     assert sizes(read(tmp_path, text)) == SEVENS
 
 

@@ -42,9 +42,10 @@ def test_liars_that_may_have_been_merged_over_two_groups(tmp_path, region, none)
     assert groups[1].faults == ("byzantine:2", "crash:3")
 
 
-def test_a_blank_means_none_where_nothing_shows_a_merged_cell(tmp_path):
-    rows = "North,Harbour,10,,2,200", "North,Quarry,10,3,,200", "South,Moor,7,3,,100"
-    assert not keys(read(tmp_path, lines(LIARS, *rows)))
+def test_a_blank_means_none_below_a_value_that_stands_in_each_row_of_its_group(tmp_path):
+    rows = (f"G{k // 4},RTU-{k},1 crash,30,{'2' * (k < 4)}" for k in range(8))
+    groups = read(tmp_path, lines("Group,Controller,Kind,Budget,Max steps", *rows)).groups
+    assert [(group.max_steps, group.problem) for group in groups] == [(2, None), (None, None)]
 
 
 def test_an_end_date_that_may_have_been_merged_over_its_group(tmp_path):
@@ -99,7 +100,6 @@ def test_an_end_may_span_each_next_group_until_one_is_counted(tmp_path, end, is_
     }
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the bytes of a blank that means none")
 def test_a_merged_cell_of_which_the_file_gives_no_sign(tmp_path):
     rows = "North,Harbour,10,1,2,200", "North,Quarry,10,3,,200"
     assert keys(read(tmp_path, lines(LIARS, *rows), both="separately"))

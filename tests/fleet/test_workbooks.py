@@ -6,7 +6,8 @@ import openpyxl
 import pytest
 import xlsxwriter
 
-from tests.fleet.inventories import read, sizes, workbook
+from tests.fleet.inventories import read_confirmed as read
+from tests.fleet.inventories import sizes, workbook
 
 BY_GROUP = ["Group", "Controllers", "Failure kind", "Budget"]
 BY_ROW = ["Group", "Controller", "Failure kind", "Budget"]

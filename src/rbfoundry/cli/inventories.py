@@ -15,7 +15,9 @@ from rbfoundry.controller.files import read_bytes
 from rbfoundry.core.errors import InputError
 from rbfoundry.explain.words import counted, tally
 from rbfoundry.fleet.claims import in_words
-from rbfoundry.fleet.inventory import Inventory, ReadOptions, read_inventory
+from rbfoundry.fleet.grid import fold, quoted
+from rbfoundry.fleet.groups import BETWEEN_NAMES, CONFIRMED
+from rbfoundry.fleet.inventory import Group, Inventory, ReadOptions, read_inventory
 from rbfoundry.fleet.questions import Key, Question, load_answers, save_questions
 from rbfoundry.fleet.report import as_csv
 from rbfoundry.system.durable import write_file
@@ -112,6 +114,28 @@ def read(file: Path, mapping: Path, options: ReadOptions, may_ask: bool) -> Inve
             return inventory
 
 
+def confirmed(inventory: Inventory, file: Path, mapping: Path, options: ReadOptions) -> Inventory:
+    """At a terminal, shows the groups as they were read until the engineer confirms them, and saves that."""
+    while _is_interactive() and not (inventory.questions or load_answers(mapping).get(CONFIRMED)):
+        print_groups(inventory, mapping)
+        names = {fold(group.name): group.name for group in inventory.groups}
+        said = click.prompt(
+            "Are all these groups in service? Type yes, or the name of one that is not"
+        ).strip()
+        key: Key
+        if said.lower() in ("y", "yes"):
+            key, answer = CONFIRMED, BETWEEN_NAMES.join(names.values())
+            text = "These groups were confirmed as in service. Any other is asked about."
+        elif name := names.get(fold(said)):
+            key, answer, text = ("value", "group", name), "skip", "This group is not in service."
+        else:
+            paragraph(f"There is no group {quoted(said)}.")
+            continue
+        save_questions(mapping, [Question(key, file.name, text, {})], {key: answer})
+        inventory = read(file, mapping, options, may_ask=True)
+    return inventory
+
+
 def _is_interactive() -> bool:
     return sys.stdin.isatty() and sys.stdout.isatty()
 
@@ -172,11 +196,19 @@ def print_reading(inventory: Inventory, mapping: Path) -> None:
     click.echo()
 
 
+def groups_to_json(groups: list[Group]) -> list[dict[str, object]]:
+    return [group.to_json() | {"impossible": group.impossible} for group in groups]
+
+
+def _state(group: Group) -> str:
+    if group.problem:
+        return "provisional" if group.provisional else "unreadable"
+    return "impossible" if group.impossible else "clear"
+
+
 def print_groups(inventory: Inventory, mapping: Path) -> None:
     groups = inventory.groups
-    states = [
-        "provisional" if one.provisional else "unreadable" if one.problem else "clear" for one in groups
-    ]
+    states = list(map(_state, groups))
     size = counted(sum(group.n or 0 for group in groups), "controller")
     verdict = f"{counted(len(groups), 'group')} with {size}: {tally(states)}."
     click.secho(verdict, bold=True)
@@ -190,5 +222,8 @@ def print_groups(inventory: Inventory, mapping: Path) -> None:
     }
     if any(group.network_file for group in groups):
         shown |= {"Network": "network_file", "Most delay (ms)": "max_delay"}
-    rows = ([*(getattr(group, field) for field in shown.values()), group.problem or ""] for group in groups)
+    rows = (
+        [*(getattr(group, field) for field in shown.values()), group.problem or group.impossible or ""]
+        for group in groups
+    )
     table((*shown, "Problem"), rows)

@@ -10,10 +10,14 @@ from rbfoundry.fleet.headers import VALUES, numbers_the_rows
 from rbfoundry.fleet.networks import site_key
 from rbfoundry.fleet.reading import Entry, Reading, Table, examples
 from rbfoundry.fleet.shapes import NO_NAME, NOT_IN_SERVICE, PLACEHOLDER, unknown_words, unnumbered
-from rbfoundry.fleet.titles import IDENTIFIERS, PLACES, ROLES, title_words
+from rbfoundry.fleet.titles import IDENTIFIERS, PLACES, ROLES, names_a_place_or_thing, title_words
 
 _IGNORE = "whatever it holds, now or in a later file, changes no group"
 _CHOICES = {"values": "ask about each such text by itself, now and in later files", "ignore": _IGNORE}
+_CODES = {
+    "harmless": "none does, and only text of an unusual shape is asked about",
+    "values": "ask about each",
+}
 _GRADES = {  # by the last word of the title
     "condition": "(very )?(good|poor)|fair|excellent|average",
     "criticality": "(very )?(high|low)|medium|critical|[1-5a-d]",
@@ -74,6 +78,8 @@ def check_unread(table: Table, column: int, sort: str, reading: Reading) -> None
         answer = reading.ask(key, entry.place(column), text, choices, [entry.group])
         odd.append(entry.row.cell(column))
     asked = meant.union(odd if answer == "values" else ())
+    if answer == "values" or not odd:
+        asked |= _unconfirmed_codes(table, column, sort, reading)
     if reading.meanings:  # One that would leave rows out, but may be another column's, is asked about.
         asked |= {one for one in set(values) if NOT_IN_SERVICE.fullmatch(reading.meanings.get(fold(one), ""))}
     if reading.options.answers:  # An answer holds even where its text would no longer be asked about.
@@ -87,6 +93,35 @@ def check_unread(table: Table, column: int, sort: str, reading: Reading) -> None
             text = f"The column {quoted(title)} holds {quoted(value)}."
             words = value if value in meant else ""
             reading.count_or_skip(("value", title, value), [entry], column, text, words, touched=None)
+
+
+def _unconfirmed_codes(table: Table, column: int, sort: str, reading: Reading) -> set[str]:
+    """Has a column confirmed once whose cells set some of a group's rows apart. Returns those to ask about.
+
+    No shape tells a rack for retired units from the others, or a switch's model from a relay's.
+    """
+    title = table.title(column)
+    is_ignored = (reading.interview.known("column", title) or "").lower() == "ignore"
+    if is_ignored or not names_a_place_or_thing(title, sort):
+        return set()
+    # A size or a network file says which rows count, so those groups need no confirming.
+    settled = {entry.group for entry in table.entries if entry["size"]} | reading.on_networks.keys()
+    cells: dict[str, dict[str, Entry]] = defaultdict(dict)
+    for entry, value in zip(table.entries, table.columns[column], strict=True):
+        is_ditto = not value and entry.group in cells  # as under a merged cell
+        if entry.fate == "controller" and entry.group not in settled and not is_ditto:
+            cells[entry.group].setdefault(fold(value), entry)
+    answer = (reading.interview.known("codes", title) or "").lower()
+    for group, rows in cells.items():
+        if len(rows) > 1:
+            first, *_ = rows.values()
+            held = examples([entry.row.cell(column) for entry in rows.values()])
+            text = (
+                f"The column {quoted(title)} is not read, and differs within {quoted(first.name)}: {held}. "
+                "One of its texts may mark a row that is retired, or is no controller."
+            )
+            reading.ask(("codes", title), first.place(column), text, _CODES, [group])
+    return set(filter(None, table.columns[column])) if answer == "values" else set()
 
 
 def _without_sites(odd: list[str], table: Table, column: int, reading: Reading) -> list[str]:

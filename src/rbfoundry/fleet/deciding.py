@@ -133,8 +133,9 @@ class Decider:
                 others.append("only that key can show that all are up, so give the option again afterwards")
                 orders, is_renewing, needs_all_up = replace(orders, close=False), False, False
         others += _ordered(before, orders, is_changing=bool(reasons))
+        rises = list(installed.rises(group.network, before, bundle)) if group.network and home else []
         if not (reasons or others or is_renewing or orders.new_keys):
-            return joined(_hints(result, before, choice, trusts, len(due), orders))
+            return joined([*rises, *_hints(result, before, choice, trusts, len(due), orders)])
         may_stay = (record.is_pinned or orders.roll_back is not None) and not orders.renew
         if isinstance(before, Certified) and not (home or put_back) and (may_stay or not reasons):
             choice = self._found_again(result, before)._replace(is_pinned=may_stay)
@@ -159,7 +160,10 @@ class Decider:
         left = tuple(key for key in due if key in epoch.roster.certificate.index)
         progress = [_keys_left(len(left)) if left else "all its keys are renewed now"] * bool(due)
         return epoch._replace(
-            before=before, needs_all_up=needs_all_up, keys_due=left, why=joined([epoch.why, *progress])
+            before=before,
+            needs_all_up=needs_all_up,
+            keys_due=left,
+            why=joined([epoch.why, *progress, *rises]),
         )
 
     def _serving(self, result: Result, pinned: Choice | None, why: str) -> Choice:

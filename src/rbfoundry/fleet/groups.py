@@ -11,7 +11,7 @@ from statistics import median
 from rbfoundry.core.model import MAX_NODES
 from rbfoundry.fleet.grid import MAX_ROWS, fold, quoted, word_set
 from rbfoundry.fleet.questions import Key
-from rbfoundry.fleet.reading import Doubt, Entry, Reading, Table
+from rbfoundry.fleet.reading import OUT, Doubt, Entry, Reading, Table
 from rbfoundry.fleet.shapes import DEVICES, Words, is_name, stem, unknown_words, words
 from rbfoundry.fleet.titles import REQUIREMENTS
 
@@ -21,6 +21,8 @@ Groups = Mapping[str, list[Entry]]
 _UNITS = DEVICES | word_set("group ring site substation station zone cluster scheme system bay panel rack")
 _MOST_ALIKE = 4  # More names that are alike are a scheme.
 _SMALLEST = 4  # Fewer rows beside others of the same name are no group of their own.
+CONFIRMED, BETWEEN_NAMES = ("groups", "confirmed"), " | "
+"""The answer that lists the groups which the engineer has seen and called in service."""
 _ONE_GROUP = {"one": "all rows with this name are one group"}
 
 
@@ -209,6 +211,16 @@ def _could_be_one(one: list[Entry], other: list[Entry]) -> bool:
     )
     is_sized = any(entry["size"] for entry in one)
     return agree and names.isdisjoint(others) and not has_own_scheme and not is_sized
+
+
+def check_confirmed(groups: Groups, reading: Reading) -> None:
+    """No name tells a pool of retired units from a group, so one that was not confirmed is asked about."""
+    if listed := reading.interview.known(*CONFIRMED):
+        confirmed = set(map(fold, listed.split(BETWEEN_NAMES)))
+        for key, entries in groups.items():
+            if key not in confirmed and (live := [entry for entry in entries if entry.fate != OUT]):
+                text = f"The group {quoted(name := live[0].name)} is not among those that were confirmed."
+                reading.count_or_skip(("value", "group", name), live, None, text, name)
 
 
 def check_names(groups: Groups, reading: Reading) -> None:

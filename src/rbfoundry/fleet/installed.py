@@ -7,15 +7,18 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from itertools import combinations
+from statistics import fmean
 
 from rbfoundry import api
 from rbfoundry.controller.bundle import Bundle, OriginPlan, Proof
 from rbfoundry.controller.certificate import Certificate
+from rbfoundry.controller.group import Group as Certified
 from rbfoundry.controller.routes import cheapest_route
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.network import Network
 from rbfoundry.core.problem import Problem
 from rbfoundry.fleet.addresses import file_name
+from rbfoundry.fleet.epochs import Roster
 from rbfoundry.language.parse import parse
 from rbfoundry.language.tariff import Charges, Limits, charges, undelayed
 
@@ -84,6 +87,34 @@ def too_slow(problem: Problem, bundle: Bundle, max_delay: int) -> Iterator[str]:
         if not Limits(max_delay=max_delay).admit(charged):
             yield f"the plan from {origin} takes more than {max_delay} ms"
             return
+
+
+def signed_network(problem: Problem, signed: Roster) -> Network | None:
+    """The network for which an epoch was signed, if it has today's members and not today's links."""
+    now = members_network(problem)
+    if not (isinstance(signed, Certified) and signed.certificate.layout and {*signed.names} == {*now.nodes}):
+        return None
+    before = signed.certificate.network
+    return None if before.links == now.ranked(before.nodes).links else before
+
+
+def rises(problem: Problem, signed: Roster, bundle: Bundle) -> Iterator[str]:
+    """How much more the plans cost, and how much longer they take, than when their epoch was signed."""
+    before = signed_network(problem, signed)
+    now = [charged for _, charged in charges_of(problem, bundle)] if before else []
+    if before is None or not now or len(now) < len(bundle.origins):
+        return
+    then = [
+        charges(parse(plan.source, adversary), adversary, before.ranked(plan.ranks))
+        for plan, as_named in zip(bundle.origins, as_nodes(bundle, problem), strict=True)
+        for adversary in [problem.ranked(as_named.ranks).adversary]
+    ]
+    old, new = (fmean(charged.price for charged in some) for some in (then, now))
+    if new > old:
+        yield f"the mean price of its plans has risen from {old:,.1f} to {new:,.1f}"
+    old, new = (max(charged.delay or 0 for charged in some) for some in (then, now))
+    if new > old:
+        yield f"the worst delay of its plans has risen from {old:,} to {new:,} ms"
 
 
 def gains(plans: Sequence[api.Plan], problem: Problem, bundle: Bundle) -> Iterator[str]:

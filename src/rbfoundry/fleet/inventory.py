@@ -10,14 +10,14 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
-from functools import cache
+from functools import cache, cached_property
 from pathlib import Path
 from typing import TypeVar
 
 from rbfoundry import api
 from rbfoundry.controller.group import Member
 from rbfoundry.core.errors import InputError
-from rbfoundry.core.model import MAX_NODES
+from rbfoundry.core.model import MAX_NODES, Model
 from rbfoundry.core.problem import Problem
 from rbfoundry.explain.words import counted
 from rbfoundry.fleet import cells, rows
@@ -25,7 +25,7 @@ from rbfoundry.fleet.addresses import read_roster
 from rbfoundry.fleet.claims import Claims
 from rbfoundry.fleet.columns import check_columns
 from rbfoundry.fleet.grid import Sheet, fold, quoted
-from rbfoundry.fleet.groups import check_groups, check_names
+from rbfoundry.fleet.groups import check_confirmed, check_groups, check_names
 from rbfoundry.fleet.headers import Headers
 from rbfoundry.fleet.joins import check_joins, retire_groups
 from rbfoundry.fleet.looks import check_looks
@@ -39,6 +39,8 @@ from rbfoundry.fleet.shapes import DOCUMENT, PLACEHOLDER, is_footer, is_label, i
 from rbfoundry.fleet.sheets import read_sheets
 from rbfoundry.fleet.statuses import read_statuses
 from rbfoundry.fleet.titles import ROLES
+from rbfoundry.language.refusal import impossible_plans
+from rbfoundry.language.theorems import impossible_together
 
 __all__ = ["Group", "Inventory", "ReadOptions", "read_inventory"]
 
@@ -68,6 +70,17 @@ class Group:
     @property
     def fault(self) -> str | None:
         return " or ".join(self.faults) or None
+
+    @cached_property
+    def impossible(self) -> str | None:
+        """Why a theorem rules out every protocol for the group as it was read, if one does."""
+        if (self.problem and not self.provisional) or self.n is None:
+            return None
+        if self.network:
+            refusal = impossible_plans(self.network.origins(), max_delay=self.max_delay)
+            return refusal.reason if refusal else None
+        models = [Model.parse(self.n, fault) for fault in self.faults]
+        return impossible_together(models, self.budget or 0, self.max_steps)
 
     def to_json(self) -> dict[str, object]:
         names = ("name", "n", "fault", "budget", "problem", "faults", "max_steps", "place", "provisional")
@@ -236,6 +249,7 @@ def _is_plain(sheet: Sheet) -> bool:
 
 def _count(tables: list[Table], entries: dict[str, list[Entry]], reading: Reading) -> None:
     check_names(entries, reading)
+    check_confirmed(entries, reading)
     retire_groups(entries, reading)
     members = {
         key: some for key, its in entries.items() if (some := [e for e in its if e.fate == "controller"])
@@ -356,6 +370,6 @@ def _lines(
             "Most steps": group.max_steps if group else None,
             "Network": group.network_file if group else None,
             "Most delay (ms)": group.max_delay if group else None,
-            "Problem": group.problem if group else None,
+            "Problem": (group.problem or group.impossible) if group else None,
             "Cells": row.text,
         }

@@ -123,12 +123,16 @@ def mapping_path(inventory: Path) -> Path:
 
 def load_answers(path: Path) -> dict[Key, str]:
     answers = _parse(path, text := _read(path))
+    first: dict[Key, Key] = {}  # TOML refuses a repeated key, but only in the same letter case.
+    for key in (key for key, answer in answers.items() if answer.strip()):
+        if fold(answers[other := first.setdefault(_folded(key), key)].strip()) != fold(answers[key].strip()):
+            raise InputError(f"{path} answers one question twice, as {key_name(other)} and {key_name(key)}")
     # Release 0.6.0 kept "these two differ" under one name. Only the question above it gives the other.
     unwrapped = re.sub(r"(?<=\w-)\n# ", "", text).replace("\n# ", " ")
     given = {_folded(key) for key, answer in answers.items() if answer.strip()}
-    for name, other in _OLD_PAIR.findall(unwrapped):
+    for name, alike in _OLD_PAIR.findall(unwrapped):
         is_by_itself = fold(answers.get(("name", name), "").strip()) == fold(name)
-        if is_by_itself and _folded(key := ("alike", name, other)) not in given:
+        if is_by_itself and _folded(key := ("alike", name, alike)) not in given:
             answers[key] = name
     return answers
 

@@ -71,33 +71,20 @@ class Table:
         return self._filled[column][index - 1] if index else None
 
     def may_span(self, entry: "Entry", column: int, is_answered: bool = False) -> "Entry | None":
-        """The entry above whose cell may have been merged over this one's, if the file gives a sign of it.
+        """The entry above whose cell may have been merged over this one's, as a CSV file cannot show.
 
-        Other merged cells are a sign, and so is a column that has another way than a blank to say "none".
+        It makes no difference if that cell says "none". A group that repeats it row by row merges nothing.
         """
         above = self.filled_above(entry, column) if self.sheet.separator is not None else None
-        if not above or self.is_merged or is_answered:
+        if not above or is_answered:
             return above
-        has_sign = self._has_merged_places or column in self._columns_that_say_none
-        return above if has_sign and not _says_none(above.row.cell(column)) else None
-
-    @cached_property
-    def _has_merged_places(self) -> bool:
-        """Whether a column of places names each once, from its first row on, with blanks below."""
-        for column in (*self.places, *self.roles.get("region", ())):
-            cells = [entry.row.cell(column) for entry in self.entries]
-            if (
-                cells[0]
-                and not all(cells)
-                and all(one != other for one, other in pairwise(filter(None, cells)))
-            ):
-                return True
-        return False
-
-    @cached_property
-    def _columns_that_say_none(self) -> set[int]:
-        columns = (one for its in self.roles.values() for one in its if one < len(self.columns))
-        return {one for one in columns if any(map(_says_none, set(self.columns[one]) - {""}))}
+        cell, before = above.row.cell(column), self.filled_above(above, column)
+        is_repeated = before and (before.group, before.row.number + 1, before.row.cell(column)) == (
+            above.group,
+            above.row.number,
+            cell,
+        )
+        return None if is_repeated or _says_none(cell) else above
 
     def has_header_between(self, above: "Entry", below: "Entry") -> bool:
         return bisect_left(self.repeats, above.row.number) < bisect_left(self.repeats, below.row.number)

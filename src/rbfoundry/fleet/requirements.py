@@ -76,7 +76,7 @@ class Values:
         for column in table.roles.get(role, ()) if role not in ("size", "count") else ():
             is_answered = bool(self._reading.interview.known("blank", table.title(column)))
             if above := table.may_span(first, column, is_answered):
-                text = f"The column {quoted(table.title(column))} is blank below another group's value."
+                text = f"The column {quoted(table.title(column))} is blank, or merged with a cell above."
                 key, place = ("blank", table.title(column)), first.place(column)
                 if not (answer := self._reading.ask(key, place, text, _BLANK, [first.group])):
                     raise Asked

@@ -17,7 +17,7 @@ import msgspec
 from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.group import Group as Certified
 from rbfoundry.core.errors import InputError
-from rbfoundry.fleet import epochs
+from rbfoundry.fleet import epochs, installed
 from rbfoundry.fleet.addresses import file_name
 from rbfoundry.fleet.deciding import Decider, MustFollow, NextEpoch, joined
 from rbfoundry.fleet.differences import DOUBTED, Provers, Trust
@@ -151,6 +151,13 @@ class Rollout:
 
     def latest(self, name: str) -> Path | None:
         return next(reversed(epochs.epochs_of(self.folder, name)), None)
+
+    def is_repriced(self, group: Group) -> bool:
+        """Whether the links of a group's network are not those for which its latest epoch was signed."""
+        with suppress(InputError):  # Deciding names the damage.
+            if group.network and (epoch := self.latest(file_name(group.name))):
+                return installed.signed_network(group.network, self._roster_of(epoch)) is not None
+        return False
 
     def deployed(self, epoch: Path | None) -> Bundle | None:
         """What an epoch runs, which need not be the best protocol known."""

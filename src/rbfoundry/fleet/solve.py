@@ -149,9 +149,15 @@ def ledger_first(
     groups: Sequence[Group],
     answer: Callable[[Sequence[Group], float | None], list[Result]],
     known: Sequence[Result] | None = None,
+    repriced: Sequence[Group] = (),
 ) -> list[Result]:
-    """What the ledger holds, which may be `known` already. A group waits only for work that it needs."""
+    """What the ledger holds, which may be `known` already. A group waits only for work that it needs.
+
+    The plans of a `repriced` group were chosen for other links, so it needs a search.
+    """
     results = {result.group: result for result in known or answer(groups, 0)}
+    if repriced := [group for group in repriced if results[group].outcome == "found"]:
+        results |= zip(repriced, answer(repriced, None), strict=True)
     for outcome, seconds in _WORK.items():
         if some := [one.group for one in results.values() if one.outcome == outcome and needs_work(one)]:
             results |= zip(some, answer(some, seconds), strict=True)

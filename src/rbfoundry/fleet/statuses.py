@@ -3,6 +3,7 @@
 import re
 from datetime import date
 from functools import cache
+from itertools import pairwise
 
 from rbfoundry.fleet import cells
 from rbfoundry.fleet.columns import check_unread
@@ -44,12 +45,18 @@ def read_statuses(table: Table, groups: set[str], reading: Reading) -> None:
         if len(values) > 1 and not is_known and answer != "status" and "status" not in table.chosen:
             check_unread(table, column, "unknown", reading)
             columns.remove(column)
+    ends = {
+        one: sum(bool(above) and not below for above, below in pairwise(table.columns[one]))
+        for one in columns
+    }
     for index, entry in enumerate(table.entries if columns else ()):
         said = {one: status_of(entry.row.cell(one), one, entry.fate == "group row") for one in columns}
         for column in columns if index else ():
             cell = said[column] == "silent" and _spanning(entry, table.entries[index - 1], column)
             if cell and status_of(cell, column, False) in ("out", "unknown"):
                 said[column] = "spanned"
+                if not _may_be_merged(entry, column, ends[column], reading):
+                    said[column] = "silent"
         entry.is_active = "in" in said.values()
         for column, status in said.items():
             if status not in ("in", "silent"):
@@ -60,11 +67,22 @@ def read_statuses(table: Table, groups: set[str], reading: Reading) -> None:
 
 def _spanning(entry: Entry, before: Entry, column: int) -> str:
     """The cell that has ended the row `before`, if it may have been merged over this one too."""
-    table = entry.table
-    if entry.row.cell(column) or before.fate != OUT or not (above := table.may_span(entry, column)):
+    if entry.row.cell(column) or before.fate != OUT or not (above := entry.table.may_span(entry, column)):
         return ""
-    is_first = table.is_merged and above["group"] and above["controller"]
-    return above.row.cell(column) if is_first or "controller" not in table.roles else ""
+    is_heading = above.fate == OUT and "controller" in entry.table.roles and not above["controller"]
+    return "" if is_heading else above.row.cell(column)  # The rows under a heading have their own question.
+
+
+def _may_be_merged(entry: Entry, column: int, ends: int, reading: Reading) -> bool:
+    """Whether to ask about this group. If several `ends` stand above blanks, one question goes first."""
+    title = entry.table.title(column)
+    if reading.interview.known("blank", title, entry.name) or (
+        ends < 2 and not reading.interview.known("spans", title)
+    ):
+        return True
+    text = f"The column {quoted(title)} has blanks below ends, which may have been merged over them."
+    choices = {"none": "no cell of it is merged, so a blank means no end", "values": "ask about each group"}
+    return reading.ask(("spans", title), entry.place(column), text, choices) == "values"
 
 
 def _ask_status(

@@ -23,14 +23,14 @@ _THING = f"{UNIT}|ctrl|equipment|ci|configuration item"
 _DATE = "date|dt|of|on|at|year|since|is|flag|\\?"
 _IP = "ip|ipv4|ipv6"
 
-_MAKE = (
-    "make|maker|manufacturer|mfr|vendor|supplier|brand|(manufacturer )?part|version"
-    "|(firmware|fw|software|hardware|os)( version| rev| revision)?"
+_MAKE = "make|maker|manufacturer|mfr|vendor|supplier|brand|(manufacturer )?part"
+_RATINGS = (
+    "version|(firmware|fw|software|hardware|os)( version| rev| revision)?"
     "|(rated |nominal )?voltage( level)?( kv)?|frequency hz|peak load mw"
 )
-_POSITION = (
-    "(functional )?location|room|rack|panel|cabinet|cubicle|slot|bay|building|floor|feeder|circuit"
-    "|(rack )?position( in group)?|post ?code|(postal|zip) code|address|lat(itude)?|long?|longitude|lng"
+_POSITION = "(functional )?location|room|rack|panel|cabinet|cubicle|slot|bay|building|floor|feeder|circuit"
+_COORDINATES = (
+    "(rack )?position( in group)?|post ?code|(postal|zip) code|address|lat(itude)?|long?|longitude|lng"
     "|(point )?[xy]|easting|northing|grid ref(erence)?"
 )
 _NETWORK = (
@@ -144,8 +144,9 @@ _SORTS = {
         "owner|(owned|managed|installed) by|tenant|(operating )?company|department|team|org"
         "|(support|assignment) group|(cost|work) cent(re|er)"
     ),
-    "describing": _titled("|".join((_MAKE, _POSITION, _NETWORK, _RECORDS))),
+    "describing": _titled("|".join((_MAKE, _RATINGS, _POSITION, _COORDINATES, _NETWORK, _RECORDS))),
 }
+_NAMING = _titled(f"{_MAKE}|{_POSITION}")
 _GLUED = re.compile(
     "(asset|serial|site|org|group|install|status|change|purchase|replace|warranty|host|device|ip|mac|item"
     "|facility|global|controller|equipment|model)"
@@ -184,3 +185,10 @@ def sort_of(title: str) -> str:
     """One of `_SORTS`, or "unknown"."""
     text = title_words(title)
     return next((sort for sort, pattern in _SORTS.items() if pattern.fullmatch(text)), "unknown")
+
+
+def names_a_place_or_thing(title: str, sort: str) -> bool:
+    """Whether a column that is not read says where a row's device stands, what it is, or whose."""
+    return sort in (*PLACES, "product", "owner") or (
+        sort == "describing" and bool(_NAMING.fullmatch(title_words(title)))
+    )

@@ -18,6 +18,7 @@ from zipfile import BadZipFile, ZipFile
 from python_calamine import CalamineError, CalamineSheet, CalamineWorkbook, CellError
 
 from rbfoundry.core.errors import InputError
+from rbfoundry.fleet.cell_forms import with_usual_cells
 from rbfoundry.fleet.formats import Styles, number_text
 from rbfoundry.fleet.grid import MAX_COLUMNS, MAX_ROWS, UNCALCULATED, Look, Note, Row, Sheet, tidy
 
@@ -279,7 +280,9 @@ class _Workbook:
         with ZipFile(copy, "w") as archive:
             for part, name in self._names.items():
                 if part != self._style_part and part.endswith((".xml", ".rels")):
-                    archive.writestr(name.replace("\\", "/").lstrip("/"), self._archive.read(name))
+                    archive.writestr(
+                        name.replace("\\", "/").lstrip("/"), with_usual_cells(self._archive.read(name))
+                    )
         copy.seek(0)
         return copy
 

@@ -126,6 +126,8 @@ def command(
         ask = context.with_resource(asking_early(rollout, asked))
     reading, mapping = ReadOptions(rosters=bool(rollout), **choices), mapping or mapping_path(file)
     inventory = inventories.read(file, mapping, reading, may_ask=not as_json)
+    if not as_json and (rollout or not dry_run):
+        inventory = inventories.confirmed(inventory, file, mapping, reading)
     groups, said = inventory.groups, inventories.reading_to_json(inventory, mapping)
     if table_file:
         inventories.write_table(inventory, table_file, (file, mapping))
@@ -133,7 +135,7 @@ def command(
     offered, _ = read_sources(sources, with_plans=False)
     if dry_run and not rollout:
         if as_json:
-            print_json({"groups": [group.to_json() for group in groups], **said})
+            print_json({"groups": inventories.groups_to_json(groups), **said})
         else:
             inventories.print_groups(inventory, mapping)
         return
@@ -160,7 +162,12 @@ def command(
         if rollout and signer:
             writer = rollouts.make_rollout(client, rollout, signer, offline, show, ask)
         answer = partial(answer, client, rollouts.installed_plans(writer, groups, orders) if writer else {})
-        results = ledger_first(groups, answer, known) if is_lookup else answer(groups, seconds)
+        if is_lookup:
+            results = ledger_first(
+                groups, answer, known, list(filter(writer.is_repriced, groups)) if writer else ()
+            )
+        else:
+            results = answer(groups, seconds)
         if writer:
             decision = writer.decide(results, orders)
         said["rollout"] = rollouts.steps_to_json(decision.steps, rollout) if rollout else []
@@ -168,7 +175,7 @@ def command(
         if rollout and dry_run:
             saved = propose(save, places, public, reading, orders, results, decision) if save else None
             if as_json:
-                print_json({"groups": [group.to_json() for group in groups], "proposal": saved, **said})
+                print_json({"groups": inventories.groups_to_json(groups), "proposal": saved, **said})
             else:
                 ledger = ["--cluster", cluster] if cluster else ["--data", str(data)] if data else []
                 _print_proposal(decision, saved, [str(save), *ledger, *["--offline"] * offline])
