@@ -13,8 +13,10 @@ of a restore against every later call, before it asked again. So one stray disk 
 **Fix.** A replica starts with its `floor` as the commit point, and applies that much at once. What replicas say of a restore is asked anew for each `status` and `whoami`,
 and other calls wait for the ledger.
 
-**Tests.** [test_peeking.py](../../tests/ledger/test_peeking.py) has a kill, a snapshot, an attestation, an upgrade and a restore.
+**Tests.** test_peeking.py has a kill, a snapshot, an attestation, an upgrade and a restore.
 `test_a_stray_disk_of_another_ledger_bars_a_good_token_only_while_it_alone_answers` is in [test_guards.py](../../tests/web/test_guards.py). The simulator's replicas start
 from their floors too.
 
 **Cost.** None.
+
+Since then no token is served without a quorum, and the peek has been removed with its tests.

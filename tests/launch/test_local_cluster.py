@@ -25,6 +25,7 @@ from rbfoundry.core.trace import Trace
 from rbfoundry.language.parse import parse
 from rbfoundry.net import credentials
 from rbfoundry.net.layout import Address
+from rbfoundry.net.tokens import REVOCATION_SECONDS
 from rbfoundry.proof.prove import prove
 from rbfoundry.system.processes import FILES_A_WORKER, LEAST_FILES, allow_many_files
 from testbed.known import source
@@ -177,7 +178,10 @@ def test_status_says_why_there_is_no_quorum(site):
     site.up("--no-restart", workers=0).close()
     for number in (1, 2, 3):
         os.kill(site.pid(f"replica-{number}"), signal.SIGKILL)
-    text = site.run("status", "--cluster", site.info["address"], code=1)
+    time.sleep(REVOCATION_SECONDS)
+    remote = site.run("status", "--cluster", site.info["address"], code=1)
+    assert "no quorum" in remote and "replica-4" not in remote
+    text = site.run("status", "--data", site.data, code=1)
     assert "no quorum" in text
     assert "To recover: rbfoundry" in text
 

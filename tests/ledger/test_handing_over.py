@@ -14,12 +14,12 @@ from rbfoundry.ledger.storage.restore import restore
 from rbfoundry.replica import incarnation as replica_incarnation
 from testbed.ledger.rig import ALL, read
 from tests.ledger.test_attesting import attest, running
-from tests.ledger.test_peeking import never_flush
 from tests.ledger.test_processes import (
     PATIENCE,
     fill,
     keep_little_log,
     leader_of,
+    never_flush,
     rig,
     start_settled,
     trial,

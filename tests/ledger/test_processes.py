@@ -28,6 +28,7 @@ from rbfoundry.net.credentials import Role
 from rbfoundry.net.ledger_client import LedgerClient, LedgerUnavailable
 from rbfoundry.net.transport import Refused
 from rbfoundry.replica import incarnation as replica_incarnation
+from rbfoundry.replica.incarnation import Incarnation
 from testbed.ledger.rig import ALL, Rig, read, spoil, write
 
 PATIENCE = 120
@@ -274,6 +275,10 @@ async def test_writes_apply_once_while_leaders_are_killed_and_paused(rig, client
     writing = False
     await writers
     assert await read(client, saved) == saved
+
+
+def never_flush() -> None:
+    Incarnation._checkpoint = lambda _: None
 
 
 def keep_little_log():

@@ -58,9 +58,6 @@ class StagedService:
     async def catch_up(self):
         pass
 
-    async def try_to_catch_up(self, token, began):
-        pass
-
     def cancel_later(self, token, name, *, is_check):
         pass
 

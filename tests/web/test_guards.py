@@ -19,9 +19,7 @@ from rbfoundry.catalog import commands as c
 from rbfoundry.client import Client
 from rbfoundry.coordinator import service as services
 from rbfoundry.core.errors import InputError
-from rbfoundry.ledger.health import ReplicaStatus, assess
 from rbfoundry.net.credentials import ensure_credentials
-from rbfoundry.net.messages import Overview
 from rbfoundry.net.tokens import Tokens, token_id
 from rbfoundry.system import timeouts
 from testbed.known import source
@@ -36,7 +34,7 @@ BODY = b'{"n": 7, "faults": ["crash:1"], "budget": 12}'
 def rig(tmp_path, monkeypatch):
     """`rig.ledger` answers commands and queries. The coordinator is up to date while `read_at` is."""
     ensure_credentials(folder := tmp_path / "credentials")
-    catalog = Mock(submit=AsyncMock(), query=AsyncMock(), peek=AsyncMock(return_value=[]))
+    catalog = Mock(submit=AsyncMock(), query=AsyncMock())
     catalog.ledger.health = AsyncMock(return_value=Mock(lost=False))
     catalog.ledger.directory.ledger = "first"
     monkeypatch.setattr(services, "CatalogClient", lambda *_: catalog)
@@ -115,20 +113,6 @@ def test_a_coordinator_that_is_behind_reads_the_revocations_before_whoami(rig, m
         rig.client.whoami()
 
 
-@pytest.mark.parametrize("since", ["revoked", "restored"])
-def test_without_a_quorum_one_replica_that_knows_better_is_enough(rig, since):
-    rig.coordinator.read_at = -math.inf
-    state = Mock(revoked=[], restored_as="")
-    rig.ledger.peek.return_value = [Mock(revoked=[], restored_as="", cursor=c.Cursor(0)), state]
-    assert rig.client.whoami().name == "ada"
-    if since == "revoked":
-        state.revoked = [token_id(rig.token)]
-    else:
-        state.restored_as = "another"
-    with pytest.raises(api.Unauthorized, match=since):
-        rig.client.whoami()
-
-
 def test_a_new_ledger_under_the_same_credentials_refuses_the_tokens_of_the_last(rig):
     assert rig.client.whoami().name == "ada"
     rig.ledger.ledger.directory.ledger = "second"
@@ -137,71 +121,19 @@ def test_a_new_ledger_under_the_same_credentials_refuses_the_tokens_of_the_last(
             call()
 
 
-def test_a_stray_disk_of_another_ledger_bars_a_good_token_only_while_it_alone_answers(rig, monkeypatch):
+@pytest.mark.parametrize("lost", [False, True])
+def test_a_token_is_refused_that_was_revoked_at_three_replicas_out_of_reach(rig, monkeypatch, lost):
     monkeypatch.setattr(timeouts, "LEDGER_CALL", 0.01)
     rig.coordinator.read_at = -math.inf
-    rig.ledger.peek.return_value = [Mock(revoked=[], restored_as="another")]
-    with pytest.raises(api.Unauthorized):
-        rig.client.whoami()
-    with pytest.raises(api.Unavailable):
-        rig.client.requests()
-    rig.ledger.peek.return_value += [Mock(revoked=[], restored_as="")] * 2
-    assert rig.client.whoami().name == "ada"
-
-
-def test_a_coordinator_that_cannot_read_the_revocations_serves_only_whoami_and_status(rig, monkeypatch):
-    monkeypatch.setattr(timeouts, "LEDGER_CALL", 0.01)
-    rig.coordinator.read_at = -math.inf  # The ledger has the revocation, and is out of reach.
-    assert rig.client.whoami().name == "ada"
-    for call in rig.client.requests, rig.client.atlas, lambda: rig.client.cancel_task("any"):
-        with pytest.raises(api.Unavailable):
+    rig.ledger.ledger.health.return_value = Mock(lost=lost, explanation="secret")
+    client = rig.client
+    for call in client.whoami, client.status, client.requests, client.atlas, lambda: client.cancel_task("a"):
+        with pytest.raises(
+            InputError if lost else api.Unavailable, match="lost" if lost else "no quorum"
+        ) as told:
             call()
+        assert "secret" not in str(told.value)
     rig.ledger.query.assert_not_called(), rig.ledger.submit.assert_not_called()
-    rig.revoke()
-    with pytest.raises(api.Unauthorized):
-        rig.client.whoami()
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no replica in reach knows of it")
-def test_a_token_is_refused_that_was_revoked_at_three_replicas_out_of_reach(rig):
-    rig.coordinator.read_at = -math.inf
-    rig.ledger.peek.return_value = [Mock(revoked=[], restored_as="")] * 2
-    with pytest.raises((api.Unauthorized, api.Unavailable)):
-        rig.client.whoami()
-
-
-@pytest.mark.parametrize("in_reach", range(4))
-def test_status_names_no_work_unless_enough_replicas_answer_to_know_of_every_revocation(rig, in_reach):
-    rig.coordinator.read_at, rig.coordinator.layout.coordinators = -math.inf, ()
-    rig.ledger.peek.return_value = [Mock(revoked=[], restored_as="")] * in_reach
-    rig.ledger.ledger.health.return_value = assess([ReplicaStatus(n, "unreachable") for n in range(1, 6)])
-    worker = api.WorkerStatus("w1", "secret", 1, 0.0, 0)
-    busy = Overview(workers=(worker,), warnings=("secret",), on_shards=({"job": "secret"},))
-    rig.coordinator.fresh_overview = AsyncMock(return_value=busy)
-    told = rig.client.status()
-    assert "no quorum" in told.warnings[0] and told.workers[0].name == "w1"
-    assert repr(told).count("secret") == (3 if in_reach == 3 else 0)
-
-
-def test_a_coordinator_that_has_found_only_a_stray_replica_calls_no_good_token_foreign(rig, monkeypatch):
-    monkeypatch.setattr(timeouts, "LEDGER_CALL", 0.01)
-    rig.coordinator.read_at, rig.ledger.ledger.directory.ledger = -math.inf, "stray"
-    rig.ledger.peek.return_value = [Mock(revoked=[], restored_as="")]
-    assert rig.client.whoami().name == "ada"
-    with pytest.raises(api.Unavailable):
-        rig.client.requests()
-    rig.ledger.peek.return_value *= 3
-    with pytest.raises(api.Unauthorized, match="another ledger"):
-        rig.client.whoami()
-
-
-def test_a_revocation_that_was_logged_and_never_saved_bars_its_token_only_until_the_ledger_answers(rig):
-    rig.coordinator.read_at = -math.inf
-    rig.ledger.peek.return_value = [Mock(revoked=[token_id(rig.token)], restored_as="")]
-    with pytest.raises(api.Unauthorized):
-        rig.client.whoami()
-    rig.coordinator.read_at = math.inf
-    assert rig.client.whoami().name == "ada"
 
 
 def test_a_wait_ends_with_its_connection(rig):

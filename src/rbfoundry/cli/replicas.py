@@ -1,18 +1,24 @@
 """The options by which a command reaches the ledger's replicas."""
 
+from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
+from typing import Any, TypeVar
 
 import click
+import uvloop
 from click.core import ParameterSource
 
 from rbfoundry.cli.connect import Command, data_option
 from rbfoundry.cli.options import FOLDER
 from rbfoundry.core.errors import InputError
 from rbfoundry.launch import local
+from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Address
+from rbfoundry.net.ledger_client import LedgerClient, LedgerUnavailable
 
 Addresses = tuple[Address, ...]
+Result = TypeVar("Result")
 
 
 _replicas = partial(
@@ -50,6 +56,20 @@ def find_ledger(replicas: str | None, credentials: Path | None, data: Path | Non
     if (running := local.find(data)) is None:
         raise InputError(f"no cluster runs in {folder}: start it, or give --replicas and --credentials")
     return parse_addresses(",".join(running.replicas)), folder / "credentials"
+
+
+def as_operator(where: dict[str, Any], work: Callable[[LedgerClient], Awaitable[Result]]) -> Result:
+    async def run() -> Result:
+        addresses, credentials = find_ledger(**where)
+        client = LedgerClient(addresses, Credentials(credentials, Role.OPERATOR))
+        try:
+            return await work(client)
+        except LedgerUnavailable as error:
+            raise click.ClickException(str(error)) from error
+        finally:
+            client.close()
+
+    return uvloop.run(run())
 
 
 def parse_addresses(text: str) -> Addresses:

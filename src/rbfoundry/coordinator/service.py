@@ -8,7 +8,6 @@ import asyncio
 import logging
 import math
 import time
-from collections import Counter
 from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial
@@ -35,7 +34,6 @@ from rbfoundry.language.cost import may_pass_the_limit, require_few_placements
 from rbfoundry.language.parse import parse
 from rbfoundry.language.tariff import require_links
 from rbfoundry.language.theorems import impossible_together
-from rbfoundry.ledger.disk import QUORUM
 from rbfoundry.net.clients import CatalogClient
 from rbfoundry.net.telemetry import READY, READY_MEANS, Sample
 from rbfoundry.net.tokens import REVOCATION_SECONDS, Tokens
@@ -43,7 +41,7 @@ from rbfoundry.system import timeouts
 
 R = TypeVar("R")
 Work = TypeVar("Work", api.Request, api.Check, api.Audit)
-PEEK_SECONDS = 0.5
+READY_SECONDS = 0.5
 SMALL_NETWORK_BYTES = 4096
 ALARMS_A_SCAN = 10
 
@@ -62,21 +60,10 @@ class Service:
         self._computing = Computing()
         self._cancels = Cancels(self._catalog.submit)
         self._tokens = Tokens(coordinator.layout.credentials)
-        self._peeked_revoked, self._peeked_origin = frozenset[str](), ""
-        """What single replicas have said while there was no quorum."""
-        self._peeked_at = self._peeked_from = -math.inf
-        self._peeked_ledger: str | None = None
-        """The ledger of those that last answered, if they were enough to know of every revocation."""
 
     def authenticate(self, token: str) -> api.Engineer:
         coordinator = self._coordinator
-        if coordinator.read_at > self._peeked_at:  # The ledger has spoken since, and knows better.
-            self._peeked_revoked = frozenset()
-        if self._peeked_revoked:
-            self._tokens.holder(token, self._peeked_revoked)
-        # Until the ledger has answered, the directory may have only the word of a stray replica.
-        has_read = coordinator.read_at > -math.inf
-        ledger = self._catalog.ledger.directory.ledger if has_read else self._peeked_ledger or ""
+        ledger = self._catalog.ledger.directory.ledger if coordinator.read_at > -math.inf else ""
         return self._tokens.holder(token, coordinator.revoked, coordinator.restored_as, ledger)
 
     async def catch_up(self) -> None:
@@ -84,34 +71,9 @@ class Service:
         if not await self._has_read(time.monotonic(), timeouts.LEDGER_CALL):
             await self._require_a_ledger()
             raise api.Unavailable(
-                f"the ledger did not answer in {timeouts.LEDGER_CALL:g} s; `rbfoundry status` says why"
+                f"no quorum of the ledger answered in {timeouts.LEDGER_CALL:g} s, so no token can be tested; "
+                "`rbfoundry ledger status` says why"
             )
-
-    async def try_to_catch_up(self, token: str, began: float) -> None:
-        """For a call that needs no quorum. One that there is must still be heard.
-
-        Otherwise any replica that has logged a revocation will do, so any three know of all that are saved.
-        What replicas say of a restore may change, since one may hold another ledger's disk, so that is held
-        against this call's token alone.
-        """
-        await self._learn_revocations(began)
-        if self._coordinator.read_at == -math.inf:
-            self._tokens.holder(token, restored_as=self._peeked_origin)
-
-    async def _learn_revocations(self, began: float) -> bool:
-        """Returns whether it knows of all."""
-        if await self._has_read(began, began + REVOCATION_SECONDS - time.monotonic()):
-            return True
-        if self._peeked_from < began:
-            asked, ledger = time.monotonic(), self._catalog.ledger.directory.ledger
-            states = await self._catalog.peek(c.GetChanges(None, leading=False), PEEK_SECONDS)
-            self._peeked_revoked = self._peeked_revoked.union(*(state.revoked for state in states))
-            self._peeked_from, self._peeked_at = asked, time.monotonic()
-            origins = [state.restored_as for state in states if state.cursor.version]
-            self._peeked_origin = max(origins, key=origins.count, default=self._peeked_origin)
-            kin = Counter((state.ledger, state.restored_as) for state in states if state.cursor.version)
-            self._peeked_ledger = ledger if max(kin.values(), default=0) >= QUORUM else None
-        return self._peeked_ledger is not None
 
     async def _has_read(self, moment: float, seconds: float | None) -> bool:
         """Whether it learns in that time of every revocation that had returned at that moment."""
@@ -292,16 +254,16 @@ class Service:
 
     async def is_ready(self) -> bool:
         """Whether it serves engineers' calls, which takes a quorum within its reach."""
-        return await self._has_read(time.monotonic(), PEEK_SECONDS)
+        return await self._has_read(time.monotonic(), READY_SECONDS)
 
     async def status(self) -> api.Status:
-        return await status.gather(self._coordinator, partial(self._learn_revocations, time.monotonic()))
+        return await status.gather(self._coordinator)
 
     def samples(self) -> Iterator[Sample]:
         yield Sample(
             READY,
             READY_MEANS,
-            time.monotonic() - self._coordinator.read_at < REVOCATION_SECONDS + PEEK_SECONDS,
+            time.monotonic() - self._coordinator.read_at < REVOCATION_SECONDS + READY_SECONDS,
         )
         yield from status.samples(self._coordinator)
 
@@ -325,8 +287,11 @@ class Service:
 
     async def _require_a_ledger(self) -> None:
         health = await self._catalog.ledger.health(status.INSPECT_SECONDS)
-        if health.lost:  # Trying again would not help.
-            raise InputError(health.explanation) from None
+        if health.lost:  # Trying again would not help. The caller's token is untested, so it gets no details.
+            raise InputError(
+                "the ledger will not start, since too many of its disks are lost. Put the lost folders back, "
+                "or use `rbfoundry ledger restore` on a backup or a surviving replica's folder"
+            ) from None
 
     def _require_usable_workers(self, name: str) -> None:
         if self._coordinator.withdrawn and self._coordinator.overview().barred:

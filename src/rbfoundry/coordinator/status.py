@@ -1,14 +1,15 @@
 """The cluster's health as one coordinator sees it, for `status`, the console and Prometheus."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Iterator
 
-from msgspec.structs import asdict, replace
+from msgspec.structs import asdict
 
 from rbfoundry import api
 from rbfoundry.catalog.commands import GetTotals, Totals
 from rbfoundry.coordinator.overview import SILENT
 from rbfoundry.coordinator.process import Coordinator
+from rbfoundry.net.clients import replica_statuses
 from rbfoundry.net.messages import Overview
 from rbfoundry.net.telemetry import Sample
 
@@ -17,8 +18,7 @@ TOTALS_SECONDS = 2.5
 LEARNER_SILENT_SECONDS = 5.0
 
 
-async def gather(coordinator: Coordinator, is_token_tested: Callable[[], Awaitable[bool]]) -> api.Status:
-    """Needs no quorum."""
+async def gather(coordinator: Coordinator) -> api.Status:
     counting = asyncio.create_task(_totals(coordinator))
     health, (coordinators, overview) = await asyncio.gather(
         coordinator.catalog.ledger.health(INSPECT_SECONDS), _coordinators(coordinator)
@@ -26,7 +26,6 @@ async def gather(coordinator: Coordinator, is_token_tested: Callable[[], Awaitab
     totals = await counting if health.leader is not None or health.available else None
     counting.cancel()
     overview = overview or await coordinator.fresh_overview()
-    overview = overview if await is_token_tested() else _health_alone(overview)
     warnings = list(health.warnings) if health.available else health.explanation.splitlines()
     warnings += overview.warnings
     warnings += [f"{peer.name} does not answer" for peer in coordinators if peer.state == "unreachable"]
@@ -38,19 +37,7 @@ async def gather(coordinator: Coordinator, is_token_tested: Callable[[], Awaitab
     return api.Status(
         writable=health.available,
         warnings=tuple(warnings),
-        replicas=tuple(
-            api.ReplicaStatus(
-                f"replica-{r.number}",
-                r.address,
-                r.state,
-                r.number == health.leader,
-                r.view,
-                r.commit,
-                r.restarts,
-                r.started,
-            )
-            for r in health.replicas
-        ),
+        replicas=replica_statuses(health),
         coordinators=coordinators,
         workers=tuple(one for one in overview.workers if one.doing != SILENT),
         learner=overview.learner,
@@ -63,16 +50,6 @@ async def gather(coordinator: Coordinator, is_token_tested: Callable[[], Awaitab
         tasks=overview.tasks,
         silent_workers=tuple(one for one in overview.workers if one.doing == SILENT),
     )
-
-
-def _health_alone(overview: Overview) -> Overview:
-    """Like the metrics, which need no token, it names nobody's work."""
-    workers = tuple(
-        one if one.doing == SILENT else replace(one, doing="not shown") for one in overview.workers
-    )
-    why = "work is not shown, since too few replicas answer to tell whether your token has been revoked"
-    counts = {"searches": overview.searches, "jobs": overview.jobs, "background": overview.background}
-    return replace(Overview(workers=workers, learner=overview.learner, warnings=(why,)), **counts)
 
 
 async def _totals(coordinator: Coordinator) -> Totals | None:

@@ -84,10 +84,6 @@ def _logged(body: bytes) -> tuple[Command, int]:
     return _decode_command(body), 2
 
 
-def payload_of(entry: Entry) -> bytes:
-    return _logged(entry.body)[0].payload or b""
-
-
 def is_of_earlier_format(entry: Entry) -> bool:
     try:
         return _logged(entry.body)[1] < FORMAT_VERSION
@@ -175,10 +171,6 @@ class State:
         self._table.write(batch.changes)
         self.applied = position
         return outcomes, batch.changes.keys()
-
-    def scratch(self) -> "State":
-        """The same state, but that what it applies is kept in memory and changes nothing here."""
-        return State(Transaction(self._table), self._application)
 
     def query(self, query: bytes, role: str) -> Outcome | Wait:
         if query == LAST_APPLIED:

@@ -7,9 +7,10 @@ from typing import Any, TypeVar, cast
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.commands import Command, Query, Revoke, SaveVerdicts, error_of, result_type
+from rbfoundry.catalog.commands import Command, Query, SaveVerdicts, error_of, result_type
 from rbfoundry.catalog.records import decode, encode
 from rbfoundry.ledger.application import Rejected
+from rbfoundry.ledger.health import Health
 from rbfoundry.net import timing
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.directory import Directory
@@ -44,14 +45,22 @@ class CatalogClient:
             return await _outcome(self._scans.query(encode(query), timeout), query)
         return await _outcome(self.ledger.query(encode(query), wait=wait, timeout=timeout), query)
 
-    async def peek(self, query: Query[R], timeout: float) -> list[R]:
-        """The answers of the replicas in reach, which may be old.
 
-        Every revocation in a replica's log counts, since the replica may not have heard that it is saved.
-        """
-        revocations = encode(Revoke(""))[:-1]
-        answers = await self.ledger.peek(encode(query), timeout, revocations)
-        return [decode(answer, result_type(query)) for answer in answers]
+def replica_statuses(health: Health) -> tuple[api.ReplicaStatus, ...]:
+    """The replicas as the HTTP API shows them."""
+    return tuple(
+        api.ReplicaStatus(
+            f"replica-{r.number}",
+            r.address,
+            r.state,
+            r.number == health.leader,
+            r.view,
+            r.commit,
+            r.restarts,
+            r.started,
+        )
+        for r in health.replicas
+    )
 
 
 async def _outcome(call: Awaitable[bytes], message: Command[R] | Query[R]) -> R:

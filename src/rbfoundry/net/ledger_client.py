@@ -50,7 +50,7 @@ async def within(timeout: float | None, wait: float = 0.0) -> AsyncIterator[None
             yield
     except TimeoutError:
         raise LedgerUnavailable(
-            f"the ledger did not answer in {timeout:g} s; `rbfoundry status` says why"
+            f"the ledger did not answer in {timeout:g} s; `rbfoundry ledger status` says why"
         ) from None
 
 
@@ -114,17 +114,6 @@ class LedgerClient:
             return wire.Query(query, min(max(until - clock(), 0.0), wait), ledger=self.directory.ledger)
 
         return await self._call(request, self._room, timeout, wait)
-
-    async def peek(self, query: bytes, timeout: float, as_if_saved: bytes = b"") -> list[bytes]:
-        """What each replica in reach would answer from its own state. It needs no quorum, and may be old."""
-
-        async def ask(channel: Channel) -> list[bytes]:
-            with contextlib.suppress(Unreachable, Refused, Rejected):
-                outcome: Outcome = await channel.call(wire.Peek(query, as_if_saved), Outcome, timeout)
-                return [outcome.unwrap()]
-            return []
-
-        return list(itertools.chain(*await asyncio.gather(*map(ask, self.channels))))
 
     async def health(self, timeout: float = INSPECT_SECONDS) -> Health:
         """Ask every replica how it is. This needs no quorum."""

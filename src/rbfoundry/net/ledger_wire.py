@@ -50,16 +50,6 @@ class QueryAt(_Wire, frozen=True):
     read_index: bytes
 
 
-class Peek(_Wire, frozen=True):
-    """A query of what one replica has applied, which may be old. Answered with an Outcome.
-
-    The commands in its log that start with the bytes `as_if_saved` count as applied.
-    """
-
-    payload: bytes
-    as_if_saved: bytes = b""
-
-
 class Locate(Addressed, frozen=True):
     """Answered with a Redirect, which may name the replica itself."""
 
@@ -189,7 +179,6 @@ Request = (
     | Submit
     | Query
     | QueryAt
-    | Peek
     | Locate
     | Inspect
     | PassOn

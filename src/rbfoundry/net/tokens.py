@@ -1,7 +1,6 @@
 """Engineers' tokens. One opens the HTTP API and nothing else, so it can never write a verdict.
 
-A token is signed, not stored, so a coordinator can accept it while the ledger has no quorum, which is when
-`status` is needed most. The key comes from the coordinators' certificate file, which only they hold.
+A token is signed, not stored. The key comes from the coordinators' certificate file, which only they hold.
 Only a token's own ledger knows whether it is revoked, so one that names a ledger's origin opens no other.
 One that is issued with no ledger in reach has the time instead, and opens none that was made later.
 A restored ledger has forgotten the latest revocations, so it accepts only tokens that name its origin. That

@@ -21,7 +21,6 @@ from rbfoundry.ledger.disk import REPLICAS, DiskUnusable
 from rbfoundry.ledger.health import ReplicaStatus
 from rbfoundry.ledger.machine import Lag, Machine
 from rbfoundry.ledger.messages import Message, Status
-from rbfoundry.ledger.peeking import Peeker
 from rbfoundry.ledger.service import Read, ReadIndex, Service
 from rbfoundry.ledger.space import Room, bulk_reserve
 from rbfoundry.ledger.state import Command, Outcome, State, basis
@@ -84,7 +83,7 @@ class Incarnation:
         if stopped is not None:
             self.machine.resume(stopped)
         self._service = Service(self.machine, state, time.monotonic)
-        self.lender, self._peeker = Lender(volume, self.fail), Peeker(volume.log)
+        self.lender = Lender(volume, self.fail)
         self._measure_space()
         self._ended = False
         self.failure: asyncio.Future[Exception] = self._loop.create_future()
@@ -150,12 +149,10 @@ class Incarnation:
             if time.monotonic() > until:
                 raise Refused(f"replica {self.machine.index + 1} is behind")
             await asyncio.sleep(TICK_SECONDS / 50)
-        return self.peek(wire.Peek(query.payload), role)
-
-    def peek(self, peek: wire.Peek, role: Role) -> Outcome:
         if not self._ended:
             with self._step():
-                return self._peeker.peek(self._service.state, peek.payload, role, peek.as_if_saved)
+                result = self._service.state.query(query.payload, role)
+                return result if isinstance(result, Outcome) else Outcome(result.answer)
         raise Refused("the replica's disk failed")
 
     async def locate(self, suspect: int | None = None) -> wire.Redirect:

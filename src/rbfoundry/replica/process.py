@@ -280,9 +280,7 @@ class _Replica:
     def handle(self, request: wire.Request, peer: Peer) -> object:
         incarnation = self._incarnation
         match request:
-            case wire.Submit() | wire.Query() | wire.QueryAt() | wire.Peek() if (
-                len(request.payload) > MAX_COMMAND_BYTES
-            ):
+            case wire.Submit() | wire.Query() | wire.QueryAt() if len(request.payload) > MAX_COMMAND_BYTES:
                 raise Refused(f"{len(request.payload)} bytes: expected at most {MAX_COMMAND_BYTES}")
             case wire.Addressed(ledger=str(ledger)) if (
                 incarnation and ledger != incarnation.machine.disk.meta.origin
@@ -300,8 +298,6 @@ class _Replica:
                 return incarnation.query(request, peer.role) if incarnation else wire.Redirect(None)
             case wire.QueryAt():
                 return self._allow(peer, *Role).query_at(request, peer.role)
-            case wire.Peek():
-                return self._allow(peer, Role.COORDINATOR).peek(request, peer.role)
             case wire.Locate():
                 return incarnation.locate(request.suspect) if incarnation else wire.Redirect(None)
             case wire.Inspect():

@@ -5,7 +5,6 @@ import logging
 import re
 import socket
 import ssl
-import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
@@ -24,7 +23,6 @@ from rbfoundry.web.calls import ENGINEER, MAX_BODY_BYTES, SERVICE, TOKEN, reply,
 _PUBLIC = console.static, routes.metrics, routes.healthz, routes.readyz
 """The console's empty shell, totals that name no request, and the probes."""
 _HOST = re.compile(r"(\[[\w:.%-]+\]|[\w.~%!$&'()*+,;=-]*)(:\d*)?", re.ASCII)
-_WITHOUT_QUORUM = "/api/v1/status", "/api/v1/me", "/console/health"
 _CANCEL = re.compile("POST /api/v1/(?P<kind>requests|checks)/(?P<name>[^/]+)/cancel")
 _STATUSES: dict[type[Exception], int] = {
     api.Unauthorized: 401,
@@ -95,7 +93,7 @@ def _is_typed_into_a_browser(request: web.Request) -> bool:
 
 async def _for_an_engineer(request: web.Request, handler: Handler) -> web.StreamResponse:
     """The token is tested before any of the body is read, and again before anything is told."""
-    service, began = request.app[SERVICE], time.monotonic()
+    service = request.app[SERVICE]
     scheme, _, token = request.headers.get("Authorization", "").partition(" ")
     if scheme.lower() != "bearer" or not token.isascii():
         raise api.Unauthorized("send a token in the header `Authorization: Bearer TOKEN`")
@@ -103,12 +101,6 @@ async def _for_an_engineer(request: web.Request, handler: Handler) -> web.Stream
     engineer = service.authenticate(token)
     http.sign_in(request, engineer.name)
     READER.set(engineer.name)
-    if request.path in _WITHOUT_QUORUM:
-        request[ENGINEER] = engineer
-        response = await handler(request)
-        await service.try_to_catch_up(token, began)
-        service.authenticate(token)
-        return response
     try:
         await require_unrevoked(request)
         request[ENGINEER] = engineer

@@ -1,25 +1,20 @@
 """`rbfoundry ledger`: format, inspect, attest, back up and restore the ledger, and move a replica."""
 
 import sys
-from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 import click
-import uvloop
 
 from rbfoundry.cli.options import folder_option, json_option
-from rbfoundry.cli.replicas import find_ledger, ledger_options
+from rbfoundry.cli.replicas import as_operator, ledger_options
 from rbfoundry.cli.terminal import print_json
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.health import named
 from rbfoundry.ledger.storage.folder import format_ledger
-from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Address
-from rbfoundry.net.ledger_client import LedgerClient, LedgerUnavailable
+from rbfoundry.net.ledger_client import LedgerClient
 from rbfoundry.replica import admin, moves
-
-Result = TypeVar("Result")
 
 _data_option = folder_option(
     "--data", required=True, help="Where to make the folders replica-1 to replica-5."
@@ -44,7 +39,7 @@ def format_(data: Path) -> None:
 @json_option
 def status(as_json: bool, **where: Any) -> None:
     """Show each replica, and what to do if there is no quorum. Exits with 1 unless writes are being saved."""
-    health = _as_operator(where, lambda client: client.health())
+    health = as_operator(where, lambda client: client.health())
     if as_json:
         print_json(health)
     else:
@@ -67,7 +62,7 @@ def attest(current: str, **where: Any) -> None:
         numbers = [int(part) for part in current.split(",")]
     except ValueError:
         raise InputError(f"--current {current!r}: expected replica numbers, such as 1,2,3") from None
-    attested = _as_operator(where, lambda client: admin.attest(client, numbers))
+    attested = as_operator(where, lambda client: admin.attest(client, numbers))
     click.echo(
         f"The ledger runs again on replicas {','.join(map(str, attested))}. "
         "The others are filled from these when they run."
@@ -101,7 +96,7 @@ def move(number: int, address: str, old_folder_is_gone: bool, **where: Any) -> N
         listed = ",".join(str(channel.address) for channel in client.channels)
         click.echo(f"For later starts, set this on every machine:\n  RBFOUNDRY_REPLICAS={listed}")
 
-    _as_operator(where, work)
+    as_operator(where, work)
 
 
 @command.command(short_help="Copy the running ledger into a new folder.")
@@ -109,7 +104,7 @@ def move(number: int, address: str, old_folder_is_gone: bool, **where: Any) -> N
 @ledger_options
 def backup(destination: Path, **where: Any) -> None:
     """Copy everything saved so far into the new folder DESTINATION, while the ledger runs."""
-    entries = _as_operator(where, lambda client: admin.back_up(client, destination))
+    entries = as_operator(where, lambda client: admin.back_up(client, destination))
     click.echo(f"Backed up and verified the ledger through entry {entries} in {destination}")
 
 
@@ -121,17 +116,3 @@ def restore(source: Path, data: Path) -> None:
     entries = admin.restore(source, data)
     click.echo(f"Restored the ledger through entry {entries} in {data}/replica-1 to replica-5")
     click.echo("Earlier tokens do not open it, and it serves each protocol only after proving it again.")
-
-
-def _as_operator(where: dict[str, Any], work: Callable[[LedgerClient], Awaitable[Result]]) -> Result:
-    async def run() -> Result:
-        addresses, credentials = find_ledger(**where)
-        client = LedgerClient(addresses, Credentials(credentials, Role.OPERATOR))
-        try:
-            return await work(client)
-        except LedgerUnavailable as error:
-            raise click.ClickException(str(error)) from error
-        finally:
-            client.close()
-
-    return uvloop.run(run())

@@ -6,14 +6,17 @@ from pathlib import Path
 import click
 from msgspec.structs import asdict
 
-from rbfoundry.api import Alarm, Learning, Status
+from rbfoundry.api import Alarm, Learning, Status, Unavailable
 from rbfoundry.cli.connect import connected, data_option
 from rbfoundry.cli.options import json_option
+from rbfoundry.cli.replicas import as_operator
 from rbfoundry.cli.terminal import paragraph, print_json, printable, table
 from rbfoundry.explain.answers import moment, workers_in_words
 from rbfoundry.explain.learning import ADVANTAGE, advantage_in_words, policy_in_words, state_in_words
 from rbfoundry.explain.words import counted
 from rbfoundry.launch import local
+from rbfoundry.net.clients import replica_statuses
+from rbfoundry.system import timeouts
 
 ALARMS_SHOWN = 10
 POINTS_SHOWN = 8
@@ -27,15 +30,21 @@ POINTS_SHOWN = 8
 def command(cluster: str | None, data: Path | None, learning: bool, as_json: bool) -> None:
     """Show the replicas, coordinators, workers, tasks, learner, counts and alarms.
 
-    It starts nothing, and needs no quorum. Exits with 1 if no cluster is running, or if it cannot save.
+    It starts nothing. Without a quorum, only a local cluster's replicas are shown. Exits with 1 if no
+    cluster is running, or if it cannot save.
     """
     if cluster is None and local.find(data) is None:
         raise click.ClickException(
             f"no cluster is running in {local.data_folder(data)}: `rbfoundry up` starts one"
         )
     with connected(cluster, data) as client:
-        client.patience = 5
-        status = client.status()
+        client.patience = timeouts.LEDGER_CALL  # One round hears why there is no quorum.
+        try:
+            status = client.status()
+        except Unavailable:
+            if cluster is not None:
+                raise
+            status = _without_coordinators(data)
         alarms = client.alarms(ALARMS_SHOWN, whole=as_json) if status.counts and status.counts.alarms else []
     if as_json:
         print_json(asdict(status) | {"alarms": alarms})
@@ -45,6 +54,15 @@ def command(cluster: str | None, data: Path | None, learning: bool, as_json: boo
         _show(status, alarms)
     if not status.writable:
         raise SystemExit(1)
+
+
+def _without_coordinators(data: Path | None) -> Status:
+    """No token is served without a quorum, but the local cluster's own credentials open its replicas."""
+    health = as_operator(
+        {"replicas": None, "credentials": None, "data": data}, lambda client: client.health()
+    )
+    warnings = *health.explanation.splitlines(), "no coordinator serves engineers"
+    return Status(False, warnings, replica_statuses(health), ())
 
 
 def _show(status: Status, alarms: list[Alarm]) -> None:
