@@ -20,7 +20,7 @@ from rbfoundry.cli.checking import (
 )
 from rbfoundry.cli.connect import connected
 from rbfoundry.cli.files import Fitting, Plan, fit_plan, lack_in_words, read_plan_file
-from rbfoundry.cli.terminal import print_json, printable, status_line
+from rbfoundry.cli.terminal import paragraph, print_json, printable, status_line
 from rbfoundry.client import Client
 from rbfoundry.core.problem import Problem
 from rbfoundry.core.verdict import faults_to_json
@@ -75,6 +75,7 @@ def _check_each(
             "origin": ranks[0],
             "ranks": ranks,
             "warnings": problem.warnings,
+            "assumes": problem.assumption,
             "file": str(path),
         }
         if isinstance(fit, Misfit):
@@ -96,6 +97,8 @@ def _check_each(
         checked.append(Checked(f"{path} from {ranks[0]}", fit.protocol, verdict, ranks))
     if not as_json:
         print_details(checked, len(plans) - len(checked), problem.warnings)
+        if not any(one.verdict.outcome == "verified" and one.verdict.rechecked for one in checked):
+            paragraph(problem.assumption)  # A pass has said so among its assumptions.
     return codes
 
 

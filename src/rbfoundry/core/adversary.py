@@ -198,6 +198,7 @@ def _require_shape(adversary: Adversary) -> None:
     n, models = adversary
     terms = [term for model in models for term in model.terms]
     fits = 1 <= n <= MAX_NETWORK_NODES and bool(models)
+    fits &= len({term.spans for term in terms if term.kind is Kind.CUT}) <= 1
     for term in terms if fits else ():
         pairs = (pair for _, pairs in (*term.spans, *term.transits) for pair in pairs)
         fits &= all(0 < unit < 1 << n for unit in term.units) and all(
@@ -237,13 +238,11 @@ def _require_few(placements: int, adversary: Adversary) -> None:
 def _placements(model: FaultModel, adversary: Adversary) -> Iterable[list[Placement]]:
     """Some at a time, so that the caller can stop at its limit. One may come more than once."""
     lying = crashing = {0: ONLY_EMPTY}
-    severed = {0}
+    severed = _cuts([term for term in model.terms if term.kind is Kind.CUT], adversary)
     for term in model.terms:
-        if term.kind is Kind.CUT:
-            severed = _with_spans(severed, term, adversary)
-        elif term.kind is Kind.BYZANTINE:
+        if term.kind is Kind.BYZANTINE:
             lying = _with_term(lying, term, adversary.n)
-        else:
+        elif term.kind is not Kind.CUT:
             crashing = _with_term(crashing, term, adversary.n)
     for (lie_cut, liar_family), (crash_cut, crasher_family) in product(lying.items(), crashing.items()):
         crasher_sets = sets_of(crasher_family)
@@ -256,13 +255,13 @@ def _placements(model: FaultModel, adversary: Adversary) -> Iterable[list[Placem
                 ]
 
 
-def _with_spans(cuts: set[Pairs], term: Term, adversary: Adversary) -> set[Pairs]:
-    """Each set of pairs, with those that depend on any spans whose circuits the term can cut."""
-    spent = dict.fromkeys(cuts, 0)  # the fewest circuits that it takes
-    for circuits, dependents in term.spans:
+def _cuts(terms: Sequence[Term], adversary: Adversary) -> set[Pairs]:
+    """The pairs that depend on each set of spans that some `cut` terms can take down between them."""
+    most, spent = sum(term.most for term in terms), {0: 0}  # the fewest circuits that each cut takes
+    for circuits, dependents in terms[0].spans if terms else ():
         pairs = pairs_of(dependents)
         for cut, before in list(spent.items()):
-            if before + circuits < spent.get(cut | pairs, term.most + 1):
+            if before + circuits < spent.get(cut | pairs, most + 1):
                 spent[cut | pairs] = before + circuits
         _require_few(len(spent), adversary)
     return set(spent)

@@ -41,6 +41,11 @@ def partners(pairs: Pairs, rank: int) -> int:
     return pairs >> ROW_BITS * rank & _ROW
 
 
+def rows(pairs: Pairs) -> list[int]:
+    """The partners of each rank that a network can have."""
+    return [partners(pairs, rank) for rank in range(ROW_BITS)]
+
+
 def ends(pairs: Pairs) -> int:
     """The nodes that are in some pair."""
     for rows in (8, 4, 2, 1):

@@ -1,6 +1,7 @@
 """What a verified verdict proves, and what it takes for granted, in words for a design review."""
 
 from rbfoundry.core.adversary import Adversary, Faults
+from rbfoundry.core.caveats import assumption_of
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.explain.facts import facts
@@ -22,6 +23,7 @@ NOT_PROVED_OF_A_FLEET = (
     "The requests, the live runs and the log. They are the signer's word, and no check repeats them.",
     "Anything after the dossier was written, such as a later epoch or a proof that is withdrawn.",
 )
+_ALL_ARRIVE = "A message between two healthy controllers arrives in the end."
 
 
 def review(protocol: Protocol, model: Faults) -> dict[str, list[str]]:
@@ -44,12 +46,13 @@ def review_plan(adversary: Adversary) -> dict[str, list[str]]:
         f"of {adversary.fault} and in whatever order messages arrive:"
     )
     limit = "The faulty controllers are exactly those of one placement. Beyond that, nothing is promised."
+    links = f"{assumption_of(adversary)} A message on a link that is up arrives in the end."
     return {
         "What is proven": [
             extent,
             *_properties(bool(counted) and all(each and each.uniform for each in counted)),
         ],
-        "What is assumed": [limit, *_always_assumed(adversary.liar_sets != (0,))],
+        "What is assumed": [limit, *_always_assumed(adversary.liar_sets != (0,), links)],
     }
 
 
@@ -81,10 +84,10 @@ def assumed(*models: Model) -> list[str]:
     ]
 
 
-def _always_assumed(has_liars: bool) -> list[str]:
+def _always_assumed(has_liars: bool, links: str = _ALL_ARRIVE) -> list[str]:
     return [
         *([] if has_liars else ["No controller lies: one that does can break it."]),
-        "A message between two healthy controllers arrives in the end. No time limit is proven.",
+        f"{links} No time limit is proven.",
         "Links are authenticated: a controller knows who sent each message.",
         "Healthy controllers follow the rules exactly. One that restarts and forgets counts as faulty.",
         "The proof says nothing about the order of different broadcasts, "

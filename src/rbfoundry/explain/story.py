@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from rbfoundry.core.adversary import Faults
+from rbfoundry.core.pairs import pairs_of, partners
 from rbfoundry.core.protocol import Action, Protocol, mask, ranks
 from rbfoundry.core.replay import is_uniform
 from rbfoundry.core.step import LocalRule, Node, Program
@@ -65,9 +66,19 @@ def cast(trace: Trace, who: Who = node_list) -> str:
         sentences.append(f"{_opening(who(crashers))} will crash.")
     if not trace.liars and not trace.crashers:
         sentences.append("No node is faulty.")
+    if trace.cut:
+        sentences.append(f"These links are cut: {_cut_in_words(trace, who)}.")
     if not all(isinstance(step, Deliver) for step in trace.steps):
         sentences.append("A message's value, 0 or 1, is in brackets.")
     return " ".join(sentences)
+
+
+def _cut_in_words(trace: Trace, who: Who) -> str:
+    """Nodes that are cut from the same others are named together."""
+    cut, ends = pairs_of(trace.cut), defaultdict(list)
+    for node in sorted({min(pair) for pair in trace.cut}):
+        ends[partners(cut, node) >> node << node].append(node)
+    return "; ".join(f"from {who(nodes)} to {who(ranks(others))}" for others, nodes in ends.items())
 
 
 def scenes(protocol: Protocol, trace: Trace, who: Who = node_list) -> list[Scene]:
@@ -103,7 +114,8 @@ def ending(model: Faults, trace: Trace, violation: str, who: Who = node_list) ->
             f"So {who(got[0])} delivered value 0, "
             f"but {who(got[1])} delivered value 1. That breaks consistency."
         )
-    quiet = "Now every message between correct nodes has arrived, and none of them has a step left."
+    or_lost = " or is lost on a cut link" if trace.cut else ""
+    quiet = f"Now every message between correct nodes has arrived{or_lost}, and none of them has a step left."
     if trace.crashers:
         quiet = f"{_opening(who(trace.crashers))} crashed, losing what had not arrived. {quiet}"
     if violation == "validity":

@@ -145,11 +145,13 @@ def silent_lanes(protocol: Protocol, model: Faults) -> list[Lanes]:
 def _listed_lanes(adversary: Adversary) -> list[Lanes]:
     """Every placement with a correct origin, since nodes that the rules treat alike may fail differently."""
     honest = sorted({(each.faulty, each.cut) for each in adversary.placements if not each.faulty & ORIGIN})
-    alive = _as_lanes([(1 << adversary.n) - 1 & ~faulty for faulty, _ in honest], adversary.n)
-    return [
-        Lanes(*run, _cut_lanes([cut for _, cut in honest[index * LANES :][:LANES]]))
-        for index, run in enumerate(alive)
-    ]
+    return [lanes_of(honest[start : start + LANES], adversary.n) for start in range(0, len(honest), LANES)]
+
+
+def lanes_of(cases: Sequence[tuple[int, Pairs]], n: int) -> Lanes:
+    """One lane for each set of silent nodes and its cut."""
+    every, silent = _transposed([nodes for nodes, _ in cases], n)
+    return Lanes(every, [every & ~lanes for lanes in silent], _cut_lanes([cut for _, cut in cases]))
 
 
 def _cut_lanes(cuts: Sequence[Pairs]) -> dict[Pair, int]:
@@ -182,13 +184,13 @@ def _lanes(classes: tuple[int, ...], f: int) -> list[Lanes]:
 
 
 def _as_lanes(sets: Sequence[int], n: int) -> list[tuple[int, list[int]]]:
-    """One lane for each set. Each run has all its lanes, and for each rank those whose set holds it."""
-    runs = []
-    for start in range(0, len(sets), LANES):
-        some = sets[start : start + LANES]
-        rows = "".join([f"{nodes:0{n}b}" for nodes in reversed(some)])
-        runs.append(((1 << len(some)) - 1, [int(rows[n - 1 - rank :: n], 2) for rank in range(n)]))
-    return runs
+    return [_transposed(sets[start : start + LANES], n) for start in range(0, len(sets), LANES)]
+
+
+def _transposed(sets: Sequence[int], n: int) -> tuple[int, list[int]]:
+    """One lane for each set: all the lanes, and for each rank those of the sets that hold it."""
+    rows = "".join([f"{nodes:0{n}b}" for nodes in reversed(sets)])
+    return (1 << len(sets)) - 1, [int(rows[n - 1 - rank :: n], 2) for rank in range(n)]
 
 
 def _too_many(n: int, f: int) -> InputError:

@@ -2,11 +2,13 @@
 
 docs/bounds.md proves each under the name that it has here. The origin is rank 0. A placement is *honest* if
 the origin is correct in it. Any of a placement's liars alone make a placement, but its crashers may not.
+Of these theorems only N3 uses cut links here. `paths.py` has the rest of what follows from them.
 """
 
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Sequence
-from functools import cached_property, lru_cache
+from functools import cached_property, lru_cache, reduce
+from operator import and_
 from typing import NamedTuple
 
 from rbfoundry.core.adversary import Adversary
@@ -25,6 +27,7 @@ from rbfoundry.core.families import (
     with_all,
     with_any,
 )
+from rbfoundry.core.pairs import Pairs, partners
 from rbfoundry.core.protocol import ORIGIN, ranks
 
 
@@ -80,7 +83,11 @@ class Obstacles:
         self._sparing = [holding(rank, n) >> (1 << rank) for rank in range(n)]  # the sets without each node
         self.honest = self._faulty & ~holding(0, n)
         self._uniform = [placement for placement in adversary.placements if placement.uniform]
-        self._deceits: dict[tuple[int, int], _Deceit] = {}
+        self._deceits: dict[tuple[int, int, int], _Deceit] = {}
+        self._cutting: dict[Pairs, list[int]] = defaultdict(list)  # the faulty nodes that go with each cut
+        for placement in adversary.placements:
+            if placement.cut:
+                self._cutting[placement.cut].append(placement.faulty)
         self._origins_deceits: dict[int, _Deceit] = {}
         self._unusable: dict[int, int] = {}
 
@@ -165,16 +172,31 @@ class Obstacles:
             # A placement is usable unless it holds each node that is correct in one of these.
             slow = self.honest & holding_all(group, self.n)
             self._unusable[group] = sum(1 << rank for rank in range(self.n) if slow & ~holding(rank, self.n))
-        return [self._deceit(rank, self._unusable[group]) for rank in ranks(group)]
+        cut_from = group if self._cutting else 0
+        return [self._deceit(rank, self._unusable[group], cut_from) for rank in ranks(group)]
 
-    def _deceit(self, target: int, unusable: int) -> _Deceit:
-        """Over the placements that spare `target`, and also the origin or one of `unusable`."""
-        if (target, unusable) not in self._deceits:
+    def _deceit(self, target: int, unusable: int, group: int = 0) -> _Deceit:
+        """Over the placements that spare `target`, and also the origin or one of `unusable`.
+
+        A node that is cut from all of `group` counts as silent too.
+        """
+        if (target, unusable, group) not in self._deceits:
             n = self.n
             barred = holding(target, n) | holding_all(unusable | ORIGIN, n)
-            silent, lying = subsets(self._faulty & ~barred, n), self._lying & ~barred
-            self._deceits[target, unusable] = _Deceit(silent, lying, unions(silent, lying, n))
-        return self._deceits[target, unusable]
+            unheard = self._faulty & ~barred
+            for nodes, faulty in self._cut_from(group).items():
+                unheard |= with_all(family_of(faulty, n) & ~barred, nodes, n)
+            silent, lying = subsets(unheard, n), self._lying & ~barred
+            self._deceits[target, unusable, group] = _Deceit(silent, lying, unions(silent, lying, n))
+        return self._deceits[target, unusable, group]
+
+    def _cut_from(self, group: int) -> dict[int, list[int]]:
+        """Each set that some placements cut from all of a group, with the faulty nodes of each of those."""
+        found: dict[int, list[int]] = defaultdict(list)
+        for cut, faulty in self._cutting.items() if group else ():
+            if nodes := reduce(and_, (partners(cut, rank) for rank in ranks(group))):
+                found[nodes] += faulty
+        return found
 
     def _reaching(self, neighbours: Sequence[int], start: int) -> list[Family]:
         """For each node, the sets of nodes that some path to it from the rank `start` avoids."""

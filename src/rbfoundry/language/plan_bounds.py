@@ -7,24 +7,17 @@ from functools import lru_cache
 from typing import NamedTuple
 
 from rbfoundry.core.adversary import Adversary, Kind
-from rbfoundry.core.families import Family, cheapest, holding
+from rbfoundry.core.families import Family, cheapest
 from rbfoundry.core.model import Model
 from rbfoundry.core.network import Network
 from rbfoundry.core.problem import Problem
 from rbfoundry.core.protocol import ORIGIN, ranks
 from rbfoundry.language.obstacles import Cover, Cut, Divide, Split, obstacles
+from rbfoundry.language.paths import Severed, Slowest, paths
 from rbfoundry.language.theorems import Bound, strongest_bound
 
-Obstacle = Cover | Cut | Divide | Split | Bound
+Obstacle = Cover | Cut | Divide | Split | Severed | Bound
 """A `Bound` is that of a theorem for thresholds, and has no `messages`."""
-
-
-class Slowest(NamedTuple):
-    """With the nodes `silent` faulty, no path reaches the rank `target` in less than `delay`."""
-
-    delay: int
-    target: int
-    silent: int
 
 
 class Floors(NamedTuple):
@@ -52,9 +45,13 @@ def obstacle_to(adversary: Adversary, network: Network) -> Obstacle | None:
     known = obstacles(adversary)
     groups = [1 << rank for rank in range(1, network.n)] + _sites(network)
     neighbours = [network.neighbours(rank) for rank in range(network.n)]
-    found = known.cover or known.cut(neighbours, groups) or known.split(neighbours)
+    found: Obstacle | None = known.cover
+    if adversary.cuts_links:
+        found = found or paths(adversary).unconnected(neighbours) or paths(adversary).deceived(neighbours)
+    found = found or known.cut(neighbours, groups) or known.split(neighbours)
     threshold = _threshold_bound(adversary)
-    return found or (threshold if threshold and threshold.messages is None else known.divide)
+    found = found or (threshold if threshold and threshold.messages is None else known.divide)
+    return found or paths(adversary).unconnected(neighbours)
 
 
 @lru_cache(maxsize=8192)
@@ -97,7 +94,7 @@ def floors(problem: Problem) -> Floors:
         key=lambda bound: bound[0],
     )
     dearest = max(shares, key=shares.__getitem__)
-    slowest = _slowest(network, known.honest)
+    slowest = paths(problem.adversary).slowest(network)
     return Floors(max(price, _tree_price(network)), messages, slowest, dearest, shares[dearest])
 
 
@@ -106,10 +103,11 @@ def _sites(network: Network) -> list[int]:
 
 
 def _threshold_bound(adversary: Adversary) -> Bound | None:
-    """Where every term is over single nodes, the theorems for thresholds hold as they stand."""
+    """Where nodes fail singly, the theorems for thresholds hold as they stand, whatever is cut besides."""
     singles = {1 << rank for rank in range(adversary.n)}
     models = []
-    for terms, uniform in adversary.models:
+    for every, uniform in adversary.models:
+        terms = [term for term in every if term.kind is not Kind.CUT]
         if any(set(term.units) != singles for term in terms):
             return None
         liars = sum(term.most for term in terms if term.kind is Kind.BYZANTINE)
@@ -128,21 +126,3 @@ def _tree_price(network: Network) -> int:
                 if link:
                     heapq.heappush(edges, (link.price, other))
     return total
-
-
-def _slowest(network: Network, honest: Family) -> Slowest:
-    """By Dijkstra's method, for all the honest placements' sets of faulty nodes at once."""
-    unreached = [honest & ~holding(rank, network.n) for rank in range(network.n)]
-    arriving, times = {(0, 0): honest}, [(0, 0)]
-    last = 0, 0, honest
-    while times:
-        time, rank = heapq.heappop(times)
-        if fresh := arriving.pop((time, rank)) & unreached[rank]:
-            unreached[rank] &= ~fresh
-            last = time, rank, fresh
-            for other, link in enumerate(network.links[rank]):
-                if link and (onward := fresh & unreached[other]):
-                    if (arrival := (time + link.delay, other)) not in arriving:
-                        heapq.heappush(times, arrival)
-                    arriving[arrival] = arriving.get(arrival, 0) | onward
-    return Slowest(last[0], last[1], cheapest(last[2], [1] * network.n)[1])

@@ -10,9 +10,11 @@ from rbfoundry.core.adversary import FaultModel, Kind
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.network import Link, Network
 from rbfoundry.core.network_file import parse_network
+from rbfoundry.core.pairs import Pairs, between, listed, touching
 from rbfoundry.core.problem import Problem
 from rbfoundry.core.protocol import ranks
 from rbfoundry.language.obstacles import Cover, Cut, Divide, Split
+from rbfoundry.language.paths import Severed
 from rbfoundry.language.plan_bounds import Obstacle, floors, obstacle_to
 
 MOST_MILDER_MODELS = 30  # that are tried in search of a change
@@ -43,12 +45,13 @@ def impossible_plans(
                 problem, theorem, why, [*_more_links(problem, origins), *islice(_milder_faults(origins), 1)]
             )
     least = [floors(problem) for problem in origins]
-    for problem, (price, messages, (delay, target, silent), dearest, its_price) in zip(
+    for problem, (price, messages, (delay, target, silent, cut), dearest, its_price) in zip(
         origins, least, strict=True
     ):
         network, origin = problem.network, problem.ranks[0]
         if max_delay is not None and max_delay < delay:
             avoiding = f" that avoids {_named(network, silent)}, which may be faulty," if silent else ""
+            avoiding += f" while {_links(network, cut, silent)} cut" if cut else ""
             why = (
                 f"a delay of {max_delay} ms is too short, since the fastest path of links from {origin} to "
                 f"{network.nodes[target]}{avoiding} takes {delay} ms"
@@ -99,6 +102,8 @@ def _obstacle_in_words(obstacle: Obstacle, problem: Problem) -> tuple[str, str]:
             f"{_named(network, obstacle.lying)} may lie{without}, the two can be led to deliver different "
             f"values of a broadcast from {origin}"
         )
+    if isinstance(obstacle, Severed):
+        return obstacle.theorem, _severed_in_words(obstacle, network)
     if not isinstance(obstacle, Cut):
         return obstacle.theorem, obstacle.why
     theorem, target, silent, lying = obstacle
@@ -109,13 +114,44 @@ def _obstacle_in_words(obstacle: Obstacle, problem: Problem) -> tuple[str, str]:
     where = f"every path of links from {origin} to {reached} passes through {through}"
     if theorem == "N3":
         where = f"every link into {reached} comes from {through}"
+    or_cut = f" or cut off from {reached}" * problem.adversary.cuts_links
     if not lying:
-        return theorem, f"{where}, which may {'all ' * (silent.bit_count() > 1)}be faulty"
-    without = f", and {_named(network, silent)} may be silent" if silent else ""
+        return theorem, f"{where}, which may {'all ' * (silent.bit_count() > 1)}be faulty{or_cut}"
+    without = f", and {_named(network, silent)} may be silent{or_cut}" if silent else ""
     return theorem, (
         f"{where}. Since {_named(network, lying)} may lie{without}, {reached} cannot tell the true value "
         "from a forged one"
     )
+
+
+def _severed_in_words(obstacle: Severed, network: Network) -> str:
+    theorem, one, other, silent, lying, cut = obstacle
+    ends = f"from {network.nodes[one]} to {network.nodes[other]}"
+    faults = [f"{_named(network, silent)} {'fail' if silent & silent - 1 else 'fails'}"] if silent else []
+    faults += [f"{_links(network, cut, silent)} cut"] if cut else []
+    where = f"if {' and '.join(faults)}, " if faults else ""
+    if not lying:
+        return f"{where}no path of links leads {ends}, though both are correct"
+    outcome = (
+        f"{network.nodes[other]} cannot tell the true value from a forged one"
+        if theorem == "N2"
+        else f"the two can be led to deliver different values of a broadcast from {network.nodes[0]}"
+    )
+    through = _named(network, lying, "or")
+    return f"{where}every path of links {ends} passes through {through}, which may lie, so {outcome}"
+
+
+def _links(network: Network, cut: Pairs, faulty: int) -> str:
+    """With its verb. Two sites stand for their nodes if no link is left between their correct ones."""
+    named = []
+    for (site, members), (far_site, far_members) in combinations(network.sites.items(), 2):
+        pairs = between(members, far_members) & ~touching(faulty)
+        if pairs & cut and not any(network.links[one][other] for one, other in listed(pairs & ~cut)):
+            named.append(f"between {site} and {far_site}")
+            cut &= ~pairs
+    named += [f"between {network.nodes[one]} and {network.nodes[other]}" for one, other in listed(cut)]
+    listing = " and ".join(named[:_MOST_NAMED]) + " and others" * (len(named) > _MOST_NAMED)
+    return f"the links {listing} are" if named[1:] else f"the link {listing} is"
 
 
 def _named(network: Network, nodes: int, word: str = "and") -> str:
@@ -137,20 +173,21 @@ def _more_links(refused: Problem, origins: Sequence[Problem]) -> Iterator[str]:
     ]
     if not absent or not lifts(absent):
         return
+    uncut = ", safe from cuts" * refused.adversary.cuts_links
     choices = {f"a link between {one} and {other}": [(one, other)] for one, other in absent}
     for (site, members), (far_site, far_members) in combinations(file.sites.items(), 2):
         ends = file.names(members), file.names(far_members)
         pairs = [(one, other) for one, other in absent if one in ends[0] and other in ends[1]]
         choices |= {f"links between the sites {site} and {far_site}": pairs} if pairs else {}
     if change := next((change for change, pairs in choices.items() if lifts(pairs)), None):
-        yield change
+        yield change + uncut
         return
     needed = absent
     for pair in absent:
         if lifts(fewer := [other for other in needed if other != pair]):
             needed = fewer
-    listed = ", ".join(f"{one} to {other}" for one, other in needed[:_MOST_NAMED])
-    yield f"{len(needed)} more links: {listed}{' and others' * (len(needed) > _MOST_NAMED)}"
+    named = ", ".join(f"{one} to {other}" for one, other in needed[:_MOST_NAMED])
+    yield f"{len(needed)} more links: {named}{' and others' * (len(needed) > _MOST_NAMED)}{uncut}"
 
 
 def _with_links(network: Network, pairs: Sequence[Pair]) -> Network:
@@ -183,7 +220,7 @@ def _one_step_milder(model: FaultModel) -> Iterator[FaultModel]:
         singles = tuple(1 << rank for rank in ranks(term.nodes))
         is_grouped = any(unit.bit_count() > 1 for unit in term.units)
         changes = [[term._replace(kind=Kind.OUTAGE)]] * (term.kind is Kind.CRASH and is_grouped)
-        changes += [[term._replace(most=term.most - 1)]] * (term.most > 1)
+        changes += [[term._replace(most=term.most - 1)]] * (term.most > (term.kind is not Kind.CUT))
         changes += [[term._replace(domain="", units=singles)]] * is_grouped
         changes += [[term._replace(kind=Kind.CRASH)]] * (term.kind is Kind.BYZANTINE)
         changes += [[]] * (len(model.terms) > 1)

@@ -49,7 +49,7 @@ def command(
     violation, as `check` does, and with 2 when it does not replay.
 
     For a plan, FILE may also be the saved output of `search`. Its trace names the ranks and the faults. With
-    --network, the trace's faulty nodes must be a placement on that network as it is now.
+    --network, the trace's faults must be a placement on that network as it is now.
     """
     failure = read_any_failure(trace_file) if trace_file else None
     ranks: tuple[str, ...] = ()

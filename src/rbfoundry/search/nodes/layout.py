@@ -1,11 +1,15 @@
 """A problem on a network, as the tables that a walk needs. Sets of nodes are masks over its ranks."""
 
-from functools import cached_property
+from collections import defaultdict
+from functools import cached_property, reduce
+from operator import and_
 from random import Random
+from typing import Any
 
 from rbfoundry.core.adversary import Adversary, Placement
 from rbfoundry.core.model import Model
 from rbfoundry.core.network import Link
+from rbfoundry.core.pairs import Pairs, listed, rows, touching
 from rbfoundry.core.problem import Problem
 from rbfoundry.core.protocol import ORIGIN, ranks
 from rbfoundry.language.obstacles import obstacles
@@ -57,11 +61,23 @@ class Layout:
         return not any(one.uniform and one.crashers & ORIGIN for one in self.placements)
 
     @cached_property
+    def silences(self) -> list[tuple[int, Pairs]]:
+        """The faulty nodes and the cut of the placements that spare the origin, in no order."""
+        found = sorted({(one.faulty, one.cut) for one in self.placements if not one.faulty & ORIGIN})
+        Random(0).shuffle(found)
+        return found
+
+    @cached_property
     def silent_sets(self) -> list[int]:
-        """The faulty nodes of the placements that spare the origin, in no order."""
-        sets = sorted({one.faulty for one in self.placements if not one.faulty & ORIGIN})
-        Random(0).shuffle(sets)
-        return sets
+        return list(dict.fromkeys(faulty for faulty, _ in self.silences))
+
+    def native_silences(self, ffi: Any) -> dict[str, Any]:
+        """The fields of native/silences.h. They own its arrays, so they must live as long as it does."""
+        return {
+            "count": len(self.silences),
+            "nodes": ffi.new("uint16_t[]", [faulty for faulty, _ in self.silences]),
+            "cuts": ffi.new("uint16_t[]", [row for _, cut in self.silences for row in rows(cut)]),
+        }
 
     @cached_property
     def enough_writers(self) -> bytes:
@@ -82,20 +98,36 @@ class Layout:
 
 
 def _needed(adversary: Adversary) -> list[Placement]:
-    """Without those whose every violation is one of a placement with a fault more.
+    """Without those whose every violation is one of a placement with a fault more, or a wider cut.
 
     A violation speaks of two nodes, of which one is the origin if that is correct. So there must be three
     nodes that could each be made worse, or two besides a correct origin.
     """
-    uniform_at = {(liars, crashers): uniform for liars, crashers, uniform, _ in adversary.placements}
+    uniform_at = {(liars, crashers, cut): uniform for liars, crashers, uniform, cut in adversary.placements}
 
-    def is_needed(liars: int, crashers: int, uniform: bool) -> bool:
+    def is_needed(liars: int, crashers: int, uniform: bool, cut: Pairs) -> bool:
         spare = 0 if (liars | crashers) & ORIGIN else 1
         for node in (1 << rank for rank in ranks((1 << adversary.n) - 1 & ~liars & ~spare)):
             worse = {(liars | node, crashers & ~node), (liars, crashers | node)} - {(liars, crashers)}
-            spare += any(uniform_at.get(larger, -1) >= uniform for larger in worse)
+            spare += any(uniform_at.get((*larger, cut & ~touching(node)), -1) >= uniform for larger in worse)
             if spare == 3:
                 return False
         return True
 
-    return [Placement(*nodes, uniform) for nodes, uniform in uniform_at.items() if is_needed(*nodes, uniform)]
+    cuts: dict[tuple[int, int, bool], list[Pairs]] = defaultdict(list)
+    for (liars, crashers, cut), uniform in uniform_at.items():
+        cuts[liars, crashers, uniform].append(cut)
+    widest = (Placement(*nodes, cut) for nodes, some in cuts.items() for cut in _largest(some))
+    return [placement for placement in widest if is_needed(*placement)]
+
+
+def _largest(cuts: list[Pairs]) -> list[Pairs]:
+    """Those that lie within no other."""
+    holding: dict[tuple[int, int], int] = defaultdict(int)
+    for index, cut in enumerate(cuts):
+        for pair in listed(cut):
+            holding[pair] |= 1 << index
+    every = (1 << len(cuts)) - 1
+    return [
+        cut for cut in cuts if reduce(and_, map(holding.__getitem__, listed(cut)), every).bit_count() == 1
+    ]

@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 from msgspec.structs import astuple
 
 from rbfoundry.core.model import Model
+from rbfoundry.core.pairs import ROW_BITS, rows
 from rbfoundry.search.nodes._native import ffi, lib
 from rbfoundry.search.nodes.fitting import without_dead_gates
 from rbfoundry.search.nodes.layout import Layout
@@ -93,22 +94,26 @@ class Symmetry(NamedTuple):
 
 
 @lru_cache(maxsize=64)
-def _placements(group: Group) -> Any:
-    """Those with a faulty origin first."""
+def _placements(group: Group) -> tuple[Any, ...]:
+    """Those with a faulty origin first, and then the arrays that they point to."""
+    cuts = {0: ffi.NULL}
     if group.layout:
+        for cut in {one.cut for one in group.layout.placements if one.cut}:
+            cuts[cut] = ffi.new("uint64_t[]", lib.MOST_NODES)
+            cuts[cut][0:ROW_BITS] = [group.slots_of(slots(row)) for row in rows(cut)]
         placements = [
-            (group.slots_of(slots(liars)), group.slots_of(slots(crashers)), uniform)
-            for liars, crashers, uniform, _ in group.layout.placements
+            (group.slots_of(slots(liars)), group.slots_of(slots(crashers)), uniform, cuts[cut])
+            for liars, crashers, uniform, cut in group.layout.placements
         ]
     else:
         placements = [
-            (group.slots_of(liars), group.slots_of({*faulty} - {*liars}), model.uniform)
+            (group.slots_of(liars), group.slots_of({*faulty} - {*liars}), model.uniform, ffi.NULL)
             for model in group.models
             for faulty in combinations(range(group.core), model.f)
             for liars in combinations(faulty, model.liars)
         ]
     Random(0).shuffle(placements)
-    return ffi.new("Placement[]", sorted(placements, key=lambda one: not (one[0] | one[1]) & 1))
+    return ffi.new("Placement[]", sorted(placements, key=lambda one: not (one[0] | one[1]) & 1)), cuts
 
 
 @lru_cache(maxsize=16)
@@ -120,7 +125,7 @@ def _links(group: Group) -> tuple[Any, ...]:
     arrays = {
         "enough": ffi.from_buffer("uint8_t[]", layout.enough_writers),
         "liar_sets": ffi.new("uint64_t[]", liar_sets),
-        "silent_sets": ffi.new("uint32_t[]", layout.silent_sets),
+        "silences": layout.native_silences(ffi),
     }
     fields = {
         "price": layout.prices,
@@ -128,7 +133,6 @@ def _links(group: Group) -> tuple[Any, ...]:
         "linked": [group.slots_of(slots(nodes)) for nodes in layout.linked],
         "near": [group.slots_of(slots(nodes)) for nodes in layout.near],
         "liar_set_count": len(liar_sets),
-        "silent_set_count": len(layout.silent_sets),
     }
     return ffi.new("Links *", fields | arrays), arrays
 
@@ -175,7 +179,7 @@ class Walk:
     def __init__(
         self, group: Group, tactics: Tactics, steps: int | None, seed: int, most_sends: int = 0
     ) -> None:
-        self.group, placements, self._links = group, _placements(group), _links(group)
+        self.group, (placements, self._cuts), self._links = group, _placements(group), _links(group)
         self._tactics, self.progress = _native_tactics(tactics, group.degree, steps), ffi.new("Progress *")
         self._tactics.most_sends = most_sends
         degree = group.degree if not group.layout or group.layout.is_threshold else 0

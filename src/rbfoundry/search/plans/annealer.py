@@ -17,6 +17,7 @@ from msgspec.structs import astuple
 from numpy.typing import NDArray
 
 from rbfoundry.core.families import family_of, subsets
+from rbfoundry.core.pairs import partners, rows
 from rbfoundry.core.protocol import ORIGIN, mask, ranks
 from rbfoundry.language.tariff import Charges
 from rbfoundry.search.nodes.layout import Layout
@@ -246,14 +247,15 @@ def _network(layout: Layout, most_sends: int) -> tuple[Any, Any]:
     """The native network, and the arrays that it points to."""
     n, placements = layout.n, Random(0).sample(layout.placements, len(layout.placements))
     placements.sort(key=lambda one: not one.faulty & ORIGIN)
-    faulty = {one.faulty for one in placements}
-    can_fail = sum(
-        subsets(family_of((nodes for nodes in faulty if not nodes >> node & 1), n), n) << (node << n)
-        for node in range(n)
-    )
+    faults = {(one.faulty, one.cut) for one in placements}
+
+    def unheard(node: int) -> Iterator[int]:
+        return (nodes | partners(cut, node) for nodes, cut in faults if not nodes >> node & 1)
+
+    can_fail = sum(subsets(family_of(unheard(node), n), n) << (node << n) for node in range(n))
     fields = network_fields(ffi, layout, most_sends) | {
         "can_fail": ffi.from_buffer("uint8_t[]", can_fail.to_bytes((n << n) // 8 + 1, "little")),
-        "placements": ffi.new("Placement[]", [one[:3] for one in placements]),
+        "placements": ffi.new("Placement[]", [(*one[:3], rows(one.cut)) for one in placements]),
         "hostile": sum(one.faulty & ORIGIN for one in placements),
         "placement_count": len(placements),
     }

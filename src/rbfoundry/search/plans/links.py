@@ -43,6 +43,5 @@ def network_fields(ffi: Any, layout: Layout, most_sends: int) -> dict[str, Any]:
         "linked": layout.linked,
         "near": layout.near,
         "enough": ffi.from_buffer("uint8_t[]", layout.enough_writers),
-        "silent_sets": ffi.new("uint16_t[]", layout.silent_sets),
-        "silent_set_count": len(layout.silent_sets),
+        "silences": layout.native_silences(ffi),
     }

@@ -93,8 +93,11 @@ class PlanSearch:
     def _committee_share(self) -> float:
         """Under dense faults they are the quickest way to a first plan, and usually to the best.
 
-        Under others they wait until the annealer's first run has left room for them.
+        Under others they wait until the annealer's first run has left room for them. Their cases
+        give every node the same messages, so they have no part under cuts.
         """
+        if self._layout.adversary.cuts_links:
+            return 0
         tactics, own = self._tactics, self._committees.cheapest
         is_dense, is_thin = self._writers >= DENSE_WRITERS, self._writers < DENSE_WRITERS - 1
         has_room = not self._has_plan if is_thin else self._referee.room(self._limits) > _ROOM
@@ -132,6 +135,8 @@ class PlanSearch:
 
     def _run(self) -> Iterator[None]:
         tactics, slices = self._tactics, self._slices
+        if self._may_flood and self._layout.adversary.cuts_links:  # It is right wherever any plan is.
+            self._take_annealed(flood := self._builder.flood(), self._referee.judge(flood))
         while True:
             if self._leader and self._leader[0] < self._bar:
                 yield from self._take_up(self._leader[1])

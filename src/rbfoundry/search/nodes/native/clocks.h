@@ -1,54 +1,24 @@
-/* Times a net on a network's links, with one set of silent nodes in each lane. The loops over lanes are left
-   for the compiler to vectorize. */
+/* Times a net on a network's links, with one set of silent nodes and one cut in each lane. */
 
-enum {
-    CLOCKS = 32,
-    LATE_SHARES = 16,  /* lateness is counted in these parts of the limit */
-    MOST_LATENESS = 8, /* of one node in one lane */
-    SEND_LATENESS = 16 /* what a message over the limit on sends counts as */
-};
-
-#define EACH_CLOCK(lane) for (int lane = 0; lane < CLOCKS; lane++)
+enum { SEND_LATENESS = 16 }; /* what a message over the limit on sends counts as */
 
 typedef struct {
-    int16_t at[CLOCKS];
-} Times;
-
-typedef struct {
-    Times silent[MOST_NODES]; /* NEVER where the node is silent, and otherwise 0 */
-} Clocks;
-
-typedef struct {
-    int delay;
-    uint32_t silent;
+    int delay, silence;
 } Slowest;
 
-static inline int16_t sooner(int16_t a, int16_t b) {
-    return a < b ? a : b;
-}
-static inline int16_t later(int16_t a, int16_t b) {
-    return a > b ? a : b;
-}
-
 static inline void set_times(Times *times, int16_t time) {
-    EACH_CLOCK(lane)
+    EACH_TIME(lane)
     times->at[lane] = time;
 }
 
-static inline void set_clock(Clocks *clocks, int lane, const Net *net, uint32_t silent) {
-    for (int node = 0; node < net->group.size; node++)
-        clocks->silent[node].at[lane] = silent >> node & 1 ? NEVER : 0;
-}
-
-/* To the network's silent sets from `first` on, round and round. */
 static inline void set_clocks(Clocks *clocks, const Net *net, int first) {
-    const Links *links = net->group.links;
-    EACH_CLOCK(lane)
-    set_clock(clocks, lane, net, links->silent_sets[(first + lane) % links->silent_set_count]);
+    EACH_TIME(lane)
+    set_clock(clocks, lane, &net->group.links->silences, first + lane);
 }
 
 /* A test holds at the count-th arrival, a term at its last test, and a gate at its first term. */
-static inline void time_gate(const Net *net, int slot, const Times *fired, Times *first) {
+static inline void time_gate(const Clocks *clocks, const Net *net, int slot, const Times *fired,
+                             Times *first) {
     const int16_t *delay = net->group.links->delay[net->owner[slot]];
     set_times(first, NEVER);
     EACH_TERM (T, &net->gate[slot]) {
@@ -57,19 +27,19 @@ static inline void time_gate(const Net *net, int slot, const Times *fired, Times
             for (int place = 0; place < count; place++)
                 set_times(&soonest[place], NEVER);
             EACH_SLOT (signal, T->from[test]) {
-                EACH_CLOCK(lane)
-                arrives.at[lane] = fired[signal].at[lane] + delay[net->owner[signal]];
+                int sender = net->owner[signal];
+                arrive(clocks, net->owner[slot], sender, &fired[signal], delay[sender], &arrives);
                 for (int place = 0; place < count; place++)
-                    EACH_CLOCK(lane) {
+                    EACH_TIME(lane) {
                         int16_t was = soonest[place].at[lane];
                         soonest[place].at[lane] = sooner(was, arrives.at[lane]);
                         arrives.at[lane] = later(was, arrives.at[lane]);
                     }
             }
-            EACH_CLOCK(lane)
+            EACH_TIME(lane)
             holds.at[lane] = later(holds.at[lane], soonest[count - 1].at[lane]);
         }
-        EACH_CLOCK(lane)
+        EACH_TIME(lane)
         first->at[lane] = sooner(first->at[lane], holds.at[lane]);
     }
 }
@@ -84,17 +54,17 @@ static inline void time_net(const Clocks *clocks, const Net *net, const uint8_t 
         for (const uint8_t *slot = order; *slot; slot++) {
             news &= ~one_slot(*slot); /* every gate has seen its last change by now */
             if (!(net->gate[*slot].reads & news)) continue;
-            time_gate(net, *slot, fired, &when);
+            time_gate(clocks, net, *slot, fired, &when);
             int16_t change = 0;
-            EACH_CLOCK(lane) {
+            EACH_TIME(lane) {
                 when.at[lane] = later(when.at[lane], clocks->silent[net->owner[*slot]].at[lane]);
                 change |= when.at[lane] ^ fired[*slot].at[lane];
             }
             fired[*slot] = when, news |= (Slots)(change != 0) << *slot;
         }
     for (int node = 0; node < net->group.size; node++) {
-        time_gate(net, delivery_of(net, node), fired, &when);
-        EACH_CLOCK(lane)
+        time_gate(clocks, net, delivery_of(net, node), fired, &when);
+        EACH_TIME(lane)
         delivered[node].at[lane] = clocks->silent[node].at[lane] ? 0 : when.at[lane];
     }
 }
@@ -105,33 +75,24 @@ static inline int count_excess(const Clocks *clocks, const Net *net, const uint8
     for (int node = 0; most_sends && node < net->group.size; node++)
         excess += SEND_LATENESS * larger(sends_of(net, node) - most_sends, 0);
     if (!limit) return excess;
-    Times delivered[MOST_NODES], late = {0};
+    Times delivered[MOST_NODES];
     time_net(clocks, net, order, delivered);
-    int shift = 31 - __builtin_clz(limit / LATE_SHARES | 1);
-    int16_t grace = limit - (1 << shift) + 1;
-    for (int node = 0; node < net->group.size; node++)
-        EACH_CLOCK(lane)
-    late.at[lane] += sooner(later(delivered[node].at[lane] - grace, 0) >> shift, MOST_LATENESS);
-    EACH_CLOCK(lane)
-    excess += late.at[lane];
-    return excess;
+    return excess + count_lateness(delivered, net->group.size, limit);
 }
 
 /* Over all the network's silent sets. */
 WIDE static Slowest slowest_run(const Net *net, const uint8_t *order) {
-    const Links *links = net->group.links;
     Slowest slowest = {0};
-    for (int first = 0; first < links->silent_set_count; first += CLOCKS) {
+    for (int first = 0; first < net->group.links->silences.count; first += CLOCKS) {
         Clocks clocks;
         Times delivered[MOST_NODES], last = {0};
         set_clocks(&clocks, net, first);
         time_net(&clocks, net, order, delivered);
         for (int node = 0; node < net->group.size; node++)
-            EACH_CLOCK(lane)
+            EACH_TIME(lane)
         last.at[lane] = later(last.at[lane], delivered[node].at[lane]);
-        EACH_CLOCK(lane)
-        if (last.at[lane] > slowest.delay)
-            slowest = (Slowest){last.at[lane], links->silent_sets[(first + lane) % links->silent_set_count]};
+        EACH_TIME(lane)
+        if (last.at[lane] > slowest.delay) slowest = (Slowest){last.at[lane], first + lane};
     }
     return slowest;
 }

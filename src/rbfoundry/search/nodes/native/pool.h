@@ -7,15 +7,8 @@ enum { WORDS = 4 };
 #else
 enum { WORDS = 2 };
 #endif
-enum { LANES = 64 * WORDS };
-typedef uint64_t Lanes __attribute__((vector_size(8 * WORDS), aligned(8 * WORDS)));
 
-/* The compiler builds these functions for each set of instructions, and the loader picks the best. */
-#if defined(__x86_64__) && defined(__GLIBC__) && __GNUC__ >= 12
-#define WIDE __attribute__((flatten, target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")))
-#else
-#define WIDE __attribute__((flatten))
-#endif
+#include "lanes.h"
 
 #define EACH_LANE(lane, lanes)                                                                               \
     for (int word = 0, lane; word < WORDS; word++)                                                           \
@@ -37,13 +30,6 @@ typedef struct {
     int64_t useful[LANES]; /* when each last made a difference */
 } Block;
 
-static inline bool any_lane(const Lanes *lanes) {
-    uint64_t any = 0;
-    for (int word = 0; word < WORDS; word++)
-        any |= (*lanes)[word];
-    return any;
-}
-
 static inline int count_lanes(const Lanes *lanes) {
     int count = 0;
     for (int word = 0; word < WORDS; word++)
@@ -57,11 +43,6 @@ static inline int rng_lane(Rng *rng, const Lanes *lanes) {
     EACH_LANE (lane, *lanes)
         if (!rng_below(rng, ++seen)) chosen = lane;
     return chosen;
-}
-
-static inline void set_lane(Lanes *lanes, int lane, bool on) {
-    uint64_t *word = (uint64_t *)lanes + lane / 64;
-    *word = (*word & ~one_slot(lane % 64)) | (uint64_t)on << lane % 64;
 }
 
 static inline void store_placement(Block *block, int lane, const Net *net, Placement at) {
@@ -85,23 +66,19 @@ static void store_scenario(Block *block, int lane, const Net *net, const Scenari
             set_lane(&block->helps[node][slot], lane, scenario->helps[node] >> slot & 1);
 }
 
-static inline Slots lane_of(const Lanes *lanes, int lane) {
-    return (*lanes)[lane / 64] >> lane % 64 & 1;
-}
-
 static Scenario scenario_in(const Block *block, int lane, const Net *net) {
     Scenario scenario = {0};
     Placement *at = &scenario.placement;
     int slots = net->group.size * net->group.stride;
     for (int slot = 0; slot < slots; slot++)
-        scenario.kept |= lane_of(&block->kept[slot], lane) << slot;
+        scenario.kept |= has_lane(&block->kept[slot], lane) << slot;
     for (int node = 0; node < net->group.size; node++) {
-        if (lane_of(&block->liar[node], lane))
+        if (has_lane(&block->liar[node], lane))
             at->liars |= net->own[node];
-        else if (!lane_of(&block->correct[node], lane))
-            at->crashers |= net->own[node], at->uniform = lane_of(&block->counted[node], lane);
+        else if (!has_lane(&block->correct[node], lane))
+            at->crashers |= net->own[node], at->uniform = has_lane(&block->counted[node], lane);
         for (int slot = 0; slot < slots; slot++)
-            scenario.helps[node] |= lane_of(&block->helps[node][slot], lane) << slot;
+            scenario.helps[node] |= has_lane(&block->helps[node][slot], lane) << slot;
     }
     return scenario;
 }

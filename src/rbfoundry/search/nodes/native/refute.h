@@ -28,6 +28,11 @@ typedef struct {
     bool forged;       /* value 1 is delivered */
 } Branch;
 
+/* The signals that must reach a correct node once they are sent. */
+static inline Slots sure_at(Placement placement, int node) {
+    return ~(placement.liars | placement.crashers | (placement.cut ? placement.cut[node] : 0));
+}
+
 static inline void index_readers(Refuter *r) {
     memset(r->readers, 0, sizeof r->readers);
     const Net *net = r->net;
@@ -97,7 +102,7 @@ static inline bool raise_least(const Refuter *r, Branch *branch, Slots pending) 
         if (sending(net, slot, branch->least & r->sure[net->owner[slot]]) & ways_in(forbidden, slot))
             return false;
     EACH_SLOT (slot, branch->starved) {
-        if (!gate_holds(&net->gate[slot], branch->least & r->correct)) return true;
+        if (!gate_holds(&net->gate[slot], branch->least & r->sure[net->owner[slot]])) return true;
         branch->starved ^= one_slot(slot);
     }
     return branch->forged;
@@ -115,11 +120,11 @@ static inline bool lower_most(const Refuter *r, Branch *branch) {
    as `deliveries` (bit 0: it may starve; bit 1: it may deliver) allows. False if there are none. */
 static inline bool choose_help(Refuter *r, const Branch *branch, int node, int deliveries, Slots *chosen) {
     const Net *net = r->net;
-    Slots faulty = net->wiring.hears[node] & branch->least & ~r->correct, help = faulty;
+    Slots faulty = net->wiring.hears[node] & branch->least & ~r->sure[node], help = faulty;
     Slots forbidden[2] = {~branch->least & ~branch->contested, ~branch->least};
     int fitting = 0;
     for (int tries = 1 << MOST_FAULTY_INPUTS; tries--; help = (help - 1) & faulty) {
-        Slots heard = (branch->least & r->correct) | help;
+        Slots heard = (branch->least & r->sure[node]) | help;
         bool fits = deliveries >> gate_holds(&net->gate[delivery_of(net, node)], heard) & 1;
         EACH_SLOT (slot, fits ? gates_at(net, node) & ~net->deliveries : 0) {
             int ways = sending(net, slot, heard);
@@ -174,7 +179,7 @@ static bool conclude(Refuter *r, const Branch *branch) {
                                                                  : 3,
                                                  &help))
                 return false;
-            Slots offered = wired & branch->least & ~r->correct;
+            Slots offered = wired & branch->least & ~sure_at(r->placement, node);
             bool generous = !(victim & own) && (offered ? !(offered & ~help) || (help && rng_coin(r->rng))
                                                         : witness & own || rng_coin(r->rng));
             helps[node] = r->sure[node] | help | (generous ? ~offered : 0);
@@ -212,11 +217,11 @@ static bool explore(Refuter *r, const Branch *branch) {
     return false;
 }
 
-/* The only scenario that matters with a correct origin: liars push value 1, and no faulty node helps 0. */
+/* The only scenario that matters with a correct origin: liars push value 1, and only sure messages help 0. */
 static inline Scenario silence(Placement placement) {
     Scenario scenario = {placement};
     for (int node = 0; node < MOST_NODES; node++)
-        scenario.helps[node] = ~(placement.liars | placement.crashers);
+        scenario.helps[node] = sure_at(placement, node);
     return scenario;
 }
 
@@ -238,7 +243,7 @@ static bool refute(Refuter *r, Placement placement, int limit, int *steps) {
     r->placement = placement, r->correct = ~(placement.liars | placement.crashers);
     r->counted = placement.uniform ? ~placement.liars : r->correct;
     for (int node = 0; node < net->group.size; node++)
-        r->sure[node] = r->correct & net->own[node] ? r->correct : ~(Slots)0;
+        r->sure[node] = r->correct & net->own[node] ? sure_at(placement, node) : ~(Slots)0;
     Slots signals = signals_of(net);
     Branch root = {.contested = placement.liars ? signals : 0,
                    .least = BROADCAST | placement.liars,

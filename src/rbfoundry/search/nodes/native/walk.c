@@ -9,6 +9,7 @@
 #include <stdlib.h>
 #include <string.h>
 
+#include "silences.h"
 #include "walk.h"
 
 #include "net.h"
@@ -162,9 +163,9 @@ static bool is_late_after_all(Walk *walk) {
     const Net *net = &walk->net;
     if (!net->group.links || !net->tactics->steps || walk->late) return false;
     Slowest slowest = slowest_run(net, walk->order);
-    walk->clock += net->group.links->silent_set_count / CLOCKS * PROBE_WORK;
+    walk->clock += net->group.links->silences.count / CLOCKS * PROBE_WORK;
     if (slowest.delay <= net->tactics->steps) return false;
-    set_clock(&walk->clocks, walk->next_clock++ % CLOCKS, net, slowest.silent);
+    set_clock(&walk->clocks, walk->next_clock++ % CLOCKS, &net->group.links->silences, slowest.silence);
     reassess(walk);
     return true;
 }

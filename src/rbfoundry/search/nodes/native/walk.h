@@ -7,7 +7,6 @@ enum { SLOTS = 64, TERMS = 6, MOST_NODES = 21, MOST_STEPS = 12, MOST_COUNT = 16 
 enum { MOVE_KINDS = 29, GATE_TRAITS = 16, ODDS_TABLE = 256, SIGHTINGS = 8 };
 enum { MOTIFS = 4096, MOST_MOTIFS = 1500 }; /* that there are, and that a net can have */
 enum { LATE = 100000000 };                  /* counts as this many messages more, where nets are ranked */
-enum { NEVER = 16000 };                     /* ticks; twice this fits in 16 bits */
 
 /* One or two tests, "count of these signals". A second count of 0 means that there is one, and the second set
    then holds those of its signals that are doubled: they count twice. */
@@ -32,6 +31,7 @@ typedef struct {
 typedef struct {
     uint64_t liars, crashers;
     bool uniform;
+    const uint64_t *cut; /* NULL, or for each node the slots of those that it is cut from */
 } Placement;
 
 /* A run in normal form. Value 1 goes first, with every faulty message, and takes each lock that it reaches
@@ -47,9 +47,9 @@ typedef struct {
     int16_t delay[MOST_NODES][MOST_NODES];
     uint64_t linked[MOST_NODES], near[MOST_NODES]; /* the slots of a node's neighbours, and of its site */
     const uint8_t *enough; /* a bit for each node and set of writers: whether Theorem N3 allows them */
-    int liar_set_count, silent_set_count;
-    const uint64_t *liar_sets;   /* as slots */
-    const uint32_t *silent_sets; /* as nodes: the faulty ones of the placements that spare the origin */
+    int liar_set_count;
+    const uint64_t *liar_sets; /* as slots */
+    Silences silences;
 } Links;
 
 /* Only the first `core` nodes may send. The last node stands for `copies` like nodes. */

@@ -7,6 +7,8 @@
 #include <stdlib.h>
 #include <string.h>
 
+#include "silences.h"
+
 #include "network.h"
 
 #include "annealer.h"
@@ -105,11 +107,12 @@ static bool audit(Annealer *a) {
 static int time_fully(Annealer *a) {
     const Network *network = a->network;
     int delay = 0, slowest = 0;
-    for (int first = 0; first < network->silent_set_count; first += CLOCKS) {
-        Times silent[NODES], fired[SLOTS], delivered[NODES];
+    for (int first = 0; first < network->silences.count; first += CLOCKS) {
+        Clocks clocks;
+        Times fired[SLOTS], delivered[NODES];
         EACH_TIME (lane)
-            set_clock(network, silent, lane, first + lane);
-        time_circuit(silent, &a->circuit, &a->editor.wiring, a->circuit.version.sent, fired, delivered);
+            set_clock(&clocks, lane, &network->silences, first + lane);
+        time_circuit(&clocks, &a->circuit, &a->editor.wiring, a->circuit.version.sent, fired, delivered);
         a->progress->work += 2 * replay_work(a);
         for (int node = 0; node < network->n; node++)
             EACH_TIME (lane)
@@ -117,7 +120,7 @@ static int time_fully(Annealer *a) {
                     delay = delivered[node].at[lane], slowest = first + lane;
     }
     if (network->limit && delay > network->limit) {
-        set_clock(network, a->silent, a->next_clock = (a->next_clock + 1) % CLOCKS, slowest);
+        set_clock(&a->clocks, a->next_clock = (a->next_clock + 1) % CLOCKS, &network->silences, slowest);
         a->late = count_excess(a), a->timetable.is_current = false, add_up_penalty(a);
     }
     return delay;
@@ -186,7 +189,7 @@ static bool draw_flaw(Annealer *a, Flaw *flaw) {
 static void update_timetable(Annealer *a) {
     Timetable *table = &a->timetable;
     Times delivered[NODES];
-    time_circuit(a->silent, &a->circuit, &a->editor.wiring, a->circuit.version.derived, table->fired,
+    time_circuit(&a->clocks, &a->circuit, &a->editor.wiring, a->circuit.version.derived, table->fired,
                  delivered);
     a->progress->work += replay_work(a), table->is_current = true, table->late_nodes = 0;
     for (int node = 0; node < a->network->n; node++) {
@@ -210,7 +213,7 @@ static bool draw_lateness(Annealer *a, Flaw *flaw) {
         EACH (slot, a->circuit.version.derived | BROADCAST)
             timely |= (Slots)(table->fired[slot].at[clock] + delay[slot / KINDS] <= due) << slot;
         EACH (slot, a->editor.wiring.heard[node] & ~timely & ~BROADCAST)
-            tardy |= (Slots)!a->silent[slot / KINDS].at[clock] << slot;
+            tardy |= (Slots)!a->clocks.silent[slot / KINDS].at[clock] << slot;
         if (!tardy || rng_coin(&a->rng))
             return *flaw = (Flaw){.starved = 1 << node, .sent = timely, .is_lateness = true}, true;
         node = rng_member(&a->rng, tardy) / KINDS, due -= delay[node];
@@ -383,7 +386,7 @@ Annealer *annealer_new(const Network *network, const Tactics *tactics, Progress 
         store(a, a->filled++, &entry, 0, false, 0), a->pinned++;
     }
     EACH_TIME (lane)
-        set_clock(network, a->silent, lane, lane);
+        set_clock(&a->clocks, lane, &network->silences, lane);
     return a;
 }
 

@@ -13,7 +13,8 @@ typedef struct {
     const Condition *when[SLOTS];
     Slots readers[SLOTS], gates; /* gates: all that are derived, but for deliveries that nobody hears of */
     Slots correct, counted, contested;
-    int states; /* that it may still visit */
+    Slots sure[NODES]; /* the signals that reach each node once sent. A crasher may as well hear all */
+    int states;        /* that it may still visit */
     Scenario found;
 } Refuter;
 
@@ -59,11 +60,12 @@ static inline bool promise(const Refuter *r, Branch *branch, Slots fresh) {
     while ((fresh = with_relays(r, fresh) & ~branch->least)) {
         if (fresh & branch->never) return false;
         Slots least = branch->least |= fresh, due = readers_of(r, fresh) & ~least;
-        fresh = holding(r, due & r->correct & ~r->contested, least & r->correct) |
-                holding(r, due & ~r->correct, least);
+        fresh = 0;
+        EACH (slot, due & ~(r->correct & r->contested))
+            fresh |= (Slots)holds(r->when[slot], least & r->sure[slot / KINDS]) << slot;
     }
     EACH (slot, branch->starved &= ~branch->least) {
-        if (!holds(r->when[slot], branch->least & r->correct)) return true;
+        if (!holds(r->when[slot], branch->least & r->sure[slot / KINDS])) return true;
         branch->starved ^= one(slot);
     }
     return false;
@@ -91,11 +93,11 @@ static inline bool rule_out(const Refuter *r, Branch *branch, Slots slots) {
 /* Draws faulty messages on which a node sends just its locked signals in `sent`, but for those that another
    value can block. Larger sets come first, since a signal may need help before it can support itself. */
 static bool choose_help(Refuter *r, Slots sent, int node) {
-    Slots heard = r->wiring->heard[node], offered = heard & sent & ~r->correct, help = offered, chosen = 0;
+    Slots heard = r->wiring->heard[node], offered = heard & sent & ~r->sure[node], help = offered, chosen = 0;
     Slots signals = sent & own(node), watched = signals | (r->gates & own(node) & ~r->contested);
     int fitting = 0;
     do {
-        if ((!fitting || help & ~chosen) && holding(r, watched, (sent & r->correct) | help) == signals &&
+        if ((!fitting || help & ~chosen) && holding(r, watched, (sent & r->sure[node]) | help) == signals &&
             !rng_below(r->rng, ++fitting))
             chosen = help;
     } while ((help = (help - 1) & offered) != offered);
@@ -108,7 +110,7 @@ static bool can_start(const Refuter *r, Slots sent) {
     Slots started = BROADCAST | slots_of(r->found.placement.liars);
     for (Slots before = 0; started != before;)
         EACH (slot, sent & ~(before = started))
-            if (holds(r->when[slot], started & (r->correct | r->found.helps[slot / KINDS])))
+            if (holds(r->when[slot], started & (r->sure[slot / KINDS] | r->found.helps[slot / KINDS])))
                 started |= with_relays(r, one(slot));
     return started == sent;
 }
@@ -177,6 +179,8 @@ static bool refute(Refuter *r, Placement placement) {
     Slots all = r->circuit->all, liars = slots_of(placement.liars);
     r->correct = all & ~slots_of(placement.liars | placement.crashers);
     r->counted = placement.uniform ? all & ~liars : r->correct;
+    for (int node = 0; node < NODES; node++)
+        r->sure[node] = r->correct & own(node) ? r->correct & ~slots_of(placement.cut[node]) : all;
     r->contested = 0, r->found = (Scenario){placement, .blocked = LOCKED}, r->states--;
     for (Slots fresh = liars | (liars & BROADCAST ? of_kind(AUTHENTIC) : 0); fresh;)
         r->contested |= fresh, fresh = readers_of(r, fresh) & of_kind(HEARD) & ~r->contested;

@@ -1,11 +1,11 @@
 /* A network and its limits, as both annealers take them. cffi reads this file, so it has no directives. */
 
 enum { NODES = 16, KINDS = 4, SLOTS = 64, UNITS = 12 };
-enum { NEVER = 16000 }; /* ticks, as for the walk */
 
 typedef struct {
     uint16_t liars, crashers;
     bool uniform;
+    uint16_t cut[NODES]; /* for each node, those that it is cut from */
 } Placement;
 
 typedef struct {
@@ -15,11 +15,10 @@ typedef struct {
     int16_t delay[NODES][NODES];
     uint16_t linked[NODES], near[NODES];
     const uint8_t *enough; /* a bit for each node and set of writers: whether Theorem N3 allows them */
-    int silent_set_count;
-    const uint16_t *silent_sets;
+    Silences silences;
 
     /* Only for the annealer over wirings. */
-    const uint8_t *can_fail; /* as `enough`: whether they can all be faulty while the node is correct */
+    const uint8_t *can_fail; /* as `enough`: whether they can all be unheard while the node is correct */
     int hostile, placement_count;
     const Placement *placements; /* the `hostile` ones, with a faulty origin, come first */
 

@@ -6,9 +6,7 @@ enum {
     MOST_WORTH = 8, /* heats, that an edit may gain by its motifs */
     STUBBORN = 8, /* first weights, of a flaw that the likely edits have not mended, so that all are tried */
     AUDIT_CHOICES = 3,
-    EVICTION_DRAWS = 8,
-    LATE_SHARES = 16, /* lateness is counted in these parts of the limit */
-    MOST_LATENESS = 8 /* of one node in one lane */
+    EVICTION_DRAWS = 8
 };
 enum { SIGNAL_SIZE = 6, AUDITS = 8 }; /* in steps of a rule; and the most after one edit */
 enum { EDIT_WORK = 1, STATE_WORK = 2, DERIVE_WORK = 4, STORE_WORK = 10, ADVICE_WORK = 1 };
@@ -40,7 +38,7 @@ typedef struct {
 
 struct Annealer {
     Pool pools[BLOCKS];
-    Times silent[NODES];
+    Clocks clocks;
     Timetable timetable;
     Circuit circuit;
     Editor editor;
@@ -102,12 +100,6 @@ static int sends_of(const Wiring *wiring, int sender) {
     return sends;
 }
 
-static void set_clock(const Network *network, Times *silent, int lane, int index) {
-    for (int node = 0; node < network->n; node++)
-        silent[node].at[lane] =
-            network->silent_sets[index % network->silent_set_count] >> node & 1 ? NEVER : 0;
-}
-
 /* How far the edited wiring is over its limits on delay and on sends. */
 WIDE static int count_excess(Annealer *a) {
     const Network *network = a->network;
@@ -115,19 +107,10 @@ WIDE static int count_excess(Annealer *a) {
     for (int node = 0; network->most_sends && node < network->n; node++)
         excess += LATE_SHARES * later(sends_of(&a->editor.wiring, node) - network->most_sends, 0);
     if (!network->limit) return excess;
-    Times fired[SLOTS], delivered[NODES], late = {0};
-    time_circuit(a->silent, &a->circuit, &a->editor.wiring, a->circuit.version.sent, fired, delivered);
+    Times fired[SLOTS], delivered[NODES];
+    time_circuit(&a->clocks, &a->circuit, &a->editor.wiring, a->circuit.version.sent, fired, delivered);
     a->progress->work += replay_work(a);
-    int shift = 31 - __builtin_clz(network->limit / LATE_SHARES | 1);
-    int16_t grace = network->limit - (1 << shift) + 1;
-    for (int node = 0; node < network->n; node++)
-        EACH_TIME (lane) {
-            int16_t time = delivered[node].at[lane];
-            late.at[lane] += sooner(later(time - grace, 0) >> shift, MOST_LATENESS);
-        }
-    EACH_TIME (lane)
-        excess += late.at[lane];
-    return excess;
+    return excess + count_lateness(delivered, network->n, network->limit);
 }
 
 /* The votes and deliveries that a run with a correct origin lacks. They show the way to a quorum. */

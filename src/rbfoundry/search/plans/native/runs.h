@@ -4,12 +4,13 @@
 typedef struct {
     Placement placement;
     Slots blocked;      /* the locks that another value takes, if it can reach them */
-    Slots eager;        /* the FINAL signals that hear every faulty node */
-    Slots helps[NODES]; /* the faulty nodes' signals that a node's other rules hear */
+    Slots eager;        /* the FINAL signals that hear every unsure sender */
+    Slots helps[NODES]; /* the unsure signals that a node's other rules hear */
 } Scenario;
 
 typedef struct {
-    Lanes lying[NODES], correct[NODES], counted[NODES], eager[NODES], blocked[SLOTS];
+    Lanes lying[NODES], correct[NODES], counted[NODES], blocked[SLOTS];
+    Lanes heeds[NODES][NODES];       /* whom each node's FINAL signal hears */
     Lanes arrives[NODES][SLOTS + 1]; /* the spare one keeps the rows out of each other's cache sets */
 } Block;
 
@@ -18,12 +19,13 @@ static void store_scenario(Block *block, int lane, int n, const Scenario *scenar
     Slots correct = ~slots_of(placement.liars | placement.crashers);
     for (int node = 0; node < n; node++) {
         bool lies = placement.liars >> node & 1, is_correct = correct & own(node);
-        Slots arriving = is_correct ? correct | scenario->helps[node] : ~(Slots)0;
+        Slots sure = is_correct ? correct & ~slots_of(placement.cut[node]) : ~(Slots)0;
         set_lane(&block->lying[node], lane, lies), set_lane(&block->correct[node], lane, is_correct);
         set_lane(&block->counted[node], lane, placement.uniform ? !lies : is_correct);
-        set_lane(&block->eager[node], lane, !is_correct || scenario->eager & own(node));
+        for (int sender = 0; sender < n; sender++)
+            set_lane(&block->heeds[node][sender], lane, sure & own(sender) || scenario->eager & own(node));
         for (int slot = 0; slot < KINDS * n; slot++)
-            set_lane(&block->arrives[node][slot], lane, arriving >> slot & 1);
+            set_lane(&block->arrives[node][slot], lane, (sure | scenario->helps[node]) >> slot & 1);
     }
     EACH (slot, LOCKED)
         set_lane(&block->blocked[slot], lane, scenario->blocked >> slot & 1);
@@ -58,7 +60,7 @@ static inline void deliver(const Block *block, const Circuit *circuit, const Lan
     const Rule *rule = rule_at(circuit, KINDS * node + FINAL);
     Lanes inputs[SLOTS];
     EACH (slot, rule->when.reads)
-        inputs[slot] = fired[slot] & (block->correct[slot / KINDS] | block->eager[node]);
+        inputs[slot] = fired[slot] & block->heeds[node][slot / KINDS];
     apply(rule, inputs, result);
     *result &= fired[KINDS * node + UNIQUE];
 }
@@ -123,8 +125,8 @@ static inline void time_rule(const Rule *rule, const Times *arrivals, Times *res
 }
 
 /* When the `timed` signals are sent, which must include all that are heard. Also when each node delivers, or
- * 0 where it is silent. `silent` is NEVER there, and otherwise 0. */
-WIDE static void time_circuit(const Times *silent, const Circuit *circuit, const Wiring *wiring, Slots timed,
+ * 0 where it is silent. */
+WIDE static void time_circuit(const Clocks *clocks, const Circuit *circuit, const Wiring *wiring, Slots timed,
                               Times *restrict fired, Times *restrict delivered) {
     const Network *network = circuit->network;
     Slots sent = timed & ~BROADCAST;
@@ -138,8 +140,8 @@ WIDE static void time_circuit(const Times *silent, const Circuit *circuit, const
             news &= ~own(node);
             if (!is_due) continue;
             EACH (slot, wiring->heard[node])
-                EACH_TIME (lane)
-                    arrivals[slot].at[lane] = fired[slot].at[lane] + network->delay[node][slot / KINDS];
+                arrive(clocks, node, slot / KINDS, fired + slot, network->delay[node][slot / KINDS],
+                       arrivals + slot);
             time_rule(rule_at(circuit, KINDS * node + UNIQUE), arrivals, &unique);
             int16_t change = 0;
             Times changes = {0};
@@ -150,7 +152,7 @@ WIDE static void time_circuit(const Times *silent, const Circuit *circuit, const
                     EACH_TIME (lane)
                         now.at[lane] = sooner(now.at[lane], unique.at[lane]);
                 EACH_TIME (lane) {
-                    now.at[lane] = later(now.at[lane], silent[node].at[lane]);
+                    now.at[lane] = later(now.at[lane], clocks->silent[node].at[lane]);
                     changes.at[lane] |= now.at[lane] ^ fired[slot].at[lane];
                 }
                 fired[slot] = now;
@@ -161,11 +163,11 @@ WIDE static void time_circuit(const Times *silent, const Circuit *circuit, const
         }
     for (int node = 0; node < network->n; node++) {
         EACH (slot, wiring->heard[node])
-            EACH_TIME (lane)
-                arrivals[slot].at[lane] = fired[slot].at[lane] + network->delay[node][slot / KINDS];
+            arrive(clocks, node, slot / KINDS, fired + slot, network->delay[node][slot / KINDS],
+                   arrivals + slot);
         time_rule(rule_at(circuit, KINDS * node + FINAL), arrivals, &now);
         EACH_TIME (lane)
-            now.at[lane] = silent[node].at[lane] ? 0 : now.at[lane];
+            now.at[lane] = clocks->silent[node].at[lane] ? 0 : now.at[lane];
         delivered[node] = node || !network->sure_of_itself ? now : (Times){0};
     }
 }

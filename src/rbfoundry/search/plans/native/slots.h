@@ -47,41 +47,6 @@ static inline unsigned owners(Slots slots) {
     return packed(slots | slots >> 1, FIRST_SLOTS);
 }
 
-#if defined(__x86_64__) && defined(__GLIBC__) && __GNUC__ >= 12
-#define WIDE __attribute__((flatten, target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")))
-#else
-#define WIDE __attribute__((flatten))
-#endif
+enum { WORDS = 8 };
 
-enum { WORDS = 8, LANES = 64 * WORDS, CLOCKS = 32 };
-
-typedef uint64_t Lanes __attribute__((vector_size(8 * WORDS), aligned(8 * WORDS)));
-
-static inline bool any_lane(const Lanes *lanes) {
-    uint64_t any = 0;
-    for (int word = 0; word < WORDS; word++)
-        any |= (*lanes)[word];
-    return any;
-}
-
-static inline bool has_lane(const Lanes *lanes, int lane) {
-    return (*lanes)[lane / 64] >> lane % 64 & 1;
-}
-
-static inline void set_lane(Lanes *lanes, int lane, bool value) {
-    uint64_t *word = (uint64_t *)lanes + lane / 64;
-    *word = (*word & ~one(lane % 64)) | (uint64_t)value << lane % 64;
-}
-
-#define EACH_TIME(lane) for (int lane = 0; lane < CLOCKS; lane++)
-
-typedef struct {
-    _Alignas(2 * CLOCKS) int16_t at[CLOCKS];
-} Times;
-
-static inline int16_t sooner(int16_t a, int16_t b) {
-    return a < b ? a : b;
-}
-static inline int16_t later(int16_t a, int16_t b) {
-    return a > b ? a : b;
-}
+#include "lanes.h"

@@ -7,11 +7,12 @@ from cffi import FFI
 
 HERE = Path(__file__).resolve().parent
 NETWORK = HERE.parents[1] / "native" / "network.h"
-SHARED = [NETWORK, NETWORK.with_name("slots.h"), HERE.parents[2] / "nodes" / "native" / "rng.h"]
+WALK = HERE.parents[2] / "nodes" / "native"
+SHARED = [NETWORK, NETWORK.with_name("slots.h"), WALK / "rng.h", WALK / "lanes.h", WALK / "silences.h"]
 POPCOUNT = ["-mpopcnt"] if platform.machine() == "x86_64" else []
 
 ffibuilder = FFI()
-ffibuilder.cdef(NETWORK.read_text() + (HERE / "committee.h").read_text())
+ffibuilder.cdef("".join(map(Path.read_text, [WALK / "silences.h", NETWORK, HERE / "committee.h"])))
 ffibuilder.set_source(
     "rbfoundry.search.plans.committees._native",
     '#include "committee.c"',

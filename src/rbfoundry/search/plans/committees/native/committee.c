@@ -8,6 +8,8 @@
 #include <stdlib.h>
 #include <string.h>
 
+#include "silences.h"
+
 #include "network.h"
 
 #include "committee.h"
@@ -19,9 +21,8 @@
 #include "progress.h"
 #include "stalls.h"
 
-enum { LATE_SHARES = 16, MOST_LATENESS = 8 }; /* parts of the limit; and the most of them for one node */
-enum { EDIT_WORK = 6, RESHAPE_ODDS = 16 };    /* one edit in so many tries every part of a gate */
-enum { LEVEL_ODDS = 8 };                      /* and one in so many need not lessen a lack */
+enum { EDIT_WORK = 6, RESHAPE_ODDS = 16 }; /* one edit in so many tries every part of a gate */
+enum { LEVEL_ODDS = 8 };                   /* and one in so many need not lessen a lack */
 
 static inline int price_at(const Network *network, const Wiring *wiring, unsigned nodes) {
     int price = 0;
@@ -78,7 +79,7 @@ WIDE static int time_some(Annealer *a) {
     uint16_t sets[CLOCKS];
     Times delivered[NODES] = {0};
     EACH_TIME (lane)
-        sets[lane] = network->silent_sets[a->next_set = (a->next_set + 1) % network->silent_set_count];
+        sets[lane] = network->silences.nodes[a->next_set = (a->next_set + 1) % network->silences.count];
     time_plan(network, a->committee, &a->trial, sets, delivered, &a->progress->work);
     for (int node = 1; node < network->n; node++)
         EACH_TIME (lane)
@@ -96,7 +97,7 @@ WIDE static int time_some(Annealer *a) {
 /* The delay over all silent sets, or the first that is found to be over the limit. */
 static int time_fully(Annealer *a) {
     int delay = 0, limit = a->network->limit ? a->network->limit : NEVER;
-    for (int timed = 0; timed < a->network->silent_set_count && delay <= limit; timed += CLOCKS)
+    for (int timed = 0; timed < a->network->silences.count && delay <= limit; timed += CLOCKS)
         delay = later(delay, time_some(a));
     return delay;
 }
@@ -313,7 +314,7 @@ Annealer *annealer_new(const Network *network, const Committee *committee, Progr
     a->editor =
         (Editor){network, &a->rng, &a->trial.wiring, a->gates | BROADCAST, forwarding_slots(committee)};
     EACH_TIME (lane)
-        a->clocks[lane] = network->silent_sets[lane % network->silent_set_count];
+        a->clocks[lane] = network->silences.nodes[lane % network->silences.count];
     return a;
 }
 
