@@ -16,7 +16,7 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from rbfoundry.controller.addresses import split_address
-from rbfoundry.controller.keys import KEY_BYTES, check_name, sign, verify
+from rbfoundry.controller.keys import KEY_BYTES, check_key, check_name, sign, verify
 from rbfoundry.controller.layout import Layout
 from rbfoundry.core.adversary import Adversary, Placement, parse_adversary
 from rbfoundry.core.errors import InputError
@@ -84,6 +84,9 @@ class Certificate(
     closed_before: int = 0  # every epoch of a certificate with a lower number is closed
     monitor: bytes | None = None  # the public key that may ask the members for their health
     follows: tuple[str, ...] = ()  # the key sets of the group of release 0.5.0 or earlier that this continues
+    gone: tuple[bytes, ...] = ()  # keys of earlier rosters that members ignore from now on
+    force: bool = False  # closes every earlier epoch, whether or not its members have drained it
+    archive: bytes | None = None  # the digest of the history that an earlier release left
     signature: bytes = b""
 
     def __post_init__(self) -> None:
@@ -95,6 +98,7 @@ class Certificate(
             (self.foundry, KEY_BYTES, "the foundry's key"),
             (self.monitor, KEY_BYTES, "the monitor's key"),
             (self.bundle, DIGEST_BYTES, "the bundle's digest"),
+            (self.archive, DIGEST_BYTES, "the archive's digest"),
         ):
             if value is not None:
                 _check_length(value, length, what)
@@ -108,7 +112,7 @@ class Certificate(
         self._check_faults()
 
     def _check_roster(self) -> None:
-        if len(msgspec.msgpack.encode(self)) + _SIGNATURE_ROOM * (not self.signature) > MAX_CERTIFICATE_BYTES:
+        if len(self.to_bytes()) + _SIGNATURE_ROOM * (not self.signature) > MAX_CERTIFICATE_BYTES:
             raise InputError(
                 f"the certificate is over {MAX_CERTIFICATE_BYTES >> 10} KiB: expected fewer prefixes"
             )
@@ -184,13 +188,19 @@ class Certificate(
         return self.members[self.index[key]] if key in self.index else None
 
     def signed(self, key: Ed25519PrivateKey) -> "Certificate":
+        """Refuses keys of small order. One that is signed already stays readable, and can prove nothing."""
+        others = {"the operator": self.operator, "the foundry": self.foundry, "the monitor": self.monitor}
+        for owner, public in (*zip(self.names, self.keys, strict=True), *others.items()):
+            if public:
+                check_key(public, f"{owner}'s")
         return msgspec.structs.replace(self, signature=sign(key, _PURPOSE, self.digest))
 
     def is_signed_by(self, operator: bytes) -> bool:
         return verify(operator, _PURPOSE, self.digest, self.signature)
 
     def to_bytes(self) -> bytes:
-        return msgspec.msgpack.encode(self)
+        """Goes through a dict, since a struct of over 15 fields gets a longer header than was once signed."""
+        return msgspec.msgpack.encode(msgspec.to_builtins(self, builtin_types=[bytes]))
 
     @classmethod
     def from_bytes(cls, data: bytes) -> "Certificate":
@@ -214,6 +224,8 @@ class Chain:
         first = next(rest, None)
         if first is None or first.previous or not first.is_signed_by(first.operator):
             raise InputError("expected a group's first certificate, signed by its operator")
+        if first.gone:
+            raise InputError("a group's first certificate calls a key gone: expected no earlier keys")
         self._certificates: tuple[Certificate, ...] = (first,)
         self._names = dict(zip(first.keys, first.names, strict=True))
         for certificate in rest:
@@ -254,6 +266,26 @@ class Chain:
         """Of a present or a removed member. A key keeps its name, but a name may pass to a new key."""
         return self._names.get(key)
 
+    def gone(self, number: int | None = None) -> frozenset[bytes]:
+        """The keys that certificates up to `number`, or else all of them, have written off."""
+        return frozenset(key for each in self._between(0, number) for key in each.gone)
+
+    def seats(self, epoch: int, number: int | None = None) -> tuple[bytes | None, ...]:
+        """The key that acts for each member of an epoch, as of certificate `number`, or else the latest.
+
+        The seat of a gone key passes to the next key of its name. It is None while there is no such key.
+        """
+        certificates, gone = self._between(epoch, number), self.gone(number)
+        holders: dict[str, bytes] = {}
+        for certificate in certificates:
+            for member in certificate.members:
+                if member.key not in gone:
+                    holders.setdefault(member.name, member.key)
+        return tuple(map(holders.get, certificates[0].names))
+
+    def _between(self, first: int, last: int | None) -> list[Certificate]:
+        return [each for each in self if first <= each.number and (last is None or each.number <= last)]
+
     def extended(self, certificates: Iterable[Certificate]) -> "Chain":
         """This chain with those of `certificates` that it lacks, or itself if it lacks none.
 
@@ -291,6 +323,8 @@ class Chain:
             name = self._names.get(member.key)
             if name is not None and (name != member.name or member.key not in last.index):
                 raise InputError(f"{what} gives {member.name} the key that {name} had: expected a new key")
+        if any(key not in self._names or key in new.index for key in new.gone):
+            raise InputError(f"{what} calls a key gone that is in it, or was never in the group")
         self._certificates += (new,)
         self._names |= zip(new.keys, new.names, strict=True)
 

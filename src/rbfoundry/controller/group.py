@@ -1,7 +1,7 @@
 """A group file: the certificates, and the addresses as one member spells them. Knows no sockets."""
 
 import secrets
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from functools import cached_property
 from pathlib import Path
 
@@ -12,6 +12,7 @@ from rbfoundry.controller.addresses import split_address
 from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.certificate import DEFAULT_SHARE, GROUP_ID_BYTES, Certificate, Chain, Entry
 from rbfoundry.controller.changes import check_change
+from rbfoundry.controller.closing import Drained, closed_before
 from rbfoundry.controller.files import read_current, write_json, write_new
 from rbfoundry.controller.keyring import OPERATOR_KEY, Keyring
 from rbfoundry.controller.keys import MAX_NAME, Keys, check_name, key_from_hex, public_key
@@ -46,6 +47,7 @@ class Group(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     members: tuple[Member, ...]
     foundry: str | None  # the public key, in hex, that signs this group's bundles
     signed: tuple[bytes, ...]  # each certificate as bytes, which an edit of an address cannot touch
+    drained: tuple[Drained, ...] | msgspec.UnsetType = msgspec.UNSET  # the proof of `closed_before`
 
     def __post_init__(self) -> None:
         signed = self.chain.latest
@@ -61,10 +63,27 @@ class Group(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
                     f'"{what}" differs from what the operator signed. Only addresses may be edited: '
                     "make any other change with `rbfoundry keys --after`"
                 )
+        if not all(one.is_valid(self.chain) for one in self.drained or ()):
+            raise InputError('"drained" differs from what the members signed: only addresses may be edited')
 
     @cached_property
     def chain(self) -> Chain:
         return Chain(map(Certificate.from_bytes, self.signed))
+
+    @cached_property
+    def closed_before(self) -> int:
+        """The first epoch that this file does not show to be closed."""
+        return closed_before(self.chain, {(one.key, one.number) for one in self.drained or ()})
+
+    def with_drained(self, signatures: Iterable[Drained]) -> "Group":
+        """This group with more signatures, from which a new member learns that earlier epochs are closed."""
+        merged = {(one.number, one.key): one for one in (*(self.drained or ()), *signatures)}
+        drained = tuple(merged[at] for at in sorted(merged))
+        fields = msgspec.structs.asdict(self)
+        fields["drained"] = drained or msgspec.UNSET
+        group = Group(**fields)
+        vars(group)["_keyring"] = self.keyring
+        return group
 
     @property
     def certificates(self) -> tuple[Certificate, ...]:
@@ -144,6 +163,9 @@ def make_group(
     operator: Ed25519PrivateKey | None = None,
     monitor: bytes | None = None,
     follows: Sequence[str] = (),
+    gone: Iterable[bytes] = (),
+    force: bool = False,
+    archive: bytes | None = None,
 ) -> tuple[Group, list[Keys]]:
     """A group, and its members' keys in order, except those that are only on their devices.
 
@@ -152,6 +174,7 @@ def make_group(
     `close` closes the epochs before `after`. `operator` is the key that will sign the epoch after this one.
     A group that runs plans needs its `network` in every epoch. `monitor` replaces the public key that may
     ask the members for their health. `follows` names the key sets of an earlier release's group file.
+    `gone`, `force` and `archive` go into the certificate, and later ones keep the archive.
     """
     last, keyring = (after.certificate, after.keyring) if after else (None, None)
     prefixes, enrolled = prefixes or {}, enrolled or {}
@@ -196,12 +219,17 @@ def make_group(
         closed_before=0 if not last else last.number if close else last.closed_before,
         monitor=monitor or (last.monitor if last else None),
         follows=tuple(follows),
+        gone=tuple(sorted(set(gone))),
+        force=force,
+        archive=archive or (last.archive if last else None),
     ).signed(signer)
     if after:  # only a group that continues an earlier release's begins above epoch 1
         check_change(after.certificate, certificate, upgrades=after.chain.first.number > 1)
     if bundle:
         bundle.check(certificate)
     group = Group.of([*(after.certificates if after else ()), certificate], Keyring(operator or signer, keys))
+    if after and after.drained:
+        group = group.with_drained(after.drained)
     if keyring:
         keyring.record(group.chain)
     return group, keys

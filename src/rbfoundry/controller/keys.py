@@ -20,6 +20,10 @@ KEYS_FORMAT = 2
 
 NAME = re.compile(rf"[A-Za-z0-9][A-Za-z0-9_.-]{{0,{MAX_NAME - 1}}}")
 
+_PRIME = 2**255 - 19
+_ORDER_EIGHT = 0x05FC536D880238B13933C6D305ACDFD5F098EFF289F4C345B027B2C28F95E826
+_SMALL_ORDER = {1, _PRIME - 1, 0, _ORDER_EIGHT, _PRIME - _ORDER_EIGHT}  # the y of the curve's 8 such points
+
 
 def check_name(name: str) -> None:
     if not NAME.fullmatch(name):
@@ -28,10 +32,20 @@ def check_name(name: str) -> None:
         )
 
 
+def check_key(public: bytes, whose: str) -> None:
+    """Refuse a public key of small order, however it is encoded. The library accepts forgeries under one."""
+    if int.from_bytes(public, "little") % 2**255 % _PRIME in _SMALL_ORDER:
+        raise InputError(
+            f"{whose} key is {public.hex()}, which has small order, so anyone can sign for it: "
+            "expected a key that rbfoundry generated"
+        )
+
+
 def key_from_hex(text: str, whose: str) -> bytes:
     if not re.fullmatch("[0-9a-fA-F]{64}", text):
         raise InputError(f"{whose} key is {text[:80]!r}: expected 64 hex digits")
-    return bytes.fromhex(text)
+    check_key(key := bytes.fromhex(text), whose)
+    return key
 
 
 def public_key(key: Ed25519PrivateKey) -> bytes:
@@ -44,10 +58,10 @@ def sign(key: Ed25519PrivateKey, purpose: bytes, data: bytes) -> bytes:
 
 
 def verify(public: bytes, purpose: bytes, data: bytes, signature: bytes) -> bool:
-    """Takes any bytes, and never raises."""
+    """Takes any bytes, and never raises. Nothing verifies under a key that `check_key` refuses."""
     try:
         _verifier(public).verify(signature, _message(purpose, data))
-    except (InvalidSignature, ValueError):
+    except (InvalidSignature, ValueError, InputError):
         return False
     return True
 
@@ -58,6 +72,7 @@ def _message(purpose: bytes, data: bytes) -> bytes:
 
 @lru_cache(maxsize=1024)
 def _verifier(public: bytes) -> Ed25519PublicKey:
+    check_key(public, "the signer's")
     return Ed25519PublicKey.from_public_bytes(public)
 
 
