@@ -31,6 +31,7 @@ _RACE_SECONDS = 1.0
 _FIRST_RETRY_SECONDS = 0.005
 _FORMER_PAUSES = 10  # a removed member has mostly stopped for good, so it is dialled less often
 _MAX_STRANGERS = 128  # accepted connections that have not finished the handshake
+_TCP_NOTSENT_LOWAT = 25  # Linux has it, but a Python that was built against old headers lacks the name
 _UNSENT_BYTES = 32 << 10  # that the kernel takes ahead of the network; an urgent vote waits behind no more
 _SHARE = 0.15  # of a core, for each peer; more in a small group
 _BURST_SECONDS = 0.5  # how much of its share a peer can save up
@@ -246,7 +247,7 @@ class Links(Owner):
             Entrant.of(transport).sign_in()
         with suppress(OSError):  # it has been reset
             connection = transport.get_extra_info("socket")
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _UNSENT_BYTES)
+            connection.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _UNSENT_BYTES)
         if self._limits.datagrams:
             channel.send_copies()
         self.channels[key] = channel

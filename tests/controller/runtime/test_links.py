@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import socket
 
 import msgspec
 import pytest
@@ -141,3 +142,12 @@ async def test_a_planned_change_of_key_raises_no_alarm_of_a_refusal(tmp_path, mo
         await rig.start("d")
         await rig.settle()
         assert [text for texts in rig.alarms.values() for text in texts if "refused" in text] == []
+
+
+async def test_members_connect_on_a_python_that_was_built_without_the_name_of_a_tcp_option(
+    tmp_path, monkeypatch
+):
+    monkeypatch.delattr(socket, "TCP_NOTSENT_LOWAT", raising=False)
+    async with Rig(tmp_path, "eager", "ab", "crash:0") as rig:
+        connection = rig.nodes["a"].links.channels[rig.key("b")].transport.get_extra_info("socket")
+        assert connection.getsockopt(socket.IPPROTO_TCP, 25) == 32 << 10
