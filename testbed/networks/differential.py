@@ -17,9 +17,10 @@ from rbfoundry.language.parse import parse
 from rbfoundry.language.plan_bounds import floors, lowest_price
 from rbfoundry.language.tariff import charges, require_links
 from rbfoundry.recheck import recheck_plan
+from testbed.networks import drawing, routed
 from testbed.networks.known import COSTS, FIGURES, known_plans
 from testbed.networks.plans import Case, edited, start, without_idle_links
-from testbed.networks.traps import TRAPS
+from testbed.networks.traps import CUT_TRAPS, TRAPS
 from testbed.networks.twin import twin
 
 EDITS = 60  # in one walk
@@ -36,21 +37,27 @@ class Result(NamedTuple):
     disagreement: str
 
 
-def walk(seed):
+def walk(seed, networks=drawing):
     """Cases with different keys. An edit is kept unless the twin finds that more placements break it."""
     rng = random.Random(seed)
-    current = case = start(rng)
+    current = case = start(rng, networks)
     results, fewest = {}, None
     for _ in range(EDITS):
         if (key := key_of(case.protocol, case.problem.adversary)) not in results:
-            results[key], violating = compare(without_idle_links(case) if rng.random() < 0.5 else case, key)
+            is_thinned = rng.random() < 0.5 and networks is drawing  # Routes need their spans.
+            results[key], violating = compare(without_idle_links(case) if is_thinned else case, key)
             if fewest is None or violating <= fewest:
                 current, fewest = case, violating
         try:
-            case = edited(rng, current)
+            case = edited(rng, current, networks)
         except InputError:
             case = current
     return list(results.values())
+
+
+def routed_walk(seed):
+    """The same on networks whose faults cut links."""
+    return walk(seed, routed)
 
 
 def large_walk(seed):
@@ -110,8 +117,9 @@ def compare(case, key):
         if literal.outcome not in (opinion.outcome, "inconclusive"):
             problems.append(f"the literal search says {literal.outcome}")
     if opinion.violating:
-        tried = {name: trap(protocol, adversary) for name, trap in TRAPS.items()}
-        facts += [f"catches {name}" for name in TRAPS if opinion.violating.isdisjoint(tried[name])]
+        traps = CUT_TRAPS if adversary.cuts_links else TRAPS
+        tried = {name: trap(protocol, adversary) for name, trap in traps.items()}
+        facts += [f"catches {name}" for name in traps if opinion.violating.isdisjoint(tried[name])]
     else:
         price, delay, most_sends, messages, _ = opinion.costs
         least = lowest_price(problem, delay, most_sends)
@@ -122,4 +130,7 @@ def compare(case, key):
         facts += ["meets the lowest price"] * (price == least)
     if any(adversary.liar_sets):
         facts.append(f"with liars, {opinion.outcome}")
+    if adversary.cuts_links:
+        facts.append(f"with cuts, {opinion.outcome}")
+        facts += [f"with cuts and liars, {opinion.outcome}"] * any(adversary.liar_sets)
     return Result(key, tuple(facts), _disagreement(case, said, problems)), len(opinion.violating)

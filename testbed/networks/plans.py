@@ -11,7 +11,7 @@ from rbfoundry.core.problem import Problem
 from rbfoundry.core.protocol import Action, Protocol, Role, Rule, Test, mask, ranks
 from rbfoundry.language.parse import parse
 from rbfoundry.language.printer import render
-from testbed.networks.drawing import draw_problem, fault_models
+from testbed.networks import drawing
 
 SIZES = (2, 3, 4, 4, 4, *[5] * 8, *[6] * 6, 7, 7)
 MOST_RULES = 9
@@ -57,11 +57,14 @@ class Case(NamedTuple):
         return render(self.protocol)
 
 
-def start(rng):
-    """Usually one that the checker passes, since near misses lie beside those."""
+def start(rng, networks=drawing):
+    """Usually one that the checker passes, since near misses lie beside those.
+
+    `networks` is the module that draws the problems and their fault models.
+    """
     n, needs_liars = rng.choice(SIZES), rng.random() < 0.25
     while True:
-        problem = draw_problem(rng, n)
+        problem = networks.draw_problem(rng, n)
         if needs_liars and not any(problem.adversary.liar_sets):
             continue
         for _ in range(TRIES_FOR_A_START):
@@ -81,7 +84,7 @@ def _textbook(rng, problem):
     return parse(f"protocol case\n{roles}{rules}", problem.adversary)
 
 
-def edited(rng, case):
+def edited(rng, case, networks=drawing):
     """One small change to the ranks, the faults, the roles or a rule. Raises InputError for bad faults."""
     problem, protocol = case
     rules, choice = list(protocol.rules), rng.random()
@@ -90,7 +93,7 @@ def edited(rng, case):
         order[one], order[other] = order[other], order[one]
         return Case(problem.ranked(order), protocol)
     if choice < 0.22:
-        faults = rng.choice([fault_models(rng), [problem.faults[0], fault_models(rng)[0]]])
+        faults = rng.choice([networks.fault_models(rng), [problem.faults[0], networks.fault_models(rng)[0]]])
         return Case(Problem.on_network(problem.network_text, faults, problem.ranks), protocol)
     if choice < 0.34:
         protocol = _with_a_role_split(rng, protocol)

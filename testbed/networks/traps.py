@@ -63,7 +63,24 @@ def whole(_protocol, adversary):
     ]
 
 
+def no_cuts(_protocol, adversary):
+    """Links never fail."""
+    return [each for each in adversary.placements if not each.cut]
+
+
+def one_cut(_protocol, adversary):
+    """Of the placements with the same faulty nodes, only one with the most cut pairs is kept."""
+    by_size = sorted(adversary.placements, key=lambda each: each.cut.bit_count())
+    return list({each[:3]: each for each in by_size}.values())
+
+
+def roles_despite_cuts(protocol, adversary):
+    """The faults go on the first members of each role, though the cuts tell its members apart."""
+    return roles(protocol, adversary)
+
+
 TRAPS = {trap.__name__: trap for trap in (roles, largest, one_listener, lone, whole, rings, flag)}
+CUT_TRAPS = {trap.__name__: trap for trap in (no_cuts, one_cut, roles_despite_cuts)}
 
 
 def _on_first_members(classes, adversary):

@@ -12,15 +12,16 @@ from typing import NamedTuple
 
 from pysat.solvers import Minisat22
 
+from rbfoundry.core.pairs import pairs_of
 from rbfoundry.core.protocol import Action, mask, ranks
 from rbfoundry.core.step import Node, Program
-from testbed.networks.literal import literal_placements
+from testbed.networks.literal import literal_links, literal_placements
 
 
 class Opinion(NamedTuple):
-    """`violating` holds placements as (liars, crashers, uniform), and `costs` are in the order of COSTS."""
+    """`violating` holds placements as the product writes them. `costs` are in the order of COSTS."""
 
-    violating: frozenset[tuple[int, int, bool]]
+    violating: frozenset[tuple[int, int, bool, int]]
     costs: tuple[int | None, ...]
 
     @property
@@ -28,14 +29,27 @@ class Opinion(NamedTuple):
         return "failed" if self.violating else "verified"
 
 
+def as_masks(placements):
+    """Literal placements, as the product writes them."""
+    return [
+        (mask(liars), mask(rest), flag, pairs_of(map(sorted, cut))) for liars, rest, flag, cut in placements
+    ]
+
+
 def twin(protocol, problem):
     listed = literal_placements(problem.network_text, problem.faults, problem.ranks)
-    placements = sorted((mask(liars), mask(crashers), uniform) for liars, crashers, uniform in listed)
-    runs = _Runs(protocol, values=(0, 1) if any(liars for liars, _, _ in placements) else (0,))
+    placements = [(mask(liars), mask(crashers), *rest) for liars, crashers, *rest in listed]
+    runs = _Runs(protocol, values=(0, 1) if any(liars for liars, *_ in placements) else (0,))
     with Minisat22(bootstrap_with=runs.clauses) as solver:
-        violating = frozenset(each for each in placements if solver.solve(runs.assuming(*each)))
-    silent_sets = {liars | crashers for liars, crashers, _ in placements if not (liars | crashers) & 1}
-    return Opinion(violating, _costs(protocol, _links(problem), silent_sets))
+        violating = frozenset(
+            named
+            for named, each in zip(as_masks(listed), placements, strict=True)
+            if solver.solve(runs.assuming(*each))
+        )
+    silences = {
+        (liars | crashers, cut) for liars, crashers, _, cut in placements if not (liars | crashers) & 1
+    }
+    return Opinion(violating, _costs(protocol, _links(problem), silences))
 
 
 class _Runs:
@@ -62,13 +76,16 @@ class _Runs:
             self._add_delivery(node, [rule for rule in rules if rule.action is Action.DELIVER], values)
         self._add_violation()
 
-    def assuming(self, liars, crashers, uniform):
+    def assuming(self, liars, crashers, uniform, cut):
         correct = ~liars & ~crashers
         sets = {"lies": liars, "correct": correct, "counts": correct | crashers * uniform}
         return [
             self.var[name, node] * (1 if nodes >> node & 1 else -1)
             for name, nodes in sets.items()
             for node in range(self.n)
+        ] + [
+            self.var["cut", pair] * (1 if pair in cut else -1)
+            for pair in {frozenset(ends) for ends in product(range(self.n), repeat=2)}
         ]
 
     def _add_send(self, index, node, rule, value):
@@ -157,8 +174,9 @@ class _Runs:
                 for index, (who, rule, x) in enumerate(self.sends)
                 if (who, rule.type, x) == (sender, kind, value) and rule.targets >> node & 1
             ]
-            received, both_correct = var[message, self.end], (-var["correct", node], -var["correct", sender])
-            self.clauses += [[*both_correct, -var[index, self.end], received] for index in sources]
+            received = var[message, self.end]
+            excuses = -var["correct", node], -var["correct", sender], var["cut", frozenset([node, sender])]
+            self.clauses += [[*excuses, -var[index, self.end], received] for index in sources]
             for then in range(self.end + 1) if sources else [self.end]:
                 self.clauses.append([-var[message, then], received])
                 self.clauses.append(
@@ -168,31 +186,25 @@ class _Runs:
 
 
 def _links(problem):
-    """(price, delay) by pair of ranks."""
-    file = tomllib.loads(problem.network_text)
-    ends = {name: [rank] for rank, name in enumerate(problem.ranks)}
-    ends |= {site: [ends[node][0] for node in nodes] for site, nodes in file["sites"].items()}
-    links = {}
-    for entry in [{"between": [site, site], **file["lan"]} for site in file["sites"]] + file.get("links", []):
-        for one, other in product(*map(ends.get, entry["between"])):
-            links[one, other] = links[other, one] = entry.get("price"), entry.get("delay")
-    return links | {(rank, rank): (0, 0) for rank in range(problem.n)}
+    """(price, delay) by sender and receiver."""
+    links = {(rank, rank): (0, 0) for rank in range(problem.n)}
+    for (one, other), (_, entry) in literal_links(tomllib.loads(problem.network_text), problem.ranks).items():
+        links[one, other] = links[other, one] = entry.get("price"), entry.get("delay")
+    return links
 
 
-def _costs(protocol, links, silent_sets):
+def _costs(protocol, links, silences):
     programs = [Program(protocol, rank) for rank in range(protocol.n)]
-    sent = [pair for pair in _run(programs, 0, lambda *_: 1)[1] if pair[0] != pair[1]]
+    sent = [pair for pair in _run(programs, 0, (), lambda *_: 1)[1] if pair[0] != pair[1]]
     delay, steps = (
-        None
-        if None in (times := [_run(programs, silent, takes)[0] for silent in silent_sets])
-        else max(times)
+        None if None in (times := [_run(programs, *each, takes)[0] for each in silences]) else max(times)
         for takes in (lambda *pair: links[pair][1], lambda *_: 1)
     )
     most_sends = max(Counter(sender for sender, _ in sent).values(), default=0)
     return sum(links[pair][0] for pair in sent), delay, most_sends, len(sent), steps
 
 
-def _run(programs, silent, takes):
+def _run(programs, silent, cut, takes):
     """When the last node delivers, if all do, and each message's sender and receiver."""
     nodes = {p.rank: Node(p, None if p.rank else 0) for p in programs if not silent >> p.rank & 1}
     in_flight, sent, delivered_at = [], [], {}
@@ -204,7 +216,8 @@ def _run(programs, silent, takes):
         for kind, receivers in sends:
             for receiver in ranks(receivers & ~silent):
                 sent.append((rank, receiver))
-                heapq.heappush(in_flight, (now + takes(rank, receiver), receiver, rank, kind))
+                if frozenset([rank, receiver]) not in cut:
+                    heapq.heappush(in_flight, (now + takes(rank, receiver), receiver, rank, kind))
 
     act(0, 0, programs[0].on_broadcast)
     while in_flight:

@@ -1,8 +1,9 @@
 from collections import Counter
 
 from rbfoundry.language.parse import parse
-from testbed.networks.differential import large_walk, walk
+from testbed.networks.differential import large_walk, routed_walk, walk
 from testbed.networks.known import ANSWERS, COSTS, load_plan
+from testbed.networks.traps import CUT_TRAPS
 from testbed.networks.twin import twin
 
 
@@ -27,3 +28,11 @@ def test_the_checker_the_rechecker_and_the_twin_agree_on_near_misses():
     facts = Counter(fact for result in results for fact in result.facts)
     assert min(facts["verified"], facts["failed"]) > 200
     assert all(facts[fact] for fact in ("with liars, verified", "catches roles", "catches largest"))
+
+
+def test_all_three_agree_where_links_are_cut():
+    results = [result for seed in range(20) for result in routed_walk(f"quick/{seed}")]
+    assert [result.disagreement for result in results if result.disagreement] == []
+    facts = Counter(fact for result in results for fact in result.facts)
+    assert min(facts["with cuts, verified"], facts["with cuts, failed"]) > 100
+    assert facts["with cuts and liars, verified"] and all(facts[f"catches {name}"] for name in CUT_TRAPS)

@@ -9,9 +9,9 @@ from rbfoundry.core.caveats import warnings_of
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.network_file import parse_network
-from rbfoundry.core.protocol import mask
 from testbed.networks.drawing import draw_problem, fault_models, network_text
 from testbed.networks.literal import literal_placements
+from testbed.networks.twin import as_masks
 
 LAN = "lan = { price = 1, delay = 1 }\n"
 FIVE = parse_network(LAN + '[sites]\na = ["a1", "a2", "a3"]\nb = ["b1", "b2"]\n[domains]\nv = [["a1", "b1"]]')
@@ -24,7 +24,7 @@ def test_placements_are_those_of_the_definition_and_bad_requests_are_refused():
         text, faults = network_text(rng, rng.randint(2, 7)), fault_models(rng)
         network = parse_network(text)
         expected = literal_placements(text, faults, network.nodes)
-        failing = [liars | crashers for liars, crashers, _ in expected]
+        failing = [liars | crashers for liars, crashers, *_ in expected]
         trusts = len(set().union(*failing)) < network.n and "crash:0" not in ",".join(faults)
         if trusts or any(len(nodes) == network.n for nodes in failing):
             refused += 1
@@ -32,9 +32,7 @@ def test_placements_are_those_of_the_definition_and_bad_requests_are_refused():
                 parse_adversary(network, faults)
         else:
             listed = parse_adversary(network, faults).placements
-            assert listed == tuple(
-                sorted((mask(lying), mask(rest), flag, 0) for lying, rest, flag in expected)
-            )
+            assert listed == tuple(sorted(as_masks(expected)))
     assert 40 < refused < 200
 
 

@@ -32,6 +32,7 @@ from testbed.known import ANSWERS, DATA, source
 from testbed.model_checkers import tlc
 from testbed.near_misses import ACKED_RING, COMMITTEE
 from testbed.networks import known as networks
+from testbed.networks.cuts import ring
 
 PASSED, VIOLATED, NO_ANSWER = 0, 10, 20
 BRACHA = [str(DATA / "protocols" / "bracha.rbp"), "--n", "4", "--fault", "byzantine:1"]
@@ -317,6 +318,21 @@ def test_spin_agrees_on_plans(tmp_path, case):
     assert not parser.parse(files["Broadcast.tla"].encode()).root_node.has_error
     write_folder(tmp_path, files)
     assert spin(tmp_path) == (PASSED if case["verdict"] == "verified" else VIOLATED)
+
+
+@needs_spin
+@pytest.mark.parametrize(("back", "expected"), [("r1+r3", PASSED), ("r3", VIOLATED)])
+def test_spin_lets_a_cut_pair_lose_its_messages(tmp_path, back, expected):
+    text = (
+        "protocol ring\nrole r1 = 1\nrole r2 = 1\nrole r3 = 1\non broadcast: send A to r1+r3, deliver\n"
+        f"at r1+r3 on A from all: send A to r2, deliver\nat r2 on A from all: send A to {back}, deliver\n"
+    )
+    plan = read_plan(text, ring(), ["cut:1", "crash:0"], ["a1", "b1", "c1", "d1"])
+    files = model_files(text, 4, plan.faults)
+    parser = tree_sitter.Parser(tree_sitter.Language(tree_sitter_tlaplus.language()))
+    assert not parser.parse(files["Broadcast.tla"].encode()).root_node.has_error
+    write_folder(tmp_path, files)
+    assert spin(tmp_path) == expected
 
 
 FORWARDING = "protocol forward\n{}on broadcast: send A to others, deliver\nat others on A from all: deliver\n"

@@ -3,6 +3,7 @@
 import math
 import random
 from collections import Counter
+from itertools import combinations
 
 import pytest
 from pysat.solvers import Cadical195
@@ -10,13 +11,14 @@ from pysat.solvers import Cadical195
 from rbfoundry.recheck import placement, recheck, recheck_plan
 from rbfoundry.recheck.export.cnf import claim
 from rbfoundry.recheck.network import read_faults, read_network, read_plan
-from rbfoundry.recheck.reader import Listed, Placement, UnreadableError, ranks
+from rbfoundry.recheck.reader import Listed, Placement, UnreadableError, pair, ranks
 from rbfoundry.recheck.violations import Questions, find_violation
 from rbfoundry.recheck.wiring import Wiring
 from testbed import known
-from testbed.networks.drawing import draw_problem
+from testbed.networks import drawing, routed
 from testbed.networks.known import ANSWERS, COSTS, NETWORKS, known_plans
 from testbed.networks.literal import literal_placements
+from testbed.networks.twin import as_masks
 
 PLANS = [case for case in ANSWERS if case["verdict"] != "error"]
 TWO_SITES = """
@@ -86,15 +88,30 @@ def test_a_threshold_model_on_a_network_has_the_same_answer_as_without():
     assert compared["verified"] > 5 and compared["failed"] > 5
 
 
-def test_the_placements_are_those_of_the_definition():
+def in_sets(placed, n):
+    correct = [node for node in range(n) if not placed.faulty >> node & 1]
+    cut = frozenset(frozenset(ends) for ends in combinations(correct, 2) if placed.cut & pair(*ends))
+    return (
+        frozenset(ranks(placed.liars)),
+        frozenset(ranks(placed.faulty & ~placed.liars)),
+        placed.uniform,
+        cut,
+    )
+
+
+@pytest.mark.parametrize("networks", [drawing, routed])
+def test_the_placements_are_those_of_the_definition(networks):
     rng = random.Random(1)
     for _ in range(300):
-        problem = draw_problem(rng, rng.randint(2, 8))
+        problem = networks.draw_problem(rng, rng.randint(2, 8))
         text, faults, order = problem.network_text, problem.faults, problem.ranks
-        assert literal_placements(text, faults, order) == {
-            (frozenset(ranks(one.liars)), frozenset(ranks(one.faulty & ~one.liars)), one.uniform)
-            for one in read_faults(read_network(text, order), faults).placements
-        }, problem
+        expected, listed = (
+            literal_placements(text, faults, order),
+            read_faults(read_network(text, order), faults),
+        )
+        assert expected == {in_sets(each, problem.n) for each in listed.placements}, problem
+        assert len(listed.placements) == len(expected)
+        assert sorted(as_masks(expected)) == list(problem.adversary.placements), problem
 
 
 def test_the_placements_that_stand_for_the_rest_fail_exactly_if_one_of_the_rest_does():

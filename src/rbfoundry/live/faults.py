@@ -230,8 +230,8 @@ class DisturbedMachine(Machine):
 
     def begin_drills(self, order: Drills) -> None:
         plans = {origin: self.context.running.plans[origin] for origin in order.origins}
-        lying, crashing = (list(map(int.from_bytes, sets)) for sets in (order.lying, order.crashing))
-        self.players = Players(plans, self._me, self._seed, order.count, lying, crashing)
+        faults = (list(map(int.from_bytes, sets)) for sets in (order.lying, order.crashing, order.cut))
+        self.players = Players(plans, self._me, self._seed, order.count, *faults)
 
     def enter_phase(self, number: int) -> None:
         self.players.enter(number)

@@ -110,6 +110,7 @@ class Drills(Struct, tag=True):
     count: int
     lying: list[bytes]
     crashing: list[bytes]
+    cut: list[bytes]  # in which each is cut off from the node that gets this order
     origins: tuple[int, ...]
 
 
@@ -134,7 +135,7 @@ class Step(Struct, tag=True):
     do: Literal["begin", "receive", "send", "deliver", "release"]
     value: int = 0
     kind: int = 0
-    nodes: int = 0  # the sender, the receivers, or at the release the crashers, as a set
+    nodes: int = 0  # the sender, the receivers, or at the release those that stay unheard, as a set
 
 
 Order = (

@@ -52,7 +52,7 @@ class Play:
 
     def storm(self) -> Storm:
         faults = self.script.faults | ({"lost machine"} if self._lost_machine else set())
-        return Storm(self._models, self._stage.liars, self._stage.crashers, [], sorted(faults))
+        return Storm(self._models, self._stage.liars, self._stage.crashers, self._stage.cut, sorted(faults))
 
     def logs(self) -> Logs:
         return Logs(self._false_starts + self.script.timeline, self._files)

@@ -29,9 +29,8 @@ class Storm(msgspec.Struct, frozen=True):
     faults: list[str]
 
     def summary(self) -> str:
-        return (
-            f"liars {self.liars}, crashers {self.crashers}; injected: {', '.join(self.faults) or 'nothing'}"
-        )
+        placed = f"liars {self.liars}, crashers {self.crashers}" + f", cut {self.cut}" * bool(self.cut)
+        return f"{placed}; injected: {', '.join(self.faults) or 'nothing'}"
 
 
 class Logs(NamedTuple):

@@ -3,10 +3,12 @@
 import random
 import time
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from functools import partial
 
 from rbfoundry.core.adversary import Placement
 from rbfoundry.core.model import Model
+from rbfoundry.core.pairs import listed, pairs_of
 from rbfoundry.core.protocol import mask, ranks
 from rbfoundry.core.trace import Receive, Send, Trace
 from rbfoundry.live import orders
@@ -129,9 +131,16 @@ class Script:
         self._note(f"started {model.n} nodes; liars {liars}, crashers {crashers}")
         old = [node for node, disk in disks.items() if disk == "old"]
         await (self._calm() if with_drills else self._warm_up())
+        if not self.findings:
+            await self._cut_links(listed(placement.cut))
         goes_on = not self.findings and await self._storm(old) and not subject.network
         if goes_on and await self._change_epoch() and disks:
             await self._repair(disks)
+
+    async def _cut_links(self, pairs: Sequence[tuple[int, int]]) -> None:
+        if pairs:
+            await self._stage.cut_links(pairs)
+            self._note(f"the connections of {list(pairs)} are cut for good", "cut link")
 
     def _pick_disks(self, liars: list[int], crashers: list[int]) -> dict[int, Disk]:
         """For the nodes that will start again: the crashers, or else an honest node in place of one liar."""
@@ -158,10 +167,13 @@ class Script:
         stage, subject = self._stage, self._subject
         placed = place(subject.protocol(0), subject.faults, self._rng)
         self.placements = placed.possible
-        drills = orders.Drills(
-            placed.drills, [*map(pack, placed.lying)], [*map(pack, placed.crashing)], subject.drilled
+        drills = partial(
+            orders.Drills, placed.drills, [*map(pack, placed.lying)], [*map(pack, placed.crashing)]
         )
-        given: _Orders = {node: [drills, orders.Park("origin")] for node in stage.nodes}
+        given: _Orders = {
+            node: [drills([*map(pack, placed.cut_from(node))], subject.drilled), orders.Park("origin")]
+            for node in stage.nodes
+        }
         for node in stage.liars:
             given[node].append(orders.Listen([stage.keys[liar] for liar in stage.liars]))
         await self._tell(given)
@@ -250,13 +262,13 @@ class Script:
         cut, paused, talker = map(rng.choice, (stage.correct, stage.correct, self._talkers()))
         peers = self._some(ranks(stage.neighbours[cut]), 3)
         given.setdefault(talker, []).insert(0, self._order_to_broadcast(talker, 1))
-        given.setdefault(cut, []).insert(0, orders.Cut(peers))
+        given.setdefault(cut, []).insert(0, orders.Cut(peers + stage.cut_off_from(cut)))
         await stage.signal(paused, "pause")
         last = given.pop(paused, [])
         await self._tell(given)
         await stage.signal(paused, "resume")
         await stage.tell(paused, *last)
-        await stage.tell(cut, orders.Cut([]))
+        await stage.tell(cut, orders.Cut(stage.cut_off_from(cut)))
         self._note(f"node {paused} was paused", "pause")
         if peers:
             self._note(f"node {cut} was cut off from {peers}", "reset", "partition")
@@ -297,8 +309,8 @@ class Script:
             if isinstance(step, Receive) and step.sender in trace.liars:
                 stage.join(step.sender, step.node)
         faulty = mask(trace.liars), mask(trace.crashers)
-        listed = faults if isinstance(faults, Model) else faults.placement(*faulty)
-        await stage.open(Placement(*faulty, bool(listed and listed.uniform)), (), steered=True)
+        allowed = faults if isinstance(faults, Model) else faults.placement(*faulty, pairs_of(trace.cut))
+        await stage.open(Placement(*faulty, bool(allowed and allowed.uniform)), (), steered=True)
         self._note(
             f"started {len(stage.nodes)} nodes; liars {stage.liars}, crashers {stage.crashers}", "steering"
         )
@@ -326,8 +338,11 @@ class Script:
         await stage.settle()
         await together(stage.signal(node, "kill") for node in trace.crashers)
         await stage.settle()
+        await self._cut_links(trace.cut)
         self._note("the crashers are killed, and the correct nodes run on by themselves")
-        release = orders.Step("release", nodes=mask(trace.crashers))
-        await together(stage.tell(node, release) for node in stage.alive - set(trace.liars))
+        await together(
+            stage.tell(node, orders.Step("release", nodes=mask((*trace.crashers, *stage.cut_off_from(node)))))
+            for node in stage.alive - set(trace.liars)
+        )
         await stage.settle()
         await self._audit()

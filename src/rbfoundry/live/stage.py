@@ -64,6 +64,7 @@ class Stage:
         self.uniform = False
         self.liars: list[int] = []
         self.crashers: list[int] = []
+        self.cut: list[tuple[int, int]] = []  # the pairs whose connections are down for good
         self.lost_machine = False
         self.alive: set[int] = set()
         self.reconnections: dict[int, int] = {}
@@ -99,6 +100,18 @@ class Stage:
         self.group, self.keys = self._certify()
         slowest_first = sorted(self.nodes, key=lambda node: node not in with_disks)
         await together(self.start(node, steered=steered) for node in slowest_first)
+
+    def cut_off_from(self, node: int) -> list[int]:
+        return [other for pair in self.cut if node in pair for other in pair if other != node]
+
+    async def cut_links(self, pairs: Iterable[tuple[int, int]]) -> None:
+        """Both ends reset each connection, and neither dials or accepts it again."""
+        self.cut += pairs
+        ends = sorted({node for pair in self.cut for node in pair})
+        for node in ends:
+            self.neighbours[node] &= ~mask(self.cut_off_from(node))
+        await together(self.tell(node, orders.Cut(self.cut_off_from(node))) for node in ends)
+        await self.settle()
 
     def change_epoch(self) -> None:
         """One node must be given the new certificate. Those that start again have it."""

@@ -48,11 +48,11 @@ class SteeredVoting(DisturbedVoting):
         else:
             raise Refused(f"its rules do not allow it to {step.do} now")
 
-    def _release(self, instance: Instance, crashers: int) -> None:
+    def _release(self, instance: Instance, unheard: int) -> None:
         self._steered = False
         self.resume(instance.lane)
         for sender, kind, hash in sorted(self._arrived):
-            if not crashers >> sender & 1:
+            if not unheard >> sender & 1:
                 self.receive(instance, sender, kind, hash)
 
 

@@ -59,7 +59,9 @@ class Subject:
             messages[order[0]] = sum(traffic(protocols[number]).values())
             prices[order[0]] = undelayed(protocols[number], ranked).price
             domains = (term.domain or "node" for model in adversary.models for term in model.terms)
-            distinct.setdefault((number, *(frozenset(ranked.domains[name]) for name in domains)), order[0])
+            units = (frozenset(ranked.domains[name]) for name in domains)
+            cuts = problem.ranked(plan.ranks).adversary.placements if adversary.cuts_links else ()
+            distinct.setdefault((number, cuts, *units), order[0])
         bundle = Unproven("", problem.n, (), tuple(plans), protocols=protocols, chosen=tuple(chosen))
         speed = max(1.0, _longest_delay(network) / slowest) if slowest else 1.0
         return cls(names, adversary, bundle, messages, tuple(distinct.values()), network, prices, speed)
@@ -102,7 +104,7 @@ class Subject:
             allowed = faults._replace(models=(model,)).placements
             worst = worst_placements([each for each in allowed if origins & ~each.faulty], faults.n)
             most = max(map(_kinds_of_fault, worst))
-            worst = [each for each in worst if _kinds_of_fault(each) == most]
+            worst = _with_largest_cuts([each for each in worst if _kinds_of_fault(each) == most])
             drawn[rng.choice([each for each in worst if each in drawn] or worst)].append(model.fault)
         return {each: models for each, models in drawn.items() if _kinds_of_fault(each)} or drawn
 
@@ -113,7 +115,19 @@ def placement_of(faulty: Sequence[int], model: Model) -> Placement:
 
 
 def _kinds_of_fault(placement: Placement) -> int:
-    return bool(placement.liars) + bool(placement.crashers)
+    return bool(placement.liars) + bool(placement.crashers) + bool(placement.cut)
+
+
+def _with_largest_cuts(placements: list[Placement]) -> list[Placement]:
+    """Leaves out each placement whose cut lies within that of another with the same faulty nodes."""
+    cuts = defaultdict[tuple[int, int], set[int]](set)
+    for each in placements:
+        cuts[each.liars, each.crashers].add(each.cut)
+    return [
+        each
+        for each in placements
+        if not any(cut != each.cut == cut & each.cut for cut in cuts[each.liars, each.crashers])
+    ]
 
 
 def _longest_delay(network: Network) -> int:

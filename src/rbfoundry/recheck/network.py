@@ -6,18 +6,22 @@ Everything is given over a plan's ranks. The product's reader explains mistakes;
 import re
 import tomllib
 from collections.abc import Callable, Sequence
-from itertools import product
+from functools import lru_cache, reduce
+from itertools import combinations, pairwise, product
+from operator import or_
 from typing import Any, NamedTuple
 
-from rbfoundry.recheck.reader import Listed, Placement, Rule, UnreadableError, ranks, read
+from rbfoundry.recheck.reader import Listed, Placement, Rule, UnreadableError, pair, paired_with, ranks, read
 
 MOST_BYTES = 65_536
 MOST_NODES = 16
 MOST_PLACEMENTS = 50_000
 HIGHEST_FIGURE = 10_000
+MOST_CIRCUITS = 100
 
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
 _TERM = re.compile(r"((?i:byzantine|crash|outage))\s*:\s*([0-9]{1,9})(?:\s*@\s*(\S+))?")
+_CUT = re.compile(r"(?i:cut)\s*:\s*([0-9]{1,9})")
 
 
 class Link(NamedTuple):
@@ -25,12 +29,37 @@ class Link(NamedTuple):
     delay: int
 
 
+class Unit(NamedTuple):
+    """Nodes that fail together. A site also has the pairs whose routes pass through it."""
+
+    nodes: int
+    routes: int = 0
+
+
+class Span(NamedTuple):
+    """These pairs are cut once all the circuits are."""
+
+    circuits: int
+    pairs: int
+
+
+class _Entry(NamedTuple):
+    """One entry of `links`. `way` has the sites from one end to the other. Only a span has `circuits`."""
+
+    ends: frozenset[str]
+    pairs: int
+    link: Link | None
+    way: tuple[str, ...] = ()
+    circuits: int = 0
+
+
 class Network(NamedTuple):
-    """`links` has both directions of each link, and each node's link to itself. A unit is a set of ranks."""
+    """`links` has both directions of each link, and each node's link to itself."""
 
     n: int
     links: dict[tuple[int, int], Link]
-    domains: dict[str, list[int]]
+    domains: dict[str, list[Unit]]
+    spans: list[Span]
 
 
 class Plan(NamedTuple):
@@ -61,10 +90,57 @@ def _named_sets(sites: dict[str, Any], order: Sequence[str]) -> dict[str, int]:
     nodes = [_of_type(node, str) for site in sites.values() for node in _of_type(site, list)]
     names = [*nodes, *sites]
     _require(all(map(_NAME.fullmatch, names)) and len(set(names)) == len(names), "distinct, plain names")
-    _require(all(sites.values()) and 2 <= len(nodes) <= MOST_NODES, f"2 to {MOST_NODES} nodes, no empty site")
+    _require(2 <= len(nodes) <= MOST_NODES, f"2 to {MOST_NODES} nodes")
     _require(sorted(order) == sorted(nodes), "each node once among the ranks")
     sets = {node: 1 << rank for rank, node in enumerate(order)}
     return sets | {site: sum(sets[node] for node in members) for site, members in sites.items()}
+
+
+def _entry(listed: Any, sets: dict[str, int], site_of: dict[str, str]) -> _Entry:
+    fields = dict(_of_type(listed, dict))
+    ends = [_of_type(end, str) for end in _of_type(fields.pop("between", None), list)]
+    _require(len(ends) == 2 and sets.keys() >= set(ends), "two nodes or sites as a link's ends")
+    pairs = 0
+    for node, other in product(ranks(sets[ends[0]]), ranks(sets[ends[1]])):
+        pairs |= pair(node, other) if node != other else 0
+    _require(pairs or site_of[ends[0]] != site_of[ends[1]], "links between different nodes")
+    if _of_type(fields.pop("absent", False), bool):
+        _require(not fields, "nothing more of an absent link")
+        return _Entry(frozenset(ends), pairs, None)
+    via = [_of_type(site, str) for site in _of_type(fields.pop("via", []), list)]
+    way = [site_of[ends[0]], *via, site_of[ends[1]]]
+    _require(all(site_of.get(site) == site and way.count(site) == 1 for site in via), "other sites as `via`")
+    _require(pairs or not via, "nodes at both ends of a route")
+    is_span = not via and way[0] != way[1]
+    circuits = _of_type(fields.pop("circuits", 1), int) if is_span else 0
+    _require(not is_span or 1 <= circuits <= MOST_CIRCUITS, f"1 to {MOST_CIRCUITS} circuits")
+    return _Entry(frozenset(ends), pairs, _link(fields), tuple(way), circuits)
+
+
+def _in_force(entries: list[_Entry]) -> list[_Entry]:
+    """The links that are left, each with the pairs that no later entry names.
+
+    An entry with an end that has no nodes names no pair, and stands until a later one has the same ends.
+    """
+    left: list[_Entry] = []
+    named, later_ends = 0, set()
+    for entry in reversed(entries):
+        if entry.link and (entry.pairs & ~named if entry.pairs else entry.ends not in later_ends):
+            left.append(entry._replace(pairs=entry.pairs & ~named))
+        named |= entry.pairs
+        later_ends.add(entry.ends)
+    return left
+
+
+def _spans(entries: list[_Entry]) -> list[Span]:
+    """A route depends on every span between each two sites that follow each other on its way."""
+    spans = [entry for entry in entries if entry.circuits]
+    routed: dict[frozenset[str], int] = {frozenset(span.way): 0 for span in spans}
+    for route in (entry for entry in entries if len(entry.way) > 2):
+        for hop in map(frozenset, pairwise(route.way)):
+            _require(hop in routed, "a span for each hop of a route")
+            routed[hop] |= route.pairs
+    return [Span(span.circuits, span.pairs | routed[frozenset(span.way)]) for span in spans]
 
 
 def read_network(text: str, order: Sequence[str]) -> Network:
@@ -75,95 +151,123 @@ def read_network(text: str, order: Sequence[str]) -> Network:
     except (ValueError, RecursionError) as error:
         raise UnreadableError("expected a network in TOML") from error
     _require({"lan", "sites"} <= file.keys() <= {"lan", "sites", "links", "domains"}, "`lan` and `sites`")
-    sites = _of_type(file["sites"], dict)
+    sites, n = _of_type(file["sites"], dict), len(order)
     sets = _named_sets(sites, order)
+    site_of = {name: site for site, nodes in sites.items() for name in (site, *nodes)}
+    lan = _link(_of_type(file["lan"], dict))._asdict()
+    within = [{"between": [site, site], **lan} for site, nodes in sites.items() if len(nodes) > 1]
+    listed = [_entry(each, sets, site_of) for each in (*within, *_of_type(file.get("links", []), list))]
+    passed = {site for entry in listed for site in entry.way[1:-1]}
+    _require(all(sites[site] or site in passed for site in sites), "nodes at each site that no route passes")
 
-    def members(name: Any) -> int:
-        _require(_of_type(name, str) in sets, "a node or a site")
-        return sets[name]
-
-    links: dict[tuple[int, int], Link | None] = {}
-
-    def join(one: int, other: int, link: Link | None) -> None:
-        for a, b in product(ranks(one), ranks(other)):
-            links[a, b] = links[b, a] = link
-
-    for site in sites:
-        join(sets[site], sets[site], _link(_of_type(file["lan"], dict)))
-    for listed in _of_type(file.get("links", []), list):
-        entry = dict(_of_type(listed, dict))
-        ends = [members(end) for end in _of_type(entry.pop("between", None), list)]
-        _require(len(ends) == 2 and (ends[0] | ends[1]).bit_count() > 1, "links between different nodes")
-        absent = _of_type(entry.pop("absent", False), bool)
-        _require(not (absent and entry), "nothing more of an absent link")
-        join(ends[0], ends[1], None if absent else _link(entry))
-    for node in order:
-        join(sets[node], sets[node], Link(0, 0))
-
-    domains = {"node": [sets[node] for node in order], "site": [sets[site] for site in sites]}
+    entries = _in_force(listed)
+    links = {(node, node): Link(0, 0) for node in range(n)}
+    for entry, node in product(entries, range(n)):
+        links |= {(node, other): entry.link for other in ranks(paired_with(entry.pairs, node)) if entry.link}
+    domains = {
+        "node": [Unit(sets[node]) for node in order],
+        "site": [Unit(sets[site], sum(e.pairs for e in entries if site in e.way[1:-1])) for site in sites],
+    }
     for domain, units in _of_type(file.get("domains", {}), dict).items():
         _require(_NAME.fullmatch(domain) and domain not in domains, "a new, plain name for a domain")
-        domains[domain] = [0] * len(_of_type(units, list))
-        for index, unit in enumerate(units):
-            for name in _of_type(unit, list):
-                domains[domain][index] |= members(name)
-    return Network(len(order), {pair: link for pair, link in links.items() if link}, domains)
+        domains[domain] = []
+        for unit in _of_type(units, list):
+            members = [sets.get(_of_type(name, str), 0) for name in _of_type(unit, list)]
+            _require(all(members), "a node, or a site with nodes")
+            domains[domain].append(Unit(reduce(or_, members, 0)))
+    return Network(n, links, domains, _spans(entries))
 
 
-Chosen = set[tuple[int, int]]
-"""Pairs of the liars and all the faulty nodes."""
+Chosen = dict[tuple[int, int, int], int]
+"""Choices of faults. A key has the liars, all the faulty nodes, and the cut pairs of correct nodes.
+
+A cut pair with a faulty end changes no run, so it makes no new choice. The value is one whole cut for that
+key, which tells fewer nodes apart.
+"""
 
 
 def _require_few(count: int) -> None:
     _require(count <= MOST_PLACEMENTS, f"at most {MOST_PLACEMENTS} placements")
 
 
-def _one_more(chosen: Chosen, kind: str, unit: int) -> Chosen:
+@lru_cache(maxsize=4096)
+def _among_correct(faulty: int) -> int:
+    """All the pairs that have no faulty end."""
+    return sum(pair(*ends) for ends in combinations(ranks((1 << MOST_NODES) - 1 & ~faulty), 2))
+
+
+def _with(chosen: Chosen, lying: int, failing: int, pairs: int = 0) -> Chosen:
+    """Each choice with these faults added."""
+    return {
+        (liars | lying, faulty | failing, cut and cut & _among_correct(faulty | failing)): cut
+        for (liars, faulty, _), before in chosen.items()
+        for cut in [before | pairs]
+    }
+
+
+def _one_more(chosen: Chosen, kind: str, unit: Unit) -> Chosen:
     """What these choices become when a term of this kind strikes the unit."""
-    nodes = [1 << rank for rank in ranks(unit)]
-    if kind == "outage":
-        return {(liars, faulty | lost) for liars, faulty in chosen for lost in (unit, *nodes)}
-    for node in nodes:
-        lying = node if kind == "byzantine" else 0
-        chosen = chosen | {(liars | lying, faulty | node) for liars, faulty in chosen}
-        _require_few(len(chosen))
-    return chosen
+    lying = unit.nodes if kind == "byzantine" else 0
+    struck = _with(chosen, lying, unit.nodes) | _with(chosen, lying, unit.nodes, unit.routes)
+    for rank in ranks(unit.nodes):
+        more = _with(chosen, lying & 1 << rank, 1 << rank)
+        struck |= more
+        if kind != "outage":  # which strikes only one node, or else all
+            chosen = chosen | more
+        _require_few(len(struck))
+    return struck
 
 
-def _term(chosen: Chosen, kind: str, count: int, units: list[int], tick: Callable[[], object]) -> Chosen:
+def _term(chosen: Chosen, kind: str, count: int, units: list[Unit], tick: Callable[[], object]) -> Chosen:
     """Every way to add the term's faults to one of these choices. The term may also strike nothing."""
-    newest, chosen = chosen, set(chosen)
+    newest = chosen
     while count and newest:
-        before = set(chosen)
+        before = chosen
         for unit in set(units):
             tick()
-            chosen |= _one_more(newest, kind, unit)
+            chosen = _one_more(newest, kind, unit) | chosen
             _require_few(len(chosen))
-        newest, count = chosen - before, count - 1
+        newest, count = {key: cut for key, cut in chosen.items() if key not in before}, count - 1
     return chosen
+
+
+def _cut_circuits(spans: list[Span], most: int, tick: Callable[[], object]) -> Chosen:
+    """Every way to cut up to so many circuits."""
+    fewest = {0: 0}  # by cut, the circuits that it takes
+    for circuits, pairs in spans:
+        tick()
+        for cut, spent in list(fewest.items()):
+            if spent + circuits < fewest.get(cut | pairs, most + 1):
+                fewest[cut | pairs] = spent + circuits
+        _require_few(len(fewest))
+    return {(0, 0, cut): cut for cut in fewest}
 
 
 def read_faults(network: Network, models: Sequence[str], tick: Callable[[], object] = tuple) -> Listed:
     """All the placements of all the models. `tick` is called often, and may raise to stop the work."""
     everyone, covered = (1 << network.n) - 1, 0
-    listed: set[Placement] = set()
+    listed: dict[Placement, int] = {}
     for model in models:
         parts = [part.strip() for part in model.split(",")]
         terms = [part for part in parts if part.lower() != "uniform"]
         _require(terms, "a term in each fault model")
-        chosen: Chosen = {(0, 0)}
-        for term in terms:
+        cutting = {term: int(match[1]) for term in terms if (match := _CUT.fullmatch(term))}
+        chosen = _cut_circuits(network.spans, sum(cutting.get(term, 0) for term in terms), tick)
+        for term in (term for term in terms if term not in cutting):
             if not (match := _TERM.fullmatch(term)) or (match[3] or "node") not in network.domains:
                 raise UnreadableError("expected a fault model over the network's domains")
             units = network.domains[match[3] or "node"]
             chosen = _term(chosen, match[1].lower(), int(match[2]), units, tick)
             for unit in units:
-                covered |= unit
-        listed |= {Placement.of(liars, faulty, terms != parts) for liars, faulty in chosen}
+                covered |= unit.nodes
+        listed |= {
+            Placement.of(liars, faulty, terms != parts, among_correct): cut
+            for (liars, faulty, among_correct), cut in chosen.items()
+        }
         _require_few(len(listed))
     _require(covered == everyone, "every node in a unit of some term")
-    _require(all(one.faulty != everyone for one in listed), "a correct node in every placement")
-    return Listed.of(listed)
+    _require(all(each.faulty != everyone for each in listed), "a correct node in every placement")
+    return Listed.of([each._replace(cut=cut) if each.cut else each for each, cut in listed.items()])
 
 
 def read_plan(

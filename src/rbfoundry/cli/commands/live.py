@@ -134,10 +134,14 @@ def command(
         show(f"running {problem.n} nodes under faults; their logs are in {folder}")
         result = uvloop.run(run())
     if as_json:
-        print_json(result.to_json() | ({"warnings": problem.warnings} if network else {}))
+        print_json(
+            result.to_json()
+            | ({"warnings": problem.warnings, "assumes": problem.assumption} if network else {})
+        )
     else:
-        warnings = (f"warning: {warning}" for warning in problem.warnings)
-        for line in (*result.summary().splitlines(), *warnings, f"logs and report: {folder}"):
+        caveats = [f"warning: {warning}" for warning in problem.warnings]
+        caveats += [problem.assumption] if network else []
+        for line in (*result.summary().splitlines(), *caveats, f"logs and report: {folder}"):
             click.echo(printable(line))
     sys.exit(EXIT_CODES[result.outcome])
 

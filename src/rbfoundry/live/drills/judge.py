@@ -33,6 +33,8 @@ def broken_drills(
                 if (having := [node for node in outcome if outcome[node] == value])
             )
             faulty = f"origin {origin}, liars {liars}, crashers {crashers}"
+            if cut := [pair for pair, drills in placements.cut.items() if drills >> drill & 1]:
+                faulty += f", cut {cut}"
             yield violation, f"in drill {drill} ({faulty}), {', and '.join(seen)}"
 
 

@@ -1,7 +1,7 @@
 """Which nodes are faulty in each drill: every placement there is, and the likeliest to hurt many times."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from functools import reduce
 from itertools import chain, combinations, islice
 from math import comb
@@ -11,6 +11,7 @@ from typing import NamedTuple, TypeVar
 
 from rbfoundry.core.adversary import Adversary, Faults, Placement
 from rbfoundry.core.families import largest
+from rbfoundry.core.pairs import listed
 from rbfoundry.core.protocol import ORIGIN, Action, Protocol, mask, ranks
 
 MAX_SINGLY = 50_000  # past this many placements, those that differ only in interchangeable nodes are one
@@ -32,6 +33,11 @@ class Placements(NamedTuple):
     covered: int  # the placements that were drilled, or that a drilled one stands for
     possible: int
     uniform: int = 0  # the drills in which crashers' deliveries count
+    cut: Mapping[tuple[int, int], int] = {}  # by pair of nodes, lower first: the drills in which it is cut
+
+    def cut_from(self, node: int) -> list[int]:
+        """For each node, the drills in which it is cut off from this one."""
+        return [self.cut.get((min(node, other), max(node, other)), 0) for other in range(len(self.lying))]
 
 
 def place(protocol: Protocol, model: Faults, rng: Random) -> Placements:
@@ -80,11 +86,16 @@ def _listed(adversary: Adversary) -> Placements:
     """No node stands for another on a network, so every plan can be drilled under the same placements."""
     every, worst = adversary.placements, worst_placements(adversary.placements, adversary.n)
     drills, lying, crashing, uniform = 0, [0] * adversary.n, [0] * adversary.n, [0]
+    pairs = listed(reduce(or_, (placement.cut for placement in every)))
+    numbers = {cut: [*map(pairs.index, listed(cut))] for cut in {placement.cut for placement in every}}
+    cut = [0] * len(pairs)
     for block, times in _halves(every, worst):
         for field, sets in enumerate((lying, crashing, uniform)):
             _append(sets, drills, [ranks(placement[field]) for placement in block], times)
+        _append(cut, drills, [numbers[placement.cut] for placement in block], times)
         drills += len(block) * times
-    return Placements(drills, lying, crashing, len(every), len(every), uniform[0])
+    by_pair = dict(zip(pairs, cut, strict=True))
+    return Placements(drills, lying, crashing, len(every), len(every), uniform[0], by_pair)
 
 
 def _halves(every: Sequence[_One], worst: Sequence[_One]) -> list[tuple[Sequence[_One], int]]:

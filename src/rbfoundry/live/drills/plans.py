@@ -17,7 +17,8 @@ Number = list[int]  # one in each drill: for each binary digit, lowest first, th
 class Part(NamedTuple):
     """One node's part, as sets of drills.
 
-    Where it lies, it sends all that `reach` allows. Where it crashes, its other messages are lost.
+    Where it lies, it sends all that `reach` allows. Where it crashes, its other messages are lost, and so
+    are those to a node that is `cut` off from it. Where that link is `dead`, all are.
     """
 
     lying: int
@@ -25,6 +26,8 @@ class Part(NamedTuple):
     reach: list[list[tuple[int, int]]]  # by type and receiver: for value 0, and for value 1
     early: list[int]  # by type: it hears value 1 in the first phase
     prefers_one: int  # if it may deliver either
+    cut: Sequence[int]  # by receiver
+    dead: int
 
 
 class _Rng:
@@ -63,7 +66,13 @@ def _either(drills: int, there: int, elsewhere: int) -> int:
 
 
 def draw_part(
-    protocol: Protocol, me: int, seed: int, drills: int, lying: Sequence[int], crashing: Sequence[int]
+    protocol: Protocol,
+    me: int,
+    seed: int,
+    drills: int,
+    lying: Sequence[int],
+    crashing: Sequence[int],
+    cut: Sequence[int] = (),
 ) -> Part:
     """The correct nodes fall into a camp that hears value 0 first, and its rivals.
 
@@ -99,4 +108,5 @@ def draw_part(
             reach[kind].append((zero | to_all, two_values & (one_to_all | rivals[node])))
         rivals_hear, all_hear, _ = (everywhere, 0, 0) if is_first else shared.sixteenths(5, 5)
         early.append(rivals_hear & rivals[me] | all_hear)
-    return Part(lying[me], crashing[me], reach, early, _either(shared.half(), rivals[me], own.half()))
+    prefers_one = _either(shared.half(), rivals[me], own.half())
+    return Part(lying[me], crashing[me], reach, early, prefers_one, cut or [0] * protocol.n, shared.half())

@@ -89,7 +89,10 @@ class Player:
             if receiver == self._me:
                 self.receive(receiver, (kind, value, drills))
             else:
-                kept = drills & (self._part.reach[kind][receiver][value] | ~self._part.crashing)
+                part, cut = self._part, self._part.cut[receiver]
+                kept = (
+                    drills & (part.reach[kind][receiver][value] | ~(part.crashing | cut)) & ~(cut & part.dead)
+                )
                 self._unsent[kind, value, receiver] = self._unsent.get((kind, value, receiver), 0) | kept
 
     def _holds(self, rule: LocalRule, value: int, counted: dict[tuple[int, int], list[int]]) -> int:

@@ -19,12 +19,13 @@ class Players:
         drills: int,
         lying: Sequence[int],
         crashing: Sequence[int],
+        cut: Sequence[int],
     ) -> None:
         self._origins, self._ranks = list(plans), [plan.ranks for plan in plans.values()]
         self._players = []
         for protocol, ranks in plans.values():
-            lies, crashes = ([sets[node] for node in ranks] for sets in (lying, crashing))
-            part = draw_part(protocol, ranks.index(me), seed, drills, lies, crashes)
+            faults = ([sets[node] for node in ranks] for sets in (lying, crashing, cut))
+            part = draw_part(protocol, ranks.index(me), seed, drills, *faults)
             self._players.append(Player(protocol, ranks.index(me), part, drills))
 
     def enter(self, phase: int) -> None:
