@@ -5,6 +5,7 @@ from dataclasses import dataclass, fields
 from rbfoundry.core.errors import InputError
 
 MAX_PAYLOAD = 1 << 20
+DEFAULT_READER = "default"
 
 
 def check_payload(payload: bytes) -> None:

@@ -61,7 +61,7 @@ class Expired(msgspec.Struct, frozen=True, tag="expired", tag_field="event"):
     expires: float | None = None
 
 
-class Missed(msgspec.Struct, frozen=True, tag="missed", tag_field="event"):
+class Missed(msgspec.Struct, frozen=True, tag="missed", tag_field="event", omit_defaults=True):
     """Up to `count` broadcasts that are older than the history kept. `origin` is None if it is not known.
 
     If the origin lies or has lost its folder, `count` is only an estimate.
@@ -70,6 +70,8 @@ class Missed(msgspec.Struct, frozen=True, tag="missed", tag_field="event"):
     position: int
     origin: str | None
     count: int
+    first: str = ""  # the versions between which they lie, if those are known
+    last: str = ""
 
 
 Event = Delivery | Replayed | Expired | Missed

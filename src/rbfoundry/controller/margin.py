@@ -3,6 +3,26 @@
 from rbfoundry.controller.certificate import Certificate
 from rbfoundry.core.families import Family, cheapest, family_of, holding_all, subsets
 
+OUTSIDE = "more members or links are down than the proof allows: members may deliver different sets"
+UNCOVERED = "part of a site or unit is down, so the proof does not cover the rest of it: "
+OF_THE_MARGIN = OUTSIDE, UNCOVERED  # how the warnings begin that are normal for a moment at a start
+
+
+def cover(links: set[tuple[int, int]], most: int) -> int:
+    """A mask of the fewest members that touch every one of `links`. It need not be the least past `most`."""
+    if not links:
+        return 0
+    ends = [end for link in sorted(links) for end in link]
+    busiest = max(ends, key=ends.count)
+    neighbours = {end for link in links if busiest in link for end in link} - {busiest}
+    # Either it is among them, or all its neighbours are.
+    best = 1 << busiest | cover({link for link in links if busiest not in link}, most - 1)
+    if 1 < len(neighbours) < min(best.bit_count(), most + 1):
+        rest = {link for link in links if neighbours.isdisjoint(link)}
+        other = sum(1 << end for end in neighbours) | cover(rest, most - len(neighbours))
+        best = min(best, other, key=int.bit_count)
+    return best
+
 
 class Margin:
     """Counts only the fault models, or the placements, in which all the known `liars` lie."""

@@ -6,10 +6,9 @@ from random import Random
 import pytest
 
 from rbfoundry.controller.certificate import Placement
-from rbfoundry.controller.machine.health import cover
 from rbfoundry.controller.machine.quorums import Quorums
 from rbfoundry.controller.machine.store import MemoryStore
-from rbfoundry.controller.margin import Margin
+from rbfoundry.controller.margin import Margin, cover
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.protocol import mask
 from testbed.certificates import Operator

@@ -20,12 +20,9 @@ from rbfoundry.controller.machine.marks import MARK_BYTES
 from rbfoundry.controller.machine.outbox import Link, Peer
 from rbfoundry.controller.machine.settling import Settling
 from rbfoundry.controller.machine.vouching import Vouching
-from rbfoundry.controller.margin import Margin
+from rbfoundry.controller.margin import OF_THE_MARGIN, OUTSIDE, UNCOVERED, Margin, cover
 from rbfoundry.core.protocol import mask, ranks
 
-OUTSIDE = "more members or links are down than the proof allows: members may deliver different sets"
-UNCOVERED = "part of a site or unit is down, so the proof does not cover the rest of it: "
-OF_THE_MARGIN = OUTSIDE, UNCOVERED  # how the warnings begin that are normal for a moment at a start
 OVERDUE = "an accepted broadcast is overdue: a quorum has not confirmed it"
 SUSPECT = "this member's folder is empty or old, so it sends only urgent broadcasts until more peers answer: "
 CUT_SHORT = "this member's folder is empty or old, and it cannot catch up until more of these peers answer: "
@@ -57,22 +54,6 @@ _OFTEN_BRIEF = (*OF_THE_MARGIN, SUSPECT, CUT_SHORT, ABSTAINS, UNSETTLED, UNTOLD,
 _UNTIL_CLOSING = " (removed, until closing)"
 _MOST_HASH_BYTES = 1 << 30
 _MISSED_SECONDS = 3600  # for which a loss stays a warning, so that monitoring sees it
-
-
-def cover(links: set[tuple[int, int]], most: int) -> int:
-    """A mask of the fewest members that touch every one of `links`. It need not be the least past `most`."""
-    if not links:
-        return 0
-    ends = [end for link in sorted(links) for end in link]
-    busiest = max(ends, key=ends.count)
-    neighbours = {end for link in links if busiest in link for end in link} - {busiest}
-    # Either it is among them, or all its neighbours are.
-    best = 1 << busiest | cover({link for link in links if busiest not in link}, most - 1)
-    if 1 < len(neighbours) < min(best.bit_count(), most + 1):
-        rest = {link for link in links if neighbours.isdisjoint(link)}
-        other = sum(1 << end for end in neighbours) | cover(rest, most - len(neighbours))
-        best = min(best, other, key=int.bit_count)
-    return best
 
 
 class Watch:

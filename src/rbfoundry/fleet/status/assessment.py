@@ -11,9 +11,8 @@ from typing import Literal, get_args
 import msgspec
 
 from rbfoundry.controller.certificate import Certificate
-from rbfoundry.controller.machine.health import OF_THE_MARGIN, cover
 from rbfoundry.controller.machine.quorums import Quorums
-from rbfoundry.controller.margin import Margin
+from rbfoundry.controller.margin import OF_THE_MARGIN, Margin, cover
 from rbfoundry.controller.queries import Report
 from rbfoundry.core.protocol import mask, ranks
 from rbfoundry.fleet.status.query import Answer

@@ -1,0 +1,210 @@
+"""The event log: what this member has delivered or missed, in order. Does no I/O but through the store.
+
+Events are numbered without gaps, so a reader can count those that have been pruned. An entry is a whole
+batch, whose body stays with the rules.
+
+No member can tell a restart from a restored folder, so a batch may have been delivered in a run that the
+folder has forgotten. The log therefore numbers the folder's starts, and labels each batch with the latest
+start that is known to have come before its signing. Only the origin can know that, and `meet` takes its word.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple, Protocol, TypeVar
+
+import msgspec
+
+from rbfoundry.controller.events import Delivery, Missed, Replayed
+from rbfoundry.controller.machine.store import Store
+
+# Every key of the log and its readers begins with "L".
+_ENTRY = b"Le"  # the number of the entry's last event
+_LANE = b"Ll"  # whether it is urgent, and the origin's name
+_NOTE = b"Ln"  # a name
+
+_RECENT_ENTRIES = 96  # are also kept in memory
+_MOST_MEETINGS = 32  # for each lane. Forgetting one can only turn a `Delivery` into a `Replayed`.
+
+Note = TypeVar("Note")
+pack = msgspec.msgpack.Encoder().encode
+
+
+def read_note(store: Store, name: str, kind: type[Note], default: Note) -> Note:
+    data = store.get(_NOTE + name.encode())
+    return default if data is None else msgspec.msgpack.decode(data, type=kind)
+
+
+def write_note(store: Store, name: str, value: object) -> None:
+    store.put(_NOTE + name.encode(), pack(value))
+
+
+class Place(NamedTuple):
+    """One slot. The bytes of `stream` sort as the streams' versions do."""
+
+    origin: str
+    urgent: bool
+    stream: bytes
+    slot: int
+
+
+class Line(NamedTuple):
+    """One broadcast of a batch, with the fields of its `Delivery`."""
+
+    id: str
+    payload: bytes
+    version: str
+    time: float
+    expires: float | None
+
+
+class Source(Protocol):
+    """What readers ask of the rules."""
+
+    def lines(self, place: Place) -> Sequence[Line] | None:
+        """The broadcasts of a delivered batch, or None once it has been pruned."""
+
+    def is_foreign(self, place: Place) -> bool:
+        """Whether the batch is from before this member joined, or from an origin that has been removed."""
+
+
+class BatchEntry(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=0):
+    count: int
+    place: Place
+    is_late: bool  # a higher stream of its lane had been delivered
+    signed_since: int  # the latest start that is known to precede its signing, or 0
+
+
+class EventEntry(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1):
+    """A `Missed`, or an event from the archive of an earlier release. It stands for `count` numbers."""
+
+    count: int
+    event: Delivery | Replayed | Missed
+
+
+Entry = BatchEntry | EventEntry
+_decode_entry = msgspec.msgpack.Decoder(Entry).decode
+
+
+class _Meeting(msgspec.Struct, array_like=True):
+    """An origin has told one start of this member that it has signed only so many slots of its stream."""
+
+    start: int
+    stream: bytes
+    signed: int
+    is_ranked: bool  # no earlier run of the origin has signed in a higher stream
+
+    def precedes(self, place: Place) -> bool:
+        if place.stream == self.stream:
+            return place.slot >= self.signed
+        return self.is_ranked and place.stream > self.stream
+
+
+class _Lane(msgspec.Struct, array_like=True):
+    highest_stream: bytes = b""  # that has been delivered
+    meetings: list[_Meeting] = []  # the oldest first
+
+
+class Log:
+    """`first_start` is the operator's word that this member has never delivered anything."""
+
+    def __init__(self, store: Store, source: Source, *, first_start: bool = False) -> None:
+        self.source, self._store = source, store
+        self.last = self._saved_last = read_note(store, "last", int, 0)
+        self.durable = 0  # the number of the last event that is on disk
+        self.start = read_note(store, "start", int, 0) + 1
+        write_note(store, "start", self.start)
+        self.losses = int(read_note(store, "has lost", bool, False))  # since health last cleared them
+        self.began_at_first_start = read_note(store, "first start", bool, False)
+        if first_start and self.start == 1:
+            self.trust_first_start(True)
+        self._lanes: dict[bytes, _Lane] = {}
+        self._recent: dict[int, Entry] = {}  # by the number of their first event
+
+    def trust_first_start(self, is_trusted: bool) -> None:
+        """While it is trusted, every batch counts as new to the programs of the folder's first start."""
+        self.began_at_first_start = is_trusted
+        write_note(self._store, "first start", is_trusted)
+
+    def meet(self, unsigned: Place, is_ranked: bool) -> None:
+        """Take an origin's word of the stream that it runs, and of a slot that it had not yet signed."""
+        key, lane = self._lane(unsigned)
+        present = [meeting for meeting in lane.meetings if meeting.start == self.start]
+        if any(meeting.is_ranked and meeting.precedes(unsigned) for meeting in present):
+            return
+        earlier = next((meeting for meeting in present if meeting.stream == unsigned.stream), None)
+        if earlier is None:
+            lane.meetings.append(_Meeting(self.start, unsigned.stream, unsigned.slot, is_ranked))
+            del lane.meetings[:-_MOST_MEETINGS]
+        elif is_ranked and not earlier.is_ranked:
+            earlier.is_ranked = True
+        else:
+            return
+        self._store.put(key, pack(lane))
+
+    def add_batch(self, place: Place, count: int) -> int:
+        """Returns the number of the batch's last event, which `drop` takes."""
+        key, lane = self._lane(place)
+        if place.stream > lane.highest_stream:
+            lane.highest_stream = place.stream
+            self._store.put(key, pack(lane))
+        starts = (meeting.start for meeting in reversed(lane.meetings) if meeting.precedes(place))
+        signed_since = next(starts, int(self.began_at_first_start))
+        return self._add(BatchEntry(count, place, place.stream < lane.highest_stream, signed_since))
+
+    def add_missed(
+        self, origin: str | None, count: int, first: str = "", last: str = "", *, is_loss: bool = True
+    ) -> int:
+        """`first` and `last` are versions. What was gone before this member joined is no loss."""
+        if is_loss:
+            self.note_loss()
+        return self._add(EventEntry(1, Missed(0, origin, max(count, 1), first, last)))
+
+    def add_archived(self, event: Delivery | Replayed | Missed, number: int, count: int = 1) -> None:
+        """Keep an earlier release's event under its number, which must be above `last`.
+
+        Numbers that are passed over read as pruned. `Positions.add` gives the events their old positions.
+        """
+        if number - count < self.last:
+            raise ValueError(f"event {number} does not follow event {self.last}")
+        self.last = number - count
+        self._add(EventEntry(count, event))
+
+    def drop(self, last: int) -> None:
+        """Delete the entry that ends with this event."""
+        self._store.put(_ENTRY + last.to_bytes(8), None)
+
+    def find(self, number: int) -> tuple[int, Entry] | None:
+        """The first entry that has this event or a later one, with the number of its last."""
+        if entry := self._recent.get(number):
+            return number + entry.count - 1, entry
+        found = self._store.scan(_ENTRY, number.to_bytes(8), limit=1)
+        return (int.from_bytes(found[0][0]), _decode_entry(found[0][1])) if found else None
+
+    def note_loss(self) -> None:
+        """The note shares a commit with the event, so that no restart can hide the loss from health."""
+        if not self.losses:
+            write_note(self._store, "has lost", True)
+        self.losses += 1
+
+    def clear_losses(self) -> None:
+        self.losses = 0
+        write_note(self._store, "has lost", False)
+
+    def save(self) -> None:
+        if self._saved_last != self.last:
+            self._saved_last = self.last
+            write_note(self._store, "last", self.last)
+
+    def _add(self, entry: Entry) -> int:
+        self._recent[self.last + 1] = entry
+        if len(self._recent) > _RECENT_ENTRIES:
+            del self._recent[next(iter(self._recent))]
+        self.last += entry.count
+        self._store.put(_ENTRY + self.last.to_bytes(8), pack(entry))
+        return self.last
+
+    def _lane(self, place: Place) -> tuple[bytes, _Lane]:
+        key = _LANE + bytes([place.urgent]) + place.origin.encode()
+        if key not in self._lanes:
+            data = self._store.get(key)
+            self._lanes[key] = msgspec.msgpack.decode(data, type=_Lane) if data else _Lane()
+        return key, self._lanes[key]

@@ -1,0 +1,102 @@
+"""The positions by which programs know the log's events.
+
+A *position* is an event's number plus the offset of a *span*. A program that gives no position begins a
+series of spans of its own, which records what it may have had before. So when it comes back with a position
+from the middle of its replay, the replay goes on, and no other program is affected.
+
+Each start lays its spans out from a random point. A folder that is new or restored knows nothing of the lost
+folder's spans, so it refuses their positions.
+"""
+
+from typing import NamedTuple
+from weakref import WeakValueDictionary
+
+import msgspec
+
+from rbfoundry.controller.machine.store import Store
+from rbfoundry.controller.streams.log import pack, read_note, write_note
+
+_SPAN = b"Ls"  # the last position that was reserved for it
+_LEAST_JUMP, _JUMP_BITS = 1 << 32, 36  # 100,000 starts stay below 2 ** 53, which any JSON reader holds
+RESERVE = 1 << 24  # events that a span has room for
+
+
+class Doubt(NamedTuple):
+    """What a program may have had before it began its series. All of that comes to it as `Replayed`."""
+
+    through: int = 0  # every event up to this number
+    start: int = 0  # and every batch that may have been signed before this start of the member
+
+
+class Span(msgspec.Struct, array_like=True, weakref=True):
+    end: int  # the last position that was reserved for it, by which it is found
+    before: int  # the number of the event before its first
+    last: int
+    offset: int
+    doubt: Doubt
+    next: int | None = None  # the end of the next span in its series
+
+
+class Positions:
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self.writes = self.durable = 0  # how often a span has been saved, and how many of those are on disk
+        self._loaded: WeakValueDictionary[int, Span] = WeakValueDictionary()  # so that readers share them
+        self._began, self._top = read_note(store, "positions", tuple[int, int], (0, -1))
+
+    @property
+    def is_empty(self) -> bool:
+        return self._top < 0
+
+    def close_spans(self, events: int) -> None:
+        """End the last start's spans at the log's end, since a lost folder may have filled them further."""
+        for key, _ in self._store.scan(_SPAN, self._began.to_bytes(8)):
+            if (span := self.find(int.from_bytes(key))) and span.last > events:
+                span.last = max(events, span.before)
+                self.save(span)
+        self._began = self._top + 1
+
+    def jump(self, random: bytes) -> None:
+        self._top += _LEAST_JUMP + int.from_bytes(random) % (1 << _JUMP_BITS)
+        write_note(self._store, "positions", (self._began, self._top))
+
+    def add(self, before: int, last: int, doubt: Doubt, at: int | None = None) -> Span:
+        """The position `at`, by default the next free one, stands for the event before the span's first."""
+        offset = (self._top + 1 if at is None else at) - before
+        self._top = last + offset
+        span = self._loaded[self._top] = Span(self._top, before, last, offset, doubt)
+        self.save(span)
+        write_note(self._store, "positions", (self._began, self._top))
+        return span
+
+    def cover(self, span: Span, events: int) -> Span:
+        """The last span of the series, which then has room for more than so many events."""
+        while span.next is not None:
+            span = self.following(span)
+        if span.last > events:
+            return span
+        following = self.add(span.last, events + RESERVE, span.doubt)
+        span.next = following.end
+        self.save(span)
+        return following
+
+    def following(self, span: Span) -> Span:
+        if span.next is None or (following := self.find(span.next)) is None:
+            raise RuntimeError("a reader has passed the last of its positions")
+        return following
+
+    def find(self, position: int) -> Span | None:
+        """The span that reserved the position, if the position is not before its beginning."""
+        for span in self._loaded.values():
+            if span.before + span.offset <= position <= span.end:
+                return span
+        found = self._store.scan(_SPAN, position.to_bytes(8), 1) if 0 <= position <= self._top else []
+        if not found:
+            return None
+        span = msgspec.msgpack.decode(found[0][1], type=Span)
+        span = self._loaded.setdefault(span.end, span)
+        return span if position - span.offset >= span.before else None
+
+    def save(self, span: Span) -> None:
+        self.writes += 1
+        self._store.put(_SPAN + span.end.to_bytes(8), pack(span))
