@@ -79,6 +79,7 @@ def result_to_json(result: Result) -> dict[str, object]:
         "request": (result.request and result.request.id) or None,
         "protocol": asdict(winner) | {"live": result.live} if winner else None,
         "warnings": result.warnings,
+        "assumes": result.group.network.assumption if result.group.network else None,
         "plans": [asdict(plan) | {"live": result.live} for plan in result.plans],
     }
 

@@ -288,8 +288,10 @@ def _group(entries: list[Entry], reading: Reading, folder: Path) -> tuple[Group,
             raise InputError(f"a group has 2 to {MAX_NODES} controllers, and this one has {n:,}")
         if file and steps is not None:
             raise InputError("a group on a network has no limit on steps: limit its delay instead")
-        if needs_budget and (delay is not None or "@" in "".join(faults)):
-            raise InputError("a limit on delay, or a fault model with @, needs a network file for the group")
+        if needs_budget and (delay is not None or re.search("@|cut:", "".join(faults))):
+            raise InputError(
+                "a limit on delay, or a fault model with @ or cuts, needs a network file for the group"
+            )
         if n and faults and file:
             network = read_problem(folder / file, faults, n, live, reading)
             faults = network.faults

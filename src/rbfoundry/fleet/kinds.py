@@ -22,7 +22,7 @@ class Kind:
     counts: tuple[tuple[str, int | None], ...]
     both: Both | None = None
     uniform: bool = False
-    models: tuple[str, ...] = ()  # in place of the rest, if it names a network's domains
+    models: tuple[str, ...] = ()  # in place of the rest, if it names a network's domains or cuts
 
     @property
     def is_counted(self) -> bool:
@@ -84,13 +84,19 @@ _REQUIREMENT = re.compile(
     rf"(?P<after>,?(?:[ST]|obT?)|\((?:[ST]|obT?)\))?{_UNIFORM}"
 )
 _LONGEST = 200
+MAY_MEAN_A_SITE = re.compile("outage|power|pwr|supply")
 _MODEL_SYNTAX = re.compile(
     r"(?:(?:byzantine|crash) ?: ?\d+ ?[,;] ?)+(?:byzantine|crash) ?: ?\d+(?: ?, ?uniform)?"
 )
 
 
 _TERM = r"(?:byzantine|crash|outage):\d{1,6}(?:@[a-z0-9_.-]{1,64})?"
-_NETWORK_MODEL = re.compile(rf"{_TERM}(?:,{_TERM})*(?:,uniform)?")
+_NETWORK_MODEL = re.compile(rf"(?:{_TERM}|cut:\d{{1,6}})(?:,(?:{_TERM}|cut:\d{{1,6}}))*(?:,uniform)?")
+_SPAN = "(?:fib(?:re|er)|link|circuit|cable)"
+_CUTS = re.compile(  # "1 cut fibre", by itself or after other failures
+    rf"(?:(?P<others>.+?),? (?P<joint>or|and|plus|\+) )?(?:up to )?(?P<count>{_SYMBOLS['9']}) "
+    rf"(?:cut {_SPAN}s?|{_SPAN} cuts?)"
+)
 
 
 @lru_cache(maxsize=4096)
@@ -98,11 +104,13 @@ def failure_kind(cell: str) -> Kind:
     """Reads "crash:3", "Fail-stop", "2 compromised", "3 crashes or 2 liars" and the like."""
     text = fold(cell)
     require_result(text)
-    if "@" in text:
+    if len(text) <= _LONGEST and (cuts := _CUTS.fullmatch(text)):
+        return Kind((), models=_with_cuts(cuts))
+    if "@" in text or re.search(r"(?<!power )(?<!pwr )\bcut ?:", text):
         models = tuple(re.sub(r" ?([:,@]) ?", r"\1", one.replace(";", ",")) for one in text.split(" or "))
         if not all(map(_NETWORK_MODEL.fullmatch, models)):
-            raise Unreadable("is not a fault model such as byzantine:1,outage:1@site")
-        return Kind((), models=models)
+            raise Unreadable("is not a fault model such as byzantine:1,outage:1@site or crash:1,cut:1")
+        return Kind((), models=_with_nodes(models))
     symbols, words = _tokens(text)
     if not re.search("[BC]", symbols):
         raise Unreadable("names no failure kind, such as crash or byzantine")
@@ -116,6 +124,28 @@ def failure_kind(cell: str) -> Kind:
         raise Unreadable('says "both" of one failure kind')
     both = "together" if _MODEL_SYNTAX.fullmatch(text) else _both(parsed) if parsed["second"] else None
     return Kind(tuple(sorted(counts.items())), both, "u" in symbols)
+
+
+def _with_cuts(cuts: re.Match[str]) -> tuple[str, ...]:
+    """Cuts that are joined with "and" strike along with the other failures, which is the stronger reading."""
+    term, models = f"cut:{fault_count(cuts['count'])}", tuple[str, ...]()
+    if others := cuts["others"]:
+        kind = failure_kind(others)
+        if not kind.models and (not kind.is_counted or MAY_MEAN_A_SITE.search(others)):
+            raise Unreadable("does not say how many controllers or sites fail besides the cut")
+        models = kind.models or fault_models(kind, None)
+    if not others or cuts["joint"] == "or":
+        return _with_nodes((*models, term))
+    if len(models) > 1 or "cut:" in models[0]:
+        raise Unreadable("does not say which failures the cut goes with")
+    faults = models[0].removesuffix(",uniform")
+    return (f"{faults},{term}{models[0].removeprefix(faults)}",)
+
+
+def _with_nodes(models: tuple[str, ...]) -> tuple[str, ...]:
+    """A network's models must speak of every node, so cuts alone say that no node fails."""
+    is_only_cuts = not any(re.search(_TERM, model) for model in models)
+    return tuple(f"crash:0,{model}" for model in models) if is_only_cuts else models
 
 
 def _tokens(text: str) -> tuple[str, list[str]]:

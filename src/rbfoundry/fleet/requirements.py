@@ -8,7 +8,7 @@ from typing import TypeVar
 from rbfoundry.fleet import cells
 from rbfoundry.fleet.cells import Unreadable, Unsettled
 from rbfoundry.fleet.grid import UNCALCULATED, fold, quoted
-from rbfoundry.fleet.kinds import Both, Kind, failure_kind, fault_models
+from rbfoundry.fleet.kinds import MAY_MEAN_A_SITE, Both, Kind, failure_kind, fault_models
 from rbfoundry.fleet.members import missing
 from rbfoundry.fleet.reading import OUT, Entry, Reading
 from rbfoundry.fleet.shapes import PLACEHOLDER
@@ -131,7 +131,7 @@ class Values:
             count = None if is_in_words else self.agreed("count", cells.fault_count, entries)
             if by_column or count:
                 raise Unsettled(
-                    f"{place}: a fault model with @ has its own counts, so leave the others blank"
+                    f"{place}: a fault model with @ or cuts has its own counts, so leave the others blank"
                 )
             ending = ",uniform" * bool(self.agreed("uniform", cells.yes_or_no))
             return tuple(model.removesuffix(ending) + ending for model in kind.models)
@@ -173,7 +173,7 @@ class Values:
             text = re.sub(rf"(?<!\w)({known})(?!\w)", lambda words: meanings[words[0]], text)
         kind = failure_kind(text)
         is_on_network = self._entries[0].group in self._reading.on_networks
-        if is_on_network and not kind.models and re.search("outage|power|pwr|supply", text):
+        if is_on_network and not kind.models and MAY_MEAN_A_SITE.search(text):
             raise Unreadable("could mean the loss of a controller or of a whole site")
         return kind
 
