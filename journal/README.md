@@ -158,6 +158,8 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [Reading inventories by a closed rule](live/inventory-closed-rule.md)
 - [Closing the list of harmless text](live/inventory-harmless-shapes.md)
 - [Reading an inventory without guessing](live/inventory-reading.md)
+- [Confirming what an inventory cannot show](live/inventory-confirming.md)
+- [A passphrase for every key in a rollout](live/locked-keys.md)
 - [Drills side by side, one to a bit](live/live-drills-side-by-side.md)
 - [What a live run costs](live/live-run-cost.md)
 - [A run that loses a node during the drills](live/live-run-lost-drills.md)

@@ -49,7 +49,6 @@ def test_an_edited_log_is_a_gap_though_it_has_lost_every_signature(desk, goes_on
     write(desk)
 
 
-@pytest.mark.xfail(strict=True, reason="the folders are copied out as they are")
 def test_a_passphrase_protects_the_controllers_keys_too(desk, monkeypatch):
     monkeypatch.setenv(PASSPHRASE, "a long passphrase")
     desk.roll()

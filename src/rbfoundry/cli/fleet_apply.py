@@ -77,6 +77,7 @@ def command(
                 click.echo(f"Rollout: {tally(step.state for step in steps)}.")
                 if any(step.state in ("new", "changed") for step in steps):
                     click.echo("Copy out the folder of each group that is new or changed.")
+                    rollouts.print_how_to_copy(signer)
                 click.echo()
                 rollouts.print_steps(steps, folder)
             rollout.mark_reported()

@@ -11,7 +11,7 @@ from rbfoundry import api
 from rbfoundry.api import NotFound
 from rbfoundry.cli import inventories, rollouts
 from rbfoundry.cli.connect import cluster_options, consulted
-from rbfoundry.cli.options import FILE, file_option, folder_option, json_option
+from rbfoundry.cli.options import FILE, file_option, folder_option, json_option, key_option
 from rbfoundry.cli.terminal import print_json, printable, status_line
 from rbfoundry.client import Client
 from rbfoundry.controller.keys import public_key
@@ -28,7 +28,7 @@ from rbfoundry.system.durable import write_file
 @click.argument("file", type=FILE)
 @folder_option("--rollout", "folder", required=True, help="The folder that FILE was rolled out to.")
 @file_option("--out", default="dossier.html", show_default=True, help="Where the dossier goes.")
-@rollouts.key_option
+@key_option
 @inventories.reading_options
 @cluster_options
 @json_option

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import click
 
-from rbfoundry.cli.options import file_option, json_option, time_option
+from rbfoundry.cli.options import file_option, json_option, key_option, time_option
 from rbfoundry.cli.terminal import paragraph, print_json, status_line, table
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet.status.assessment import GroupStatus
@@ -28,17 +28,21 @@ _MOST_SHOWN = 20
     show_default=True,
     help="How long each controller gets to answer.",
 )
+@key_option
 @json_option
-def command(rollout: Path, shows_all: bool, page: Path | None, seconds: float, as_json: bool) -> None:
+def command(
+    rollout: Path, shows_all: bool, page: Path | None, seconds: float, key_file: Path | None, as_json: bool
+) -> None:
     """Show each group's margin of faults, epoch and drift from the rollout.
 
-    Give the rollout's folder, or a copy of its status.key, which can only read. Needs no cluster and no
-    signing key. Exits with 0 if every group is up in its latest epoch, and with 20 if some need attention.
+    Give the rollout's folder, or a copy of its status.key, which can only read. Needs no cluster, and the
+    signing key only if that has locked the status key.
+    Exits with 0 if every group is up in its latest epoch, and with 20 if some need attention.
     """
     if page and page.suffix.lower() not in (".html", ".htm"):
         raise InputError(f"--page is {page}: expected a name that ends in .html")
     with status_line() as show:
-        status = fleet_status(rollout, seconds, show)
+        status = fleet_status(rollout, seconds, show, key_file)
     if as_json:
         print_json(status)
     else:

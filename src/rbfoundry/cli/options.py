@@ -67,7 +67,8 @@ group_faults_option = click.option(
     metavar="MODEL",
     required=True,
     multiple=True,
-    help=f"{_FAULT_HELP} With --network, a term may end in @DOMAIN, and outage:K@DOMAIN takes whole units.",
+    help=f"{_FAULT_HELP} With --network, a term may end in @DOMAIN, and outage:K@DOMAIN takes whole units. "
+    "cut:K adds K cut circuits between sites.",
 )
 ranks_option = click.option(
     "--ranks",
@@ -75,5 +76,8 @@ ranks_option = click.option(
     callback=_names,
     help="With --network: every node in the plan's order, the origin first.  "
     "[default: those in the plan's comment, or else the network file's order]",
+)
+key_option = file_option(
+    "--key", "key_file", help="The key that signs the rollout.  [default: foundry.key in its folder]"
 )
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")

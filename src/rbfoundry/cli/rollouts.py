@@ -13,11 +13,13 @@ import click
 from rbfoundry import check, recheck
 from rbfoundry.api import InstalledPlan, KeyReport, NotFound, Unavailable
 from rbfoundry.cli.inventories import MOST_SHOWN, all_of, digest_of
-from rbfoundry.cli.options import file_option
+from rbfoundry.cli.options import key_option
 from rbfoundry.cli.proofs import prove_plans, prove_text
 from rbfoundry.cli.terminal import paragraph, print_json, printable, table
 from rbfoundry.client import Client
 from rbfoundry.controller.bundle import Bundle
+from rbfoundry.controller.group import Group as Certified
+from rbfoundry.controller.locked_keys import StoredKeys
 from rbfoundry.core.errors import InputError
 from rbfoundry.explain.words import counted
 from rbfoundry.fleet.addresses import file_name
@@ -31,7 +33,8 @@ from rbfoundry.fleet.proposal import Proposal, Refused
 from rbfoundry.fleet.records import Applied, Stamp, Step
 from rbfoundry.fleet.results import Result
 from rbfoundry.fleet.rollout import Change, Decision, Rollout
-from rbfoundry.fleet.status.objections import Ask, hear
+from rbfoundry.fleet.status.credential import usable_key
+from rbfoundry.fleet.status.objections import Ask, Heard, hear
 
 REFUSED, INCOMPLETE = 10, 20
 
@@ -65,9 +68,6 @@ order_options = all_of(
         "--upgrade", is_flag=True, help="Give each group of 0.5.0 or earlier files for this release."
     ),
 )
-key_option = file_option(
-    "--key", "key_file", help="The key that signs the rollout.  [default: foundry.key in its folder]"
-)
 signing_options = all_of(
     key_option,
     click.option("--note", metavar="TEXT", default="", help="Put this in the log, such as a work order."),
@@ -99,7 +99,9 @@ def make_rollout(
     offline: bool,
     on_progress: Callable[[str], None],
     ask: Ask = hear,
+    status_copy: Path | None = None,
 ) -> Rollout:
+    """With `status_copy`, a locked status key is taken from that exported copy."""
     withdrawn = cache(partial(withdrawn_here, client))
 
     def unless_withdrawn(prove: Callable[..., Bundle], *subject: object) -> Bundle:
@@ -111,12 +113,15 @@ def make_rollout(
         said = trust_in(key_report(client, key))
         return "doubted" if said == "unknown" and withdrawn() else said
 
+    def ask_controllers(groups: Sequence[Certified], key: StoredKeys) -> dict[str, Heard]:
+        return {} if offline else ask(groups, usable_key(key, folder, signer.key_file, status_copy))
+
     return Rollout(
         folder,
         signer,
         Provers(partial(unless_withdrawn, cache(prove_text)), partial(unless_withdrawn, prove_plans)),
         trust,
-        lambda groups, key: {} if offline else ask(groups, key),
+        ask_controllers,
         on_progress,
     )
 
@@ -171,6 +176,11 @@ def as_deployed(
             result = replace(result, deployed=describe(bundle))
         shown.append(result)
     return shown
+
+
+def print_how_to_copy(signer: Signer) -> None:
+    if signer.locks:
+        paragraph("The controllers' keys are locked, so copy out with `rbfoundry fleet export`.", "note: ")
 
 
 def print_changes(changes: list[Change], said: set[str | None]) -> None:

@@ -17,6 +17,7 @@ from rbfoundry.controller.files import read_current, write_json, write_new
 from rbfoundry.controller.keyring import OPERATOR_KEY, Keyring
 from rbfoundry.controller.keys import MAX_NAME, Keys, check_name, key_from_hex, public_key
 from rbfoundry.controller.layout import Layout
+from rbfoundry.controller.locked_keys import LockedKeys
 from rbfoundry.controller.signing_keys import to_pem
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
@@ -235,12 +236,18 @@ def make_group(
     return group, keys
 
 
-def save_group(folder: Path, group: Group, keys: Sequence[Keys], *, with_operator: bool = True) -> None:
-    """Write one `NAME.keys` for each member, the operator's key, and last of all `group.json`."""
+def save_group(
+    folder: Path, group: Group, keys: Sequence[Keys], *, with_operator: bool = True, locks: bool = False
+) -> None:
+    """Write one `NAME.keys` for each member, the operator's key, and last of all `group.json`.
+
+    With `locks`, the operator's key locks the members'.
+    """
     if folder.exists() and any(folder.iterdir()):
         raise InputError(f"{folder} is not empty: expected a new or empty folder, so that no key is lost")
     for own in keys:
-        write_json(folder / f"{own.member}.keys", own, secret=True)
+        stored = LockedKeys.of(group.keyring.operator(), own) if locks and group.keyring else own
+        write_json(folder / f"{own.member}.keys", stored, secret=True)
     if with_operator and group.keyring:
         write_new(folder / OPERATOR_KEY, to_pem(group.keyring.operator()), secret=True)
     write_json(folder / GROUP_FILE, group)

@@ -11,6 +11,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from rbfoundry.controller.certificate import GROUP_ID_BYTES, Certificate, Chain, Entry
 from rbfoundry.controller.files import read_json
 from rbfoundry.controller.keys import Keys
+from rbfoundry.controller.locked_keys import LockedKeys, load_stored
 from rbfoundry.controller.signing_keys import read_signing_key
 from rbfoundry.core.errors import InputError
 from rbfoundry.system.durable import locked, make_folder, write_file
@@ -152,8 +153,9 @@ class Keyring:
 
     def keys_of(self, member: Entry) -> Keys | None:
         """None if the key is only on the member's device."""
-        files = (Keys.load(path) for path in self._key_files.get(member.name, ()) if path.exists())
-        return self._keys.get(member.key) or next((own for own in files if own.public == member.key), None)
+        files = (load_stored(path) for path in self._key_files.get(member.name, ()) if path.exists())
+        keys = self._keys.get(member.key) or next((own for own in files if own.public == member.key), None)
+        return keys.unlocked(self.operator()) if isinstance(keys, LockedKeys) else keys
 
     def record(self, chain: Chain) -> None:
         if isinstance(self._operator, Path):

@@ -10,13 +10,14 @@ import msgspec
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
-from rbfoundry.controller.files import read_current
+from rbfoundry.controller.files import format_of, read_current
 from rbfoundry.core.errors import InputError
 
 KEY_BYTES = 32
 SIGNATURE_BYTES = 64
 MAX_NAME = 64
 KEYS_FORMAT = 2
+LOCKED_FORMAT = 3  # of a key file that `locked_keys` has encrypted
 
 NAME = re.compile(rf"[A-Za-z0-9][A-Za-z0-9_.-]{{0,{MAX_NAME - 1}}}")
 
@@ -76,6 +77,10 @@ def _verifier(public: bytes) -> Ed25519PublicKey:
     return Ed25519PublicKey.from_public_bytes(public)
 
 
+def is_locked(key_file: Path) -> bool:
+    return format_of(key_file, "a member's key file") == LOCKED_FORMAT
+
+
 class Keys(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dict=True):
     """Secret. A member is whoever holds this; certificates know it by `public`."""
 
@@ -115,4 +120,8 @@ class Keys(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
 
     @classmethod
     def load(cls, path: Path) -> "Keys":
+        if is_locked(path):
+            raise InputError(
+                f"{path} is locked by its signing key's passphrase: copy it out with `rbfoundry fleet export`"
+            )
         return read_current(path, cls, "a member's key file", KEYS_FORMAT)

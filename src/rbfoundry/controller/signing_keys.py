@@ -19,6 +19,7 @@ from rbfoundry.core.errors import InputError
 
 PASSPHRASE = "RBFOUNDRY_PASSPHRASE"
 _LONGEST_PASSPHRASE = 1023
+_SSH = b"OPENSSH PRIVATE KEY"
 _ROUNDS = 64  # of bcrypt, so that a guess takes a few tenths of a second
 
 _unlocked: dict[bytes, Ed25519PrivateKey] = {}
@@ -62,12 +63,19 @@ def to_pem(key: Ed25519PrivateKey, passphrase: str | None = None) -> bytes:
     return key.private_bytes(Encoding.PEM, PrivateFormat.OpenSSH, lock)
 
 
+def is_encrypted(pem: bytes) -> bool:
+    return _SSH in pem or b"ENCRYPTED PRIVATE KEY" in pem  # Up to 0.6.0 a locked key was PKCS #8 too.
+
+
+def has_passphrase(path: Path) -> bool:
+    return is_encrypted(read_text(path, "a signing key").encode())
+
+
 def read_signing_key(path: Path) -> Ed25519PrivateKey:
     pem = read_text(path, "a signing key").encode()
     if pem in _unlocked:
         return _unlocked[pem]
-    is_ssh = b"OPENSSH PRIVATE KEY" in pem  # Up to 0.6.0 a locked key was PKCS #8 too.
-    is_locked, key = is_ssh or b"ENCRYPTED PRIVATE KEY" in pem, None
+    is_ssh, is_locked, key = _SSH in pem, is_encrypted(pem), None
     load = serialization.load_ssh_private_key if is_ssh else serialization.load_pem_private_key
     for password in _spellings(_passphrase_of(path)) if is_locked else (None,):
         with suppress(ValueError, TypeError, UnsupportedAlgorithm):

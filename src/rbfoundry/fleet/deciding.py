@@ -13,6 +13,7 @@ from rbfoundry.controller.certificate import Certificate
 from rbfoundry.controller.changes import UnsafeChange, check_change
 from rbfoundry.controller.group import Group as Certified
 from rbfoundry.controller.group import Keys, make_group
+from rbfoundry.controller.locked_keys import StoredKeys
 from rbfoundry.controller.upgrade.groups import UPGRADE_STEPS, check_upgrade, key_sets
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
@@ -49,7 +50,7 @@ class NextEpoch(NamedTuple):
     """It is ready to be written."""
 
     roster: Certified
-    keys: list[Keys]
+    keys: list[StoredKeys]
     choice: Choice
     why: str
     keys_due: tuple[bytes, ...] = ()
@@ -68,7 +69,12 @@ class Decider:
     """`trust` asks the ledger about a key, as it stands now."""
 
     def __init__(
-        self, folder: Path, signer: Signer, provers: Provers, trust: Callable[[str], Trust], status_key: Keys
+        self,
+        folder: Path,
+        signer: Signer,
+        provers: Provers,
+        trust: Callable[[str], Trust],
+        status_key: StoredKeys,
     ) -> None:
         self._folder, self._signer, self._provers, self._trust = folder, signer, provers, trust
         self.roster_of = cache(epochs.roster_of)
@@ -76,7 +82,7 @@ class Decider:
         self.signed_after = cache(lambda epoch: epochs.continued(self.roster_of(epoch), signer))
         self.status_key = Keys.generate(status_key.member) if self._is_retired(status_key) else status_key
 
-    def _is_retired(self, status_key: Keys) -> bool:
+    def _is_retired(self, status_key: StoredKeys) -> bool:
         """A key that was replaced may have been stolen, so a restored folder does not bring it back."""
         for name in epochs.groups_in(self._folder):
             with suppress(InputError):  # That group will be blocked.
@@ -283,11 +289,11 @@ class Decider:
         members = sorted(group.roster, key=lambda one: old.index(one.name) if one.name in old else len(old))
         new_keys, last = sorted({*orders.new_keys, *renewed}), None
         if isinstance(before, Certified):
-            last = epochs.with_secrets(self._folder, before, self._signer)
+            last = epochs.with_signer(self._folder, before, self._signer)
         else:
             require_unsigned(self._folder, self._signer, group)
         try:
-            roster, keys = make_group(
+            roster, made = make_group(
                 name,
                 members,
                 group.faults,
@@ -308,6 +314,10 @@ class Decider:
                 f"{error}. If controllers were only renamed, restore the names. Or move "
                 f"the folder {name} away to start a new group, and empty every controller's data folder"
             ) from None
+        keys = [
+            *made,
+            *(epochs.kept_keys(self._folder, before, roster) if isinstance(before, Certified) else ()),
+        ]
         if before and new_keys:
             reasons = [*reasons, f"{', '.join(new_keys)} got a new key, and must be restarted with it"]
         if lacking := sorted(set(roster.names) - {own.member for own in keys}):

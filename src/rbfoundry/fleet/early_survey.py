@@ -59,6 +59,8 @@ def _ask_ordered(folder: Path, options: Mapping[str, Any], writer: Connection) -
     """
     with suppress(InputError, OSError), ThreadPoolExecutor(1) as sender:
         names, key = epochs.groups_in(folder), key_for(folder)
+        if not isinstance(key, Keys):  # It is locked, and only the dry run itself may ask for the passphrase.
+            return
         groups = list(_ordered(folder, orders_for(names, names, **options)))
         sender.submit(writer.send, {_question(group, key) for group in groups})
         sender.submit(writer.send, hear(groups, key))

@@ -18,10 +18,17 @@ from msgspec.structs import replace
 from rbfoundry.controller.bundle import Bundle, load_bundle, save_bundle
 from rbfoundry.controller.certificate import Certificate, Chain
 from rbfoundry.controller.files import pretty, write_json
-from rbfoundry.controller.group import GROUP_FILE, Group, Keys
+from rbfoundry.controller.group import GROUP_FILE, Group
 from rbfoundry.controller.keyring import OPERATOR_KEY, Keyring, Record
 from rbfoundry.controller.keys import public_key
-from rbfoundry.controller.signing_keys import public_half, public_path, read_signing_key, signing_key
+from rbfoundry.controller.locked_keys import LockedKeys, StoredKeys, load_stored
+from rbfoundry.controller.signing_keys import (
+    has_passphrase,
+    public_half,
+    public_path,
+    read_signing_key,
+    signing_key,
+)
 from rbfoundry.controller.upgrade.groups import EarlierGroup, load_any_group
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet.records import read_log
@@ -43,6 +50,8 @@ class Signer(NamedTuple):
     key: Ed25519PrivateKey
     record: Record
     stands_for: str | None = None  # In a dry run, a throwaway key stands in for this public key.
+    key_file: Path | None = None
+    locks: bool = False  # Its file has a passphrase, so the rollout's other keys are stored locked.
 
     @property
     def public(self) -> str:
@@ -57,6 +66,20 @@ def key_path(folder: Path, key_file: Path | None) -> Path:
     return key_file or folder / "foundry.key"
 
 
+def key_that_locked(file: Path, public: bytes, key_file: Path | None) -> Ed25519PrivateKey:
+    """The signing key with that public half: `key_file`, or one in a folder that `file` lies in."""
+    folders = file.absolute().parents[:4]
+    paths = [
+        key_file,
+        *(key_path(folder, None) for folder in folders),
+        *(folder / OPERATOR_KEY for folder in folders),
+    ]
+    for path in paths:
+        if path and path.exists() and public_half(path) == public:
+            return read_signing_key(path)
+    raise InputError(f"the signing key that has locked {file} is not here: name it with --key")
+
+
 def expected_key(folder: Path, key_file: Path | None) -> str | None:
     """The public key that is to sign for `folder`, unless there is none yet. Its secret need not be here."""
     path = key_path(folder, key_file)
@@ -67,12 +90,18 @@ def expected_key(folder: Path, key_file: Path | None) -> str | None:
 
 def stand_in(folder: Path, key_file: Path | None, public: str | None) -> Signer:
     key = Ed25519PrivateKey.generate()
-    return Signer(key, Record(key_path(folder, key_file)), public or public_key(key).hex())
+    return Signer(key, Record(key_path(folder, key_file)), public or public_key(key).hex(), key_file)
 
 
 @contextmanager
 def opened(folder: Path, key_file: Path | None) -> Iterator[Signer]:
     """Keeps other runs out of `folder`, and yields the key that signs for it."""
+    with held(folder):
+        yield _key_for(folder, key_file)
+
+
+@contextmanager
+def held(folder: Path) -> Iterator[None]:
     with ExitStack() as stack:
         try:
             make_folder(folder, secret=True)
@@ -81,7 +110,7 @@ def opened(folder: Path, key_file: Path | None) -> Iterator[Signer]:
             raise InputError(f"another run is writing {folder}: try again when it has finished") from None
         except OSError as error:
             raise InputError(f"cannot write in {folder}: {error.strerror}") from error
-        yield _key_for(folder, key_file)
+        yield
 
 
 def _key_for(folder: Path, key_file: Path | None) -> Signer:
@@ -91,7 +120,7 @@ def _key_for(folder: Path, key_file: Path | None) -> Signer:
             raise InputError(f"{path} does not exist: name the key that signed {folder} with --key")
         if key_file is None:  # An earlier release's run may have left this half, which no group trusts.
             public_path(path).unlink(missing_ok=True)
-    signer = Signer(signing_key(path), Record(path))
+    signer = Signer(signing_key(path), Record(path), key_file=path, locks=has_passphrase(path))
     _require_signer(folder, path, signer.public)
     return signer
 
@@ -175,8 +204,8 @@ def continued(group: Roster, signer: Signer) -> Roster:
     return group if chain is group.chain else Group.of(chain)
 
 
-def with_secrets(folder: Path, group: Group, signer: Signer) -> Group:
-    """The group with those of its keys that the folder has, so that its next epoch can be made.
+def with_signer(folder: Path, group: Group, signer: Signer) -> Group:
+    """The group with its operator's key, so that its next epoch can be made.
 
     A group that came from another rollout brings the key of that one, as GROUP/operator.key.
     A stand-in signs the latest certificate anew, so that a dry run can go on from it as a real run does.
@@ -188,11 +217,29 @@ def with_secrets(folder: Path, group: Group, signer: Signer) -> Group:
                 f"only another key can sign its next epoch; name that one with --key, or copy it to {other}"
             )
         key = key if signer.stands_for else read_signing_key(other)
-    signed = [epoch for epoch in epochs_of(folder, group.name) if number_of(epoch) >= chain.first.number]
-    files = {name: [epoch / name / KEYS for epoch in reversed(signed)] for name in chain.latest.names}
     if signer.stands_for:
         chain = Chain([replace(chain.latest, previous=b"", operator=public_key(key)).signed(key)])
-    return Group.of(chain, Keyring(key, key_files=files))
+    return Group.of(chain, Keyring(key))
+
+
+def kept_keys(folder: Path, before: Group, coming: Group) -> Iterator[StoredKeys]:
+    """Those that members keep from `before` and that the folder has. None is unlocked."""
+    signed = [
+        epoch for epoch in epochs_of(folder, before.name) if number_of(epoch) >= before.chain.first.number
+    ]
+    for member in (member for member in coming.certificate.members if member.key in before.certificate.index):
+        paths = filter(Path.exists, (epoch / member.name / KEYS for epoch in reversed(signed)))
+        if keys := next((keys for keys in map(load_stored, paths) if keys.public == member.key), None):
+            yield keys
+
+
+def as_stored(keys: StoredKeys, home: Path, signer: Signer) -> StoredKeys:
+    """In the form that the signer stores in `home`. A moved group's keys are locked anew."""
+    if isinstance(keys, LockedKeys):
+        if keys.locked_by.hex() == signer.public:
+            return keys
+        keys = keys.unlocked(key_that_locked(home / KEYS, keys.locked_by, None))
+    return LockedKeys.of(signer.key, keys) if signer.locks else keys
 
 
 def a_home_in(epoch: Path) -> Path:
@@ -203,7 +250,7 @@ def a_home_in(epoch: Path) -> Path:
 
 
 def write_epoch(
-    folder: Path, group: Group, keys: list[Keys], bundle: Bundle, signer: Signer, news: str
+    folder: Path, group: Group, keys: list[StoredKeys], bundle: Bundle, signer: Signer, news: str
 ) -> Path:
     """A controller whose key is not in `keys` gets no key file, and so keeps the one that it has."""
     epoch = path_of(folder, group)
@@ -225,5 +272,5 @@ def write_epoch(
                 (home / file).write_text(text)
         for own in keys:
             (draft / own.member / KEYS).touch(0o600)
-            (draft / own.member / KEYS).write_bytes(pretty(own))
+            (draft / own.member / KEYS).write_bytes(pretty(as_stored(own, epoch / own.member, signer)))
     return epoch

@@ -16,8 +16,9 @@ import msgspec
 
 from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.group import Group as Certified
+from rbfoundry.controller.locked_keys import StoredKeys
 from rbfoundry.core.errors import InputError
-from rbfoundry.fleet import epochs, installed
+from rbfoundry.fleet import epochs, installed, locking
 from rbfoundry.fleet.addresses import file_name
 from rbfoundry.fleet.deciding import Decider, MustFollow, NextEpoch, joined
 from rbfoundry.fleet.differences import DOUBTED, Provers, Trust
@@ -27,7 +28,7 @@ from rbfoundry.fleet.orders import Orders
 from rbfoundry.fleet.records import Applied, State, Step, logged, write_record
 from rbfoundry.fleet.results import Result
 from rbfoundry.fleet.status.credential import STATUS_KEY, key_for, write_credential
-from rbfoundry.fleet.status.objections import Ask, Heard, against_first, against_next, staleness
+from rbfoundry.fleet.status.objections import Heard, against_first, against_next, staleness
 from rbfoundry.system.durable import write_file
 
 
@@ -57,7 +58,7 @@ class Rollout:
         signer: Signer,
         provers: Provers,
         trust: Callable[[str], Trust],
-        ask: Ask = lambda *_: {},
+        ask: Callable[[Sequence[Certified], StoredKeys], dict[str, Heard]] = lambda *_: {},
         on_progress: Callable[[str], None] = lambda status: None,
     ) -> None:
         self.folder, self.signer = folder, signer
@@ -123,13 +124,16 @@ class Rollout:
         """Later runs report the same epochs as `new` or `changed`, until `mark_reported` is called."""
         if self.signer.stands_for:
             raise TypeError("a dry run's epochs are not signed with the rollout's key")
+        if self.signer.locks:  # An earlier release or a restore may have left bare keys.
+            locking.convert_members(self.folder, self.signer.key, locks=True)
+        status_key = epochs.as_stored(self._status_key, self.folder, self.signer)
         # A run may have been killed between writing an epoch and telling the key's record.
         for roster in map(self._roster_of, self._told):
             if isinstance(roster, Certified):
                 with self.signer.record.adding(roster.chain):
                     pass
         if decision.epochs or self._told or (self.folder / STATUS_KEY).exists():
-            write_credential(self.folder, self._status_key)  # before any certificate that names the key
+            write_credential(self.folder, status_key)  # before any certificate that names the key
         if not (decision.epochs or entry.proposal):
             return
         steps = tuple(step for step in decision.steps if step.bundle)
@@ -142,7 +146,7 @@ class Rollout:
                     epochs.write_epoch(self.folder, epoch.roster, epoch.keys, bundle, self.signer, epoch.why)
                 )
                 write_file(self.signer.log_mark(epoch.roster.certificate), b"")
-        write_credential(self.folder, self._status_key)
+        write_credential(self.folder, status_key)
 
     def mark_reported(self) -> None:
         """Call it once the changes have been printed and saved."""

@@ -35,6 +35,7 @@ from rbfoundry.fleet.status.objections import Ask, hear
 _SUBCOMMANDS = {  # Each is `command` in cli/fleet_NAME.py.
     "apply": "Write the epochs of a saved proposal, or refuse if anything has moved.",
     "status": "Show each group's margin of faults, epoch and drift from the rollout.",
+    "export": "Copy a controller's folder out of a rollout, with its key unlocked.",
     "log": "Show who changed a rollout, when, and how.",
     "dossier": "Write one signed page with the evidence for every group.",
     "check-dossier": "Check a dossier against a public key, without a cluster.",
@@ -81,6 +82,7 @@ class _Fleet(click.Command):
 @file_option("--save", help="With --dry-run and --rollout: save the changes as a proposal for `fleet apply`.")
 @rollouts.order_options
 @rollouts.signing_options
+@file_option("--status-key", help="An exported status.key, so that a dry run needs no passphrase.")
 @time_option(
     type=float,
     help=f"How long to improve what is not optimal; 0 asks the ledger alone.  [default: {DEFAULT_SECONDS:g}]",
@@ -102,6 +104,7 @@ def command(
     key_file: Path | None,
     note: str,
     offline: bool,
+    status_key: Path | None,
     seconds: float | None,
     prefer: Preference | None,
     sources: tuple[Path, ...],
@@ -160,7 +163,7 @@ def command(
             client = connection.enter_context(connected(cluster, data, workers))
         show = stack.enter_context(status_line())
         if rollout and signer:
-            writer = rollouts.make_rollout(client, rollout, signer, offline, show, ask)
+            writer = rollouts.make_rollout(client, rollout, signer, offline, show, ask, status_key)
         answer = partial(answer, client, rollouts.installed_plans(writer, groups, orders) if writer else {})
         if is_lookup:
             results = ledger_first(
@@ -203,6 +206,8 @@ def command(
             fleet_answers.print_results(results, rows)
             print_offers(offers)
             rollouts.print_changes(changes, {result.why_not for result in results})
+            if writer:
+                rollouts.print_how_to_copy(writer.signer)
         if writer:
             writer.mark_reported()
     complete = all(result.is_confirmed for result in results) and all(c.state != "blocked" for c in changes)
@@ -212,7 +217,7 @@ def command(
 def _check_options(context: click.Context) -> None:
     given = context.params
     for option in context.command.params if not given["rollout"] else ():
-        if option.name in ("save", "key_file", "note", *rollouts.ORDERS) and given[option.name]:
+        if option.name in ("save", "key_file", "status_key", "note", *rollouts.ORDERS) and given[option.name]:
             raise InputError(f"{option.opts[0]} belongs to a rollout: expected --rollout DIR as well")
     if given["note"] and given["dry_run"]:
         raise InputError("a dry run is not logged: give --note to `fleet apply`")

@@ -16,7 +16,13 @@ from rbfoundry.controller.changes import check_servable
 from rbfoundry.controller.group import Group, Keys, Member, make_group, save_group
 from rbfoundry.controller.keyring import OPERATOR_KEY, AlreadySigned, Keyring, Record
 from rbfoundry.controller.keys import key_from_hex
-from rbfoundry.controller.signing_keys import read_public_key, signing_key
+from rbfoundry.controller.signing_keys import (
+    has_passphrase,
+    is_encrypted,
+    read_public_key,
+    signing_key,
+    to_pem,
+)
 from rbfoundry.controller.upgrade.groups import (
     UPGRADE_STEPS,
     EarlierGroup,
@@ -138,16 +144,22 @@ def command(
     )
     check_upgrade(last, group.certificate, new_keys)
     check_servable(group.certificate)
+    if elsewhere := new_operator or operator:
+        locks = has_passphrase(elsewhere)
+    else:
+        locks = group.keyring is not None and is_encrypted(to_pem(group.keyring.operator()))
     try:
         with record.adding(group.chain, discard=discard) if record else nullcontext():
-            save_group(folder, group, keys, with_operator=not (operator or new_operator))
+            save_group(folder, group, keys, with_operator=not elsewhere, locks=locks)
             if record and discard:
                 record.overrule_copies(group.chain)
-            if record and not (operator or new_operator):
+            if record and not elsewhere:
                 record.note_copy(folder / OPERATOR_KEY)
     except AlreadySigned as error:
         raise InputError(f"{error}. If no member was ever given it, pass --discard") from None
-    _report(folder, group, keys, last, new_operator or operator or folder / OPERATOR_KEY)
+    _report(folder, group, keys, last, elsewhere or folder / OPERATOR_KEY)
+    if locks and keys:
+        paragraph("The key files are locked by its passphrase. Copy each out with `rbfoundry fleet export`.")
 
 
 def _usual_faults(last: Group | EarlierGroup | None, bundle: Bundle | None) -> tuple[str, ...]:

@@ -10,6 +10,7 @@ import msgspec
 
 from rbfoundry.controller.files import FORMAT, check_format, pretty, read_json
 from rbfoundry.controller.group import Group, Keys
+from rbfoundry.controller.locked_keys import LockedKeys, StoredKeys
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet import epochs
 from rbfoundry.system.durable import write_file
@@ -19,16 +20,29 @@ STATUS_KEY = "status.key"
 _WHAT = "a rollout's status key"
 
 
-class _Key(msgspec.Struct, frozen=True):
+class _Key(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True):
     format: int
-    key: Keys
+    key: Keys | None = None
+    locked: LockedKeys | None = None
 
     def __post_init__(self) -> None:
         check_format(self.format)
+        _ = self.stored
+
+    @property
+    def stored(self) -> StoredKeys:
+        if (stored := self.key or self.locked) is None:
+            raise InputError("it holds no key")
+        return stored
 
 
-class _File(_Key, frozen=True):
+class _File(_Key, frozen=True, kw_only=True):
     groups: dict[str, Group | str]
+
+    @classmethod
+    def of(cls, key: StoredKeys, groups: dict[str, Group | str]) -> "_File":
+        bare, locked = (key, None) if isinstance(key, Keys) else (None, key)
+        return cls(format=FORMAT, key=bare, locked=locked, groups=groups)
 
 
 class Credential(NamedTuple):
@@ -36,31 +50,53 @@ class Credential(NamedTuple):
     groups: dict[str, Group | str]  # by name: the latest epoch, or why the group cannot be asked
 
 
-def key_for(folder: Path) -> Keys:
+def key_for(folder: Path) -> StoredKeys:
     """The rollout's key, or a new one that `write_credential` must save before any certificate names it."""
     path = folder / STATUS_KEY
-    return read_json(path, _Key, _WHAT).key if path.exists() else Keys.generate("monitor")
+    return read_json(path, _Key, _WHAT).stored if path.exists() else Keys.generate("monitor")
 
 
-def write_credential(folder: Path, key: Keys) -> None:
-    path, data = folder / STATUS_KEY, pretty(_File(FORMAT, key, _groups_in(folder)))
+def usable_key(stored: StoredKeys, folder: Path, key_file: Path | None, copy: Path | None = None) -> Keys:
+    """A locked key is unlocked with the signing key, unless an exported `copy` of it is given."""
+    if isinstance(stored, Keys):
+        return stored
+    if copy:
+        if (key := read_credential(copy).key).public != stored.public:
+            raise InputError(f"{copy} is not the status key of {folder}: export that again")
+        return key
+    try:
+        return stored.unlocked(epochs.key_that_locked(folder / STATUS_KEY, stored.locked_by, key_file))
+    except InputError as error:
+        raise InputError(
+            f"the status key is locked, and {error}. A copy that `rbfoundry fleet export` has made needs "
+            "no signing key: give it to `fleet status`, or to a dry run with --status-key"
+        ) from None
+
+
+def write_credential(folder: Path, key: StoredKeys) -> None:
+    path, data = folder / STATUS_KEY, pretty(_File.of(key, _groups_in(folder)))
     if not path.exists() or path.read_bytes() != data:
         write_file(path, data, secret=True)
 
 
-def read_credential(path: Path) -> Credential:
+def exported(path: Path, key_file: Path | None) -> bytes:
+    """The content of a status key's file, with its key bare."""
+    return pretty(_File.of(*read_credential(path, key_file)))
+
+
+def read_credential(path: Path, key_file: Path | None = None) -> Credential:
     """From a rollout's folder, whose epochs are read afresh, or from a copy of its status key."""
     if not path.is_dir():
         file = read_json(path, _File, _WHAT)
-        credential = Credential(file.key, file.groups)
+        stored, groups, folder = file.stored, file.groups, path.parent
     else:
-        credential = Credential(key_for(path), groups := _groups_in(path))
+        stored, groups, folder = key_for(path), _groups_in(path), path
         needs_key = not groups or any(isinstance(one, Group) for one in groups.values())
         if needs_key and not (path / STATUS_KEY).exists():
             raise InputError(f"{path} has no {STATUS_KEY}: expected a folder that a rollout was written to")
-    if not credential.groups:
+    if not groups:
         raise InputError(f"{path} has no groups yet: expected a rollout with at least one")
-    return credential
+    return Credential(usable_key(stored, folder, key_file), groups)
 
 
 def _groups_in(folder: Path) -> dict[str, Group | str]:

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from rbfoundry.controller.changes import UnsafeChange, check_change
 from rbfoundry.controller.group import Group, Keys
+from rbfoundry.controller.locked_keys import StoredKeys
 from rbfoundry.controller.machine.quorums import Quorums
 from rbfoundry.core.protocol import mask
 from rbfoundry.fleet.status.assessment import assess, possible_epochs
@@ -64,7 +65,9 @@ def against_first(taken: Sequence[str]) -> str:
     )
 
 
-def against_next(heard: Heard, coming: Group, keys: Sequence[Keys], before: Group, needs_all_up: bool) -> str:
+def against_next(
+    heard: Heard, coming: Group, keys: Sequence[StoredKeys], before: Group, needs_all_up: bool
+) -> str:
     if heard.stale:
         return staleness(heard)
     if heard.unheard:

@@ -37,9 +37,13 @@ def fleet_status(
     rollout: Path | str,
     seconds: float = DEFAULT_SECONDS,
     on_progress: Callable[[str], None] = lambda status: None,
+    key_file: Path | None = None,
 ) -> FleetStatus:
-    """`rollout` is its folder, or a copy of its status key. Each controller gets `seconds` to answer."""
-    (key, groups), began = read_credential(Path(rollout)), time.time()
+    """`rollout` is its folder, or a copy of its status key. Each controller gets `seconds` to answer.
+
+    `key_file` is the signing key that has locked the status key, if it is not in the folder.
+    """
+    (key, groups), began = read_credential(Path(rollout), key_file), time.time()
     asked = [group for group in groups.values() if not isinstance(group, str)]
     surveys = survey_all(
         asked, key, seconds, lambda done: on_progress(f"asked {done:,} of {counted(len(asked), 'group')}")
