@@ -11,8 +11,8 @@ from contextlib import contextmanager, suppress
 from msgspec.structs import replace
 
 from rbfoundry.controller import messages
-from rbfoundry.controller.config import check_payload
-from rbfoundry.controller.events import Event, Health, NotConfirmed, as_of
+from rbfoundry.controller.config import check_payload, check_reader_name
+from rbfoundry.controller.events import Event, Health, NotConfirmed, Superseded, as_of
 from rbfoundry.controller.input import LOOK_SECONDS, PIECE, READ_BYTES, Input, whole_lines
 from rbfoundry.controller.messages import Accepted, Answer, Confirmed, Error, Refused, Reply, Request, Send
 from rbfoundry.core.errors import InputError
@@ -110,14 +110,22 @@ class NodeClient:
         if failure:
             raise failure
 
-    def follow(self, after: int | None = None) -> Generator[Event, None, None]:
-        """The node's events after a position. Without one, its whole history comes first, as `Replayed`."""
+    def follow(self, after: int | None = None, *, reader: str | None = None) -> Generator[Event, None, None]:
+        """The node's events after a position, or after the last that the named `reader` has finished.
+
+        Asking for the next event finishes the one before. A new reader of a name makes the old one raise
+        `Superseded`. With neither argument, the whole history comes first, as `Replayed`.
+        """
+        if reader is not None:
+            check_reader_name(reader)
         with self._connect() as (connection, replies):
-            _write(connection, messages.Follow(after))
+            _write(connection, messages.Follow(after, reader))
             connection.settimeout(None)
             for reply in replies:
                 if isinstance(reply, Event):
                     yield as_of(reply, time.time())  # it may have waited in the socket
+                    if reader is not None:
+                        _write(connection, messages.Handled(reply.position))
         raise self._lost()
 
     def health(self) -> Health:
@@ -257,7 +265,9 @@ def _receive(connection: socket.socket, unread: bytearray) -> Iterator[Reply]:
         reply = messages.decode_reply(bytes(unread[messages.LENGTH_BYTES : end]))
         del unread[:end]
         if isinstance(reply, Error):
-            raise (ConnectionError if reply.busy else InputError)(reply.error)
+            raise (ConnectionError if reply.busy else Superseded if reply.superseded else InputError)(
+                reply.error
+            )
         yield reply
 
 

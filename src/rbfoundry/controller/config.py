@@ -7,10 +7,19 @@ from rbfoundry.core.errors import InputError
 MAX_PAYLOAD = 1 << 20
 DEFAULT_READER = "default"
 
+_MAX_READER_NAME = 64
+
 
 def check_payload(payload: bytes) -> None:
     if len(payload) > MAX_PAYLOAD:
         raise InputError(f"the payload has {len(payload):,} bytes: expected at most {MAX_PAYLOAD:,}")
+
+
+def check_reader_name(name: str) -> None:
+    if not (0 < len(name) <= _MAX_READER_NAME and name.isprintable()):
+        raise InputError(
+            f"the reader's name is {name[:100]!r}: expected 1 to {_MAX_READER_NAME} printable characters"
+        )
 
 
 @dataclass(frozen=True, slots=True)

@@ -2,17 +2,14 @@
 
 import asyncio
 import math
-import weakref
 from collections.abc import AsyncGenerator, Callable
 from contextlib import aclosing
 from functools import cached_property
-from typing import cast
 
-from rbfoundry.controller.bookmark import Bookmark, Hold, callers
 from rbfoundry.controller.bundle import Bundle
-from rbfoundry.controller.config import check_payload
+from rbfoundry.controller.config import DEFAULT_READER, check_payload, check_reader_name
 from rbfoundry.controller.driver import ControllerStopped, Driver, Outcome, Removed, listen
-from rbfoundry.controller.events import Event, Health, NotConfirmed
+from rbfoundry.controller.events import Event, Health, NotConfirmed, Superseded
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.controller.machine.reader import Reader
 from rbfoundry.controller.messages import Unconfirmed, Verdict, checked_expiry
@@ -113,68 +110,66 @@ class Controller(Driver):
         self._check_running()
         self._run(self.machine.attest)
 
-    def deliveries(self, after: int | None = None, *, confirm: bool = True) -> AsyncGenerator[Event, None]:
+    async def deliveries(
+        self, after: int | None = None, *, reader: str | None = None, confirm: bool = True
+    ) -> AsyncGenerator[Event, None]:
         """This node's log, until it is closed. An event is on disk first, so a slow reader costs no memory.
 
-        A program that saves positions itself passes the last as `after`, and sees each event once. Without
-        one, it goes on from the member's bookmark, also across restarts, and what may have been handled
-        before comes as `Replayed`. The bookmark follows the slowest of those readers, and a task that reads
-        again goes on from its own last loop. Asking for the next event finishes the one before, unless
-        `confirm` is false: then call `handled`.
+        A program that saves positions itself passes the last as `after`, and sees each event once. Otherwise
+        the member saves a position under the name `reader`, by default "default", and goes on from it, also
+        across restarts. What may have been handled before then comes as `Replayed`. Asking for the next event
+        finishes the one before, unless `confirm` is false: then call `handled`.
+
+        A new reader of a name makes the old one raise `Superseded`, so give concurrent readers their own.
         """
-
-        async def read() -> AsyncGenerator[Event, None]:
-            if after is not None:
-                async with aclosing(self.pages(after, bookmarked=False, size=1)) as pages:
-                    async for [event] in pages:
-                        yield event
-                return
-            task = cast("asyncio.Task[object]", asyncio.current_task())
-            reader = self._open_reader(None, True, self._bookmark.place_of(task, called_by))
-            hold = Hold(reader.position, not confirm, weakref.ref(task), in_use, called_by)
-            with self._bookmark.held(task, hold):
-                async with aclosing(self._pages_of(reader, 1, self._outcome)) as pages:
-                    async for [event] in pages:
-                        hold.is_relieved, hold.given = False, event.position
-                        yield event
-                        if confirm:
-                            self._move_bookmark(self._bookmark.move, event.position, hold)
-
-        in_use, called_by = weakref.ref(events := read()), callers()
-        return events
+        name = DEFAULT_READER if reader is None and after is None else reader
+        opened = self._open_reader(after, name)
+        async with aclosing(self._pages_of(opened, name, 1, self._outcome)) as pages:
+            async for [event] in pages:
+                yield event
+                if confirm and name and self._named_readers.get(name) is opened:
+                    self.handled(event.position, reader=name)
 
     def pages(
         self,
         after: int | None,
         *,
-        bookmarked: bool,
-        size: int = _EVENTS_AT_ONCE,
+        reader: str | None = None,
         on_open: Callable[[int], None] = lambda _: None,
     ) -> AsyncGenerator[list[Event], None]:
-        """The log, many events at a time. With neither `after` nor `bookmarked` it begins at the oldest.
+        """The log, many events at a time. With neither `after` nor `reader` it begins at the oldest.
 
-        `on_open` is told the position before the first.
+        `on_open` is told the position before the first. Only `handled` moves a reader's saved position.
         """
-        reader = self._open_reader(after, bookmarked)
-        on_open(reader.position)
-        return self._pages_of(reader, size, self._outcome)
+        opened = self._open_reader(after, reader)
+        on_open(opened.position)
+        return self._pages_of(opened, reader, _EVENTS_AT_ONCE, self._outcome)
 
-    def _open_reader(self, after: int | None, bookmarked: bool, bookmark: int | None = None) -> Reader:
+    def _open_reader(self, after: int | None, name: str | None) -> Reader:
+        if name is not None:
+            check_reader_name(name)
         if not self._readable:
             raise self._stopped()
         with self._calling():
-            reader = self.machine.open_reader(after, from_oldest=not bookmarked, bookmark=bookmark)
+            reader = self.machine.open_reader(after, from_oldest=name is None, name=name or DEFAULT_READER)
+        if name is not None:
+            self._named_readers[name] = reader
+            self._news.set()  # so that the reader whose place it takes ends at once
         self.wake()
         return reader
 
     async def _pages_of(
-        self, reader: Reader, size: int, outcome: Outcome
+        self, reader: Reader, name: str | None, size: int, outcome: Outcome
     ) -> AsyncGenerator[list[Event], None]:
         was_idle = False
         while True:
             await self._reading_time.wait(was_idle=was_idle)
             if not self._readable or outcome is not self._outcome:
                 break
+            if name is not None and self._named_readers.get(name) is not reader:
+                raise Superseded(
+                    f"another reader has taken the name {name!r}: give each concurrent reader its own"
+                )
             try:
                 events = reader.read(size)
             except Exception as error:
@@ -200,18 +195,12 @@ class Controller(Driver):
         with self._calling():
             self.machine.open_reader(after)
 
-    def handled(self, position: int) -> None:
-        """The program is done with every event up to `position`."""
-        self._move_bookmark(self._bookmark.handled, asyncio.current_task(), position)
-
-    @cached_property
-    def _bookmark(self) -> Bookmark:
-        return Bookmark(lambda at: self.machine.readers.number_of(at), lambda at: self.machine.handled(at))
-
-    def _move_bookmark(self, move: Callable[..., None], *arguments: object) -> None:
+    def handled(self, position: int, *, reader: str = DEFAULT_READER) -> None:
+        """The named reader is done with every event up to `position`."""
+        check_reader_name(reader)
         if self._readable:
             with self._calling():
-                move(*arguments)
+                self.machine.handled(position, reader)
             if self._running and self.machine.deadline < self._timer_at:
                 self.set_timer()
 

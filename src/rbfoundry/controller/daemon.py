@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from rbfoundry.controller.bundle import Bundle
+from rbfoundry.controller.config import DEFAULT_READER
 from rbfoundry.controller.controller import Controller, ControllerStopped, Removed, listen
 from rbfoundry.controller.feed import Marks
 from rbfoundry.controller.group import Group, Keys
@@ -74,7 +75,7 @@ class Daemon:
             signal.signal(number, on_signal)
         signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGHUP])  # the entry point has held it back
         controller.expiry_of_resent, controller.required_position = options.marks.expiry_of, options.after
-        listener = Listener(controller, options.marks)
+        listener = Listener(controller, options.marks, [DEFAULT_READER] if options.pipes else [])
         printer = Printer(controller, self._stop.set, binary=options.binary)
         intake = Intake(controller, printer, options.marks, binary=options.binary, confirm=options.confirm)
         removal: Removed | None = None

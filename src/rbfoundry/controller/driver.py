@@ -12,6 +12,7 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Self
+from weakref import WeakValueDictionary
 
 from rbfoundry.controller.addresses import split_address
 from rbfoundry.controller.bundle import Bundle
@@ -20,7 +21,7 @@ from rbfoundry.controller.disk import DATABASE, Damaged, Disk, Outdated
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.controller.links import Links
 from rbfoundry.controller.machine.effects import Surroundings
-from rbfoundry.controller.machine.member import Machine
+from rbfoundry.controller.machine.member import Machine, Reader
 from rbfoundry.controller.machine.settling import has_run_on
 from rbfoundry.controller.machine.store import MemoryStore, Store
 from rbfoundry.controller.messages import Verdict
@@ -97,6 +98,7 @@ class Driver:
         self._turns = asyncio.Lock(), asyncio.Lock()  # so that progress wakes one caller of each lane
         self._progress, self._news = asyncio.Event(), asyncio.Event()  # of any kind; for readers
         self._unconfirmed: dict[str, asyncio.Event] = {}
+        self._named_readers: WeakValueDictionary[str, Reader] = WeakValueDictionary()  # the newest of each
 
     def check_bundle(self, bundle: Bundle, group: Group) -> None:
         bundle.check(group.certificate)

@@ -16,6 +16,10 @@ class NotConfirmed(InputError):
         return cls(f"an accepted broadcast will not be confirmed, though it may be delivered: {reason}")
 
 
+class Superseded(InputError):
+    """A newer reader has taken this reader's name."""
+
+
 class Delivery(msgspec.Struct, frozen=True, tag="delivery", tag_field="event"):
     """One broadcast. `id` is what `broadcast` returned at the origin, and names one payload.
 

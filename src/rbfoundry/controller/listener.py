@@ -18,9 +18,9 @@ import msgspec
 
 from rbfoundry.controller import messages
 from rbfoundry.controller.controller import Controller, ControllerStopped
-from rbfoundry.controller.events import Event
+from rbfoundry.controller.events import Event, Superseded
 from rbfoundry.controller.feed import Feed, Marks
-from rbfoundry.controller.messages import Accepted, Attest, Error, Follow, Refused, Send
+from rbfoundry.controller.messages import Accepted, Attest, Error, Follow, Handled, Refused, Send
 from rbfoundry.controller.spool import Spool
 from rbfoundry.core.errors import InputError
 
@@ -84,8 +84,8 @@ class _Stream(asyncio.StreamReaderProtocol):
 
 
 class Listener:
-    def __init__(self, controller: Controller, marks: Marks) -> None:
-        self._controller, self._marks = controller, marks
+    def __init__(self, controller: Controller, marks: Marks, reserved_readers: Collection[str] = ()) -> None:
+        self._controller, self._marks, self._reserved_readers = controller, marks, reserved_readers
         self._clients: dict[_Client, asyncio.Task[None]] = {}
         self._spool, self._left = Spool(controller.folder), deque[Feed]()
 
@@ -155,7 +155,7 @@ class Listener:
         self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, left: list["_Client"]
     ) -> None:
         """`left` has the earlier clients that have hung up with requests unread. This one may join them."""
-        client = _Client(self._controller, self._marks, self._spool, reader, writer)
+        client = _Client(self._controller, self._marks, self._spool, self._reserved_readers, reader, writer)
         if len(self._clients) >= MAX_CLIENTS:
             client.reply(Error(f"the node has {MAX_CLIENTS} clients already", busy=True))
             client.flush()
@@ -187,6 +187,7 @@ class _Client:
         controller: Controller,
         marks: Marks,
         spool: Spool,
+        reserved_readers: Collection[str],
         reader: asyncio.StreamReader,
         writer: asyncio.StreamWriter,
     ) -> None:
@@ -197,6 +198,8 @@ class _Client:
         self._owed = 0  # answers and confirmations
         self._settled, self.is_read = asyncio.Event(), asyncio.Event()
         self.following: asyncio.Task[None] | None = None
+        self._reader_name: str | None = None
+        self._reserved_readers = reserved_readers
 
     async def serve(self) -> None:
         """Until the client has finished writing and has all that it asked for, or is gone."""
@@ -249,12 +252,20 @@ class _Client:
                 undated=request.undated,
             )
             await self.feed.wait_for_room()
+        elif isinstance(request, Handled):
+            if self._reader_name is None:
+                raise InputError('expected a request to follow with a "reader" before "handled"')
+            self._controller.handled(request.position, reader=self._reader_name)
+            return  # Its client reads nothing while it writes this, so waiting for it could wait for ever.
         elif not isinstance(request, Follow):
             if isinstance(request, Attest):
                 with suppress(ControllerStopped):
                     self._controller.attest()
             self.reply(self._controller.health())
+        elif request.reader in self._reserved_readers:
+            raise InputError(f"the node's standard output is the reader {request.reader!r}: use another name")
         elif self.following is None:
+            self._reader_name = request.reader
             self.following = asyncio.create_task(self._follow(request.after))
         else:
             raise InputError("expected one request to follow on each connection")
@@ -265,7 +276,7 @@ class _Client:
 
     async def _follow(self, after: int | None) -> None:
         try:
-            async with aclosing(self._controller.pages(after, bookmarked=False)) as pages:
+            async with aclosing(self._controller.pages(after, reader=self._reader_name)) as pages:
                 async for events in pages:
                     await self._write_events(events)
         except InputError as error:
@@ -288,7 +299,7 @@ class _Client:
             self.flush()
 
     def _give_up(self, error: InputError | ConnectionError) -> None:
-        self.reply(Error(str(error), busy=isinstance(error, ConnectionError)))
+        self.reply(Error(str(error), isinstance(error, ConnectionError), isinstance(error, Superseded)))
         self._reader.set_exception(ConnectionAbortedError())
         if self.following:
             self.following.cancel()

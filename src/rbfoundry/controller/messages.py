@@ -31,6 +31,13 @@ class Send(_Request, tag="send"):
 
 class Follow(_Request, tag="follow"):
     after: Annotated[int, msgspec.Meta(ge=0)] | None = None
+    reader: str | None = None
+
+
+class Handled(_Request, tag="handled"):
+    """The connection's named reader is done with every event up to this one."""
+
+    position: Annotated[int, msgspec.Meta(ge=0)]
 
 
 class AskHealth(_Request, tag="health"):
@@ -73,9 +80,10 @@ class Error(msgspec.Struct, frozen=True, tag="error", tag_field="event", omit_de
 
     error: str
     busy: bool = False  # the request may be right, and the client should try again
+    superseded: bool = False  # a newer reader has taken this connection's name
 
 
-Request = Send | Follow | AskHealth | Attest
+Request = Send | Follow | Handled | AskHealth | Attest
 Verdict = Confirmed | Unconfirmed
 Answer = Accepted | Refused | Verdict
 Reply = Answer | Event | Health | Error

@@ -11,6 +11,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from rbfoundry.controller import messages
+from rbfoundry.controller.config import DEFAULT_READER
 from rbfoundry.controller.controller import Controller, ControllerStopped
 from rbfoundry.controller.output import Output
 
@@ -62,7 +63,7 @@ class Printer:
             self._handled = position
 
         output = self._output
-        async for events in self._controller.pages(after, bookmarked=True, on_open=begin_at):
+        async for events in self._controller.pages(after, reader=DEFAULT_READER, on_open=begin_at):
             for event in events:
                 output.write(messages.encode_event(event, binary=self._binary) + b"\n")
                 self._untaken.append((output.given, event.position))

@@ -4,7 +4,16 @@ from rbfoundry.controller.bundle import Bundle, OriginPlan, load_bundle
 from rbfoundry.controller.client import NodeClient
 from rbfoundry.controller.config import MAX_PAYLOAD, Limits
 from rbfoundry.controller.controller import Controller, ControllerStopped, Removed
-from rbfoundry.controller.events import Delivery, Event, Expired, Health, Missed, NotConfirmed, Replayed
+from rbfoundry.controller.events import (
+    Delivery,
+    Event,
+    Expired,
+    Health,
+    Missed,
+    NotConfirmed,
+    Replayed,
+    Superseded,
+)
 from rbfoundry.controller.group import Group, Keys, Member, make_group
 from rbfoundry.live.host import Host, LocalHost
 from rbfoundry.live.report import LiveResult, prune_runs
@@ -32,6 +41,7 @@ __all__ = [
     "OriginPlan",
     "Removed",
     "Replayed",
+    "Superseded",
     "load_bundle",
     "make_group",
     "prune_runs",

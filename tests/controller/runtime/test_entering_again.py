@@ -54,7 +54,7 @@ async def test_a_confirmation_that_was_awaited_at_the_close_can_be_awaited_again
 
 async def test_entering_a_running_controller_is_refused_and_leaves_its_readers_alone(tmp_path):
     async with (node := alone(tmp_path)), asyncio.timeout(PATIENCE_SECONDS):
-        events = node.pages(0, bookmarked=False)
+        events = node.pages(0)
         with pytest.raises(InputError, match="is running"):
             await node.__aenter__()
         await node.broadcast(b"alarm")

@@ -65,7 +65,7 @@ async def test_a_group_is_started_and_used_through_its_sockets_and_from_a_progra
 
 
 def test_the_requests_shown_are_valid():
-    assert len([messages.decode_request(text) for text in re.findall(r'`(\{"request.*?\})`', MESSAGES)]) == 4
+    assert len([messages.decode_request(text) for text in re.findall(r'`(\{"request.*?\})`', MESSAGES)]) == 5
 
 
 def test_it_is_short():

@@ -17,7 +17,6 @@ import msgspec
 import psutil
 import pytest
 
-from rbfoundry.controller.bookmark import Bookmark, Hold
 from rbfoundry.controller.client import NodeClient
 from rbfoundry.controller.controller import Controller, ControllerStopped
 from rbfoundry.controller.events import Delivery, Expired
@@ -122,13 +121,13 @@ async def test_a_named_pipe_is_read_only_on_the_word_that_it_has_one_writer(tmp_
             await until(lambda: pair.got == [b"line"])
 
 
-@pytest.mark.parametrize("after", [0, None])
+@pytest.mark.parametrize("other", [{"after": 0}, {"reader": "quick"}])
 @pytest.mark.parametrize("ends_first", [False, True])
-async def test_a_quick_reader_does_not_move_the_bookmark_past_a_slow_one(tmp_path, after, ends_first):
+async def test_a_quick_reader_does_not_move_a_slow_ones_position(tmp_path, other, ends_first):
     async with Rig(tmp_path, "eager", "ab", "crash:0") as rig:
         rig.stop_reading("a")
         await rig.send("b", commands := numbered(5))
-        slow, quick = rig.nodes["a"].deliveries(), rig.nodes["a"].deliveries(after)
+        slow, quick = rig.nodes["a"].deliveries(), rig.nodes["a"].deliveries(**other)
         await anext(quick)
         assert [(await anext(slow)).payload for _ in range(2)] == commands[:2]
         if ends_first:
@@ -309,18 +308,6 @@ async def test_a_stream_goes_on_while_its_confirmations_wait_and_yields_them_whi
         stream.close()
         os.close(reading)
         os.close(writing)
-
-
-def test_a_reader_that_begins_again_takes_only_its_own_place():
-    bookmark = Bookmark(int, (saved := []).append)
-    slow, quick, again = (Hold(0, False, lambda: None, object) for _ in range(3))
-    with bookmark.held(Mock(), slow), bookmark.held(Mock(), quick):
-        slow.is_relieved = False  # it has been given an event
-        bookmark.move(1, slow)
-        bookmark.move(5, quick)
-    with bookmark.held(Mock(), again):
-        bookmark.move(6, again)
-    assert saved[-1] == max(saved) == 1
 
 
 def test_a_monitor_takes_a_warning_that_names_many_members():

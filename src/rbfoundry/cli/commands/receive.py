@@ -11,12 +11,13 @@ from rbfoundry.controller.messages import encode_event
 @click.option(
     "--after", metavar="POSITION", type=click.IntRange(0, (1 << 63) - 1), help="Begin after this event."
 )
+@click.option("--reader", metavar="NAME", help="Go on from where the last reader of this name stopped.")
 @click.option("--base64", "binary", is_flag=True, help="Payloads are base64, not text.")
-def command(socket: str, after: int | None, binary: bool) -> None:
+def command(socket: str, after: int | None, reader: str | None, binary: bool) -> None:
     """Print a running controller's events.
 
-    They come as JSON, one object a line, until the node stops. Without --after, its whole history comes
-    first, as `replayed`.
+    They come as JSON, one object a line, until the node stops. Without --after or --reader, its whole
+    history comes first, as `replayed`.
     """
-    for event in NodeClient(socket).follow(after):
+    for event in NodeClient(socket).follow(after, reader=reader):
         click.echo(encode_event(event, binary=binary))

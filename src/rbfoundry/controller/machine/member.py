@@ -18,7 +18,7 @@ The runtime that drives it owns the sockets, the handshake, the disk's syncs and
 - *Back-pressure.* A tick gives each link one frame of about 64 KiB, or its part of 2 MiB of bodies, and a
   congested link none. What waits is bounded, and urgent lanes go first. The runtime shares out the processor,
   by reading a costly peer more slowly, and holds the program's broadcasts back while `has_room` is false.
-- *Positions.* A reader's position is in its `Reader`. The machine saves only the one given to `handled`.
+- *Positions.* A reader's position is in its `Reader`. The machine saves only those given to `handled`.
 """
 
 import math
@@ -28,7 +28,7 @@ from typing import NamedTuple
 
 from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.certificate import Chain, Entry
-from rbfoundry.controller.config import Limits
+from rbfoundry.controller.config import DEFAULT_READER, Limits
 from rbfoundry.controller.events import Health, NotConfirmed
 from rbfoundry.controller.machine import wire
 from rbfoundry.controller.machine.batches import Signer
@@ -270,19 +270,19 @@ class Machine(Rules):
                     self.vouching.ask_about(lane, ref)
 
     def open_reader(
-        self, after: int | None, *, from_oldest: bool = False, bookmark: int | None = None
+        self, after: int | None, *, from_oldest: bool = False, name: str = DEFAULT_READER
     ) -> Reader:
-        """Without `after` it begins `from_oldest`, or after `bookmark`, or the last position `handled`.
+        """Without `after` it begins `from_oldest`, or after the last position that `name` has `handled`.
 
         Raises `InputError` for a position that this disk cannot have given out.
         """
         self._begin_input()
-        return self.readers.open(after, from_oldest, bookmark)
+        return self.readers.open(after, from_oldest, name)
 
-    def handled(self, position: int) -> None:
-        """The program is done with the events up to here. It may go back. `close` or a timer saves it."""
+    def handled(self, position: int, name: str = DEFAULT_READER) -> None:
+        """The reader is done with the events up to here. It may go back. `close` or a timer saves it."""
         self.context.now = self.context.world.monotonic()
-        self._due = min(self._due, self.readers.handled(position))
+        self._due = min(self._due, self.readers.handled(position, name))
 
     # Time and the disk.
 

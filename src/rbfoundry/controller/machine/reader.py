@@ -10,6 +10,7 @@ from weakref import WeakKeyDictionary
 
 import msgspec
 
+from rbfoundry.controller.config import DEFAULT_READER
 from rbfoundry.controller.events import Delivery, Event, Missed, Replayed, as_of
 from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.batches import FullLine, era, line_id, read_body, version
@@ -36,8 +37,8 @@ class Readers:
         self.first_start = first_start  # until a peer shows that it is not
         self._is_new = first_start  # the same, unless too few have answered to show that
         self.bounds: dict[int, Place] = {}  # of this start
-        self.offered = log.last  # the last event that the program with the bookmark may have had
-        self.given = log.last  # the same for any program
+        self.offered: dict[str, int] = {}  # the last event that each name has been given in this start
+        self.given = log.last  # the last event that any program may have had
         self.at_start = log.last
         self.lost_keys = rows.read_note(context.store, "lost keys", int, 0)  # a lost folder may have known
         self._readers: WeakKeyDictionary[Reader, None] = WeakKeyDictionary()
@@ -46,7 +47,7 @@ class Readers:
         self._seen: dict[int, Place] = {}
         self._words: dict[int, Word] = {}
         self._told: set[int] = set()  # the lanes whose origins spoke before the other peers had
-        self._handled = self._saved_handled = rows.read_note(context.store, "handled", int, 0)
+        self._unsaved: dict[str, int] = {}  # the last event that each name has handled
         self._doubting = rows.read_note(context.store, "doubting", list[int], [])  # series that lacked bounds
         # A copy may only have moved. So its suspicion touches only the series that began without a position
         # in this start, or in an earlier one that had not yet caught up.
@@ -57,11 +58,13 @@ class Readers:
         for id in (2 * context.number, 2 * context.number + 1):
             self.bounds[id] = self.seen(id)
 
-    def open(self, after: int | None, from_oldest: bool, bookmark: int | None) -> "Reader":
+    def open(self, after: int | None, from_oldest: bool, name: str) -> "Reader":
         log, positions, blind = self.log, self.positions, after is None
-        doubt = Doubt(log.last if from_oldest else self.offered, lanes=not self._is_new)
+        doubt = Doubt(
+            log.last if from_oldest else max(self.at_start, self.offered.get(name, 0)), lanes=not self._is_new
+        )
         if after is None and doubt != Doubt():
-            done = 0 if from_oldest else self._handled if bookmark is None else self.number_of(bookmark)
+            done = 0 if from_oldest else self._handled_by(name)
             begun = positions.begin(done, log.last, doubt)
             after, self._wary = done + begun.offset, [*self._wary, begun.end][-_MOST_DOUBTING:]
         position = after or 0
@@ -71,7 +74,7 @@ class Readers:
                 f"the position is {after}: expected one that this disk can have given out. "
                 "If the disk is new or an old copy, start without a position"
             )
-        reader = Reader(self, run, position - run.offset, blind, visits=from_oldest)
+        reader = Reader(self, run, position - run.offset, blind, None if from_oldest else name)
         self._readers[reader] = None
         self._covered = 0
         self._update(reader)
@@ -210,14 +213,13 @@ class Readers:
             self._update(reader)
             reader.opened = positions.writes
 
-    def number_of(self, position: int) -> int:
-        """The event's place in the log. A position that was never given out stands for the bookmark's."""
-        run = self.positions.find(position)
-        return min(position - run.offset, run.last, self.log.last) if run else self._handled
+    def _handled_by(self, name: str) -> int:
+        return self._unsaved.get(name, rows.read_note(self.context.store, _note_of(name), int, 0))
 
-    def handled(self, position: int) -> float:
-        """Returns when it will be saved."""
-        self._handled = self.number_of(position)
+    def handled(self, position: int, name: str) -> float:
+        """Returns when it will be saved. A position that was never given out is ignored."""
+        if run := self.positions.find(position):
+            self._unsaved[name] = min(position - run.offset, run.last, self.log.last)
         if self._save_at is None:
             self._save_at = self.context.now + self.context.timing.save
         return self._save_at
@@ -230,18 +232,22 @@ class Readers:
             context.wake(self._save_at)
             return
         self._save_at = None
-        if self._handled != self._saved_handled:
-            self._saved_handled = self._handled
-            rows.write_note(context.store, "handled", self._handled)
+        for name, number in self._unsaved.items():
+            rows.write_note(context.store, _note_of(name), number)
+        self._unsaved = {}
+
+
+def _note_of(name: str) -> str:
+    return "handled" if name == DEFAULT_READER else f"handled by {name}"
 
 
 class Reader:
-    def __init__(self, readers: Readers, run: Run, done: int, blind: bool, visits: bool) -> None:
+    def __init__(self, readers: Readers, run: Run, done: int, blind: bool, name: str | None) -> None:
         self._readers, self._log = readers, readers.log
         self._run = self.tail = run  # the one that it is in, and the last of its series
         self._done, self._blind = done, blind
         self.opened = 0  # it gives out nothing until its positions are on disk
-        self._visits = visits  # it has nothing to do with the position that `handled` saves
+        self._name = name
         self._lines: tuple[int, Lines, Header, list[FullLine]] | None = None  # the entry that it is amid
         self._newest = (0, 0)
 
@@ -268,8 +274,8 @@ class Reader:
             events.append(event if isinstance(event, Missed) or not event.expires else as_of(event, now))
         if events:
             log.readings[self] = self._done, readers.context.world.monotonic()
-        if not self._visits:
-            readers.offered = max(readers.offered, self._done)
+        if self._name is not None:
+            readers.offered[self._name] = max(readers.offered.get(self._name, 0), self._done)
         readers.given = max(readers.given, self._done)
         readers.amid_batches.pop(self, None)
         if self._lines:
@@ -307,7 +313,7 @@ class Reader:
 
     def _pruned(self, last: int) -> Missed:
         count, self._done = last - self._done, last
-        if not self._visits:
+        if self._name is not None:
             self._log.missed.add(None)
         return Missed(self.position, None, count)
 
