@@ -59,6 +59,7 @@ def test_a_repeat_that_drops_nothing_is_taken(ran):
 
 @pytest.mark.parametrize("given", [[], ["--data", "my data"], ["--socket=mine", "--keys", "k"]])
 def test_an_argument_of_a_start_script_replaces_its_default(tmp_path, ran, given):
+    """The scripts that earlier releases have put on the devices give the same line."""
     script = Environment(loader=PackageLoader("rbfoundry.fleet")).get_template("start.j2").render()
     (tmp_path / "start").write_text(script)
     (tmp_path / "rbfoundry").write_text('#!/bin/sh\nprintf "%s\\n" "$@"\n')
@@ -73,3 +74,11 @@ def test_an_argument_of_a_start_script_replaces_its_default(tmp_path, ran, given
 def test_an_option_before_a_subcommand_is_not_dropped(ran):
     result = CliRunner().invoke(cli, "chaos --json check history")
     assert result.exit_code == 2 and "--json does not apply to `check`" in result.stderr
+
+
+@pytest.mark.parametrize(
+    "before", ["x/protocol.bundle x/group.json --keys x/member.keys --data x/data", "b g"]
+)
+def test_only_a_start_scripts_own_options_may_be_replaced(ran, before):
+    result = CliRunner().invoke(cli, f"node {before} --data one/data --data two")
+    assert result.exit_code == 2 and "'one/data' and 'two'" in result.stderr

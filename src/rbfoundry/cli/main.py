@@ -1,6 +1,7 @@
 """Lists the commands, loads only the one that runs, and reports bad input."""
 
 import io
+import os
 import sys
 from contextlib import suppress
 from copy import copy
@@ -123,13 +124,21 @@ def _refuse_dropped_options(command: click.Command, words: list[str]) -> None:
             )
 
 
+def _without_defaults(words: list[str]) -> list[str]:
+    """A rollout's `start` script gives `node` its defaults first, for the caller's arguments to replace."""
+    names = [os.path.basename(word) for word in words[:8]]
+    if names[:6] != ["protocol.bundle", "group.json", "--keys", "member.keys", "--data", "data"]:
+        return words
+    return words[8:] if names[6:] == ["--socket", "socket"] else words[6:]
+
+
 class _Commands(click.Group):
     def resolve_command(
         self, ctx: click.Context, args: list[str]
     ) -> tuple[str | None, click.Command | None, list[str]]:
         name, command, words = super().resolve_command(ctx, args)
         if command and not ctx.resilient_parsing:
-            _refuse_dropped_options(command, words)
+            _refuse_dropped_options(command, _without_defaults(words) if name == "node" else words)
         return name, command, words
 
     def list_commands(self, ctx: click.Context) -> list[str]:
