@@ -38,3 +38,16 @@ A case catches a trap if it fails, and none of the placements that the trap leav
 | One listener stands for the others | 42 | 0.04% |
 
 The rare traps would slip through the quick run in the tests, so cases for them are kept in `testbed/data/network-traps.jsonl`.
+
+## With routes and cut links
+
+`python -m benchmarks.network_differential --count 0 --large 0 --cuts 57000 --seed 1` took 2,200 CPU seconds. Its networks have spans of one or two circuits, routes, hubs with no nodes, and spans between single nodes.
+The three agreed on the verdict and all five costs of 59,597 cases. In 52,838 of them some placement cuts a pair, and 20,455 of those are verified, 2,578 with liars. No theorem ruled out a verified plan.
+
+| Trap | Cases |
+|---|---|
+| Links never fail | 4,322 |
+| One cut stands for all those with the same faulty nodes | 691 |
+| Faults on the first members of each role, though cuts tell them apart | 430 |
+
+An earlier run of 11,378 cases had 16 disagreements, all from [one bug](../proof/recheck-cuts-and-signatures.md#what-the-comparison-found).
