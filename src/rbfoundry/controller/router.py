@@ -1,6 +1,7 @@
 """Dials each peer over its link, or through other members if there is none, and gives up routes that fail.
 
-Votes go only over links, so a bad route can hold up statuses and fetches, but no vote.
+A link that the fault models can cut is the first of a pair's routes, and is given up like any other. A plan
+needs only the links that are up, so a bad route can hold up statuses and fetches, but no vote that is needed.
 """
 
 import asyncio
@@ -17,7 +18,7 @@ from rbfoundry.controller.keys import Keys
 from rbfoundry.controller.machine.exits import Relays
 from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.relay import Relay, reach
-from rbfoundry.controller.routes import next_route, price_of
+from rbfoundry.controller.routes import cutting, may_be_cut, next_route, price_of
 from rbfoundry.core.protocol import mask
 from rbfoundry.system import names
 
@@ -91,7 +92,7 @@ class Router:
         # A relay that hangs up on one end alone has each connection replaced before it is old.
         self._wasted[key] += time.monotonic() - up_at
         has_failed = key not in self._channels or self._wasted[key] > self._limits.silence_seconds
-        if channel.was_dialled and has_failed and route and certificate:
+        if channel.was_dialled and has_failed and route is not None and certificate:
             self._note_failure(key, certificate, route)
             self._note_delay(key, time.monotonic() - self._wasted[key])
 
@@ -102,8 +103,8 @@ class Router:
         """
         route = self.routes.get(key) if channel.was_dialled else None
         certificates = self._certificates(key)[: None if route else 1]
-        unlinked = (one for one in certificates if not self._links(one, key))
-        if (certificate := next(unlinked, None)) is None:
+        unsure = (one for one in certificates if not self._has_sure_link(one, key))
+        if (certificate := next(unsure, None)) is None:
             return False
         name, states = channel.peer, self._machine.health().members
         up = mask(at for at, member in enumerate(certificate.names) if states.get(member) == "up")
@@ -150,6 +151,13 @@ class Router:
         here, there = certificate.index[self._keys.public], certificate.index[key]
         return certificate.layout is None or certificate.network.links[here][there] is not None
 
+    def _has_sure_link(self, certificate: Certificate, key: bytes) -> bool:
+        """Whether the two have a link that no placement cuts."""
+        ends = certificate.index[self._keys.public], certificate.index[key]
+        return self._links(certificate, key) and not (
+            certificate.layout and may_be_cut(certificate.adversary, *ends)
+        )
+
     def _is_linked(self, key: bytes) -> bool:
         if not (certificates := self._certificates(key)):  # one has been removed, or will be
             return self._machine.chain.are_linked(self._keys.public, key)
@@ -157,7 +165,7 @@ class Router:
 
     def _choose(self, certificate: Certificate, key: bytes, wary: bool = False) -> Relays | None:
         """Only a member that can itself be reached is tried as a relay."""
-        if self._links(certificate, key):
+        if self._has_sure_link(certificate, key):
             return ()
         index = certificate.index
         route = next_route(
@@ -172,6 +180,7 @@ class Router:
                 if number == certificate.number
             ],
             wary,
+            cutting(certificate.adversary),
         )
         return None if route is None else tuple(certificate.keys[relay] for relay in route)
 
@@ -214,7 +223,7 @@ class Router:
         return False
 
     def _note_failure(self, key: bytes, certificate: Certificate, route: Relays) -> None:
-        if route:
+        if route or not self._has_sure_link(certificate, key):
             self._failed[key][certificate.number, route] = time.monotonic()
 
     def _note_delay(self, key: bytes, since: float) -> None:

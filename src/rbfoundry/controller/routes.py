@@ -1,4 +1,4 @@
-"""Which members relay the connection between two that have no link. Does no I/O.
+"""Which members relay the connection between two that have no link, or whose link is cut. Does no I/O.
 
 A route lists its relays in order, by their places in the network, and is empty for a link.
 """
@@ -6,23 +6,41 @@ A route lists its relays in order, by their places in the network, and is empty 
 import heapq
 import math
 from collections.abc import Collection, Iterable, Sequence
+from functools import lru_cache, reduce
 from itertools import pairwise
+from operator import or_
 from zlib import crc32
 
+from rbfoundry.core.adversary import Adversary
 from rbfoundry.core.network import Network
+from rbfoundry.core.pairs import Pairs, pairs_of, partners
 from rbfoundry.core.protocol import mask
 
 Route = tuple[int, ...]
+Suspect = tuple[int, Pairs]
+"""Members that may fail together, and the links that may be cut meanwhile."""
+
+
+@lru_cache(maxsize=8)
+def cutting(adversary: Adversary) -> frozenset[Suspect]:
+    """The placements that cut a link."""
+    return frozenset((one.faulty, one.cut) for one in adversary.placements if one.cut)
+
+
+@lru_cache(maxsize=1024)
+def may_be_cut(adversary: Adversary, one: int, other: int) -> bool:
+    return any(partners(cut, one) >> other & 1 for cut in adversary.cuts)
 
 
 def cheapest_route(
-    network: Network, start: int, end: int, usable: int = -1, risks: Sequence[int] = ()
+    network: Network, start: int, end: int, usable: int = -1, risks: Sequence[int] = (), cut: Pairs = 0
 ) -> Route | None:
-    """A link is used whatever its price. Ties are broken by the names, which spreads the relays' work.
+    """A link is used whatever its price, unless it is `cut`.
 
+    Ties are broken by the names, which spreads the relays' work.
     With `risks`, one for each member, their sum over the relays counts before the price.
     """
-    if network.links[start][end]:
+    if network.links[start][end] and not partners(cut, start) >> end & 1:
         return ()
     pair = sorted((network.nodes[start], network.nodes[end]))
     waiting: list[tuple[int, int, int, int, Route]] = [(0, 0, 0, 0, (start,))]
@@ -36,7 +54,7 @@ def cheapest_route(
             risk += risks[here] if risks else 0
             lot += crc32(" ".join((network.nodes[here], *pair)).encode())
             for there, link in enumerate(network.links[here]):
-                if link and unvisited >> there & 1:
+                if link and (unvisited & ~partners(cut, here)) >> there & 1:
                     heapq.heappush(
                         waiting, (risk, price + link.price, delay + link.delay, lot, (*path, there))
                     )
@@ -51,23 +69,28 @@ def next_route(
     usable: int,
     failed: Collection[Route],
     wary: bool = False,
+    cuts: Iterable[Suspect] = (),
 ) -> Route | None:
     """The cheapest that avoids some members who could alone have made every route in `failed` fail.
 
-    Those suspects are one member, or members that may fail together. A route that fails clears the suspects
-    that it avoided, so the true ones are avoided in the end. None means that no suspects are left.
+    Those suspects are one member, members that may fail together, or one of `cuts`. A route that fails clears
+    the suspects that it avoided, so the true ones are avoided in the end. None means that none are left.
     If `wary`, it takes the one whose relays are in the fewest such sets, whatever it costs.
     """
     if not failed:
         return cheapest_route(network, start, end, usable)
-    relays = [mask(route) for route in failed]
-    tried = mask(relay for route in failed for relay in route)
+    used = [(mask(route), pairs_of(pairwise((start, *route, end)))) for route in failed]
+    tried, crossed = (reduce(or_, parts) for parts in zip(*used, strict=True))
     sets = {*faulty_sets, *(1 << at for at in range(network.n))}
-    suspects = [members for members in sets if all(members & used for used in relays)]
-    risks = [sum(members >> at & 1 for members in suspects) if wary else 0 for at in range(network.n)]
+    suspects = [
+        (members, cut)
+        for members, cut in (*((members, 0) for members in sets), *cuts)
+        if all(members & relays or cut & hops for relays, hops in used)
+    ]
+    risks = [sum(members >> at & 1 for members, _ in suspects) if wary else 0 for at in range(network.n)]
     routes = (
-        cheapest_route(network, start, end, usable & ~members, risks)
-        for members in sorted({members & tried for members in suspects})
+        cheapest_route(network, start, end, usable & ~members, risks, cut)
+        for members, cut in sorted({(members & tried, cut & crossed) for members, cut in suspects})
     )
     found = [route for route in routes if route is not None]
     return min(
