@@ -100,6 +100,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [Live runs of plans](networks/live-runs.md)
 - [Which placements the checker tries on a network](networks/placements.md)
 - [One value for the group, its faults and its links](networks/problem-value.md)
+- [Routed paths and cut links](networks/cut-links.md)
 - [Requests on networks, in one scheduler and one ledger](networks/requests.md)
 - [Lower bounds and refusals on a network](networks/theorems.md)
 

@@ -342,3 +342,73 @@ PLANTS = [
     ),
     Plant("sweep-too-long-is-clean", SWEEP, "> MAX_WAITING) return false", "> MAX_WAITING) return true"),
 ]
+
+HEADER, ADVERSARY, SHAPES = "check/native/space.h", "core/adversary.py", "core/shapes.py"
+UNSURE, FAULTY = "unsure_at(choices, node)", "~choices->correct"
+
+PLANTS += [
+    Plant("cut-ignored", HEADER, "choices->cut.partners[node] : 0", "0 : 0"),
+    Plant("cut-messages-are-sure", BOUNDS, f"ALL_NODES : ~{UNSURE};", "ALL_NODES : choices->correct;"),
+    Plant(
+        "cut-messages-never-come",
+        SPREAD,
+        "rule->targets[sender] & ~*reached",
+        "rule->targets[sender] & ~*reached & ~(unsure_at(choices, sender) & choices->correct)",
+    ),
+    Plant(
+        "cut-messages-count-as-their-senders",
+        SPREAD,
+        "choices->correct & ~choices->severed;",
+        "choices->correct;",
+    ),
+    Plant("cut-lies-take-no-place", SPREAD, f"type, {UNSURE});", f"type, {FAULTY});"),
+    Plant("cut-ends-are-peers", DECIDE, "EACH (end, choices->severed)", "EACH (end, 0)"),
+    Plant(
+        "cut-planes-are-the-faulty-nodes",
+        DECIDE,
+        "size_of(unsure_at(look->choices, rank_of(nodes)) &",
+        "size_of(~look->choices->correct &",
+    ),
+    Plant(
+        "cut-messages-are-not-held-back",
+        DECIDE,
+        "sender, unsure_at(look->choices, node));",
+        "sender, ~look->choices->correct);",
+    ),
+    Plant(
+        "cut-channels-are-not-asked",
+        DECIDE,
+        "& unsure_at(look->choices, rank_of(endangered))",
+        "& ~look->choices->correct",
+    ),
+    Plant(
+        "cut-sweep-tries-no-cut-message",
+        CIRCUIT,
+        f"list_helps(space, {UNSURE},",
+        f"list_helps(space, {FAULTY},",
+    ),
+    Plant(
+        "cut-sweep-least-hears-all", SWEEP, f"circuit->live : ~{UNSURE}", "circuit->live : choices->correct"
+    ),
+    Plant("cut-sweep-helps-come-on-top", SWEEP, f"least.sent, ~{UNSURE}", "least.sent, choices->correct"),
+    Plant("cut-literal-owes-all", LITERAL, f"value, ~{UNSURE}, 0, sink", "value, choices->correct, 0, sink"),
+    Plant("cut-left-out-of-the-accounts", SEARCH, "EACH (node, choices.severed)", "EACH (node, 0)"),
+    Plant("cut-placements-merged", PLACEMENTS, "(uniform, cut, liars", "(uniform, bool(cut), liars"),
+    Plant("cut-circuits-count-once-more", ADVERSARY, "most + 1):", "most):"),
+    Plant(
+        "cut-terms-do-not-add-up",
+        ADVERSARY,
+        "sum(term.most for term in terms)",
+        "max((term.most for term in terms), default=0)",
+    ),
+    Plant("cut-routes-outlast-their-site", ADVERSARY, "grown[cut | routed] |=", "grown[cut] |="),
+    Plant("cut-routes-outlast-a-span", "core/link_entries.py", "carried[hop] |= owned", "pass"),
+    Plant("cut-covered-by-a-threshold", ADVERSARY, "not self.cuts_links and all(", "all("),
+    Plant("cut-left-out-of-the-key", SHAPES, "cut: moved(cut, new_ranks)", "cut: 0"),
+    Plant("cut-ends-are-twins", SHAPES, "by_cut.get(swapped(cut, low, high), set())", "numbers"),
+    Plant("cut-replayer-owes-all", "core/replay.py", "& ~partners(self.cut, rank)", ""),
+    Plant("cut-replayer-takes-any", "core/replay.py", "mask(crashers), pairs_of(cut))", "mask(crashers))"),
+    Plant("cut-steps-ignore-it", "language/cost.py", "& ~cut.get((rank, members[receiver][0]), 0)", ""),
+    Plant("cut-steps-share-an-inbox", "language/cost.py", "if cut: # An end", "if False:  # An end"),
+    Plant("cut-delay-ignores-it", "language/tariff.py", "& ~self._cut.get((rank, receiver), 0)", ""),
+]

@@ -20,6 +20,7 @@ FAULTS = (
     *[["byzantine:1,cut:1"]] * 3,
     ["byzantine:1", "crash:1,cut:1"],
     ["byzantine:1@site"],
+    ["byzantine:1,crash:1,cut:1"],
 )
 BY_ALL = (
     """on broadcast: send A to all
@@ -120,3 +121,23 @@ def _start(rng, problem):
             if check(protocol, adversary, key="none").outcome == "verified":
                 break
     return best
+
+
+def routed_ring(sites, size):
+    """Each site also has a route to the next but one. It needs five sites or more."""
+    turns = [(sites * 2)[at : at + 3] for at in range(len(sites))]
+    routes = (link(one, far, 18, 10, via=[middle]) for one, middle, far in turns)
+    return network(dict.fromkeys(sites, size), *(link(*turn[:2]) for turn in turns), *routes)
+
+
+def dual_hub(spurs, size, hub_size=2):
+    """Each spur has a fibre to both hubs, h and k, and a route to each other spur through one of them."""
+    fibres = (link(spur, hub, 10 + at, 5 + at) for at, spur in enumerate(spurs) for hub in "hk")
+    routes = (link(*pair, 25, 14, via=["hk"[at % 2]]) for at, pair in enumerate(combinations(spurs, 2)))
+    sizes = dict.fromkeys("hk", hub_size) | dict.fromkeys(spurs, size)
+    return network(sizes, link("h", "k", 5, 2, circuits=2), *fibres, *routes)
+
+
+def mesh(sites, size):
+    fibres = (link(*pair, 10 + at, 5 + at) for at, pair in enumerate(combinations(sites, 2)))
+    return network(dict.fromkeys(sites, size), *fibres)

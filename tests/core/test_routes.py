@@ -1,0 +1,183 @@
+"""Spans and routes in a network file, and the pairs that each placement cuts."""
+
+import msgspec
+import pytest
+
+from rbfoundry.core.adversary import Adversary, Faults, parse_adversary
+from rbfoundry.core.errors import InputError
+from rbfoundry.core.model import Model
+from rbfoundry.core.network_file import parse_network, read_network, require_unambiguous
+from rbfoundry.core.pairs import listed
+from rbfoundry.core.problem import Problem
+from testbed.networks.cuts import chain, hub_and_spurs, link, network, ring
+
+SIZES = {"a": 2, "b": 2, "c": 1}
+SPANS = link("a", "b"), link("b", "c")
+THROUGH_A_POP = network(
+    {"a": 1, "pop": 0, "c": 1}, link("a", "pop"), link("pop", "c"), link("a", "c", via=["pop"])
+)
+
+
+def cuts(text, *faults):
+    """Each placement that cuts something, as its faulty nodes and its pairs."""
+    file = parse_network(text)
+    return {
+        (" ".join(file.names(one.faulty)), *(file.nodes[i] + file.nodes[j] for i, j in listed(one.cut)))
+        for one in parse_adversary(file, [*faults, "crash:0"]).placements
+        if one.cut
+    }
+
+
+def test_a_route_is_cut_with_each_span_on_its_way_once_all_circuits_are():
+    text = network(
+        dict.fromkeys("abc", 1), link("a", "b"), link("b", "c", circuits=2), link("c", "a", via=["b"])
+    )
+    first, second = ("", "a1b1", "a1c1"), ("", "a1c1", "b1c1")
+    assert cuts(text, "cut:1") == {first}
+    assert cuts(text, "cut:2") == cuts(text, "cut:1,cut:1") == {first, second}
+    assert cuts(text, "cut:3") == {first, second, ("", "a1b1", "a1c1", "b1c1")}
+
+
+@pytest.mark.parametrize("kind", ["outage", "crash", "byzantine"])
+def test_only_a_whole_site_takes_the_routes_through_it(kind):
+    text = network(SIZES, *SPANS, link("a", "c", via=["b"])) + '[domains]\nhall = [["b"]]\n'
+    assert cuts(text, f"{kind}:1@site") == {("b1 b2", "a1c1", "a2c1")}
+    assert cuts(text, f"{kind}:2") == cuts(text, f"{kind}:1@hall") == set()
+    assert cuts(THROUGH_A_POP, f"{kind}:1@site") == cuts(THROUGH_A_POP, "cut:1") == {("", "a1c1")}
+
+
+def test_a_pair_with_a_faulty_end_is_not_also_cut():
+    assert cuts(chain("abc"), "crash:1,cut:1") == {("", "a1b1"), ("", "b1c1"), ("c1", "a1b1"), ("a1", "b1c1")}
+
+
+def test_each_entry_is_a_span_and_a_route_depends_on_all_that_join_two_sites():
+    text = network(
+        SIZES, link("a1", "b1"), link("a2", "b2"), link("b", "c", circuits=2), link("a1", "c", via=["b"])
+    )
+    assert cuts(text, "cut:1") == {("", "a1b1", "a1c1"), ("", "a1c1", "a2b2")}
+    assert "2 entries join the sites a and b" in Problem.on_network(text, ["cut:1,crash:1"]).warnings[0]
+
+
+def test_an_entry_that_is_repeated_is_one_span():
+    assert cuts(network({"a": 1, "b": 1}, link("a", "b"), link("b", "a")), "cut:1") == {("", "a1b1")}
+
+
+@pytest.mark.parametrize(
+    ("entries", "message"),
+    [
+        ([link("a", "b"), link("a", "c", via=["b"])], "entry 2 .* needs a span between b and c"),
+        ([*SPANS, link("b", "c", absent=True), link("a", "c", via=["b"])], "needs a span between b and c"),
+        ([*SPANS, link("a", "c", via="b")], "via is 'b': expected a list"),
+        ([*SPANS, link("a", "c", via=["x"])], "via: 'x' is not in"),
+        ([*SPANS, link("a", "c", via=["b1"])], "b1 is a node: expected a site, such as its site b"),
+        ([*SPANS, link("a", "c", via=["b", "b"])], "b is on the route twice"),
+        ([*SPANS, link("a1", "c", via=["a", "b"])], "a is on the route twice"),
+        ([*SPANS, link("a", "c", via=["b"], circuits=2)], "only a span has `circuits`"),
+        ([link("a1", "a2", circuits=2)], "only a span has `circuits`"),
+        ([link("a", "b", absent=True, circuits=2)], "an absent link has no `via` or `circuits`"),
+        *(
+            ([link("a", "b", circuits=bad)], "circuits is .*from 1 to 100")
+            for bad in (0, 101, 1.5, True, "2")
+        ),
+    ],
+)
+def test_bad_spans_and_routes(entries, message):
+    with pytest.raises(InputError, match=message):
+        parse_network(network(SIZES, *entries))
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        (THROUGH_A_POP.replace(', via = ["pop"]', ""), r"pop is empty: .*unless some `via` names it"),
+        (THROUGH_A_POP + '[domains]\nhall = [["pop"]]', "the site pop has no nodes"),
+        (THROUGH_A_POP.replace('["a", "pop"]', '["pop", "pop"]'), "the same site, which has no nodes"),
+        (THROUGH_A_POP.replace('["a", "pop"]', '["a", "pop"], via = ["c"]'), "the route ends at pop"),
+    ],
+)
+def test_a_site_without_nodes_is_only_passed_through(text, message):
+    with pytest.raises(InputError, match=message):
+        parse_network(text)
+
+
+@pytest.mark.parametrize(
+    "entries",
+    [
+        [link("a", "b", 90, 300), link("a", "b")],
+        [link("a", "b", 90, 300), link("b", "a")],
+        [link("a", "b"), link("b", "a", 90, 300)],
+        [link("a", "b"), link("b", "a", circuits=2)],
+        [link("a", "b", absent=True), link("b", "a")],
+        [link("a", "c", 90, 300), link("c1", "a")],
+        [link("a1", "b1", 90, 300), link("b1", "a1")],
+        [link("a1", "a2", 90, 300), link("a", "a")],
+        [link("a1", "b", 90, 300), link("b1", "a")],
+        [link("a1", "b1", 90, 300), link("b", "a")],
+        [link("a", "b", 90, 300), link("b1", "a"), link("b2", "a")],
+        [link("a", "c", via=["b"]), link("c", "a"), *SPANS],
+    ],
+)
+def test_a_link_that_is_listed_twice_is_refused_in_a_new_file_but_not_in_a_stored_one(entries, tmp_path):
+    (path := tmp_path / "grid.toml").write_text(text := network(SIZES, *entries))
+    with pytest.raises(
+        InputError, match=r"entry 1 .* is overridden by entry 2 .*worse direction.*`circuits`"
+    ):
+        read_network(path)
+    assert parse_network(text).n == 5
+
+
+@pytest.mark.parametrize(
+    "entries",
+    [
+        [link("a", "b"), link("b", "a")],
+        [link("a", "b"), link("b", "a", absent=True)],
+        [link("a", "b", 90, 300), link("b1", "a")],
+        [link("a", "b", absent=True), link("a1", "b1")],
+        [link("a1", "b"), link("b1", "a", 90, 300)],
+        [link("a1", "b", 90, 300), link("b1", "a"), link("a1", "b1", 90, 300)],
+        [*SPANS, link("a", "c", via=["b"]), link("c", "a", via=["b"])],
+    ],
+)
+def test_an_exception_a_removal_and_a_plain_repeat_are_taken(entries):
+    require_unambiguous(network(SIZES, *entries))
+
+
+def test_bad_cut_terms():
+    with pytest.raises(InputError, match="`cut` counts circuits between sites and has no domain"):
+        Problem.on_network(ring(), ["crash:1,cut:1@site"])
+    with pytest.raises(InputError, match="add --fault crash:0"):
+        Problem.on_network(ring(), ["cut:1"])
+    with pytest.raises(InputError, match="`cut` need a network file"):
+        Model.parse(4, "crash:1,cut:1")
+    with pytest.raises(InputError, match="limit of 50,000 placements"):
+        Problem.on_network(ring("abcdefghijklmnop"), ["cut:16", "crash:0"])
+
+
+def test_no_threshold_model_covers_a_cut():
+    assert Problem.on_network(ring(circuits=2), ["crash:1,cut:1"]).adversary.is_covered_by(Model(4, 0, 1))
+    assert not Problem.on_network(ring(), ["crash:1,cut:1"]).adversary.is_covered_by(Model(4, 0, 3))
+
+
+def test_an_adversary_is_stored_whole_and_one_without_cuts_keeps_its_bytes():
+    adversary = Problem.on_network(hub_and_spurs(via=["hub"]), ["outage:1@site,cut:2"]).adversary
+    assert Adversary.from_json(6, msgspec.json.decode(msgspec.json.encode(adversary.to_json()))) == adversary
+    for codec in (msgspec.json, msgspec.msgpack):
+        assert codec.decode(codec.encode(adversary), type=Faults) == adversary
+    plain = Problem.on_network(chain("ab"), ["crash:1@site"]).adversary
+    assert msgspec.json.encode(plain) == b'[2,[[[["crash",1,"site",[1,2]]],false]]]'
+
+
+@pytest.mark.parametrize(
+    ("faults", "words"),
+    [
+        (["crash:1"], "since no fault here cuts one"),
+        (["outage:1@site"], "except under outage:1@site those whose `via` names a site that fails whole."),
+        (["crash:1", "cut:2"], "except under cut:2 those that 2 cut circuits between sites can take down."),
+    ],
+)
+def test_one_sentence_says_which_links_stay_up(faults, words):
+    sentence = Problem.on_network(hub_and_spurs(via=["hub"]), faults).assumption
+    assert (
+        sentence.startswith("Every link between two correct nodes is assumed to stay up")
+        and words in sentence
+    )
