@@ -169,3 +169,15 @@ def test_new_ranks_keep_the_key_and_a_trace_carries_over():
             assert trace.cut == listed(pairs_of(trace.cut))
             carried += 1
     assert carried > 20
+
+
+def test_as_many_cuts_in_other_places_have_another_key():
+    seen = {}
+    for weak in ("ab", "bc", "cd", "da"):
+        spans = (link(*ends, circuits=1 if ends == weak else 2) for ends in ("ab", "bc", "cd", "da"))
+        problem = Problem.on_network(
+            network(dict.fromkeys("abcd", 1), *spans), ["cut:1", "crash:0"], ROUND_THE_RING
+        )
+        verdict = check_plan(ALONG_A_TREE, problem).verdict
+        seen[verdict.key] = verdict.outcome
+    assert list(seen.values()) == ["failed", "failed", "verified", "failed"]
