@@ -2,7 +2,7 @@
 
 In a checkout of that release, with this file on the path:
 
-    LOGS=catalog-logs-format-4.xz pytest -p record_logs tests/catalog
+    LOGS=catalog-logs-format-7.xz pytest -p record_logs tests/catalog tests/coordinator
 
 It writes a MessagePack list with one item for each in-memory ledger of those tests: the test's name, the
 entries, each one's outcome, and the rows at the end.
@@ -20,7 +20,7 @@ from rbfoundry.ledger.disk import Entry
 from rbfoundry.ledger.state import State
 from testbed.ledger.memory import MemoryTable
 
-MOST_ROWS, MOST_BYTES = 2000, 1_400_000
+MOST_ROWS, MOST_BYTES = 2000, 400_000
 
 _logs: list[tuple[str, list, list, dict]] = []
 

@@ -1,6 +1,6 @@
 """Makes a release's archive for tests/ledger/test_earlier_formats.py, with that release's own programs.
 
-Run it with the release's Python: record_folders.py ledger-format-4.tar.xz
+Run it with the release's Python: record_folders.py ledger-format-7.tar.xz
 """
 
 import json
@@ -15,6 +15,7 @@ from pathlib import Path
 
 import msgspec
 import uvloop
+from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
@@ -23,6 +24,13 @@ from rbfoundry.client import Client
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Address
 from rbfoundry.net.ledger_client import LedgerClient
+
+NETWORK = """lan = { price = 1, delay = 1 }
+links = [{ between = ["a", "b"], price = PRICE, delay = 10 }]
+[sites]
+a = ["a1", "a2", "a3"]
+b = ["b1", "b2"]
+"""
 
 
 def run(*arguments: object) -> str:
@@ -44,6 +52,11 @@ def work(client: Client, name: str, n: int) -> None:
     client.cancel(f"{name}-cancelled")
     source = found.answer.protocols[0].source
     client.submit_check(api.CheckQuestion(source, n, "byzantine:1"), f"{name}-check", wait=60)
+    on_network = api.Question(faults=("byzantine:1",), network=NETWORK.replace("PRICE", str(4 * n)))
+    client.search(on_network)
+    client.search(replace(on_network, faults=("byzantine:1", "crash:2")))
+    client.search(api.Question(n + 2, ("byzantine:1", "crash:2"), 200))
+    client.submit(replace(on_network, seconds=3600, prefer="fastest"), f"{name}-open-on-network")
 
 
 async def answers(data: Path, replicas: list[str], checks: list[str]) -> list[tuple[bytes, bytes]]:
@@ -61,7 +74,7 @@ def main(archive: Path) -> None:
         data = root / "data"
         os.environ["XDG_CONFIG_HOME"] = name
         for source, n in (("backup", 4), ("replicas", 5)):
-            up = json.loads(run("up", "--data", data, "--port", 0, "--workers", 1, "--no-restart", "--json"))
+            up = json.loads(run("up", "--data", data, "--port", 0, "--workers", 2, "--no-restart", "--json"))
             with Client(up["addresses"], up["token"]) as client:
                 work(client, source, n)
             kill(data, "worker"), kill(data, "coordinator")
