@@ -1,6 +1,6 @@
 # With `--max-steps`, an answer misses a resized protocol that would be quicker than its source
 
-Status: open
+Status: fixed
 
 Rank 3. Found by the testing of the cluster and its clients, by reading the code, and shown on real processes. It took a hand-written file: 547 found and recorded texts do not show it.
 
@@ -12,6 +12,8 @@ Rank 3. Found by the testing of the cluster and its clients, by reading the code
 
 **Script.** `scripts/clients/shrinking_saves_a_step.py`.
 
-**Why it is open.** The ledger's rules use this estimate to decide when a request may end, so a change needs a new format. A true lower bound would also have every request wait for the shrinking of nearly every larger text. No fix was tried in code.
+**Fix.** Every shrinking is now expected to take the fewest steps that the theorems allow, which is a true lower bound. The ledger's rules use the estimate, so this came with format 8.
 
-**Test.** `tests/catalog/test_quicker_when_shrunk.py`, expected to fail.
+**Cost.** A request waits for the shrinking of more of the larger texts, once for each text and size.
+
+**Test.** `tests/catalog/test_quicker_when_shrunk.py`.

@@ -1,13 +1,14 @@
 """A text that loses its slowest listener may take fewer steps."""
 
-import pytest
-
+from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import Indexed
 from rbfoundry.catalog.resizing import resizes
 from rbfoundry.core.model import Model
 from rbfoundry.language.cost import cost
 from rbfoundry.language.parse import parse
 from rbfoundry.language.resize import resized, savings
+from tests.catalog.bench import proved
+from tests.coordinator.world import World
 
 TEXT = """protocol careful
 role core = 2
@@ -21,10 +22,17 @@ at far on N from core and O from core: deliver
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/shrinking-saves-a-step.md")
 def test_the_estimate_of_a_shrunk_text_is_a_lower_bound():
     large, small = Model(5, crashes=1), Model(4, crashes=1)
     protocol = parse(TEXT, large)
     entry = Indexed("digest", *cost(protocol, large), lines=9, savings=savings(protocol))
     [estimate] = resizes((small,), [], {5: [entry]})
     assert estimate.steps <= min(one.steps for one in resized(TEXT, 5, [small]))
+
+
+def test_a_request_with_a_limit_on_steps_gets_the_shrunk_text():
+    world, large = World(2), Model(5, crashes=1)
+    world.do(c.Offer(world.stamp, (proved(TEXT, large),), savings=savings(parse(TEXT, large))))
+    world.submit("r", faults=("crash:1",), n=4, seconds=0, max_steps=2)
+    world.run(1)
+    assert world.costs("r") == [(6, 2)]

@@ -332,7 +332,7 @@ def test_after_a_takeover_a_worker_does_not_wait_for_the_reviews_of_other_search
     assert worker.orders.search.problem_id == held
 
 
-def test_once_a_proof_has_outgrown_a_worker_slight_gains_do_not_hold_up_a_request_that_has_a_plan():
+def test_an_answer_holds_a_plan_whose_proof_is_slow_though_another_proof_has_outgrown_a_worker():
     world, network = Networked(), PAIR.replace("}]", '}, { between = ["a4", "b"], price = 19, delay = 10 }]')
     world.search("r", network, origins=("a1",))
     world.find_plan(GOOD, SPREAD, network)
@@ -344,8 +344,11 @@ def test_once_a_proof_has_outgrown_a_worker_slight_gains_do_not_hold_up_a_reques
     while world.sizes():
         world.run(TICK)
         assert world.now <= latest
+    world.run(100)
+    assert not world.request("r").closed
+    world.quick = (PriceJob, PlansLiveJob, PlanJob)
     world.run(3)
-    assert world.prices("r") == {"a1": price(GOOD, SPREAD, network)}
+    assert world.prices("r") == {"a1": price(GOOD, LOCAL, network)}
 
 
 async def test_held_calls_go_a_few_in_a_turn_and_those_with_news_first():

@@ -146,12 +146,23 @@ def test_a_proof_that_cannot_be_made_is_handed_back_and_in_the_end_given_up(give
     assert (report.done, report.setback, ledger.offers) == (True, setback, [])
 
 
-def test_verdicts_do_not_pile_up_or_stall_a_worker_while_the_ledger_holds_them_back():
-    own, record = session_on(Ledger()), evidence("bracha").verdict
-    kept = len(own.add([record] * 200_000))
-    assert kept * len(record.body) < session.BACKLOG_BYTES
-    assert own.tally["dropped"] == 200_000 - kept > 0
-    assert not own.is_stalled
+async def test_a_search_pauses_and_drops_no_verdict_while_the_ledger_holds_them_back(monkeypatch):
+    monkeypatch.setattr(session, "BACKLOG_BYTES", 10_000)
+    own, record, news = session_on(ledger := Ledger()), evidence("bracha").verdict, asyncio.Event()
+    own.add([record] * 100)
+    order = SearchOrder(1, Problem.of_models((Model(7, liars=1),)), 1, 0, Advice())
+    search = WorkerSearch(order, own, Offload(), news.set)
+    search.resume(order.advice, Policy())
+    running = asyncio.create_task(search.run())
+    await asyncio.sleep(0.3)
+    assert search.take_work() is None and own.is_full
+
+    saving = asyncio.create_task(own.save_batches())
+    await asyncio.wait_for(news.wait(), 60)
+    search.end()
+    await running
+    saving.cancel()
+    assert ledger.saved[:100] == [record] * 100
 
 
 @pytest.mark.parametrize("record", RECORDS, ids=lambda record: record.name)

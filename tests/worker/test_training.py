@@ -153,12 +153,13 @@ def test_a_day_of_training_saves_under_a_gigabyte(monkeypatch, workers, is_young
     own = session_on(Ledger())
     own.writers = workers
     for now in range(2 * 86_400):
-        saved[now // 86_400] += len(own.add([failure] * own.wants_notes, is_young))
+        saved[now // 86_400] += own.wants_notes
+        own.add([failure] * own.wants_notes, is_young)
         own._take_batch()
     size = session.RECORD_BYTES + len(wrap([failure], [None], compress=True)[0].content)
     assert 1e8 < workers * saved[1] * size <= workers * saved[0] * size < 1e9
     assert (saved[0] > 1.2 * saved[1]) == is_young
-    assert not own.tally["dropped"]
+    assert not own.is_full
 
 
 @pytest.mark.parametrize("wanted", [True, False])

@@ -12,7 +12,7 @@ from rbfoundry.core.adversary import Kind, require_quick_to_list
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import MAX_NODES, Model
 from rbfoundry.core.network import MAX_NETWORK_NODES
-from rbfoundry.core.network_file import parse_network
+from rbfoundry.core.network_file import parse_network, require_unambiguous
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.stated_ranks import stated_ranks
 from rbfoundry.language.tariff import Limits
@@ -204,7 +204,7 @@ def uniform_refusal(faults: tuple[str, ...]) -> str | None:
     They are spelt as in a `Problem` or a saved request. It reads no network, so a replica can afford it.
     """
     uniform = {
-        fault: [term for term in fault.split(",")[:-1] if not term.partition("@")[0].endswith(":0")]
+        fault: [term for term in fault.split(",")[:-1] if _names_faulty_nodes(term)]
         for fault in faults
         if fault.endswith(",uniform")
     }
@@ -216,9 +216,14 @@ def uniform_refusal(faults: tuple[str, ...]) -> str | None:
     return None
 
 
+def _names_faulty_nodes(term: str) -> bool:
+    return not (term.startswith(Kind.CUT) or term.partition("@")[0].endswith(":0"))
+
+
 def _require_quick(network: str | UnsetType, faults: tuple[str, ...]) -> None:
     if network is not UNSET:
         _require_few_models(faults)
+        require_unambiguous(network)
         require_quick_to_list(parse_network(network), faults)
 
 

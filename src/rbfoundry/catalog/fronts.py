@@ -228,7 +228,8 @@ class Fronts:
         if self._tables.format < 5:
             return earlier_resizes(models, {n: self.front(other) for n, other in sizes.items()})
         held = {n: self.indexed(other) for n, other in sizes.items()}
-        hopeful = resizes(models, self.front(problem), held, regrow=self._tables.format >= 6)
+        format = self._tables.format
+        hopeful = resizes(models, self.front(problem), held, regrow=format >= 6, sure=format >= 8)
         return [resize for resize in hopeful if not self.is_disputed(resize.digest, sizes[resize.n])]
 
     def brief(self, problem: Problem) -> list[Indexed]:

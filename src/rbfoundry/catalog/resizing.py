@@ -40,7 +40,12 @@ def is_beaten(messages: int, steps: int, front: Iterable[Indexed]) -> bool:
 
 
 def resizes(
-    models: Models, own: Sequence[Indexed], held: Mapping[int, Sequence[Indexed]], *, regrow: bool = True
+    models: Models,
+    own: Sequence[Indexed],
+    held: Mapping[int, Sequence[Indexed]],
+    *,
+    regrow: bool = True,
+    sure: bool = True,
 ) -> list[Resize]:
     """Those worth trying beside the problem's `own` front, of the texts that are `held` for each group size.
 
@@ -68,7 +73,9 @@ def resizes(
         for entry in (entry for entry in entries if not (entry.grown and n < size and has_source(entry, n))):
             if least := _least(models, entry, n):
                 messages, steps = least
-                if entry.savings is None and n > size:  # A smaller ring may be quicker.
+                if sure and n > size:  # The nodes that it loses may have been its slowest.
+                    steps = corners[-1][1]
+                elif entry.savings is None and n > size:  # A smaller ring may be quicker.
                     steps = max(steps - (n - size), 0)
                 if not is_beaten(messages, steps, own):
                     hopeful.append(Resize(messages, steps, n, entry.digest))

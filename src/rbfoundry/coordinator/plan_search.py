@@ -66,8 +66,6 @@ class Candidate:
     job: PlanJob | None = None
     saved_at: int | None = None
     """The version of the catalog that shows what came of its job."""
-    computed: float = 0.0
-    """The seconds of computing that its proof has had, in the try that got furthest."""
     is_on_shards: bool = False
     note: bytes | None = b""
 
@@ -87,8 +85,6 @@ class PlanWaiter(Waiter):
     """What its pricing chose, and the digests of the earlier choices, which got no proof."""
     finds_until: float | None = None
     """Once its search is over, the time of the last find that it waits for."""
-    computed: float = 0.0
-    """The seconds that proofs of unchecked finds have computed since."""
     owed: tuple[Costs, ...] = ()
     """The finds whose proofs it waits for."""
     review: int = 0
@@ -281,9 +277,6 @@ class PlanSearch(Search[PlanWaiter]):
     def reported(self, job: ProblemJob, report: JobReport) -> None:
         if not report.done:
             for one in (one for one in self._candidates.values() if one.job == job and not one.checked):
-                for waiter in (waiter for waiter in self.waiters.values() if waiter.finds_until is not None):
-                    waiter.computed += max(0.0, report.computed - one.computed)
-                one.computed = max(one.computed, report.computed)
                 one.is_on_shards |= report.phase == "sharded"
             return
         for waiter in (waiter for waiter in self.waiters.values() if waiter.pricing == job):
@@ -374,8 +367,7 @@ class PlanSearch(Search[PlanWaiter]):
             if one.found_at <= until
             and all(waiter.rank(one.charges) < waiter.rank(charges) for charges in proven)
         ]
-        cost = min(map(waiter.rank, proven))[1] if has_plan else 0
-        left_out = [one for one in hopeful if has_plan and not self._is_awaited(waiter, one, cost)]
+        left_out = [one for one in hopeful if has_plan and one.is_on_shards]
         hopeful = [one for one in hopeful if one not in left_out]
         if (
             waiter.finds_until is not None
@@ -409,16 +401,6 @@ class PlanSearch(Search[PlanWaiter]):
         for one in (one for one in waiter.installed if not one.job):
             self._start(one, local=one.checked)
         return hopeful
-
-    def _is_awaited(self, waiter: PlanWaiter, one: Candidate, cost: int) -> bool:
-        """By a request that has a proven plan at that price, or with that delay if it wants speed.
-
-        Once one proof has outgrown a worker, dozens more may, at a minute each. They share an allowance.
-        """
-        if one.checked or one.is_on_shards:
-            return one.checked
-        gain = 1.0 if waiter.record.question.seconds else 1 - waiter.rank(one.charges)[1] / max(1, cost)
-        return not self._outgrown or waiter.computed < time_limits.for_proofs(gain)
 
     def _has_plan(self, waiter: PlanWaiter) -> bool:
         return any(waiter.limits.admit(charges) for charges, _ in self.front or ())

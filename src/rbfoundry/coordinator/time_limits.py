@@ -89,8 +89,3 @@ def is_spent(aim: Aim, lacking: int, workers: int) -> bool:
     """Whether an origin with no plan has had the CPU time that it would get if its request were alone."""
     alone = min(timing.PATIENCE_CPU * workers, timing.YOUNG_CPU) / max(1, lacking)
     return aim.cpu_seconds >= max(timing.PATIENCE_CPU, alone)
-
-
-def for_proofs(gain: float) -> float:
-    """The computing that a request waits for, to prove a plan that is cheaper than its own by that share."""
-    return timing.SLIGHT_GRACE + timing.PLAN_GRACE * gain

@@ -81,8 +81,6 @@ early. With fewer nodes, both go by their square."""
 PLAN_CPU, MOST_PLAN_CPU, PLAN_CPU_NODES = 32.0, 8.0, 14
 """The factor in the CPU time that an origin's search is owed, and the most that one group earns it.
 With fewer nodes, both go by their square."""
-PLAN_GRACE = 60.0
-"""Beyond the slight grace, a plan's proof is awaited for this long times the share that it would save."""
 FLUSH = 0.4
 """Workers hold back a plan while they may yet improve it. They hand it over this soon after a search ends."""
 

@@ -179,7 +179,7 @@ def _twins(protocol: Protocol, adversary: Adversary) -> tuple[Twin, ...]:
     twins = []
     for counts in product(range(n), range(n), (False, True)):
         if counts[0] + counts[1] <= n and any(allowed := [allows(counts, one) for one in worst]):
-            twins.append(Twin(form.key(Model(n, *counts)), all(allowed)))
+            twins.append(Twin(form.key(Model(n, *counts)), all(allowed) and not adversary.cuts_links))
     return tuple(twins)
 
 

@@ -71,7 +71,7 @@ class Worker:
         self._first_policy, self._is_wanted, self._count = policy or Policy(), is_wanted, count
         self._shift: _Shift | None = None
         self.tally: Counter[str] = Counter(
-            dict.fromkeys(("proposed", "checked", "saved", "repeated", "dropped", "jobs", "leases"), 0)
+            dict.fromkeys(("proposed", "checked", "saved", "repeated", "jobs", "leases"), 0)
         )
 
     async def run(self, shard_listener: socket.socket, advertise: str, shard_bytes: int) -> None:
@@ -265,6 +265,8 @@ class _Shift:
     def _trouble(self) -> str:
         if self._session.is_stalled:
             return "the ledger does not answer it, or has no room for its results"
+        if self._session.is_full:
+            return "the ledger has yet to take its search's verdicts"
         if time.monotonic() - self._prover.offload.busy_since > timing.SILENT:
             return "a step of its search does not end"
         return "it lacks a thread or memory" if time.monotonic() - self._failed_at < timing.SILENT else ""

@@ -91,6 +91,7 @@ class Searching(ABC, Generic[A]):
     async def run(self) -> None:
         """A request waits until its search has had so much CPU time, so time that it leaves unused counts."""
         while not self._ended:
+            await self._session.await_room()
             self._stirred.clear()
             is_busy = self._running or self._holds_back
             if is_busy:
@@ -144,10 +145,10 @@ class Searching(ABC, Generic[A]):
                 self._searcher.reject(find.source)
 
     def _gather(self, effort: Effort, finds: list[Find], records: list[VerdictRecord]) -> None:
-        saved = self._session.add(records, self._heeded[1].is_young)
+        self._session.add(records, self._heeded[1].is_young)
         self._session.tally.update(proposed=effort.proposed, checked=effort.checked)
         self._effort += effort
-        self._last_failure = next((r.key for r in saved if r.outcome == "failed"), self._last_failure)
+        self._last_failure = next((r.key for r in records if r.outcome == "failed"), self._last_failure)
         self._finds = _to_repeat(self._finds, finds)
         self._unheard = _to_repeat(self._unheard, finds)
         if (

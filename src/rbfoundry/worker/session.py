@@ -33,7 +33,7 @@ YOUNG_BYTES_A_SECOND, YOUNG_BYTES = 100_000, 150 << 20
 BURST_BYTES, KEPT_FOR_NOTES = 16 << 20, 12 << 20
 """What they may add ahead of either rate, and the part of it that no failure without a note may use."""
 BACKLOG_BYTES = 64 << 20
-"""The most that waits for a ledger that is away or full."""
+"""Once this much waits for a ledger that is away or full, the worker's searches pause."""
 RECORD_BYTES = 200
 """A verdict's size beside its text, body and note. On disk that is its key's entry and its row."""
 
@@ -57,7 +57,7 @@ class Session:
         self._unsaved_bytes = 0
         self._asked_at: list[float] = []
         self._unanswered_since = math.inf
-        self._waiting, self._doubting = asyncio.Event(), asyncio.Event()
+        self._waiting, self._doubting, self._batch_saved = asyncio.Event(), asyncio.Event(), asyncio.Event()
 
     @property
     def is_stalled(self) -> bool:
@@ -66,6 +66,15 @@ class Session:
         That outlasts the job, until the ledger answers something.
         """
         return time.monotonic() - min([self._unanswered_since, *self._asked_at]) > timing.OVERDUE_POLL
+
+    @property
+    def is_full(self) -> bool:
+        return self._unsaved_bytes >= BACKLOG_BYTES
+
+    async def await_room(self) -> None:
+        while self.is_full:
+            self._batch_saved.clear()
+            await self._batch_saved.wait()
 
     @property
     def shares(self) -> int:
@@ -103,24 +112,18 @@ class Session:
             self._unanswered_since = math.inf
             self._doubting.clear()
 
-    def add(self, verdicts: Sequence[VerdictRecord], is_young: bool = False) -> list[VerdictRecord]:
-        """Returns those that will be saved. Call it after each slice of search, even with none."""
+    def add(self, verdicts: Sequence[VerdictRecord], is_young: bool = False) -> None:
+        """Queue verdicts for saving. Call it after each slice of search, even with none."""
         then, self._allowed_at = self._allowed_at, time.monotonic()
         hurries = is_young and self.tally["sampled_bytes"] < YOUNG_BYTES / self.shares
         earned = (self._allowed_at - then) * (YOUNG_BYTES_A_SECOND if hurries else CLUSTER_BYTES_A_SECOND)
         stored = sum(RECORD_BYTES + len(zstandard.compress(encode(one), 1)) for one in verdicts)
         self._allowance = min(self._allowance + earned / self.shares, BURST_BYTES / self.shares) - stored
         self.tally["sampled_bytes"] += stored
-        kept = []
-        for verdict in verdicts:
-            if self._unsaved_bytes + _size(verdict) <= BACKLOG_BYTES:
-                self._unsaved_bytes += _size(verdict)
-                kept.append(verdict)
-        self.tally["dropped"] += len(verdicts) - len(kept)
-        self._unsaved += kept
+        self._unsaved += verdicts
+        self._unsaved_bytes += sum(map(_size, verdicts))
         if self._unsaved:
             self._waiting.set()
-        return kept
 
     async def save_batches(self) -> None:
         while await self._waiting.wait():
@@ -130,6 +133,7 @@ class Session:
             receipt = await self._submit(SaveVerdicts(self.stamp, batch))
             self.tally["repeated"] += len(receipt.repeated)
             self.tally["saved"] += len(batch) - len(receipt.repeated) - len(receipt.refusals)
+            self._batch_saved.set()
 
     def _take_batch(self) -> tuple[VerdictRecord, ...]:
         batch, rest = [], self._unsaved_bytes - BATCH_BYTES

@@ -33,9 +33,13 @@ def is_costly(problem: Problem) -> bool:
     """Goes by an upper bound on its placements, and lists none. Raises InputError."""
 
     def choices(term: Term) -> int:
-        units = sum(
-            unit.bit_count() + 1 if term.kind is Kind.OUTAGE else 2 ** unit.bit_count() - 1
-            for unit in term.units
+        units = (
+            len(term.spans)
+            + len(term.transits)
+            + sum(
+                unit.bit_count() + 1 if term.kind is Kind.OUTAGE else 2 ** unit.bit_count() - 1
+                for unit in term.units
+            )
         )
         return sum(comb(units, count) for count in range(min(term.most, MAX_NETWORK_NODES) + 1))
 
