@@ -38,9 +38,7 @@ def test_it_is_proved_and_few_proofs_stay_on_shards(large, workers):
     )
 
 
-@pytest.mark.parametrize(
-    "seconds", [2, pytest.param(40, marks=pytest.mark.xfail(strict=True, reason="it has only an allowance"))]
-)
+@pytest.mark.parametrize("seconds", [2, 40])
 def test_so_is_a_plan(seconds):
     class Slow(Networked):
         def report(self, name, order):

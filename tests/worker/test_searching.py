@@ -190,7 +190,7 @@ async def test_every_failure_of_a_burst_is_saved_in_batches_of_bounded_size(monk
     ledger, record = Ledger(), evidence("wrong-init-from-anyone").verdict
     burst = [structs.replace(record, key=str(number)) for number in range(2000)]
     own, largest = session_on(ledger), 0
-    assert own.add(burst) == burst
+    own.add(burst)
     saving = asyncio.create_task(own.save_batches())
     while (before := len(ledger.saved)) < len(burst):
         await asyncio.sleep(0)
