@@ -1,0 +1,110 @@
+"""What streams and batches are: their hashes and signatures, and the ids and versions that follow from them.
+
+Pure functions that know no state. Tests and live runs build their streams and batches with them too.
+"""
+
+from collections.abc import Sequence
+from hashlib import sha256
+from itertools import pairwise
+from typing import Annotated, NamedTuple, Protocol
+
+import msgspec
+from msgspec import Meta
+from msgspec.structs import astuple, replace
+
+from rbfoundry.controller.certificate import Entry
+from rbfoundry.controller.config import MAX_PAYLOAD
+from rbfoundry.controller.streams.wire import STREAM_ID_BYTES, Count, Header, Malformed, Order, Stream, pack
+
+LEAST_WEIGHT = 512  # a batch counts as at least this many bytes
+STREAM, BATCH = b"stream", b"stream batch"  # the purposes for which a member signs
+
+
+class Signer(Protocol):
+    """A member's key. `Keys` is one."""
+
+    @property
+    def public(self) -> bytes: ...
+
+    def sign(self, purpose: bytes, data: bytes) -> bytes: ...
+
+    def derive(self, purpose: bytes) -> bytes: ...
+
+
+class Line(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """One broadcast. Times are in microseconds by the origin's clock, and no rule reads them."""
+
+    payload: Annotated[bytes, Meta(max_length=MAX_PAYLOAD)]
+    counter: Count
+    time: Count = 0
+    lifetime: Count = 0  # from `time` to the expiry; 0 never expires
+
+
+class Batch(NamedTuple):
+    digest: bytes
+    header: Header
+    body: bytes
+
+
+_bodies = msgspec.msgpack.Decoder(list[Line])
+
+
+def stream_id(group: bytes, stream: Stream) -> bytes:
+    return sha256(pack((group, astuple(stream)[:-1]))).digest()[:STREAM_ID_BYTES]
+
+
+def order_of(group: bytes, stream: Stream) -> Order:
+    return Order(stream.epoch, stream.rank, stream_id(group, stream))
+
+
+def sign_stream(key: Signer, group: bytes, stream: Stream) -> Stream:
+    return replace(stream, signature=key.sign(STREAM, stream_id(group, stream)))
+
+
+def digest_of(header: Header) -> bytes:
+    """The stream's id covers the group's, so a batch is worth nothing in another group."""
+    return sha256(pack(astuple(header)[:-1])).digest()
+
+
+def make_batch(
+    key: Signer, stream: bytes, urgent: bool, slot: int, lines: Sequence[Line], asks: bool = False
+) -> Batch:
+    body = pack(lines)
+    counters = lines[0].counter, lines[-1].counter
+    header = Header(stream, urgent, slot, sha256(body).digest(), len(body), len(lines), *counters, asks)
+    digest = digest_of(header)
+    return Batch(digest, replace(header, signature=key.sign(BATCH, digest)), body)
+
+
+def read_body(body: bytes) -> list[Line]:
+    try:
+        lines: list[Line] = _bodies.decode(body)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        raise Malformed("a batch whose lines cannot be read") from None
+    return lines
+
+
+def check_body(header: Header, body: bytes, origin: Entry) -> None:
+    """Every member judges a body alike, and passes on only those that it has checked."""
+    if len(body) != header.size or sha256(body).digest() != header.body:
+        raise Malformed("a body that is not its header's")
+    lines = read_body(body)
+    if len(lines) != header.lines or (lines[0].counter, lines[-1].counter) != (header.first, header.last):
+        raise Malformed("a batch with other lines than its header says")
+    if any(one.counter >= following.counter for one, following in pairwise(lines)):
+        raise Malformed("a batch whose counters do not rise")
+    if origin.prefixes is not None and not all(origin.may_send(line.payload) for line in lines):
+        raise Malformed(f"a payload that {origin.name} may not send")
+
+
+def weight_of(header: Header) -> int:
+    return max(header.size, LEAST_WEIGHT)
+
+
+def line_id(digest: bytes, index: int) -> str:
+    return f"{digest.hex()}{index:03x}"
+
+
+def version(order: Order, counter: int) -> str:
+    """Versions sort as strings, and above those of earlier releases, which begin with `w` at most."""
+    return f"x{order.epoch:08x}{order.rank:016x}{order.id.hex()}{counter:016x}"

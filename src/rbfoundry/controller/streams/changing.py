@@ -1,0 +1,180 @@
+"""Rule 9: entering an epoch, draining the earlier ones into it, and closing them."""
+
+from collections.abc import Iterable
+from typing import cast
+
+import msgspec
+
+from rbfoundry.controller.certificate import Certificate, Chain, Conflict
+from rbfoundry.controller.closing import Drained, awaited, closed_before
+from rbfoundry.controller.keys import Keys
+from rbfoundry.controller.machine.store import Store
+from rbfoundry.controller.streams import rows
+from rbfoundry.controller.streams.bundles import Bundles
+from rbfoundry.controller.streams.context import Context
+from rbfoundry.controller.streams.epochs import LASTING, QUORUM, Epoch
+from rbfoundry.controller.streams.rows import Owed
+from rbfoundry.controller.streams.state import Lane, Row
+from rbfoundry.controller.streams.wire import MAX_COUNT, NOWHERE, Malformed, Place, pack
+from rbfoundry.core.errors import InputError
+
+
+def stored_chain(store: Store, given: Chain) -> Chain:
+    """The certificates on disk and those given. Raises `InputError` if they are not one group's."""
+    stored = [Certificate.from_bytes(data) for _, data in store.scan(rows.CERTIFICATE)]
+    return Chain(stored).extended(given) if stored else given
+
+
+class Changing:
+    def __init__(self, context: Context, bundles: Bundles) -> None:
+        self._context, self._bundles = context, bundles
+        self.signed: dict[tuple[bytes, int], Drained] = {}
+        self.has_exited = False
+        self._latest = b""  # the latest certificate, which every peer sends
+        self._owed_counts: dict[Row, int] = {}
+        self._owed_marks: dict[Lane, Place] = {}
+        self._save_certificates(0)
+        for key, signature in context.store.scan(rows.DRAINED):
+            drained = Drained(key[4:], int.from_bytes(key[:4]), signature)
+            self.signed[drained.key, drained.number] = drained
+        if data := context.store.get(rows.OWED):
+            self._owe(msgspec.msgpack.decode(data, type=Owed))
+
+    # Certificates and signatures.
+
+    def extend(self, certificates: Iterable[Certificate]) -> None:
+        """Raises `InputError`, and changes nothing, if they do not follow the last."""
+        context, known = self._context, self._context.chain.latest.number
+        if (chain := context.chain.extended(certificates)) is not context.chain:
+            context.set_chain(chain)
+            context.must_review = context.effects.regrouped = True
+            self._save_certificates(known)
+            for link in context.links:
+                link.wake()
+
+    def take_certificate(self, data: bytes) -> int:
+        """Returns its number, or 0 if it does not follow."""
+        context = self._context
+        if data == self._latest:
+            return context.chain.latest.number
+        try:
+            certificate = Certificate.from_bytes(data)
+            self.extend([certificate])
+        except InputError as error:
+            if isinstance(error, Conflict):
+                context.alarm_once(str(error))
+            return 0
+        return certificate.number
+
+    def _save_certificates(self, known: int) -> None:
+        context = self._context
+        self._latest = context.chain.latest.to_bytes()
+        for certificate in context.chain.after(known):
+            if context.store.get(key := rows.CERTIFICATE + certificate.number.to_bytes(4)) is None:
+                context.store.put(key, certificate.to_bytes())
+
+    def take_drained(self, drained: Drained) -> None:
+        context, key = self._context, (drained.key, drained.number)
+        if key in self.signed or drained.number <= context.folder.closed:
+            return
+        if not drained.is_valid(context.chain, context.world.verify):
+            raise Malformed("a false signature for a closing")
+        self.signed[key], context.must_review = drained, True
+        context.store.put(rows.DRAINED + drained.number.to_bytes(4) + drained.key, drained.signature)
+        for link in context.links:
+            link.drained.append(drained)
+            link.wake()
+
+    # Closing and entering.
+
+    def close(self) -> bool:
+        """Returns whether more epochs are closed."""
+        context, folder = self._context, self._context.folder
+        if folder.closed == context.chain.latest.number:
+            return False
+        closed = closed_before(context.chain, self.signed, folder.closed)
+        if closed == folder.closed:
+            return False
+        folder.closed = closed
+        if folder.drained < closed:
+            folder.forgotten = closed
+        return True
+
+    def enter(self) -> bool:
+        """Returns whether it has. A new key begins in its own epoch, and nobody stays in a closed one."""
+        context, folder = self._context, self._context.folder
+        agreed = (
+            each.number
+            for each in context.open_epochs()
+            if each.number > folder.agreed and self._bundles.is_agreed(each)
+        )
+        folder.agreed = max(agreed, default=folder.agreed)
+        joined = next(each.number for each in context.chain if context.me.key in each.index)
+        number = max(folder.entered, folder.closed, folder.agreed, joined)
+        context.entered = context.epochs[number]
+        if number == folder.entered:
+            return False
+        folder.entered = number
+        owed = self._debts()
+        context.store.put(rows.OWED, pack(owed))
+        self._owe(owed)
+        return True
+
+    def trust(self) -> bool:
+        """Work out which epochs a quorum shows as open. Returns whether that has changed."""
+        context, before = self._context, self._context.trusted
+        closings = {peer: -peer.standing.closed for peer in context.entered.bits if peer.standing}
+        first = -context.entered.reach(QUORUM, closings | {context.me: -context.folder.closed}, -MAX_COUNT)
+        context.trusted = [epoch for epoch in context.open_epochs() if epoch.number >= first]
+        return context.trusted != before
+
+    def seat(self) -> None:
+        """A member whose epochs have closed exits once a lasting set knows that. A gone one does at once."""
+        context, now = self._context, self._context.entered
+        epochs = context.open_epochs()
+        for peer in context.peers.values():
+            peer.is_seated = any(peer in epoch.bits for epoch in epochs)
+        if not context.me.is_seated:
+            told = (
+                peer for peer in now.bits if peer.standing and peer.standing.closed >= context.folder.closed
+            )
+            self.has_exited |= context.me.key in context.chain.gone() or now.is_lasting(now.mask(told))
+
+    # Draining.
+
+    def _debts(self) -> Owed:
+        """All that it has vouched for, held or signed, and the marks that excuse what it no longer has."""
+        context, owed = self._context, Owed([], [])
+        for lane in (lane for both in context.lanes.values() for lane in both):
+            earlier = [row for row in lane.rows.values() if row.stream.epoch < context.folder.entered]
+            owed.counts.extend((row.stream.id, row.urgent, row.at.held) for row in earlier if row.at.held)
+            if gone := [row.place(row.at.low) for row in earlier if row.at.low]:
+                owed.marks.append((lane.name, lane.urgent, min(max(gone), lane.mark)))
+        return owed
+
+    def _owe(self, owed: Owed) -> None:
+        context = self._context
+        self._owed_counts = {context.streams[id].rows[urgent]: count for id, urgent, count in owed.counts}
+        self._owed_marks = {context.lanes[name][urgent]: place for name, urgent, place in owed.marks}
+
+    def drain(self) -> None:
+        context, folder, now = self._context, self._context.folder, self._context.entered
+        if not folder.drained < folder.entered > folder.closed:
+            return
+        while self._owed_counts:
+            row, count = next(iter(self._owed_counts.items()))
+            if row.stream.epoch < folder.closed or context.me not in context.epochs[row.stream.epoch].bits:
+                count = min(count, row.at.stable)
+            if now.reach(LASTING, context.backed(row), 0) < count:
+                return
+            del self._owed_counts[row]
+        marks = self._owed_marks.items()
+        if all(now.reach(LASTING, context.marks(lane), NOWHERE) >= place for lane, place in marks):
+            folder.drained, context.must_review = folder.entered, True
+            self.take_drained(Drained.of(cast(Keys, context.keys), now.certificate))
+
+    def undrained(self, now: Epoch) -> list[str]:
+        """The names for which the closing of the epochs before this one waits."""
+        context = self._context
+        keys = awaited(context.chain, context.folder.closed, now.number)
+        return sorted({context.peers[key].name for key in keys if (key, now.number) not in self.signed})

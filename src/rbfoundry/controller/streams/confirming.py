@@ -1,0 +1,144 @@
+"""Rule 7: an own batch is confirmed once its stream is ranked, and a lasting set has it."""
+
+import math
+from collections import deque
+from typing import NamedTuple
+
+import msgspec
+
+from rbfoundry.controller.events import NotConfirmed
+from rbfoundry.controller.streams import rows
+from rbfoundry.controller.streams.batches import Batch, line_id
+from rbfoundry.controller.streams.context import Context
+from rbfoundry.controller.streams.epochs import Epoch
+from rbfoundry.controller.streams.history import History
+from rbfoundry.controller.streams.peers import Peer
+from rbfoundry.controller.streams.rows import OwnBatch
+from rbfoundry.controller.streams.state import Row, StreamState
+from rbfoundry.controller.streams.wire import NOWHERE, Ask, pack
+from rbfoundry.core.errors import InputError
+
+OUTRANKED = "another folder has run under this member's name, and what that has sent may outrank it"
+CLOSED = "its epoch was closed before enough members had it"
+OUTRUN = "its origin has since sent more than the history that members must keep"
+
+
+class _Pending(NamedTuple):
+    digest: bytes
+    lines: int
+    since: float
+
+
+class Confirming:
+    def __init__(self, context: Context, history: History) -> None:
+        self._context = context
+        self.pending: dict[Row, deque[_Pending]] = {}  # from each row's slot `judged` on
+        for stream in context.streams.values():
+            for row in stream.rows:
+                for slot in range(row.at.judged, row.at.signed):
+                    digest, header, _ = history.held(row, slot)
+                    self.pending.setdefault(row, deque()).append(_Pending(digest, header.lines, context.now))
+
+    @property
+    def unconfirmed(self) -> int:
+        return sum(each.lines for pending in self.pending.values() for each in pending)
+
+    @property
+    def oldest(self) -> float:
+        return min((pending[0].since for pending in self.pending.values()), default=math.inf)
+
+    def expect(self, row: Row, batch: Batch) -> None:
+        pending = _Pending(batch.digest, batch.header.lines, self._context.now)
+        self.pending.setdefault(row, deque()).append(pending)
+        self._save(row, batch.header.slot, pending)
+
+    def _save(self, row: Row, slot: int, pending: _Pending, failure: str = "") -> None:
+        own = OwnBatch(row.stream.id, row.urgent, slot, pending.lines, failure)
+        self._context.store.put(rows.OWN + pending.digest, pack(own))
+
+    def rank(self, stream: StreamState, is_attested: bool = False) -> None:
+        context = self._context
+        if stream.ranked or stream.order < context.folder.rival:
+            return
+        if is_attested or self.unranked_in(stream) is None:
+            stream.ranked = context.must_review = True
+            context.save_stream(stream)
+            for row in stream.rows:
+                context.stir(row)
+
+    def unranked_in(self, stream: StreamState) -> Epoch | None:
+        """The first open epoch of which no strong set lists the stream. A vacant seat shows nothing else."""
+        context, listers = self._context, self.abreast(stream)
+        epochs = (epoch for epoch in context.open_epochs() if epoch.number <= context.entered.number)
+        return next((each for each in epochs if not each.is_strong(each.mask(listers) | each.vacant)), None)
+
+    def abreast(self, stream: StreamState) -> list[Peer]:
+        """The listers that are in this member's epoch."""
+        context = self._context
+        return [
+            peer
+            for peer in context.listers(stream)
+            if peer is context.me or (peer.standing and peer.standing.entered == context.entered.number)
+        ]
+
+    def holders(self, row: Row) -> list[Peer]:
+        """Of the row's first batch that has no verdict."""
+        context, slot = self._context, row.at.judged
+        counts, marks, place = context.backed(row), context.marks(row.lane), row.place(slot)
+        return [
+            peer
+            for peer in self.abreast(row.stream)
+            if counts.get(peer, 0) > slot and marks.get(peer, NOWHERE) <= place
+        ]
+
+    def advance(self, row: Row) -> None:
+        context, at, stream, now = self._context, row.at, row.stream, self._context.entered
+        self.rank(stream)
+        pending = self.pending[row]
+        while pending:
+            failure = self._failure(row)
+            if not failure and not (stream.ranked and now.is_lasting(now.mask(self.holders(row)))):
+                return
+            batch = pending.popleft()
+            ids = [line_id(batch.digest, index) for index in range(batch.lines)]
+            if failure:
+                self._save(row, at.judged, batch, failure)
+                context.effects.unconfirmed += [(id, failure) for id in ids]
+            else:
+                context.effects.confirmed += ids
+            at.judged += 1
+            context.save_row(row)
+        del self.pending[row]
+
+    def _failure(self, row: Row) -> str:
+        folder = self._context.folder
+        if row.stream.order < folder.rival:
+            return OUTRANKED
+        if row.stream.epoch < folder.closed:
+            return CLOSED
+        return OUTRUN if row.place(row.at.judged) < row.lane.mark else ""
+
+    # The program's questions.
+
+    def _find(self, id: str) -> tuple[Row, int]:
+        try:
+            digest, index = bytes.fromhex(id[:-3]), int(id[-3:], 16)
+        except ValueError:
+            digest, index = b"", 0
+        if line_id(digest, index) == id and (data := self._context.store.get(rows.OWN + digest)):
+            own = msgspec.msgpack.decode(data, type=OwnBatch)
+            if own.failure:
+                raise NotConfirmed.because(own.failure)
+            if 0 <= index < own.lines:
+                return self._context.streams[own.stream].rows[own.urgent], own.slot
+        raise InputError(f"the id is {id[:80]!r}: expected one of this folder's that is still in its history")
+
+    def is_confirmed(self, id: str) -> bool:
+        row, slot = self._find(id)
+        return slot < row.at.judged
+
+    def ask(self, id: str) -> None:
+        row, slot = self._find(id)
+        for link in self._context.links if slot >= row.at.judged else ():
+            if row.count_of(link.peer) <= slot:
+                link.say(Ask(row.stream.id, row.urgent, slot + 1))

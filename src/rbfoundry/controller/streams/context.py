@@ -1,0 +1,218 @@
+"""What all the rules share: the member's key and disk, its epochs, peers and streams, and what they say."""
+
+import math
+from collections import deque
+from collections.abc import Iterable, Mapping
+
+import msgspec
+
+from rbfoundry.controller.certificate import Chain
+from rbfoundry.controller.config import Limits
+from rbfoundry.controller.machine.effects import Effects, Surroundings
+from rbfoundry.controller.machine.store import Store
+from rbfoundry.controller.streams import rows
+from rbfoundry.controller.streams.batches import BATCH, STREAM, Signer, order_of
+from rbfoundry.controller.streams.epochs import HONEST, Epoch, Value
+from rbfoundry.controller.streams.peers import Link, Peer
+from rbfoundry.controller.streams.rows import Folder, Progress, SavedStream
+from rbfoundry.controller.streams.state import Lane, Row, StreamState
+from rbfoundry.controller.streams.wire import Header, Malformed, Order, Place, Stream, pack
+
+_KEPT_ALARMS = 32
+
+
+class Context:
+    entered: Epoch
+
+    def __init__(
+        self, keys: Signer, chain: Chain, folder: Folder, store: Store, world: Surroundings, limits: Limits
+    ) -> None:
+        self.keys, self.folder, self.store, self.world = keys, folder, store, world
+        self.limits, self.timing = limits, limits.timing
+        self.group, self.share = chain.first.group, chain.first.share
+        self.now = world.monotonic()
+        self.due = math.inf  # the next timer
+        self.effects = Effects()  # they leave once the next commit is on disk
+        self.alarms: deque[str] = deque(maxlen=_KEPT_ALARMS)
+        self.new_alarms: deque[str] = deque(maxlen=_KEPT_ALARMS)
+        self.peers: dict[bytes, Peer] = {}  # every key that the group has ever had
+        self.epochs: dict[int, Epoch] = {}
+        self.trusted: list[Epoch] = []  # those that a quorum shows as open
+        self.lanes: dict[str, tuple[Lane, Lane]] = {}  # ordinary and urgent, by name
+        self.streams: dict[bytes, StreamState] = {}
+        self.links: dict[Link, None] = {}
+        self.busy_links: dict[Link, None] = {}
+        self.agenda: dict[Row, None] = {}  # the rows whose rules must run
+        self.untold: dict[Row, None] = {}  # the rows whose counts some peer has yet to be told
+        self.must_review = True  # the rules about epochs, peers and this member's own stream must run
+        self._timers: dict[Row, float] = {}
+        self._unsaved: dict[Row, None] = {}
+        self._saved_folder = store.get(rows.FOLDER)
+        self.set_chain(chain)
+        self.me = self.peers[keys.public]
+        self.me.answered = True
+        self._load()
+
+    def set_chain(self, chain: Chain) -> None:
+        self.chain = chain
+        for certificate in chain.after(max(self.epochs, default=0)):
+            self.epochs[certificate.number] = Epoch(certificate)
+            for member in certificate.members:
+                self.peers.setdefault(member.key, Peer(member.key, member.name, len(self.peers)))
+                self.lanes.setdefault(member.name, (Lane(member.name, False), Lane(member.name, True)))
+        for number, epoch in self.epochs.items():
+            if number >= self.folder.closed:
+                epoch.seat(self.peers[key] if key else None for key in chain.seats(number))
+
+    def open_epochs(self) -> list[Epoch]:
+        """With the coming ones."""
+        return [epoch for number, epoch in self.epochs.items() if number >= self.folder.closed]
+
+    def takes_in(self, stream: StreamState) -> bool:
+        """A removed member vouches for nothing in later epochs."""
+        return stream.epoch <= self.chain.last_with(self.me.key).number
+
+    # What the members have said, this one included.
+
+    def counts(self, row: Row) -> dict[Peer, int]:
+        counts = {peer: said.count for peer, said in row.said.items() if peer.answered}
+        counts[self.me] = row.at.count
+        return counts
+
+    def stable_counts(self, row: Row) -> dict[Peer, int]:
+        """Each as far as its sender also vouches."""
+        counts = {peer: min(said.count, said.stable) for peer, said in row.said.items() if peer.answered}
+        counts[self.me] = row.base
+        return counts
+
+    def backed(self, row: Row) -> dict[Peer, int]:
+        """The counts that rules 6, 7 and 9 believe."""
+        return self.stable_counts(row) if row.stream.epoch < self.entered.number else self.counts(row)
+
+    def marks(self, lane: Lane) -> dict[Peer, Place]:
+        return lane.marks | {self.me: lane.mark}
+
+    def listers(self, stream: StreamState) -> list[Peer]:
+        """Of a stream that this member lists."""
+        return [self.me, *(peer for peer in stream.listers if peer.answered)]
+
+    def answered(self) -> list[Peer]:
+        return [peer for peer in self.peers.values() if peer.answered]
+
+    def believed(self, since: int, values: Mapping[Peer, Value], floor: Value) -> Value:
+        """The highest value that an honest set has reached, of any trusted epoch from `since` on."""
+        for epoch in self.trusted:
+            if epoch.number >= since:
+                floor = epoch.reach(HONEST, values, floor)
+        return floor
+
+    def is_honest(self, since: int, peers: Iterable[Peer]) -> bool:
+        return bool(self.believed(since, dict.fromkeys(peers, 1), 0))
+
+    # Streams and batches from the wire.
+
+    def row(self, stream: bytes, urgent: bool) -> Row | None:
+        return known.rows[urgent] if (known := self.streams.get(stream)) else None
+
+    def take_stream(self, signed: Stream) -> StreamState:
+        """A correct peer sends a certificate before any stream of its epoch."""
+        order = order_of(self.group, signed)
+        if stream := self.streams.get(order.id):
+            return stream
+        if signed.epoch not in self.epochs or signed.key not in self.epochs[signed.epoch].certificate.index:
+            raise Malformed("a stream of an epoch that lacks its key")
+        if any(after and after.order >= order for after in signed.after):
+            raise Malformed("a stream that comes after a higher one")
+        if not self.world.verify(signed.key, STREAM, order.id, signed.signature):
+            raise Malformed("a stream that its origin has not signed")
+        return self.add_stream(signed, order)
+
+    def add_stream(self, signed: Stream, order: Order) -> StreamState:
+        certificate = self.epochs[signed.epoch].certificate
+        origin = certificate.members[certificate.index[signed.key]]
+        stream = self.streams[order.id] = StreamState(signed, order, origin, self.lanes[origin.name])
+        return stream
+
+    def check_header(self, row: Row, digest: bytes, header: Header) -> None:
+        if not self.world.verify(row.stream.signed.key, BATCH, digest, header.signature):
+            raise Malformed("a batch that its origin has not signed")
+
+    # Work that is due.
+
+    def stir(self, row: Row) -> None:
+        self.agenda[row] = None
+
+    def recount(self, row: Row) -> None:
+        """What some member says of the row has changed."""
+        row.stale = True
+        self.agenda[row] = None
+
+    def recount_all(self) -> None:
+        self.must_review = True
+        for stream in self.streams.values():
+            for row in stream.rows:
+                self.recount(row)
+
+    def stir_at(self, row: Row, at: float) -> None:
+        self._timers[row] = min(at, self._timers.get(row, at))
+
+    def stir_due(self) -> None:
+        for row in [row for row, at in self._timers.items() if at <= self.now]:
+            del self._timers[row]
+            self.agenda[row] = None
+
+    def next_stir(self) -> float:
+        return min(self._timers.values(), default=math.inf)
+
+    def wake(self, at: float) -> None:
+        """The rules set their timers anew in each tick."""
+        self.due = min(self.due, at)
+
+    def alarm(self, text: str) -> None:
+        self.alarms.append(text)
+        self.new_alarms.append(text)
+
+    def alarm_once(self, text: str) -> None:
+        if text not in self.alarms:
+            self.alarm(text)
+
+    # The disk.
+
+    def changed(self, row: Row) -> None:
+        self._unsaved[row] = self.untold[row] = None
+
+    def save_row(self, row: Row) -> None:
+        """For a change that the peers are not told."""
+        self._unsaved[row] = None
+
+    def save_stream(self, stream: StreamState) -> None:
+        saved = SavedStream(stream.signed, stream.mine, stream.ranked, stream.first_hand)
+        self.store.put(rows.STREAM + stream.id, pack(saved))
+
+    def save_mark(self, lane: Lane) -> None:
+        self.store.put(rows.MARK + bytes([lane.urgent]) + lane.name.encode(), pack(lane.mark))
+
+    def save_folder(self) -> None:
+        if (data := pack(self.folder)) != self._saved_folder:
+            self._saved_folder = data
+            self.store.put(rows.FOLDER, data)
+
+    def save_rows(self) -> None:
+        for row in self._unsaved:
+            self.store.put(rows.PROGRESS + row.key, pack(row.at))
+        self._unsaved.clear()
+
+    def _load(self) -> None:
+        decode, store = msgspec.msgpack.decode, self.store
+        for id, data in store.scan(rows.STREAM):
+            signed, *flags = decode(data, type=SavedStream)
+            stream = self.add_stream(signed, Order(signed.epoch, signed.rank, id))
+            stream.listed, (stream.mine, stream.ranked, stream.first_hand) = True, flags
+            for row in stream.rows:
+                row.lane.rows[stream.order] = row
+        for key, data in store.scan(rows.PROGRESS):
+            row = self.streams[key[:-1]].rows[key[-1]]
+            row.at = decode(data, type=Progress)
+            row.lane.kept += row.at.kept
+        for key, data in store.scan(rows.MARK):
+            self.lanes[key[1:].decode()][key[0]].mark = decode(data, type=Place)

@@ -1,0 +1,76 @@
+"""One epoch's seats and protocols, and the four sets of members that the rules speak of."""
+
+from collections.abc import Callable, Iterable, Mapping
+from functools import cached_property
+from itertools import combinations_with_replacement
+from operator import itemgetter
+from typing import TypeVar
+
+from rbfoundry.controller.bundle import Plan
+from rbfoundry.controller.certificate import Certificate
+from rbfoundry.controller.machine.quorums import Quorums
+from rbfoundry.controller.streams.peers import Peer
+from rbfoundry.controller.streams.wire import Place
+
+Value = TypeVar("Value", int, Place)
+
+
+class Epoch(Quorums):
+    """A seat belongs to a name, so an old key and its successor never count as two."""
+
+    def __init__(self, certificate: Certificate) -> None:
+        super().__init__(certificate)
+        self.certificate, self.number = certificate, certificate.number
+        self.seats: tuple[Peer | None, ...] = ()  # in the roster's order; None while a gone key has no heir
+        self.bits: dict[Peer, int] = {}
+        self.vacant = 0
+        self.bundle = b""  # the digest of the one that it has
+        self.plans: tuple[Plan, ...] = ()
+
+    def seat(self, seats: Iterable[Peer | None]) -> None:
+        self.seats = tuple(seats)
+        self.bits = {peer: 1 << at for at, peer in enumerate(self.seats) if peer}
+        self.vacant = self.everyone & ~sum(self.bits.values())
+
+    def mask(self, peers: Iterable[Peer]) -> int:
+        return sum(self.bits.get(peer, 0) for peer in peers)
+
+    def reach(self, is_set: "Set", values: Mapping[Peer, Value], floor: Value) -> Value:
+        """The highest value above `floor` that such a set of this epoch has reached, or else `floor`."""
+        bits, members = self.bits, 0
+        above = [(value, bits[peer]) for peer, value in values.items() if value > floor and peer in bits]
+        for value, bit in sorted(above, key=itemgetter(0), reverse=True):
+            members |= bit
+            if is_set(self, members):
+                return value
+        return floor
+
+    def names_but(self, peers: Iterable[Peer]) -> list[str]:
+        present = self.mask(peers)
+        return [name for at, name in enumerate(self.certificate.names) if not present >> at & 1]
+
+    def is_strong(self, members: int) -> bool:
+        """Whether they share with any other strong set a member that has neither lied nor forgotten."""
+        return members == self.everyone or (self.is_quorum(members) and members.bit_count() >= self._strong)
+
+    @cached_property
+    def has_brief_quorums(self) -> bool:
+        """Whether some quorum is not lasting, as in a pair."""
+        if self._placements:
+            return any(self.is_quorum(one.faulty) for one in self._placements)
+        return self._n > 1 and self._n <= 2 * self._most_faults
+
+    @cached_property
+    def _strong(self) -> int:
+        faulty = {one.faulty for one in self._placements}
+        pairs = combinations_with_replacement(faulty, 2)
+        if faulty and not any(self.is_quorum(one | other) for one, other in pairs):
+            return 0  # No three placements cover the group, so any quorum will do.
+        most = max(map(int.bit_count, faulty), default=self._most_faults)
+        return (self._n + most) // 2 + 1
+
+
+Set = Callable[[Epoch, int], bool]
+HONEST: Set = Epoch.is_honest
+QUORUM: Set = Epoch.is_quorum
+LASTING: Set = Epoch.is_lasting

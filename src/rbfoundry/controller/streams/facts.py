@@ -1,0 +1,104 @@
+"""Tells health what the rules know: each member's state, and for whom this one waits."""
+
+from rbfoundry.controller.streams import listing
+from rbfoundry.controller.streams.bundles import bundle_of
+from rbfoundry.controller.streams.health import Facts, Standing, Wait
+from rbfoundry.controller.streams.peers import Peer
+from rbfoundry.controller.streams.rules import Rules
+from rbfoundry.controller.streams.state import Row
+
+MANY_STREAMS = "has started too often in this epoch, and may soon be unable to send: sign any new certificate"
+
+
+def facts_of(rules: Rules, syncing_since: float) -> Facts:
+    context, now = rules.context, rules.context.entered
+    rows = _uneven_rows(rules)
+    own = Standing(
+        can_vote=rules.has_heard
+        and not (context.folder.blank and now.has_liars)
+        and context.folder.knows_past,
+        epoch=now.number,
+        counts={row: row.at.count for row in rows},
+        unreachable=now.everyone & ~now.mask([context.me, *(link.peer for link in context.links)]),
+    )
+    peers = context.peers.values()
+    return Facts(
+        member=context.me.name,
+        certificate=now.certificate,
+        bundle=now.bundle,
+        own=own,
+        peers={peer.key: _standing(rules, peer, rows) for peer in now.bits if peer is not context.me},
+        is_honest=now.is_honest,
+        waits=_waits(rules),
+        warnings=[
+            f"{context.peers[key].name} {MANY_STREAMS}"
+            for (key, epoch), streams in rules.listing.first_hand.items()
+            if epoch == now.number and 2 * streams > listing.MOST_STREAMS
+        ],
+        alarms=context.alarms,
+        unconfirmed=rules.confirming.unconfirmed,
+        unconfirmed_since=rules.confirming.oldest,
+        syncing_since=syncing_since,
+        is_changing=now.number < context.chain.latest.number,
+        is_removed=context.me.key not in now.certificate.index,
+        backlog_bytes=sum(link.queued_bytes for link in context.links),
+        votes_sent=sum(peer.traffic.votes_sent for peer in peers),
+        votes_received=sum(peer.traffic.votes_received for peer in peers),
+    )
+
+
+def _uneven_rows(rules: Rules) -> list[Row]:
+    """A row in which all members in reach have one count is left out until it is next stirred."""
+    context = rules.context
+    peers = [peer for peer in context.entered.bits if peer.link]
+    rules.stirred = {
+        row: None
+        for row in rules.stirred
+        if row.stream.listed and any(row.count_of(peer) != row.at.count for peer in peers)
+    }
+    return list(rules.stirred)
+
+
+def _standing(rules: Rules, peer: Peer, rows: list[Row]) -> Standing:
+    now, said = rules.context.entered, peer.standing
+    has_other_bundle = bool(peer.link and now.bundle) and bundle_of(peer, now) not in (b"", now.bundle)
+    return Standing(
+        is_connected=peer.link is not None,
+        is_refused=peer.refused or has_other_bundle or bool(peer.link and peer.link.has_rival),
+        is_byzantine=peer.liar,
+        can_vote=bool(said and peer.answered and said.started and not (said.blank and now.has_liars)),
+        epoch=said.entered if said else 0,
+        counts={row: row.count_of(peer) for row in rows},
+        unreachable=said.down if said and said.entered == now.number else 0,
+    )
+
+
+def _waits(rules: Rules) -> dict[Wait, list[str]]:
+    context, confirming, opening = rules.context, rules.confirming, rules.opening
+    folder, now = context.folder, context.entered
+    waits: dict[Wait, list[str]] = {}
+    unheard = [peer.name for peer in opening.unheard()]
+    if folder.blank and now.has_liars:
+        waits[Wait.VOTING] = unheard
+    if not folder.knows_past:
+        waits[Wait.SENDING] = unheard
+    if opening.is_wanted and not opening.is_listed and context.me in now.bits:
+        waits[Wait.LISTING] = now.names_but(
+            context.listers(opening.stream) if opening.stream else context.answered()
+        )
+    running = [opening.stream] if opening.stream and opening.is_listed else []
+    for stream in [*(row.stream for row in confirming.pending), *running]:
+        if not stream.ranked and (epoch := confirming.unranked_in(stream)):
+            waits[Wait.RANKING] = epoch.names_but(confirming.abreast(stream))
+    for row in confirming.pending:
+        if now.is_quorum(now.mask(holders := confirming.holders(row))) and row.stream.ranked:
+            waits[Wait.HOLDING] = now.names_but(holders)
+    recalled = (
+        slots
+        for slots in rules.voting.rows.values()
+        if any(each.recalled for each in slots.instances.values())
+    )
+    waits[Wait.OPEN_SLOTS] = sorted({slots.row.lane.name for slots in recalled})
+    if folder.closed < now.number:
+        waits[Wait.CLOSING] = rules.changing.undrained(now)
+    return waits

@@ -1,0 +1,126 @@
+"""Rule 8: a mark says which part of a lane is old. Below a quorum's marks, members may delete and skip."""
+
+from rbfoundry.controller.streams.context import Context
+from rbfoundry.controller.streams.epochs import HONEST, QUORUM
+from rbfoundry.controller.streams.history import History
+from rbfoundry.controller.streams.readers import Readers
+from rbfoundry.controller.streams.state import Lane, Row
+from rbfoundry.controller.streams.wire import NOWHERE, Place
+
+_STEPS = 8  # in a share. A mark moves by steps, so that no batch costs a walk over the history.
+_RESERVE_BYTES = 32 << 20  # of the disk, for the database's log and for a start
+_INFLATION = 3  # a batch takes less than so many times its weight on disk
+_AT_ONCE = 64  # batches that are deleted in a tick
+_SLACK = 64  # a full history shrinks by this part of its limit, so that it is seldom searched
+CRAMPED = "the disk is nearly full, so this member keeps less history than it was told to"
+
+
+class Forgetting:
+    def __init__(self, context: Context, history: History, readers: Readers) -> None:
+        self._context, self._history, self._readers = context, history, readers
+        self._step = max(context.share // _STEPS, 1)
+        self._disk = -1, 0  # the disk's spare bytes, and the history that fitted when it had those
+        self._is_pruning = False
+        self._stuck_at = -1  # the history's weight when nothing in it could be deleted
+
+    # Marks.
+
+    def on_vouched(self, row: Row, weight: int) -> None:
+        """Before the row's count passes the batch."""
+        at, lane = row.at, row.lane
+        if not at.steps or at.weight - at.steps[-1][1] >= self._step:
+            at.steps = [*at.steps[-_STEPS:], (at.count, at.weight)]
+        at.weight += weight
+        lane.unmarked += weight
+        if lane.unmarked >= self._step:
+            lane.unmarked = 0
+            self._raise_mark(lane, self._horizon(lane))
+
+    def on_skipped(self, row: Row) -> None:
+        row.at.steps, row.at.weight = [], 0
+
+    def _horizon(self, lane: Lane) -> Place:
+        """A place from which this member has vouched for a share."""
+        lacking = self._context.share
+        for order in sorted((order for order in lane.rows if order >= lane.mark.order), reverse=True):
+            at = lane.rows[order].at
+            for slot, before in reversed(at.steps):
+                if at.weight - before >= lacking:
+                    return Place(order, slot)
+            lacking -= at.weight
+        return NOWHERE
+
+    def echo(self, lane: Lane) -> None:
+        """An epoch's members cannot make a later epoch old."""
+        context = self._context
+        for epoch in context.trusted:
+            mark = epoch.reach(HONEST, lane.marks, lane.mark)
+            if mark.order.epoch <= epoch.number:
+                self._raise_mark(lane, mark)
+        self._stuck_at = -1
+
+    def _raise_mark(self, lane: Lane, mark: Place) -> None:
+        context = self._context
+        if mark > lane.mark:
+            passed = [row for order, row in lane.rows.items() if lane.mark.order <= order <= mark.order]
+            lane.mark, self._stuck_at = mark, -1
+            context.save_mark(lane)
+            context.agenda |= dict.fromkeys(passed)
+            for link in context.links:
+                link.marks[lane] = None
+                link.wake()
+
+    def old_slots(self, row: Row, count: int) -> int:
+        """How many of the row's first `count` slots are below a quorum's marks, and below this member's."""
+        context = self._context
+        order, slot = min(context.entered.reach(QUORUM, context.marks(row.lane), NOWHERE), row.lane.mark)
+        return count if row.stream.order < order else min(count, slot) if row.stream.order == order else 0
+
+    # Deleting.
+
+    def advance(self, beats: bool) -> None:
+        """The lane that holds the most loses its oldest batches."""
+        context, kept, room = self._context, self._history.kept, self._room()
+        self._is_pruning = kept > (room - room // _SLACK if self._is_pruning else room)
+        if not self._is_pruning or (not beats and 0 <= self._stuck_at >= kept - room // _SLACK):
+            return
+        # A reader that keeps reading may hold up the deletion, until the history is half again too large.
+        last_read = self._readers.slowest() if kept < room + room // 2 else self._readers.log.last
+        lanes = (lane for both in context.lanes.values() for lane in both if lane.kept)
+        if any(self._prune(lane, last_read) for lane in sorted(lanes, key=lambda lane: -lane.kept)):
+            self._stuck_at = -1
+            context.wake(context.now)
+        else:
+            self._stuck_at = kept
+
+    def _room(self) -> int:
+        """The history is cut short before it fills the disk, on which a member could not even start."""
+        context, kept, spare = self._context, self._history.kept, self._context.store.spare_bytes
+        if spare != self._disk[0]:
+            free = spare - _RESERVE_BYTES
+            self._disk = spare, max(0, kept + min(free // _INFLATION, free))
+        if self._disk[1] < min(kept, context.limits.history_bytes):
+            context.alarm_once(CRAMPED)
+        return min(self._disk[1], context.limits.history_bytes)
+
+    def _prune(self, lane: Lane, last_read: int) -> bool:
+        log, history = self._readers.log, self._history
+        for order in sorted(order for order, row in lane.rows.items() if row.at.kept):
+            row = lane.rows[order]
+            at = row.at
+            stop = self.old_slots(
+                row, min(at.done, at.stable, at.judged if at.judged < at.signed else at.done)
+            )
+            old = [
+                record
+                for record in (history.lowest(row, _AT_ONCE) if stop else ())
+                if record.header.slot < stop
+            ]
+            if old := [record for record in old if record.entry <= min(last_read, log.durable)]:
+                for record in old:
+                    history.delete(row, record)
+                    if record.entry:
+                        log.drop(record.entry)
+                at.low = max(at.low, old[-1].header.slot + 1)
+                return True
+        return False

@@ -1,0 +1,138 @@
+"""The batches that a member has: those on its disk, and a cache of those that it may soon need."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from rbfoundry.controller.streams import log, rows
+from rbfoundry.controller.streams.batches import Batch, check_body, line_id, read_body, version, weight_of
+from rbfoundry.controller.streams.context import Context
+from rbfoundry.controller.streams.rows import Record, slot_key
+from rbfoundry.controller.streams.state import Lane, Row
+from rbfoundry.controller.streams.wire import MAX_PULL, STREAM_ID_BYTES, pack
+
+decode_record = msgspec.msgpack.Decoder(Record).decode
+
+
+def log_place(row: Row, slot: int) -> log.Place:
+    epoch, rank, id = row.stream.order
+    return log.Place(row.lane.name, row.urgent, epoch.to_bytes(4) + rank.to_bytes(8) + id, slot)
+
+
+class History:
+    """It is also the `Source` from which readers get their broadcasts."""
+
+    def __init__(self, context: Context) -> None:
+        self._context, self._store = context, context.store
+        self.kept = sum(lane.kept for lanes in context.lanes.values() for lane in lanes)
+
+    def record(self, row: Row, slot: int) -> Record | None:
+        if record := row.records.get(slot):
+            return record
+        data = self._store.get(slot_key(rows.RECORD, row.key, slot))
+        return decode_record(data) if data else None
+
+    def held(self, row: Row, slot: int) -> Record:
+        """Of a slot from `low` up to `held`."""
+        if (record := self.record(row, slot)) is None:
+            raise RuntimeError(f"a batch of {row.lane.name} is not on the disk")
+        return record
+
+    def body(self, row: Row, slot: int) -> bytes | None:
+        return self._store.get(slot_key(rows.BODY, row.key, slot))
+
+    def hold(self, row: Row, batch: Batch) -> None:
+        """Write the batch of the slot `held`, or one that takes the place of a held batch."""
+        slot, at = batch.header.slot, row.at
+        if slot < at.held:
+            self.delete(row, self.held(row, slot))
+        self.put_record(row, Record(batch.digest, batch.header))
+        self._store.put(slot_key(rows.BODY, row.key, slot), batch.body)
+        row.records[slot] = Record(batch.digest, batch.header)
+        at.held = max(at.held, slot + 1)
+        self._add_weight(row, weight_of(batch.header))
+
+    def put_record(self, row: Row, record: Record) -> None:
+        self._store.put(slot_key(rows.RECORD, row.key, record.header.slot), pack(record))
+
+    def lowest(self, row: Row, limit: int) -> list[Record]:
+        return [decode_record(data) for _, data in self._store.scan(rows.RECORD + row.key, limit=limit)]
+
+    def delete(self, row: Row, record: Record) -> None:
+        for table in rows.RECORD, rows.BODY:
+            self._store.put(slot_key(table, row.key, record.header.slot), None)
+        if record.header.slot < row.at.signed:
+            self._store.put(rows.OWN + record.digest, None)
+        self._add_weight(row, -weight_of(record.header))
+
+    def _add_weight(self, row: Row, weight: int) -> None:
+        row.at.kept += weight
+        row.lane.kept += weight
+        self.kept += weight
+        self._context.changed(row)
+
+    # What readers ask.
+
+    def lines(self, place: log.Place) -> Sequence[log.Line] | None:
+        row = self._context.streams[place.stream[-STREAM_ID_BYTES:]].rows[place.urgent]
+        record, body = self.record(row, place.slot), self.body(row, place.slot)
+        if record is None or body is None:
+            return None
+        return [
+            log.Line(
+                line_id(record.digest, index),
+                line.payload,
+                version(row.stream.order, line.counter),
+                line.time / 1e6,
+                (line.time + line.lifetime) / 1e6 if line.lifetime else None,
+            )
+            for index, line in enumerate(read_body(body))
+        ]
+
+    def is_foreign(self, place: log.Place) -> bool:
+        context = self._context
+        stream = context.streams[place.stream[-STREAM_ID_BYTES:]]
+        return (
+            stream.epoch < context.folder.since or stream.origin.key not in context.entered.certificate.index
+        )
+
+
+class Cache:
+    """Bodies for the slots that are not yet vouched for. One that is dropped can be pulled again."""
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._slots: dict[tuple[Row, int], dict[bytes, Batch]] = {}
+        self._lanes: dict[Lane, dict[bytes, tuple[Row, Batch]]] = {}  # the oldest first
+        self._weights: dict[Lane, int] = {}
+
+    def at(self, row: Row, slot: int) -> dict[bytes, Batch]:
+        """By digest."""
+        return self._slots.get((row, slot), {})
+
+    def add(self, row: Row, batch: Batch) -> None:
+        """The caller has checked the header's signature. Raises `Malformed` for a body that breaks a rule."""
+        context, lane, slot = self._context, row.lane, batch.header.slot
+        if not 0 <= slot - row.at.count < max(MAX_PULL, context.limits.slots):
+            return
+        if batch.digest in self.at(row, slot):
+            return
+        check_body(batch.header, batch.body, row.stream.origin)
+        self._slots.setdefault((row, slot), {})[batch.digest] = batch
+        cached = self._lanes.setdefault(lane, {})
+        cached[batch.digest] = row, batch
+        self._weights[lane] = self._weights.get(lane, 0) + weight_of(batch.header)
+        while self._weights[lane] > context.limits.payload_bytes and len(cached) > 1:
+            self._remove(*next(iter(cached.values())))
+        context.stir(row)
+
+    def drop(self, row: Row, slot: int) -> None:
+        for batch in list(self.at(row, slot).values()):
+            self._remove(row, batch)
+
+    def _remove(self, row: Row, batch: Batch) -> None:
+        key = row, batch.header.slot
+        del self._slots[key][batch.digest], self._lanes[row.lane][batch.digest]
+        if not self._slots[key]:
+            del self._slots[key]
+        self._weights[row.lane] -= weight_of(batch.header)

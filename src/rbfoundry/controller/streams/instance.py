@@ -1,0 +1,108 @@
+"""The state of rule 4: a row's open slots, the instance in each, and the batches that have votes in it."""
+
+from functools import lru_cache
+
+from rbfoundry.controller.streams import rows
+from rbfoundry.controller.streams.batches import digest_of
+from rbfoundry.controller.streams.epochs import Epoch
+from rbfoundry.controller.streams.peers import Peer
+from rbfoundry.controller.streams.rows import SavedInstance
+from rbfoundry.controller.streams.state import Row
+from rbfoundry.controller.streams.wire import Header
+from rbfoundry.core.protocol import Protocol
+from rbfoundry.core.step import Node, Program
+
+_Tests = list[list[list[tuple[int, int]]]]
+
+
+@lru_cache(maxsize=256)
+def _compile(protocol: Protocol, rank: int) -> tuple[Program, _Tests]:
+    """A rank's rules, and by sender and type the count and the senders of each test that a vote bears on."""
+    program = Program(protocol, rank)
+    tests = {test for rule in program.rules for test in rule.tests}
+    return program, [
+        [
+            [(test.count, test.senders) for test in tests if test.type == kind and test.senders >> sender & 1]
+            for kind in range(program.types)
+        ]
+        for sender in range(protocol.n)
+    ]
+
+
+class Slots:
+    """One row's part in its origin's protocol."""
+
+    def __init__(self, row: Row, epoch: Epoch, me: Peer) -> None:
+        self.row, self.epoch = row, epoch
+        self.plan = epoch.plans[epoch.certificate.index[row.stream.origin.key]]
+        self.seat(me)
+        self.program, self.tests = _compile(self.plan.protocol, self.rank_of[me])
+        # A correct member votes only for some correct member's lock, and the origin may send one more.
+        self.most_batches = self.program.types * len(self.plan.ranks) + 2
+        self.instances: dict[int, Instance] = {}
+        self.waiting: dict[Instance, None] = {}  # those that have not begun
+        self.dropped: dict[Peer, tuple[int, int]] = {}  # the slots in which its votes had no room
+        self.proposed = 0  # the own batches that have their instances
+        self.swept = 0  # the instances below this slot have ended
+
+    def seat(self, me: Peer) -> None:
+        seats = (self.epoch.seats[index] for index in self.plan.ranks)
+        self.rank_of = {peer: rank for rank, peer in enumerate(seats) if peer}
+        self._others = [(peer, rank) for peer, rank in self.rank_of.items() if peer is not me]
+        self._receivers: dict[int, list[Peer]] = {}
+
+    def receivers(self, ranks: int) -> list[Peer]:
+        if (peers := self._receivers.get(ranks)) is None:
+            peers = self._receivers[ranks] = [peer for peer, rank in self._others if ranks >> rank & 1]
+        return peers
+
+
+class Candidate:
+    """A batch that its origin has signed, and that has a vote."""
+
+    __slots__ = ("digest", "encoded", "header", "holders", "instance", "votes")
+
+    def __init__(self, instance: "Instance", digest: bytes, header: Header) -> None:
+        self.instance, self.digest, self.header = instance, digest, header
+        self.votes: dict[
+            int, bytes
+        ] = {}  # the tag of each, by the voter's rank times the types, plus the type
+        self.holders = 0  # the peers that have had its header on their present connections
+        self.encoded: dict[tuple[int, int], bytes] = {}  # this member's votes, by type and form
+
+
+class Instance:
+    __slots__ = ("begun", "candidates", "cast", "node", "recalled", "slot", "slots", "told")
+
+    def __init__(self, slots: Slots, slot: int) -> None:
+        self.slots, self.slot = slots, slot
+        self.begun = False  # until then it only collects votes
+        self.node: Node[bytes] = Node(slots.program)
+        self.candidates: dict[bytes, Candidate] = {}
+        self.cast: list[tuple[bytes, int, int]] = []  # this member's votes: digest, type and receiving ranks
+        self.told: dict[Peer, int] = {}  # how many of those have been considered for each peer
+        self.recalled: list[bytes] = []  # the batches for which a folder that it has lost had voted
+
+    @property
+    def key(self) -> bytes:
+        return rows.slot_key(rows.INSTANCE, self.slots.row.key, self.slot)
+
+    def batches_of(self, rank: int) -> int:
+        """For how many that rank has voted."""
+        types = self.slots.program.types
+        its = range(rank * types, (rank + 1) * types)
+        return sum(any(vote in each.votes for vote in its) for each in self.candidates.values())
+
+    def saved(self) -> SavedInstance:
+        return SavedInstance(
+            [(each.header, each.votes) for each in self.candidates.values()], self.cast, self.recalled
+        )
+
+    def restore(self, saved: SavedInstance) -> None:
+        """The node gets the votes again when the instance begins."""
+        self.cast, self.recalled = saved.cast, saved.recalled
+        for header, votes in saved.candidates:
+            candidate = Candidate(self, digest_of(header), header)
+            candidate.votes, self.candidates[candidate.digest] = votes, candidate
+        for digest, kind, ranks in saved.cast:
+            self.node.send(kind, digest, ranks)

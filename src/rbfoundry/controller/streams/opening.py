@@ -1,0 +1,186 @@
+"""Rule 1: each process signs a stream of its own, so no folder, however old, can sign one slot twice.
+
+This module also decides when a folder that began empty has been told enough of its past.
+"""
+
+from collections import Counter
+from collections.abc import Callable
+
+import msgspec
+
+from rbfoundry.controller.certificate import Chain
+from rbfoundry.controller.machine.effects import Surroundings
+from rbfoundry.controller.machine.store import Store
+from rbfoundry.controller.streams import rows
+from rbfoundry.controller.streams.batches import order_of, sign_stream
+from rbfoundry.controller.streams.context import Context
+from rbfoundry.controller.streams.history import log_place
+from rbfoundry.controller.streams.listing import Listing
+from rbfoundry.controller.streams.log import Log
+from rbfoundry.controller.streams.peers import Link, Peer
+from rbfoundry.controller.streams.rows import Folder
+from rbfoundry.controller.streams.state import Lane, StreamState
+from rbfoundry.controller.streams.wire import MAX_COUNT, NONCE_BYTES, NOWHERE, Place, Running, Stream
+from rbfoundry.core.errors import InputError
+
+MOST_REOPENINGS = 8  # for the blank folders of one peer, so that a liar cannot keep an origin at it
+
+
+def has_run_on(store: Store, fingerprint: str) -> bool:
+    """Whether the folder's last start was in this place, so that it is not known to be a copy."""
+    data = store.get(rows.FOLDER)
+    return data is not None and msgspec.msgpack.decode(data, type=Folder).fingerprint == fingerprint
+
+
+def open_folder(store: Store, key: bytes, chain: Chain, world: Surroundings, first_start: bool) -> Folder:
+    """A member whose key has been replaced may go on with its old folder."""
+    if (name := chain.name_of(key)) is None:
+        raise InputError(f"this key is in no epoch of group {chain.latest.name}: expected a member's key")
+    joined = {one.key: each.number for each in reversed([*chain]) for one in each.members if one.name == name}
+    data = store.get(rows.FOLDER)
+    folder = msgspec.msgpack.decode(data, type=Folder) if data else Folder(key, joined[key])
+    if first_start and data:
+        raise InputError(
+            "this is not a first start, because the data folder has been used: leave that option out"
+        )
+    if joined.get(folder.key, MAX_COUNT) > joined[key]:
+        raise InputError(
+            f"the data folder belongs to another key, of {chain.name_of(folder.key)}: "
+            f"expected the folder of {name}, or an empty one"
+        )
+    if not first_start and not has_run_on(store, world.fingerprint):
+        folder.blank, folder.knows_past = world.random_bytes(NONCE_BYTES), False
+    if folder.key != key:
+        folder.key, folder.drained = key, 0
+        if folder.blank:  # The new key could not recognise the old one's votes.
+            folder.since = joined[key]
+    folder.fingerprint = world.fingerprint
+    return folder
+
+
+class Opening:
+    """`on_rival` is called when a peer shows that another folder has run under this member's key."""
+
+    def __init__(self, context: Context, listing: Listing, log: Log, on_rival: Callable[[], None]) -> None:
+        self._context, self._listing, self._log, self._on_rival = context, listing, log, on_rival
+        self.stream: StreamState | None = None
+        self.is_listed = False  # by a quorum, so that it may be signed in
+        self.is_wanted = True  # though nothing waits to be sent. Two copies of a key would race for ever.
+        self.is_attested = False  # the next stream needs no strong set
+        self.heard: dict[Peer, None] = {}  # the peers that have answered this process
+        self._reopenings: Counter[Peer] = Counter()
+        self._told: tuple[StreamState, bool] | None = None
+
+    def on_shown(self, stream: StreamState) -> None:
+        """Some peer lists this stream of the member's own name."""
+        context, folder = self._context, self._context.folder
+        context.must_review = True
+        if not stream.mine:
+            folder.rival = max(folder.rival, stream.order)
+            self._on_rival()
+
+    def attest(self) -> None:
+        folder = self._context.folder
+        folder.blank, folder.knows_past, self.is_attested = b"", True, True
+
+    def review(self, has_waiting: bool) -> None:
+        context, folder, now = self._context, self._context.folder, self._context.entered
+        self._learn_past()
+        if self.stream and self._has_ended(self.stream):
+            self.stream, self.is_listed = None, False
+        if (
+            self.stream is None
+            and (self.is_wanted or has_waiting)
+            and context.me.key in now.certificate.index
+            and folder.rival.epoch <= now.number <= folder.agreed
+            and now.plans
+            and now.is_quorum(now.mask(context.answered()))
+        ):
+            self._open()
+        if self.stream and now.is_quorum(now.mask(context.listers(self.stream))):
+            self.is_listed, self.is_wanted = True, False
+
+    def _learn_past(self) -> None:
+        context, folder, now = self._context, self._context.folder, self._context.entered
+        if folder.knows_past and not folder.blank:
+            return
+        others, me = now.mask(self.heard), now.bits.get(context.me, 0)
+        is_new = folder.rival == NOWHERE.order
+        if not self.unheard() or (is_new and now.is_lasting(others | me)):
+            folder.blank, folder.knows_past = b"", True
+            context.recount_all()
+        elif now.is_quorum(others):
+            folder.knows_past = True
+
+    def unheard(self) -> list[Peer]:
+        context = self._context
+        seated = (peer for peer in context.peers.values() if peer.is_seated and peer.name != context.me.name)
+        return [peer for peer in seated if peer not in self.heard]
+
+    def _has_ended(self, stream: StreamState) -> bool:
+        folder, now = self._context.folder, self._context.entered
+        lost = any(
+            after and after.order.epoch < folder.forgotten and not row.at.signed
+            for after, row in zip(stream.signed.after, stream.rows, strict=True)
+        )
+        unnamed = [
+            peer
+            for peer, blank in self._blanks().items()
+            if blank not in stream.signed.blanks and self._reopenings[peer] < MOST_REOPENINGS
+        ]
+        self._reopenings.update(unnamed)
+        if stream.epoch < now.number or lost or unnamed:
+            self.is_wanted = True
+            return True
+        return stream.order < folder.rival
+
+    def _blanks(self) -> dict[Peer, bytes]:
+        """Without liars nobody abstains, so no stream needs to name them."""
+        context = self._context
+        seated = context.entered.bits if context.entered.has_liars else ()
+        return {peer: peer.standing.blank for peer in seated if peer.standing and peer.standing.blank}
+
+    def _open(self) -> None:
+        context, folder, now = self._context, self._context.folder, self._context.entered
+        ordinary, urgent = context.lanes[context.me.name]
+        known = [folder.rival, *ordinary.rows]
+        rank = 1 + max((order.rank for order in known if order.epoch == now.number), default=0)
+        if rank > MAX_COUNT:
+            context.alarm_once("a stolen copy of this member's key has used up its ranks: replace the key")
+            return
+        blanks = tuple(filter(None, [folder.blank, *self._blanks().values()]))
+        nonce, after = context.world.random_bytes(NONCE_BYTES), (self._after(ordinary), self._after(urgent))
+        unsigned = Stream(context.me.key, now.number, rank, nonce, now.bundle, after, blanks)
+        signed = sign_stream(context.keys, context.group, unsigned)
+        stream = self.stream = context.add_stream(signed, order_of(context.group, signed))
+        stream.mine = True
+        self._listing.add(stream)
+        for link in context.links:
+            link.met_at = 0, 0
+
+    def _after(self, lane: Lane) -> Place | None:
+        last = max((row.place(row.at.signed) for row in lane.rows.values() if row.at.signed), default=None)
+        return last if last and last.order.epoch >= self._context.folder.forgotten else None
+
+    # The origin's word to the peers' logs, by which they know a new broadcast from one that may be a repeat.
+
+    def on_connect(self, link: Link) -> None:
+        if stream := self.stream:
+            link.met_at = stream.rows[0].at.signed, stream.rows[1].at.signed
+            link.running = Running(stream.id, link.met_at, stream.ranked)
+
+    def tell(self) -> None:
+        if (stream := self.stream) and self._told != (stream, stream.ranked):
+            self._told = stream, stream.ranked
+            self._meet(stream, Running(stream.id, (0, 0), stream.ranked))
+            for link in self._context.links:
+                link.running = Running(stream.id, link.met_at, stream.ranked)
+                link.wake()
+
+    def on_running(self, peer: Peer, running: Running) -> None:
+        if (stream := self._context.streams.get(running.stream)) and stream.origin.key == peer.key:
+            self._meet(stream, running)
+
+    def _meet(self, stream: StreamState, running: Running) -> None:
+        for row, count in zip(stream.rows, running.counts, strict=True):
+            self._log.meet(log_place(row, count), running.ranked)

@@ -1,0 +1,246 @@
+"""Gets the offers and bodies that a member lacks. Its timers choose whom to ask, and never what is true.
+
+Only when no honest set can serve a slot does the member skip, and then only as far as rule 8 allows.
+"""
+
+import math
+from collections import Counter
+
+from rbfoundry.controller.streams.batches import Batch, digest_of
+from rbfoundry.controller.streams.context import Context
+from rbfoundry.controller.streams.forgetting import Forgetting
+from rbfoundry.controller.streams.history import Cache
+from rbfoundry.controller.streams.peers import Link, Peer
+from rbfoundry.controller.streams.state import Lane, Row, StreamState
+from rbfoundry.controller.streams.voting import Voting
+from rbfoundry.controller.streams.wire import MAX_PULL, Header, Malformed, Offers, Piece, Pull
+
+_MOST_PATIENCE = 64  # times as long as a source gets at first
+_FAILURES_TO_SKIP = 3
+_REST = 20  # a source that has been slow is passed over for so many times as long as it took
+
+
+class _Gap:
+    """What one row lacks."""
+
+    def __init__(self, count: int, held: int, due: float) -> None:
+        self.count, self.held = count, held  # that it had reason to want when the gap was seen
+        self.due = due  # when to ask, or to ask another
+        self.source: Peer | None = None  # whose answer is under way
+        self.asked_at = -math.inf
+        self.asked_from = -1, -1  # the row's count and held slots at that time
+        self.failures = 0  # since it last made progress
+
+
+class Pulling:
+    def __init__(
+        self, context: Context, cache: Cache, voting: Voting, forgetting: Forgetting, follows_offers: bool
+    ) -> None:
+        self._context, self._cache, self._voting, self._forgetting = context, cache, voting, forgetting
+        self._follows_offers = follows_offers
+        self._gaps: dict[Row, _Gap] = {}
+        self._offers: dict[Row, dict[int, dict[Peer, bytes]]] = {}  # only for rows that have a gap
+        self._parts: dict[tuple[Peer, bool], tuple[Header, bytearray]] = {}  # the body that is arriving
+        self._patience: dict[Lane, int] = {}  # grows while the member's own link is what is slow
+        self._turns: dict[Peer, float] = {}  # the source with the lowest is asked next
+
+    # What arrives.
+
+    def on_offers(self, peer: Peer, offers: Offers) -> None:
+        row = self._context.row(offers.stream, offers.urgent)
+        if row in self._gaps and row and self._follows_offers:
+            slots = self._offers.setdefault(row, {})
+            for slot, digest in enumerate(offers.digests, offers.start):
+                if 0 <= slot - row.at.count < MAX_PULL:
+                    slots.setdefault(slot, {})[peer] = digest
+            self._context.stir(row)
+
+    def offered(self, row: Row, slot: int) -> bytes | None:
+        """The batch that an honest set offers."""
+        offers = self._offers[row].get(slot, {}) if row in self._offers else {}
+        for digest in dict.fromkeys(offers.values()):
+            if self._context.is_honest(row.stream.epoch, (peer for peer in offers if offers[peer] == digest)):
+                return digest
+        return None
+
+    def on_passed(self, row: Row, slot: int) -> None:
+        if row in self._offers:
+            self._offers[row].pop(slot, None)
+
+    def on_piece(self, peer: Peer, piece: Piece) -> None:
+        context, header, key = self._context, piece.header, (peer, piece.header.urgent)
+        if not piece.offset:
+            self._parts[key] = header, bytearray()
+        begun, body = self._parts.get(key, (None, bytearray()))
+        if begun != header or piece.offset != len(body) or len(body) + len(piece.data) > header.size:
+            raise Malformed("a piece of no body")
+        body += piece.data
+        if len(body) == header.size:
+            del self._parts[key]
+        if (row := context.row(header.stream, header.urgent)) is None or header.slot < row.at.count:
+            return
+        if gap := self._gaps.get(row):
+            self._allow_for(row, gap, peer, len(piece.data))
+        if len(body) == header.size:
+            context.check_header(row, digest := digest_of(header), header)
+            self._cache.add(row, Batch(digest, header, bytes(body)))
+
+    def _allow_for(self, row: Row, gap: _Gap, peer: Peer, size: int) -> None:
+        """An origin's uplink serves everyone at once. While it makes progress, nobody else is asked."""
+        context, patience = self._context, self._patience.get(row.lane, 1)
+        is_push = gap.source is None and peer.key == row.stream.origin.key
+        if is_push or peer is gap.source:
+            seconds = size * patience / context.limits.progress_bytes
+            seconds *= context.entered.certificate.n if is_push else 1
+            gap.due = min(gap.due + seconds, context.now + patience * context.timing.stall)
+
+    def on_pulled(self, peer: Peer, row: Row) -> None:
+        context, gap = self._context, self._gaps.get(row)
+        if gap and gap.source is peer:
+            if context.now < gap.asked_at + context.timing.stall:
+                self._patience[row.lane] = max(self._patience.get(row.lane, 1) // 2, 1)
+            gap.source, gap.due = None, context.now + context.timing.retry * min(gap.failures + 1, 8)
+            context.stir(row)
+
+    def on_disconnect(self, link: Link) -> None:
+        for urgent in (False, True):
+            self._parts.pop((link.peer, urgent), None)
+        for row, gap in self._gaps.items():
+            if gap.source is link.peer:
+                gap.source, gap.due = None, self._context.now
+                self._context.stir(row)
+
+    def forget(self, stream: StreamState) -> None:
+        for row in stream.rows:
+            self._close(row)
+
+    def _close(self, row: Row) -> None:
+        self._gaps.pop(row, None)
+        self._offers.pop(row, None)
+
+    # Asking.
+
+    def advance(self, row: Row) -> int:
+        """Returns the count to which the row should skip, or 0."""
+        context, at, gap = self._context, row.at, self._gaps.get(row)
+        count, held = self._wanted(row)
+        if count <= at.count and held <= at.held:
+            if gap:
+                self._close(row)
+            return 0
+        is_filled = gap and gap.source is None and gap.count <= at.count and gap.held <= at.held
+        if gap is None or is_filled:
+            is_far = count > at.count + context.limits.slots or row.stream.epoch < context.entered.number
+            gap = self._gaps[row] = _Gap(count, held, context.now + (0 if is_far else context.timing.lag))
+        has_moved = gap.asked_at > -math.inf and gap.asked_from != (at.count, at.held)
+        if context.now >= gap.due or (has_moved and gap.source is None):
+            if gap.source:
+                self._give_up_on(row, gap, gap.source)
+            gap.failures = 0 if has_moved or gap.asked_at == -math.inf else gap.failures + 1
+            if skip_to := self._skip_to(row, gap):
+                self._close(row)
+                return skip_to
+            self._ask(row, gap, min(max(count, held), at.count + MAX_PULL))
+        context.stir_at(row, gap.due)
+        return 0
+
+    def _wanted(self, row: Row) -> tuple[int, int]:
+        """The count that the member has reason to reach, and the slots that it must hold in order to vote."""
+        at, slots = row.at, self._voting.rows.get(row)
+        count = row.ahead if self._follows_offers else 0
+        if self._voting.decision(row, at.count):
+            count = max(count, at.count + 1)
+        held = 0
+        if slots and slots.waiting and not slots.epoch.has_liars:
+            held = min(max(each.slot for each in slots.waiting) + 1, row.base + self._context.limits.slots)
+        return min(count, at.stable + self._context.limits.slots), held
+
+    def _give_up_on(self, row: Row, gap: _Gap, source: Peer) -> None:
+        now = self._context.now
+        self._patience[row.lane] = min(2 * self._patience.get(row.lane, 1), _MOST_PATIENCE)
+        self._turns[source], gap.source = now + _REST * (now - gap.asked_at), None
+        if source.link:
+            source.link.say(Pull(row.stream.id, row.urgent, 0, 0, 0))
+
+    def _ask(self, row: Row, gap: _Gap, stop: int) -> None:
+        """One source is asked for the bodies. Among liars, all that are ahead are asked for their offers."""
+        context, at, stream = self._context, row.at, row.stream
+        bodies = self._first_lacking(row, stop)
+        ahead = self._servers(row, at.count)
+        sources = self._servers(row, bodies) or self._voters(row, bodies) or ahead
+        gap.asked_at, gap.asked_from = context.now, (at.count, at.held)
+        gap.source = min(sources, key=lambda peer: self._turns.get(peer, -math.inf), default=None)
+        if gap.source is None:
+            gap.due = context.now + context.timing.retry
+            return
+        gap.due = context.now + context.timing.stall * self._patience.get(row.lane, 1)
+        self._turns[gap.source] = max(self._turns.get(gap.source, context.now), context.now)
+        is_enough = gap.source in ahead and context.is_honest(stream.epoch, [gap.source])
+        for peer in dict.fromkeys([gap.source, *(() if is_enough and not gap.failures else ahead)]):
+            if peer.link:
+                peer.link.say(
+                    Pull(stream.id, row.urgent, at.count, bodies if peer is gap.source else stop, stop)
+                )
+
+    def _first_lacking(self, row: Row, stop: int) -> int:
+        """A body that it has may be a rival of the one that it needs."""
+        at, has_liars = row.at, self._context.epochs[row.stream.epoch].has_liars
+        for slot in range(at.count, stop):
+            cached, needed = self._cache.at(row, slot), self._voting.decision(row, slot)
+            needed = needed or self.offered(row, slot)
+            if needed and has_liars:
+                if needed not in cached:
+                    return slot
+            elif slot >= at.held and not cached:
+                return slot
+        return stop
+
+    def _servers(self, row: Row, slot: int) -> list[Peer]:
+        said = row.said
+        return [
+            peer for peer in said if peer.link and peer.answered and said[peer].low <= slot < said[peer].count
+        ]
+
+    def _voters(self, row: Row, slot: int) -> list[Peer]:
+        """Those that have voted in this slot or a later one. They may have passed it without saying so."""
+        voted: dict[Peer, None] = {}
+        if slots := self._voting.rows.get(row):
+            candidates = (
+                one
+                for each in slots.instances.values()
+                if each.slot >= slot
+                for one in each.candidates.values()
+            )
+            ranks = {vote // slots.program.types for candidate in candidates for vote in candidate.votes}
+            voted = {peer: None for peer, rank in slots.rank_of.items() if peer.link and rank in ranks}
+        return list(voted)
+
+    # Skipping.
+
+    def _skip_to(self, row: Row, gap: _Gap) -> int:
+        context, at, since, now = self._context, row.at, row.stream.epoch, self._context.entered
+        in_reach = (peer for peer in context.answered() if peer.link or peer is context.me)
+        if not now.is_quorum(now.mask(in_reach)) or (
+            self.offered(row, at.count) and self._servers(row, at.count)
+        ):
+            return 0
+        if at.done == at.count and self._is_split(row):
+            return at.count + 1
+        if (limit := self._forgetting.old_slots(row, row.ahead)) <= at.count:
+            return 0
+        if gap.failures >= _FAILURES_TO_SKIP:
+            return limit
+        lows = sorted({at.count, *(said.low for said in row.said.values() if at.count < said.low < limit)})
+        start = next((low for low in lows if context.is_honest(since, self._servers(row, low))), limit)
+        return start if start > at.count else 0
+
+    def _is_split(self, row: Row) -> bool:
+        """Whether correct members differ on the next slot of a closed epoch, which was beyond its model."""
+        context = self._context
+        offers = self._offers.get(row, {}).get(row.at.count, {})
+        if row.stream.epoch >= context.folder.closed or not offers:
+            return False
+        return all(
+            context.is_honest(row.stream.epoch, (peer for peer in offers if offers[peer] != digest))
+            for digest in Counter(offers.values())
+        )

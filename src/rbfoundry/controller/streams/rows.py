@@ -1,0 +1,94 @@
+"""What the rules keep in a member's store: the keys of the rows, and what each row holds."""
+
+from typing import NamedTuple
+
+import msgspec
+
+from rbfoundry.controller.streams.wire import NOWHERE, Header, Order, Place, Stream
+
+# A key is one of these, and then what is named. Those of the log and its readers begin with "L".
+FOLDER = b"F"  # nothing: the `Folder`
+CERTIFICATE = b"C"  # number
+DRAINED = b"D"  # number, key: that member's signature
+BUNDLE = b"P"  # digest
+STREAM = b"S"  # stream: a `SavedStream`
+PROGRESS = b"W"  # stream, lane: its `Progress`
+MARK = b"M"  # lane, name: a `Place`
+RECORD = b"R"  # stream, lane, slot: a `Record`
+BODY = b"B"  # stream, lane, slot
+INSTANCE = b"I"  # stream, lane, slot: a `SavedInstance`
+OWN = b"O"  # digest: an `OwnBatch`
+OWED = b"Q"  # nothing: what the member `Owed` when it entered its epoch
+
+
+class Folder(msgspec.Struct):
+    """What a data folder knows of itself and of its epochs."""
+
+    key: bytes
+    since: int  # it has been its name's folder from this epoch on, so it may vote there
+    fingerprint: str = ""  # of the place where it last ran
+    blank: bytes = b""  # a random id, from an empty start until its votes have been handed back
+    knows_past: bool = True  # it has been shown the earlier streams of its name
+    rival: Order = NOWHERE.order  # the highest stream of its name that another folder has opened
+    entered: int = 0
+    closed: int = 0  # the epochs before this one are closed
+    drained: int = 0  # the last epoch for which it has signed `drained`
+    forgotten: int = 0  # no new stream comes after a batch of an epoch before this one
+    agreed: int = 0  # the last epoch in which a quorum has shown the same bundle
+    bundles: dict[int, bytes] = {}  # the digest for each open epoch
+
+
+class SavedStream(NamedTuple):
+    stream: Stream
+    mine: bool
+    ranked: bool
+    first_hand: bool
+
+
+class Progress(msgspec.Struct, array_like=True):
+    """How far a member is in one lane of one stream. All but the last four fields count slots."""
+
+    count: int = 0  # vouched for or skipped
+    stable: int = 0
+    done: int = 0  # delivered or reported as missed
+    held: int = 0  # at least `count`; the batches between the two are on disk
+    low: int = 0  # the batches from here up to `held` are on disk
+    signed: int = 0  # by this folder
+    judged: int = 0  # of those, the ones that are confirmed or never will be
+    counter: int = 0  # one above that of the last delivered broadcast
+    weight: int = 0  # of all that it has vouched for
+    steps: list[tuple[int, int]] = []  # some recent slots, each with the weight before it
+    kept: int = 0  # the weight of the batches on disk
+
+
+class Record(NamedTuple):
+    digest: bytes
+    header: Header
+    entry: int = 0  # its number in the log, once it is delivered
+
+
+class OwnBatch(NamedTuple):
+    stream: bytes
+    urgent: bool
+    slot: int
+    lines: int
+    failure: str = ""  # why it will never be confirmed
+
+
+class SavedInstance(NamedTuple):
+    candidates: list[tuple[Header, dict[int, bytes]]]  # each with the votes for it, and their tags
+    cast: list[tuple[bytes, int, int]]  # this member's votes: the digest, the type and the receiving ranks
+    recalled: list[bytes]  # the digests of votes that it had forgotten
+
+
+class Owed(NamedTuple):
+    counts: list[tuple[bytes, bool, int]]  # by stream and lane
+    marks: list[tuple[str, bool, Place]]  # by name and lane
+
+
+def row_key(stream: bytes, urgent: bool) -> bytes:
+    return stream + bytes([urgent])
+
+
+def slot_key(table: bytes, row: bytes, slot: int) -> bytes:
+    return table + row + slot.to_bytes(8)

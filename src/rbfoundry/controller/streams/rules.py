@@ -1,0 +1,326 @@
+"""Puts the nine rules together: which one hears each message, and the order in which they run in a tick."""
+
+import math
+from collections.abc import Iterable
+
+from rbfoundry.controller.bundle import Bundle
+from rbfoundry.controller.certificate import Chain
+from rbfoundry.controller.closing import Drained
+from rbfoundry.controller.config import Limits
+from rbfoundry.controller.machine.effects import Surroundings
+from rbfoundry.controller.machine.store import Store
+from rbfoundry.controller.streams import wire
+from rbfoundry.controller.streams.batches import Signer, stream_id
+from rbfoundry.controller.streams.bundles import Bundles
+from rbfoundry.controller.streams.changing import Changing, stored_chain
+from rbfoundry.controller.streams.confirming import Confirming
+from rbfoundry.controller.streams.context import Context
+from rbfoundry.controller.streams.forgetting import Forgetting
+from rbfoundry.controller.streams.history import Cache, History
+from rbfoundry.controller.streams.listing import Listing
+from rbfoundry.controller.streams.log import Log
+from rbfoundry.controller.streams.opening import Opening, open_folder
+from rbfoundry.controller.streams.peers import MOST_QUEUED_BYTES, Frame, Link, Peer
+from rbfoundry.controller.streams.pulling import Pulling
+from rbfoundry.controller.streams.readers import Readers
+from rbfoundry.controller.streams.serving import Serving
+from rbfoundry.controller.streams.signing import Signing
+from rbfoundry.controller.streams.state import Row, StreamState
+from rbfoundry.controller.streams.statuses import Statuses
+from rbfoundry.controller.streams.voting import Voting
+from rbfoundry.controller.streams.vouching import Vouching
+from rbfoundry.controller.streams.wire import Malformed, Message
+
+
+class Rules:
+    # Live runs replace these two, so that only the protocol under test can deliver.
+    voting_class = Voting
+    follows_offers = True
+
+    def __init__(
+        self, keys: Signer, chain: Chain, store: Store, world: Surroundings, limits: Limits, first_start: bool
+    ) -> None:
+        chain = stored_chain(store, chain)
+        folder = open_folder(store, keys.public, chain, world, first_start)
+        self.context = context = Context(keys, chain, folder, store, world, limits)
+        self.history = history = History(context)
+        self.cache = cache = Cache(context)
+        self.log = Log(store, history, first_start=first_start)
+        self.readers = Readers(self.log, store, world, limits.timing)
+        self.bundles = Bundles(context)
+        self.changing = Changing(context, self.bundles)
+        self.listing = Listing(context, self._forget)
+        self.opening = Opening(context, self.listing, self.log, self.readers.deny_first_start)
+        self.confirming = Confirming(context, history)
+        self.signing = Signing(context, history, self.opening, self.confirming)
+        self.serving = Serving(context, history)
+        self.voting = self.voting_class(context, history, cache, self.serving)
+        self.statuses = Statuses(context, self.listing, self.voting)
+        self.forgetting = Forgetting(context, history, self.readers)
+        self.pulling = Pulling(context, cache, self.voting, self.forgetting, self.follows_offers)
+        self.vouching = Vouching(
+            context, history, cache, self.log, self.voting, self.pulling, self.forgetting, self.statuses
+        )
+        self.has_heard = False  # a quorum has answered since the start
+        self.started = False  # and the member has since been level with an honest set
+        self.stirred: dict[Row, None] = {}  # since health last looked
+        self._catching_up: dict[Row, int] = {}
+        self._seated_for: Chain | None = None
+
+    def give(self, chain: Chain, bundle: Bundle, drained: Iterable[Drained]) -> None:
+        """The operator's files."""
+        self.changing.extend(chain)
+        self.bundles.give(chain.latest.number, bundle)
+        for signature in drained:
+            self.changing.take_drained(signature)
+        self.review_epochs()
+
+    def _forget(self, stream: StreamState) -> None:
+        self.voting.forget(stream)
+        self.pulling.forget(stream)
+
+    # Links.
+
+    def open_link(self, peer: Peer, known: int) -> None:
+        context = self.context
+        if (known := min(known, context.chain.latest.number)) > 1:
+            known -= 1  # The peer may have a rival of the same number, which only the certificate shows.
+        link = peer.link = Link(peer, known, context.busy_links)
+        context.links[link], context.must_review = None, True
+        peer.refused, peer.answered, peer.standing = False, False, None
+        self.listing.forget_peer(peer)
+        for lanes in context.lanes.values():
+            for lane in lanes:
+                lane.marks.pop(peer, None)
+        link.drained += self.changing.signed.values()
+        for part in self.statuses, self.opening, self.voting, self.serving:
+            part.on_connect(link)
+
+    def close_link(self, link: Link) -> None:
+        """What the peer has said still counts, like a message that was slow."""
+        context = self.context
+        link.peer.link, context.must_review = None, True
+        del context.links[link]
+        context.busy_links.pop(link, None)
+        self.pulling.on_disconnect(link)
+        self.serving.on_disconnect(link)
+
+    def _hang_up(self, link: Link) -> None:
+        self.context.effects.hang_up.append(link.peer.key)
+        self.close_link(link)
+
+    # Messages.
+
+    def dispatch(self, link: Link, message: Message) -> None:
+        context, peer = self.context, link.peer
+        if type(message) is wire.Vote:
+            return self.voting.on_vote(peer, message)
+        match message:
+            case wire.Certified(certificate):
+                self._on_certified(link, certificate)
+            case wire.Standing():
+                peer.standing, context.must_review = message, True
+                link.wake()
+            case wire.HasDrained(key, number, signature):
+                self.changing.take_drained(Drained(key, number, signature))
+            case _ if peer.is_seated:
+                self._dispatch_seated(link, message)
+
+    def _dispatch_seated(self, link: Link, message: Message) -> None:
+        context, peer = self.context, link.peer
+        match message:
+            case wire.Counts() | wire.Ask() | wire.Again() | wire.Pull() | wire.Pulled():
+                if row := context.row(message.stream, message.urgent):
+                    self._dispatch_for_row(link, row, message)
+            case wire.Piece():
+                self.pulling.on_piece(peer, message)
+            case wire.Offers():
+                self.pulling.on_offers(peer, message)
+            case wire.Mark(name, urgent, place) if name in context.lanes:
+                context.lanes[name][urgent].marks[peer] = place
+                self.forgetting.echo(context.lanes[name][urgent])
+            case wire.Listed(signed):
+                stream = context.take_stream(signed)
+                self.listing.on_listed(link, stream)
+                if stream.name == context.me.name:
+                    self.opening.on_shown(stream)
+            case wire.Running():
+                self.opening.on_running(peer, message)
+            case wire.Recalled() if self.voting.is_own(message):
+                self._on_recalled(message)
+            case wire.Complete() if peer.standing and not peer.answered:
+                peer.answered, self.opening.heard[peer] = True, None
+                context.recount_all()
+            case wire.FetchBundle():
+                self.bundles.on_fetch(link, message)
+            case wire.BundlePiece():
+                self.bundles.on_piece(link, message)
+
+    def _dispatch_for_row(self, link: Link, row: Row, message: Message) -> None:
+        match message:
+            case wire.Counts() if link.peer in row.stream.listers:
+                self._on_counts(link.peer, row, message)
+            case wire.Ask():
+                self.statuses.on_ask(link.peer, row, message.count)
+            case wire.Again():
+                self.voting.repeat(link, row, message.start, message.stop)
+            case wire.Pull():
+                self.serving.on_pull(link, row, message)
+            case wire.Pulled():
+                self.pulling.on_pulled(link.peer, row)
+
+    def _on_certified(self, link: Link, certificate: bytes) -> None:
+        """Under a rival certificate, a correct member's signatures would seem false."""
+        if number := self.changing.take_certificate(certificate):
+            link.known = max(link.known, number)
+            self.changing.seat()
+        else:
+            link.has_rival = True
+            self.context.alarm_once(
+                f"the certificates of {link.peer.name} differ: an epoch may have been signed twice"
+            )
+
+    def _on_counts(self, peer: Peer, row: Row, counts: wire.Counts) -> None:
+        context = self.context
+        row.said[peer] = counts
+        context.recount(row)
+        if not row.stream.listed:
+            self.listing.consider(row.stream)
+        if counts.count == row.at.count and counts.tip and row.tip and counts.tip != row.tip:
+            context.alarm_once(f"{peer.name} has vouched for another broadcast of {row.lane.name}")
+
+    def _on_recalled(self, recalled: wire.Recalled) -> None:
+        """This key has listed the stream, or it could not have voted in it."""
+        context = self.context
+        if recalled.stream.epoch >= context.folder.closed:
+            if stream_id(context.group, recalled.stream) != recalled.header.stream:
+                raise Malformed("a vote with another stream than its own")
+            stream = context.take_stream(recalled.stream)
+            if not stream.listed:
+                self.listing.add(stream)
+            self.voting.on_recalled(stream, recalled)
+
+    # A tick.
+
+    def advance(self, beats: bool) -> float:
+        """Returns when the next timer is due."""
+        context = self.context
+        context.due = math.inf
+        context.stir_due()
+        self.listing.advance()
+        while True:
+            if context.must_review:
+                self._review()
+            self._advance_rows()
+            self.changing.drain()
+            self.signing.advance()
+            if not context.agenda and not context.must_review:
+                break
+        self._note_start()
+        self.forgetting.advance(beats)
+        self.statuses.advance(beats)
+        for link in list(context.busy_links):
+            self._write(link)
+        self.voting.sweep()
+        return min(context.due, context.next_stir())
+
+    def _advance_rows(self) -> None:
+        context = self.context
+        while context.agenda:
+            agenda, context.agenda = context.agenda, {}
+            self.stirred |= agenda
+            for row in agenda:
+                if row.stream.listed and row.stream.epoch <= context.entered.number:
+                    self.vouching.advance(row)
+                    if row in self.confirming.pending:
+                        self.confirming.advance(row)
+
+    def review_epochs(self) -> None:
+        context, changing = self.context, self.changing
+        context.must_review = True
+        has_closed = changing.close()
+        has_bundle = self.bundles.review()
+        has_entered = changing.enter()
+        changing.seat()
+        if has_closed:
+            self.listing.on_closing()
+            self.bundles.on_closing()
+        if has_closed or has_bundle or has_entered or self._seated_for is not context.chain:
+            self._seated_for, context.effects.regrouped = context.chain, True
+            self.voting.review()
+            self.statuses.tell_all()
+            context.recount_all()
+        if has_entered:
+            self._forgive()
+        if changing.trust() or has_entered:
+            for stream in list(context.streams.values()):
+                self.listing.consider(stream)
+            for lanes in context.lanes.values():
+                for lane in lanes:
+                    self.forgetting.echo(lane)
+            context.recount_all()
+
+    def _forgive(self) -> None:
+        """What a peer has said since it was ignored was not heard, so it must say it again."""
+        for peer in self.context.peers.values():
+            if peer.liar and peer.link:
+                self._hang_up(peer.link)
+            peer.liar = False
+
+    def _review(self) -> None:
+        context, opening = self.context, self.opening
+        self.review_epochs()
+        opening.review(self.signing.has_waiting)
+        for stream in [*(row.stream for row in self.confirming.pending), *filter(None, [opening.stream])]:
+            self.confirming.rank(stream, opening.is_attested)
+        opening.is_attested &= not opening.is_listed
+        opening.tell()
+        context.agenda |= dict.fromkeys(self.confirming.pending)
+        context.save_folder()
+        self.statuses.restate(self.started)
+        context.must_review = False
+
+    def _note_start(self) -> None:
+        """A member has started once it has what an honest set had when a quorum had first answered."""
+        context, now = self.context, self.context.entered
+        if self.started:
+            return
+        if not self.has_heard and now.is_quorum(now.mask(context.answered())):
+            self.has_heard = True
+            self._catching_up = {row: row.ahead for stream in context.streams.values() for row in stream.rows}
+        self._catching_up = {row: count for row, count in self._catching_up.items() if row.at.count < count}
+        if self.has_heard and not self._catching_up and context.folder.knows_past:
+            self.started = True
+            self.statuses.restate(self.started)
+
+    def _write(self, link: Link) -> None:
+        """Give the link one frame, with what is urgent first."""
+        context, peer, frame = self.context, link.peer, Frame()
+        if link.queued_bytes > MOST_QUEUED_BYTES:
+            return self._hang_up(link)
+        if link.congested:
+            return None
+        is_told = self.statuses.fill_epochs(link, frame)
+        if is_told and peer.is_seated and self.statuses.fill_streams(link, frame):
+            self.voting.fill(link, frame, urgent=True)
+            self.serving.fill(link, frame, urgent=True)
+            self.voting.fill(link, frame, urgent=False)
+            self.statuses.fill_counts(link, frame)
+            link.fill(frame)
+            self.serving.fill(link, frame, urgent=False)
+        if frame.parts or link.beats:
+            data, link.beats = wire.pack(frame.parts), False
+            context.effects.frames.append((peer.key, data))
+            peer.traffic.frames_sent += 1
+            peer.traffic.bytes_sent += len(data)
+        if frame.room <= 0:
+            context.wake(context.now)
+        elif not peer.is_seated and peer.standing:
+            self._hang_up(link)
+        else:
+            del context.busy_links[link]
+        return None
+
+    def save(self) -> None:
+        self.voting.save()
+        self.context.save_rows()

@@ -1,0 +1,215 @@
+"""Rule 3: once a quorum lists its stream, an origin signs batches, up to a quarter share past stable."""
+
+import math
+from collections import deque
+from typing import NamedTuple
+
+from rbfoundry.controller.certificate import Certificate
+from rbfoundry.controller.config import MAX_PAYLOAD, check_payload
+from rbfoundry.controller.streams.batches import LEAST_WEIGHT, Line, line_id, make_batch, weight_of
+from rbfoundry.controller.streams.confirming import Confirming
+from rbfoundry.controller.streams.context import Context
+from rbfoundry.controller.streams.epochs import QUORUM
+from rbfoundry.controller.streams.history import History
+from rbfoundry.controller.streams.opening import Opening
+from rbfoundry.controller.streams.state import Row
+from rbfoundry.controller.streams.wire import MAX_COUNT, MAX_LINES
+from rbfoundry.core.errors import InputError
+
+_LINE_BYTES = 40  # at most, for a line's fields beside its payload
+_SLOWEST_PARTNER = 4096  # bytes a second
+OVERTAKEN = (
+    "its stream has ended while it waited, and it would now outrank a later broadcast: "
+    "send it again if it still holds"
+)
+
+
+class Turn(NamedTuple):
+    """A broadcast's place in its origin's order."""
+
+    ticket: int  # also its counter
+    time: int  # in microseconds
+
+
+class _Waiting(NamedTuple):
+    line: Line
+    confirm: bool
+
+    @property
+    def size(self) -> int:
+        return len(self.line.payload) + _LINE_BYTES
+
+
+class _Backlog:
+    """The batches of the running stream that some members have yet to pass."""
+
+    def __init__(self) -> None:
+        self.base = self.lines = self.weight = 0
+        self.batches: deque[tuple[int, int]] = deque()  # the lines and the weight of each, from `base` on
+        self.moved_at = 0.0
+
+    def add(self, lines: int, weight: int, now: float) -> None:
+        if not self.batches:
+            self.moved_at = now
+        self.batches.append((lines, weight))
+        self.lines, self.weight = self.lines + lines, self.weight + weight
+
+    def pass_to(self, count: int, now: float) -> None:
+        while self.batches and self.base < count:
+            lines, weight = self.batches.popleft()
+            self.base, self.lines, self.weight = self.base + 1, self.lines - lines, self.weight - weight
+            self.moved_at = now
+
+
+class _Queue:
+    def __init__(self) -> None:
+        self.waiting: deque[_Waiting] = deque()
+        self.waiting_bytes = 0
+        self.sign_at = -math.inf
+        self.row: Row | None = None  # of the running stream
+        self.unstable = _Backlog()
+        self.unshared = _Backlog()  # the same, with those that a partner in step still lacks
+
+
+class Signing:
+    def __init__(self, context: Context, history: History, opening: Opening, confirming: Confirming) -> None:
+        self._context, self._history, self._opening, self._confirming = context, history, opening, confirming
+        self._queues = _Queue(), _Queue()
+        self._tickets = 0  # the highest that has been given out
+        self._signed = 0  # the highest that has been signed
+        self._overtaken = 0  # the same in an earlier stream
+
+    @property
+    def has_waiting(self) -> bool:
+        return any(queue.waiting for queue in self._queues)
+
+    def check(self, payload: bytes) -> None:
+        """A member that has just started may be about to enter an epoch that allows the payload."""
+        check_payload(payload)
+        coming = self._context.chain.latest.entry(self._context.me.key)
+        if not (coming and coming.may_send(payload)):
+            self._check_right(payload, self._context.entered.certificate)
+
+    def _check_right(self, payload: bytes, certificate: Certificate) -> None:
+        if (entry := certificate.entry(self._context.me.key)) and not entry.may_send(payload):
+            allowed = ", ".join(repr(prefix.decode(errors="replace")) for prefix in entry.prefixes or ())
+            start = payload[:32].decode(errors="replace")
+            raise InputError(
+                f"{entry.name} may not send a payload that starts with {start!r}: "
+                + (f"expected one of the prefixes {allowed}" if allowed else "it may send nothing")
+            )
+
+    def has_room(self, urgent: bool) -> bool:
+        queue, limits = self._queues[urgent], self._context.limits
+        lines, weight = len(queue.waiting) + queue.unstable.lines, queue.waiting_bytes + queue.unshared.weight
+        return lines < limits.window and weight < min(limits.window_bytes, self._context.share)
+
+    def take_turn(self, time_ns: int | None) -> Turn:
+        self._tickets += 1
+        time = (self._context.world.time_ns() if time_ns is None else time_ns) // 1000
+        return Turn(self._tickets, min(max(time, 0), MAX_COUNT))
+
+    def broadcast(
+        self, payload: bytes, urgent: bool, turn: Turn, expires_ns: int | None, confirm: bool
+    ) -> int:
+        self.check(payload)
+        lifetime = 0 if expires_ns is None else min(max(expires_ns // 1000 - turn.time, 1), MAX_COUNT)
+        queue, waiting = self._queues[urgent], _Waiting(Line(payload, *turn, lifetime), confirm)
+        queue.waiting.append(waiting)
+        queue.waiting_bytes += waiting.size
+        self._context.must_review |= self._opening.stream is None
+        return turn.ticket
+
+    def advance(self) -> None:
+        context, stream = self._context, self._opening.stream
+        for urgent in (True, False):
+            queue, row = self._queues[urgent], stream.rows[urgent] if stream else None
+            if queue.row is not row:
+                queue.row, queue.unstable, queue.unshared = row, _Backlog(), _Backlog()
+                self._overtaken = self._signed
+        for queue in reversed(self._queues):
+            if queue.row:
+                self._pass(queue, queue.row)
+            if queue.waiting and context.me.key not in context.entered.certificate.index:
+                while queue.waiting:
+                    self._refuse(self._pop(queue), f"{context.me.name} has been removed from the group")
+            elif queue.waiting and queue.row and self._may_sign(queue.row):
+                while queue.waiting and context.now >= queue.sign_at and self._sign(queue, queue.row):
+                    queue.sign_at = context.now + context.timing.pace
+                if queue.waiting and context.now < queue.sign_at:
+                    context.wake(queue.sign_at)
+
+    def _pass(self, queue: _Queue, row: Row) -> None:
+        """Where a quorum is not lasting, as in a pair, the origin also waits for the peers that keep up."""
+        context, epoch, backlog = self._context, self._context.entered, queue.unshared
+        count = row.at.stable
+        queue.unstable.pass_to(count, context.now)
+        if backlog.base < count and epoch.has_brief_quorums:
+            deadline = backlog.moved_at + context.timing.overdue + backlog.weight / _SLOWEST_PARTNER
+            if context.now < deadline:
+                counts = (row.count_of(peer) for peer in epoch.bits if peer.link)
+                count = min([count, *(each for each in counts if each >= backlog.base)])
+        backlog.pass_to(count, context.now)
+
+    def _may_sign(self, row: Row) -> bool:
+        if not self._opening.is_listed or not (row.urgent or self._context.folder.knows_past):
+            return False
+        return bool(row.at.signed) or self.unfinished(row) is None
+
+    def unfinished(self, row: Row) -> Row | None:
+        """The row of an earlier, open epoch that this one comes after, until a quorum has passed it.
+
+        A closing could lose it, and all that came after it would then wait for ever.
+        """
+        context, after = self._context, row.stream.signed.after[row.urgent]
+        if after and context.folder.closed <= after.order.epoch < row.stream.epoch:
+            earlier = row.lane.rows[after.order]
+            if context.entered.reach(QUORUM, context.counts(earlier), 0) < after.slot:
+                return earlier
+        return None
+
+    def _sign(self, queue: _Queue, row: Row) -> bool:
+        context, unstable = self._context, queue.unstable
+        room = min(context.limits.window_bytes, context.share // 4)
+        if not (taken := self._take(queue, room)):
+            return False
+        lines = [each.line for each in taken]
+        weight = queue.unshared.weight + max(sum(each.size for each in taken), LEAST_WEIGHT)
+        is_filling = 2 * (unstable.lines + len(lines)) >= context.limits.window or 2 * weight >= room
+        asks = is_filling or any(each.confirm for each in taken)
+        batch = make_batch(context.keys, row.stream.id, row.urgent, row.at.signed, lines, asks)
+        self._history.hold(row, batch)
+        row.at.signed += 1
+        self._signed = max(self._signed, batch.header.last)
+        for backlog in unstable, queue.unshared:
+            backlog.add(len(lines), weight_of(batch.header), context.now)
+        accepted = ((line.counter, line_id(batch.digest, index)) for index, line in enumerate(lines))
+        context.effects.accepted += accepted
+        self._confirming.expect(row, batch)
+        context.stir(row)
+        return True
+
+    def _take(self, queue: _Queue, room: int) -> list[_Waiting]:
+        """The lines of the next batch. There is room for one more batch until the backlog fills `room`."""
+        taken: list[_Waiting] = []
+        left = min(MAX_PAYLOAD, room - queue.unshared.weight)
+        while queue.waiting and len(taken) < MAX_LINES and (queue.waiting[0].size if taken else 1) <= left:
+            waiting = self._pop(queue)
+            try:  # A new certificate may have taken a prefix away.
+                self._check_right(waiting.line.payload, self._context.entered.certificate)
+                if waiting.line.counter < self._overtaken:
+                    raise InputError(OVERTAKEN)
+            except InputError as error:
+                self._refuse(waiting, str(error))
+            else:
+                taken.append(waiting)
+                left -= waiting.size
+        return taken
+
+    def _pop(self, queue: _Queue) -> _Waiting:
+        waiting = queue.waiting.popleft()
+        queue.waiting_bytes -= waiting.size
+        return waiting
+
+    def _refuse(self, waiting: _Waiting, reason: str) -> None:
+        self._context.effects.refused.append((waiting.line.counter, reason))

@@ -1,0 +1,74 @@
+"""What a member has in memory for each stream, each of its two lanes, and each name. Holds no rule."""
+
+import math
+from typing import TYPE_CHECKING
+
+from rbfoundry.controller.certificate import Entry
+from rbfoundry.controller.streams.rows import Progress, Record, row_key
+from rbfoundry.controller.streams.wire import NOWHERE, Counts, Order, Place, Stream
+
+if TYPE_CHECKING:
+    from rbfoundry.controller.streams.peers import Peer
+
+
+class Lane:
+    """The ordinary or the urgent broadcasts of one name, through all its streams."""
+
+    def __init__(self, name: str, urgent: bool) -> None:
+        self.name, self.urgent = name, urgent
+        self.rows: dict[Order, Row] = {}  # of the streams that are listed
+        self.mark = NOWHERE
+        self.marks: dict[Peer, Place] = {}  # what the peers have said
+        self.unmarked = 0  # the weight that it has vouched for since it last worked out its mark
+        self.kept = 0  # the weight of its batches on disk
+
+
+class StreamState:
+    """A signed stream that this member or some peer lists."""
+
+    __slots__ = (
+        *("epoch", "first_hand", "id", "listed", "listers", "mine", "name", "order", "origin", "ranked"),
+        *("rows", "signed"),
+    )
+
+    def __init__(self, signed: Stream, order: Order, origin: Entry, lanes: tuple[Lane, Lane]) -> None:
+        self.signed, self.order, self.origin = signed, order, origin
+        self.id, self.epoch, self.name = order.id, order.epoch, origin.name
+        self.listed = False  # by this member
+        self.listers: dict[Peer, bool] = {}  # all values are true, so that sets can be drawn from it
+        self.mine = False  # this folder has opened it
+        self.ranked = False
+        self.first_hand = False  # it was listed on its origin's word alone
+        self.rows = Row(self, lanes[0]), Row(self, lanes[1])
+
+
+class Row:
+    """One lane of one stream."""
+
+    __slots__ = (
+        *("ahead", "at", "key", "lane", "open_from", "records", "said", "stale", "stream", "tip", "told"),
+        "urgent",
+    )
+
+    def __init__(self, stream: StreamState, lane: Lane) -> None:
+        self.stream, self.lane, self.urgent = stream, lane, lane.urgent
+        self.key = row_key(stream.id, lane.urgent)
+        self.at = Progress()
+        self.records: dict[int, Record] = {}  # of the slots that are held, and not yet delivered
+        self.tip = b""  # how the digest of the last batch that this process has vouched for begins
+        self.told = 0, 0  # the count and the weight when all peers were last told
+        self.said: dict[Peer, Counts] = {}
+        self.stale = True  # the next two, and the stable count, must be worked out again
+        self.ahead = 0  # the count that an honest set has reached, or this member's if that is higher
+        self.open_from: float = math.inf  # a quorum shows the slots from this one on as not stable
+
+    def place(self, slot: int) -> Place:
+        return Place(self.stream.order, slot)
+
+    @property
+    def base(self) -> int:
+        """The first slot that is not both stable and vouched for."""
+        return min(self.at.count, self.at.stable)
+
+    def count_of(self, peer: "Peer") -> int:
+        return said.count if (said := self.said.get(peer)) else 0

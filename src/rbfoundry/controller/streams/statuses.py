@@ -1,0 +1,155 @@
+"""Tells each peer this member's status: the whole of it on a new connection, and then its changes.
+
+The parts leave in a fixed order, so that whatever prefix of them has arrived is safe to act on. The epoch
+comes before the counts that were reached in it, a mark before the skip that it allowed, and a higher stream
+before any later listing of a lower one. Counts wait for the heartbeat, unless some rule waits for them.
+"""
+
+from rbfoundry.controller.streams.context import Context
+from rbfoundry.controller.streams.listing import Listing
+from rbfoundry.controller.streams.peers import Frame, Link, Peer
+from rbfoundry.controller.streams.state import Row, StreamState
+from rbfoundry.controller.streams.voting import Voting
+from rbfoundry.controller.streams.wire import (
+    MAX_LISTED,
+    Certified,
+    Complete,
+    Counts,
+    HasDrained,
+    Listed,
+    Mark,
+    Standing,
+)
+
+_TELLINGS = 16  # at least, while it vouches for a share of one row
+
+
+class Statuses:
+    def __init__(self, context: Context, listing: Listing, voting: Voting) -> None:
+        self._context, self._listing, self._voting = context, listing, voting
+        self._standing: Standing | None = None
+        self._askers: dict[Row, dict[Peer, int]] = {}  # the count at which each wants to be told
+        self._tells_all = False
+
+    # What must be told, and when.
+
+    def restate(self, started: bool) -> None:
+        context, folder, now = self._context, self._context.folder, self._context.entered
+        bundles = tuple((each.number, each.bundle) for each in context.open_epochs() if each.bundle)
+        down = now.everyone & ~now.mask([context.me, *(link.peer for link in context.links)])
+        standing = Standing(now.number, folder.closed, bundles[-MAX_LISTED:], folder.blank, started, down)
+        if standing != self._standing:
+            self._standing = standing
+            for link in context.links:
+                link.wake()
+
+    def on_connect(self, link: Link) -> None:
+        context = self._context
+        link.marks = {lane: None for both in context.lanes.values() for lane in both if lane.mark.order.epoch}
+        listed = [stream for stream in context.streams.values() if stream.listed]
+        for stream in sorted(listed, key=lambda stream: stream.order, reverse=True):
+            link.unlisted[stream] = None
+            self._show(link, stream)
+        link.wake()
+
+    def _show(self, link: Link, stream: StreamState) -> None:
+        link.listings[stream] = None
+        link.counts |= {row: None for row in stream.rows if row.at.count or row.at.stable}
+
+    def before_change(self, row: Row) -> None:
+        """A peer may have deleted a stream that was empty when its epoch closed."""
+        if not row.at.count and row.stream.epoch < self._context.entered.number:
+            self._listing.announce(row.stream)
+
+    def on_vouched(self, row: Row, asks: bool) -> None:
+        context, at, stream = self._context, row.at, row.stream
+        if (
+            2 * (at.count - row.told[0]) >= context.limits.slots
+            or _TELLINGS * (at.weight - row.told[1]) >= context.share
+            or stream.epoch < context.entered.number
+            or stream.epoch < context.chain.latest.number
+            or (context.entered.uniform and context.entered.has_liars)
+        ):
+            self.tell_all()
+        if asks:
+            self._tell(context.peers[stream.origin.key], row)
+        if askers := self._askers.get(row):
+            for peer in [peer for peer, count in askers.items() if count <= at.count]:
+                self._tell(peer, row)
+                del askers[peer]
+
+    def on_ask(self, peer: Peer, row: Row, count: int) -> None:
+        if row.stream.listed:
+            if count > row.at.count:
+                self._askers.setdefault(row, {})[peer] = count
+            self._tell(peer, row)
+
+    def _tell(self, peer: Peer, row: Row) -> None:
+        if peer.link:
+            peer.link.counts[row] = None
+            peer.link.wake()
+
+    def tell_all(self) -> None:
+        self._tells_all = True
+
+    def advance(self, beats: bool) -> None:
+        context = self._context
+        if context.untold and (beats or self._tells_all):
+            untold = {row: None for row in context.untold if row.at.count or row.at.stable}
+            for row in untold:
+                row.told = row.at.count, row.at.weight
+            for link in context.links:
+                link.counts |= untold
+                link.wake()
+            context.untold.clear()
+        self._tells_all = False
+        for link in context.links if beats else ():
+            for stream in self._listing.overlooked(link):
+                self._show(link, stream)
+                for row in stream.rows:
+                    self._voting.repeat(link, row)
+            link.beats = True
+            link.wake()
+
+    # Writing it.
+
+    def fill_epochs(self, link: Link, frame: Frame) -> bool:
+        """The part that even a removed key is told. Returns whether all of it has left."""
+        context = self._context
+        if link.known < context.chain.latest.number:
+            for certificate in context.chain.after(link.known):
+                if frame.room <= 0:
+                    return False
+                frame.add(Certified(certificate.to_bytes()))
+                link.known = certificate.number
+        if self._standing and link.standing is not self._standing:
+            frame.add(self._standing)
+            link.standing = self._standing
+        standing = link.peer.standing
+        while link.drained and standing and frame.room > 0:
+            if (drained := link.drained.popleft()).number > standing.closed:
+                frame.add(HasDrained(drained.key, drained.number, drained.signature))
+        return frame.room > 0
+
+    def fill_streams(self, link: Link, frame: Frame) -> bool:
+        """The part that comes before any vote. Returns whether all of it has left."""
+        while link.marks and frame.room > 0:
+            lane, _ = link.marks.popitem()
+            frame.add(Mark(lane.name, lane.urgent, lane.mark))
+        while link.listings and frame.room > 0:
+            del link.listings[stream := next(iter(link.listings))]
+            frame.add(Listed(stream.signed))
+        if link.running and frame.room > 0:
+            frame.add(link.running)
+            link.running = None
+        if link.recalls:
+            self._voting.hand_back(link, frame)
+        return frame.room > 0
+
+    def fill_counts(self, link: Link, frame: Frame) -> None:
+        while link.counts and frame.room > 0:
+            del link.counts[row := next(iter(link.counts))]
+            frame.add(Counts(row.stream.id, row.urgent, row.at.count, row.at.stable, row.at.low, row.tip))
+        if not link.is_complete and not link.counts:
+            link.is_complete = True
+            frame.add(Complete())

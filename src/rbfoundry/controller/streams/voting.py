@@ -1,0 +1,375 @@
+"""Rule 4: each slot is one instance of its origin's protocol, which `core.step` runs on the batch's digest.
+
+It keeps true what the proof assumes of a correct node, and knows nothing of offers.
+
+- *It never forgets.* An instance is saved whenever it acts, before its votes leave. A member that has lost
+  its folder is handed its votes back, and then votes in that slot only for the batch that it had chosen.
+- *Its messages arrive.* The votes of open instances are sent again on each connection, and whenever a peer
+  had no room for them. A row's lowest open slot always has room, so each slot gets its turn.
+- *A value is a batch that the origin has signed.* Without liars a voter also holds it, and so can serve it.
+"""
+
+import hmac
+from collections import Counter
+from hashlib import blake2s
+
+import msgspec
+
+from rbfoundry.controller.streams import rows
+from rbfoundry.controller.streams.batches import Batch, digest_of
+from rbfoundry.controller.streams.context import Context
+from rbfoundry.controller.streams.history import Cache, History
+from rbfoundry.controller.streams.instance import Candidate, Instance, Slots
+from rbfoundry.controller.streams.pacing import Pacing
+from rbfoundry.controller.streams.peers import Frame, Link, Peer
+from rbfoundry.controller.streams.serving import Serving
+from rbfoundry.controller.streams.state import Row, StreamState
+from rbfoundry.controller.streams.wire import MAX_COUNT, Again, Header, Malformed, Recalled, Vote, pack
+from rbfoundry.core.step import LocalRule
+
+WINDOWS_PER_KEY = 4  # of open instances in one lane of one key, beyond which a row gets only its lowest slot
+_TAG_BYTES = 12
+_DIGEST, _HEADER, _WHOLE = range(3)  # how much of its batch a vote carries
+
+
+class Voting:
+    def __init__(self, context: Context, history: History, cache: Cache, serving: Serving) -> None:
+        self.context, self.history, self.cache, self._serving = context, history, cache, serving
+        self.rows: dict[Row, Slots] = {}
+        self._pacing = Pacing(context)
+        self._candidates: dict[bytes, Candidate] = {}  # of all open instances, by digest
+        self._open: Counter[tuple[bytes, bool]] = Counter()  # instances, by key and lane
+        self._early: dict[Row, dict[Peer, None]] = {}  # whose votes came before the member could take part
+        self._unsaved: dict[Instance, None] = {}
+        self._sweeps: dict[Slots, None] = {}
+        self._secret = context.keys.derive(b"vote tag")
+
+    # Which rows it takes part in.
+
+    def slots(self, row: Row) -> Slots | None:
+        if (slots := self.rows.get(row)) is None and self._takes_part(row.stream):
+            slots = self.rows[row] = Slots(row, self.context.epochs[row.stream.epoch], self.context.me)
+            for key, data in self.context.store.scan(rows.INSTANCE + row.key):
+                instance = self._instance(slots, int.from_bytes(key))
+                instance.restore(msgspec.msgpack.decode(data, type=rows.SavedInstance))
+                self._candidates |= instance.candidates
+                for link in self.context.links:
+                    self._owe(link, instance)
+            slots.dropped = dict.fromkeys(self._early.pop(row, ()), (0, MAX_COUNT))
+            self.context.recount(row)
+        return slots
+
+    def _has_ended(self, stream: StreamState) -> bool:
+        """Without liars, offers finish what an earlier epoch began."""
+        context = self.context
+        has_liars = context.epochs[stream.epoch].has_liars
+        return stream.epoch < (context.folder.closed if has_liars else context.entered.number)
+
+    def _takes_part(self, stream: StreamState) -> bool:
+        context, epoch = self.context, self.context.epochs[stream.epoch]
+        is_seated = context.me in epoch.bits and stream.epoch >= context.folder.since
+        return is_seated and stream.signed.bundle == epoch.bundle and not self._has_ended(stream)
+
+    def review(self) -> None:
+        """The epochs, their seats or their bundles have changed, or the member has just started."""
+        context = self.context
+        for slots in list(self.rows.values()):
+            if self._takes_part(slots.row.stream):
+                slots.seat(context.me)
+            else:
+                self._leave(slots.row)
+        for key, _ in context.store.scan(rows.INSTANCE):
+            row = context.row(key[:-9], bool(key[-9]))
+            if row is None or self._has_ended(row.stream):
+                context.store.put(rows.INSTANCE + key, None)
+            else:
+                self.slots(row)
+        for row in list(self._early):
+            if not self.slots(row) and self._has_ended(row.stream):
+                del self._early[row]
+
+    def forget(self, stream: StreamState) -> None:
+        for row in stream.rows:
+            self._early.pop(row, None)
+            self._leave(row)
+
+    def _leave(self, row: Row) -> None:
+        if slots := self.rows.pop(row, None):
+            for instance in list(slots.instances.values()):
+                self._end(instance)
+
+    # Taking votes.
+
+    def on_vote(self, peer: Peer, vote: Vote) -> None:
+        peer.traffic.votes_received += 1
+        if isinstance(header := vote.batch, bytes):
+            candidate = self._candidates.get(header)
+        else:
+            candidate = self._admit(peer, header, vote.body)
+        if candidate is None:
+            return
+        instance = candidate.instance
+        slots = instance.slots
+        if vote.type >= slots.program.types:
+            raise Malformed("a vote of an unknown type")
+        if (rank := slots.rank_of.get(peer)) is not None:
+            candidate.holders |= peer.bit
+            candidate.votes[rank * slots.program.types + vote.type] = vote.tag
+            if instance.begun:
+                self.receive(instance, rank, vote.type, candidate.digest)
+
+    def _admit(self, peer: Peer, header: Header, body: bytes) -> Candidate | None:
+        context, digest = self.context, digest_of(header)
+        if (candidate := self._candidates.get(digest)) is None:
+            if (row := context.row(header.stream, header.urgent)) is None or header.slot < row.base:
+                return None
+            if (slots := self.slots(row)) is None:
+                self._early.setdefault(row, {})[peer] = None
+                return None
+            if (rank := slots.rank_of.get(peer)) is None:
+                return None
+            instance = slots.instances.get(header.slot)
+            if instance is None and header.slot >= self._room(slots):
+                start, stop = slots.dropped.get(peer, (header.slot, header.slot))
+                slots.dropped[peer] = min(start, header.slot), max(stop, min(header.slot + 1, MAX_COUNT))
+                return None
+            if instance and instance.batches_of(rank) >= slots.most_batches:
+                context.alarm_once(f"{peer.name} votes for too many rival broadcasts of {row.lane.name}")
+                return None
+            context.check_header(row, digest, header)
+            candidate = self._candidate(self._instance(slots, header.slot), digest, header)
+        if body:
+            self.cache.add(candidate.instance.slots.row, Batch(digest, candidate.header, body))
+        return candidate
+
+    def _room(self, slots: Slots) -> int:
+        """The first slot in which no instance may be opened yet."""
+        row, window = slots.row, self.context.limits.slots
+        is_crowded = self._open[row.stream.origin.key, row.urgent] >= WINDOWS_PER_KEY * window
+        return row.base + (1 if is_crowded else window)
+
+    def _instance(self, slots: Slots, slot: int) -> Instance:
+        if (instance := slots.instances.get(slot)) is None:
+            row = slots.row
+            instance = slots.instances[slot] = Instance(slots, slot)
+            slots.waiting[instance], slots.swept = None, min(slots.swept, slot)
+            self._open[row.stream.origin.key, row.urgent] += 1
+            self.context.stir(row)
+        return instance
+
+    def _candidate(self, instance: Instance, digest: bytes, header: Header) -> Candidate:
+        if (candidate := instance.candidates.get(digest)) is None:
+            candidate = Candidate(instance, digest, header)
+            instance.candidates[digest] = self._candidates[digest] = candidate
+        return candidate
+
+    def on_recalled(self, stream: StreamState, recalled: Recalled) -> None:
+        """Only a vote that this key has tagged is believed, so a liar cannot silence a member."""
+        header, digest = recalled.header, digest_of(recalled.header)
+        row = stream.rows[header.urgent]
+        if header.slot < row.at.stable or not (slots := self.slots(row)):
+            return
+        self.context.check_header(row, digest, header)
+        instance = self._instance(slots, header.slot)
+        self._candidate(instance, digest, header)
+        if (recalled.type, digest) not in instance.node.sent and digest not in instance.recalled:
+            instance.recalled.append(digest)
+            self._unsaved[instance] = None
+
+    def is_own(self, recalled: Recalled) -> bool:
+        return hmac.compare_digest(recalled.tag, self._tag(digest_of(recalled.header), recalled.type))
+
+    def _tag(self, digest: bytes, kind: int) -> bytes:
+        return blake2s(digest + kind.to_bytes(4), key=self._secret, digest_size=_TAG_BYTES).digest()
+
+    # The steps of the protocol.
+
+    def advance(self, row: Row) -> None:
+        at = row.at
+        if (slots := self.slots(row) if at.signed > row.base else self.rows.get(row)) is None:
+            return
+        room = self._room(slots)
+        for slot in range(max(slots.proposed, row.base), min(at.signed, room)):
+            self.propose(slots, slot)
+        for instance in sorted(slots.waiting, key=lambda each: each.slot):
+            if self.may_begin(instance):
+                self._begin(instance)
+        for peer, (start, stop) in list(slots.dropped.items()):
+            if start < room:
+                del slots.dropped[peer]
+                if stop > room:
+                    slots.dropped[peer] = room, stop
+                if peer.link and min(stop, room) > row.base:
+                    peer.link.say(Again(row.stream.id, row.urgent, start, min(stop, room)))
+        if slots.swept < at.stable or not slots.instances:
+            self._sweeps[slots] = None
+
+    def propose(self, slots: Slots, slot: int) -> None:
+        """Give the instance the batch that this folder has signed."""
+        digest, header, _ = self.history.held(slots.row, slot)
+        instance, slots.proposed = self._instance(slots, slot), slot + 1
+        self._candidate(instance, digest, header)
+        instance.node.broadcast = digest
+        if header.size > self.context.limits.inline_bytes:
+            self._serving.push(slots.row, slot)
+        if instance.begun:
+            self.act(instance, digest, slots.program.on_broadcast)
+
+    def may_begin(self, instance: Instance) -> bool:
+        slots, blank = instance.slots, self.context.folder.blank
+        row = slots.row
+        if instance.slot < max(row.open_from, row.at.stable):
+            return False
+        if not slots.epoch.has_liars:
+            return instance.slot < row.at.held
+        if blank and blank not in row.stream.signed.blanks:
+            return False
+        return self._pacing.admits(row, next(iter(instance.candidates.values())).header)
+
+    def _begin(self, instance: Instance) -> None:
+        slots, node = instance.slots, instance.node
+        instance.begun = True
+        del slots.waiting[instance]
+        for digest, kind, ranks in instance.cast:
+            if ranks >> slots.program.rank & 1:
+                node.receive(slots.program.rank, kind, digest)
+        for digest, candidate in instance.candidates.items():
+            for vote in candidate.votes:
+                node.receive(*divmod(vote, slots.program.types), digest)
+            self.act(instance, digest, slots.program.rules)
+
+    def receive(self, instance: Instance, rank: int, kind: int, digest: bytes) -> None:
+        """A vote that counts. This member's votes to itself come here too."""
+        node = instance.node
+        if node.receive(rank, kind, digest):
+            senders = node.received[kind, digest]
+            for count, counted in instance.slots.tests[rank][kind]:
+                if (senders & counted).bit_count() == count:  # Only a test that it completes enables a rule.
+                    self.act(instance, digest, node.program.on_receive[kind])
+                    break
+
+    def act(self, instance: Instance, digest: bytes, rules: tuple[LocalRule, ...]) -> None:
+        if instance.recalled and instance.recalled != [digest]:
+            return
+        sends, decided = instance.node.run(rules, digest)
+        if decided:
+            self.decide(instance, digest)
+        for kind, ranks in sends:
+            self.cast(instance, digest, kind, ranks)
+
+    def cast(self, instance: Instance, digest: bytes, kind: int, ranks: int) -> None:
+        slots = instance.slots
+        self._unsaved[instance] = None
+        instance.cast.append((digest, kind, ranks))
+        for peer in slots.receivers(ranks):
+            if link := peer.link:
+                link.votes[slots.row.urgent][instance] = None
+                link.wake()
+        if ranks >> slots.program.rank & 1:
+            self.receive(instance, slots.program.rank, kind, digest)
+
+    def decide(self, instance: Instance, digest: bytes) -> None:
+        self.context.stir(instance.slots.row)
+
+    def decision(self, row: Row, slot: int) -> bytes | None:
+        slots = self.rows.get(row)
+        return instance.node.delivered if slots and (instance := slots.instances.get(slot)) else None
+
+    # The end of an instance.
+
+    def sweep(self) -> None:
+        """After the tick's votes have left, so that a peer need not pull what a quick quorum has passed."""
+        for slots in self._sweeps:
+            row = slots.row
+            for instance in list(slots.instances.values()):
+                if instance.slot < (row.base if instance.begun else row.at.stable):
+                    self._end(instance)
+            slots.swept = row.base
+            if not slots.instances and not slots.dropped and row.at.signed <= row.base:
+                self._retire(slots)
+        self._sweeps.clear()
+
+    def _retire(self, slots: Slots) -> None:
+        """Only the latest rows keep theirs, so that memory does not grow with the streams."""
+        if slots.row.stream.order != next(reversed(slots.row.lane.rows), None):
+            self.rows.pop(slots.row, None)
+
+    def _end(self, instance: Instance) -> None:
+        slots, row = instance.slots, instance.slots.row
+        del slots.instances[instance.slot]
+        slots.waiting.pop(instance, None)
+        self._open[row.stream.origin.key, row.urgent] -= 1
+        self._unsaved.pop(instance, None)
+        if instance.cast or instance.recalled:
+            self.context.store.put(instance.key, None)
+        for digest in instance.candidates:
+            del self._candidates[digest]
+        for link in self.context.busy_links:
+            link.votes[row.urgent].pop(instance, None)
+
+    def save(self) -> None:
+        for instance in self._unsaved:
+            self.context.store.put(instance.key, pack(instance.saved()))
+        self._unsaved.clear()
+
+    # Sending.
+
+    def on_connect(self, link: Link) -> None:
+        for slots in self.rows.values():
+            slots.dropped.pop(link.peer, None)
+            self.repeat(link, slots.row)
+            if slots.epoch.has_liars:
+                link.recalls += slots.instances.values()
+
+    def repeat(self, link: Link, row: Row, start: int = 0, stop: int = MAX_COUNT) -> None:
+        instances = slots.instances if (slots := self.rows.get(row)) else {}
+        for slot in sorted(instances):
+            if start <= slot < stop:
+                self._owe(link, instances[slot])
+
+    def _owe(self, link: Link, instance: Instance) -> None:
+        instance.told.pop(link.peer, None)
+        for candidate in instance.candidates.values():
+            candidate.holders &= ~link.peer.bit
+        link.votes[instance.slots.row.urgent][instance] = None
+        link.wake()
+
+    def hand_back(self, link: Link, frame: Frame) -> None:
+        while link.recalls and frame.room > 0:
+            instance = link.recalls.popleft()
+            slots, types = instance.slots, instance.slots.program.types
+            for candidate in instance.candidates.values():
+                for vote, tag in candidate.votes.items():
+                    if vote // types == slots.rank_of.get(link.peer):
+                        frame.add(Recalled(slots.row.stream.signed, candidate.header, vote % types, tag))
+
+    def fill(self, link: Link, frame: Frame, urgent: bool) -> None:
+        owed, peer = link.votes[urgent], link.peer
+        while owed and frame.room > 0:
+            instance = next(iter(owed))
+            del owed[instance]
+            if (rank := instance.slots.rank_of.get(peer)) is None:
+                continue
+            for digest, kind, ranks in instance.cast[instance.told.get(peer, 0) :]:
+                if ranks >> rank & 1:
+                    candidate = instance.candidates[digest]
+                    form = _DIGEST if candidate.holders & peer.bit else _WHOLE if rank else _HEADER
+                    frame.add(candidate.encoded.get((kind, form)) or self._encode(candidate, kind, form))
+                    candidate.holders |= peer.bit
+                    peer.traffic.votes_sent += 1
+            instance.told[peer] = len(instance.cast)
+
+    def _encode(self, candidate: Candidate, kind: int, form: int) -> bytes:
+        slots, digest, header = candidate.instance.slots, candidate.digest, candidate.header
+        tag = self._tag(digest, kind) if slots.epoch.has_liars else b""
+        is_small = form == _WHOLE and header.size <= self.context.limits.inline_bytes
+        body = self._body(slots.row, digest, header.slot) if is_small else None
+        data = pack(Vote(kind, digest if form == _DIGEST else header, tag, body or b""))
+        candidate.encoded[kind, form] = data
+        return data
+
+    def _body(self, row: Row, digest: bytes, slot: int) -> bytes | None:
+        if batch := self.cache.at(row, slot).get(digest):
+            return batch.body
+        record = self.history.record(row, slot) if slot < row.at.held else None
+        return self.history.body(row, slot) if record and record.digest == digest else None

@@ -1,0 +1,193 @@
+"""Rules 5 and 6: raising a row's count over its next batch, and delivering what is vouched for."""
+
+import math
+
+from rbfoundry.controller.streams.batches import Batch, version, weight_of
+from rbfoundry.controller.streams.context import Context
+from rbfoundry.controller.streams.epochs import LASTING, QUORUM
+from rbfoundry.controller.streams.forgetting import Forgetting
+from rbfoundry.controller.streams.history import Cache, History, log_place
+from rbfoundry.controller.streams.log import Log
+from rbfoundry.controller.streams.pulling import Pulling
+from rbfoundry.controller.streams.rows import Record
+from rbfoundry.controller.streams.state import Lane, Row
+from rbfoundry.controller.streams.statuses import Statuses
+from rbfoundry.controller.streams.voting import Voting
+from rbfoundry.controller.streams.wire import MAX_COUNT, Order
+
+TIP_BYTES = 8
+
+
+class Vouching:
+    def __init__(
+        self,
+        context: Context,
+        history: History,
+        cache: Cache,
+        log: Log,
+        voting: Voting,
+        pulling: Pulling,
+        forgetting: Forgetting,
+        statuses: Statuses,
+    ) -> None:
+        self._context, self._history, self._cache, self._log = context, history, cache, log
+        self._voting, self._pulling, self._forgetting, self._statuses = voting, pulling, forgetting, statuses
+        self._blocked: dict[tuple[Lane, Order], dict[Row, None]] = {}  # by the row that they wait for
+
+    def advance(self, row: Row) -> None:
+        """For a row that is listed, and whose epoch the member has entered."""
+        context, at = self._context, row.at
+        if row.stale:
+            self._recount(row)
+        has_work = row.ahead > at.count or at.held > at.count or row in self._voting.rows
+        is_due = bool(at.count) or (has_work and self._is_due(row))
+        if is_due and not context.epochs[row.stream.epoch].has_liars:
+            self._hold(row)
+        self._voting.advance(row)
+        if is_due:
+            self._vouch(row)
+            if (skip_to := self._pulling.advance(row)) > at.count:
+                self._skip(row, skip_to)
+        if at.done < at.count:
+            self._deliver(row)
+        if self._blocked:
+            context.agenda |= self._blocked.pop((row.lane, row.stream.order), {})
+
+    def _recount(self, row: Row) -> None:
+        context, at, stream = self._context, row.at, row.stream
+        row.stale, counts = False, context.counts(row)
+        row.ahead = context.believed(stream.epoch, counts, at.count)
+        if (stable := context.entered.reach(QUORUM, counts, at.stable)) > at.stable:
+            self._statuses.before_change(row)
+            at.stable = stable
+            context.changed(row)
+            if stream.epoch < context.entered.number:
+                self._statuses.tell_all()
+        if row in self._voting.rows:
+            said = row.said
+            lows = {peer: -said[peer].stable if peer in said else 0 for peer in context.listers(stream)}
+            lowest = -context.epochs[stream.epoch].reach(QUORUM, lows, -MAX_COUNT)
+            row.open_from = lowest if lowest < MAX_COUNT else math.inf
+
+    # Rule 5.
+
+    def _is_due(self, row: Row) -> bool:
+        """Whether the stream may begin in this lane. If not, the row is stirred when its blocker moves."""
+        context = self._context
+        if not context.takes_in(row.stream):
+            return False
+        if (blocker := self.blocker(row)) is not None:
+            self._blocked.setdefault((row.lane, blocker), {})[row] = None
+        return blocker is None
+
+    def blocker(self, row: Row) -> Order | None:
+        """The lower stream of which more must be delivered first."""
+        context, rows = self._context, row.lane.rows
+        if (after := row.stream.signed.after[row.urgent]) and not (
+            after.order in rows and rows[after.order].at.done >= after.slot
+        ):
+            return after.order
+        for order, lower in rows.items():
+            done = lower.at.done
+            if order < row.stream.order and any(said.count > done for said in lower.said.values()):
+                if context.entered.reach(LASTING, context.counts(lower), done) > done:
+                    return order
+                is_open = order.epoch >= context.folder.closed
+                stable_lasts = is_open and not context.epochs[order.epoch].has_brief_quorums
+                if stable_lasts and context.believed(order.epoch, context.stable_counts(lower), done) > done:
+                    return order
+        return None
+
+    def _hold(self, row: Row) -> None:
+        """Without liars a slot has one batch, and a member writes it down before it votes for it."""
+        context, at = self._context, row.at
+        while row.stream.epoch == context.entered.number and at.held < row.base + context.limits.slots:
+            if not (batch := next(iter(self._cache.at(row, at.held).values()), None)):
+                break
+            self._history.hold(row, batch)
+            self._cache.drop(row, batch.header.slot)
+
+    def _vouch(self, row: Row) -> None:
+        context, at, before = self._context, row.at, row.at.count
+        while at.count < at.stable + context.limits.slots and (record := self._next(row)):
+            self._statuses.before_change(row)
+            self._forgetting.on_vouched(row, weight_of(record.header))
+            self._cache.drop(row, at.count)
+            self._pulling.on_passed(row, at.count)
+            at.count, row.tip = at.count + 1, record.digest[:TIP_BYTES]
+            self._statuses.on_vouched(row, record.header.asks)
+        if at.count > before:
+            context.changed(row)
+            context.stir(row)
+            row.stale |= bool(row.said) or context.entered.is_quorum(context.entered.bits.get(context.me, 0))
+
+    def _next(self, row: Row) -> Record | None:
+        """The batch of the next slot, on disk, if there is a ground to vouch for it."""
+        context, at, slot = self._context, row.at, row.at.count
+        held = self._history.held(row, slot) if slot < at.held else None
+        for digest in self._voting.decision(row, slot), self._pulling.offered(row, slot):
+            if held and held.digest == digest:
+                return held
+            if digest and (batch := self._cache.at(row, slot).get(digest)):
+                return self._keep(row, batch)
+        if held and not context.epochs[row.stream.epoch].has_liars:
+            return held if slot < at.stable or row.stream.epoch < context.entered.number else None
+        return None
+
+    def _keep(self, row: Row, batch: Batch) -> Record:
+        self._history.hold(row, batch)
+        return row.records[batch.header.slot]
+
+    def _skip(self, row: Row, count: int) -> None:
+        at = row.at
+        self._statuses.before_change(row)
+        at.count, at.low, at.held, row.tip = count, count, max(at.held, count), b""
+        row.records = {slot: record for slot, record in row.records.items() if slot >= count}
+        self._forgetting.on_skipped(row)
+        self._context.changed(row)
+        self._context.recount(row)
+        self._statuses.tell_all()
+
+    # Rule 6.
+
+    def _deliver(self, row: Row) -> None:
+        context, at, now = self._context, row.at, self._context.entered
+        epoch, before = context.epochs[row.stream.epoch], at.done
+        if epoch is not now:
+            size = QUORUM if context.me in now.bits else LASTING
+            limit, trusts_decision = now.reach(size, context.backed(row), at.done), False
+        elif epoch.uniform or epoch.has_liars:
+            limit, trusts_decision = at.stable, not (epoch.uniform and epoch.has_liars)
+        else:
+            limit, trusts_decision = at.count, True
+        while at.done < at.count:
+            if at.done < at.low:
+                if limit < at.low or not self._report_missed(row):
+                    break
+                continue
+            record = self._history.held(row, at.done)
+            is_decided = trusts_decision and self._voting.decision(row, at.done) == record.digest
+            if at.done >= limit and not is_decided:
+                break
+            entry = self._log.add_batch(log_place(row, at.done), record.header.lines)
+            self._history.put_record(row, Record(record.digest, record.header, entry))
+            row.records.pop(at.done, None)
+            at.done, at.counter = at.done + 1, record.header.last + 1
+        if at.done > before:
+            context.changed(row)
+        if at.done < at.count and context.untold:
+            self._statuses.tell_all()
+
+    def _report_missed(self, row: Row) -> bool:
+        """Where the stream is known to go on, its next batch says exactly where the gap ends."""
+        context, at, order = self._context, row.at, row.stream.order
+        if at.low < at.count:
+            last = max(self._history.held(row, at.low).header.first - 1, at.counter)
+        elif row.lane.mark.order == order and row.lane.mark.slot >= at.low:
+            return False
+        else:
+            last = MAX_COUNT
+        first, is_loss = version(order, at.counter), order.epoch >= context.folder.since
+        self._log.add_missed(row.lane.name, at.low - at.done, first, version(order, last), is_loss=is_loss)
+        at.done = at.low
+        return True

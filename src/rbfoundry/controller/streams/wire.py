@@ -1,0 +1,283 @@
+"""The messages that members exchange, and their encoding. Knows no state.
+
+A frame is a MessagePack array of messages, so it never begins with the byte 0xff. An empty one is the
+heartbeat. No message names its sender, because the connection does. A connection is ordered, and loses
+messages only by ending. Each new one begins with the sender's whole status, and then carries its changes.
+"""
+
+from collections.abc import Sequence
+from typing import Annotated, NamedTuple
+
+import msgspec
+from msgspec import Meta
+
+from rbfoundry.controller.config import MAX_PAYLOAD
+from rbfoundry.controller.keys import KEY_BYTES, MAX_NAME, SIGNATURE_BYTES
+
+MAX_BODY_BYTES = MAX_PAYLOAD + 64  # the largest payload, with its line's other fields
+MAX_FRAME_BYTES = MAX_PAYLOAD + (1 << 18)
+MAX_MESSAGES = 4096  # in one frame
+MAX_LINES = 4096  # in one batch
+MAX_PULL = 256  # slots in one `Pull`
+MAX_LISTED = 256  # blank folders in a stream, and bundles in a `Standing`
+MAX_COUNT = (1 << 62) - 1
+STREAM_ID_BYTES = 24
+NONCE_BYTES = 16
+
+Count = Annotated[int, Meta(ge=0, le=MAX_COUNT)]
+Small = Annotated[int, Meta(ge=0, lt=1 << 32)]
+Hash = Annotated[bytes, Meta(min_length=32, max_length=32)]
+Key = Annotated[bytes, Meta(min_length=KEY_BYTES, max_length=KEY_BYTES)]
+Signature = Annotated[bytes, Meta(max_length=SIGNATURE_BYTES)]
+StreamId = Annotated[bytes, Meta(max_length=STREAM_ID_BYTES)]
+Nonce = Annotated[bytes, Meta(max_length=NONCE_BYTES)]
+Tag = Annotated[bytes, Meta(max_length=20)]
+
+
+class Malformed(Exception):
+    """What no correct member sends."""
+
+
+class Order(NamedTuple):
+    """Where a stream stands among those of its name."""
+
+    epoch: Small
+    rank: Count
+    id: StreamId
+
+
+class Place(NamedTuple):
+    """A slot of one lane of a stream."""
+
+    order: Order
+    slot: Count
+
+
+NOWHERE = Place(Order(0, 0, b""), 0)  # below every place
+
+
+class Stream(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What a process signs before it broadcasts in an epoch. Its id is a hash of all but the signature."""
+
+    key: Key
+    epoch: Small
+    rank: Count
+    nonce: Nonce
+    bundle: Hash  # the digest of the protocols that its slots run
+    after: tuple[
+        Place | None, Place | None
+    ]  # for the ordinary and the urgent lane: where its folder left off
+    blanks: Annotated[tuple[Nonce, ...], Meta(max_length=MAX_LISTED)]  # folders that are older than it
+    signature: Signature = b""
+
+
+class Header(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A batch's digest is a hash of all these fields but the signature. The origin signs that digest."""
+
+    stream: StreamId
+    urgent: bool
+    slot: Count
+    body: Hash
+    size: Annotated[int, Meta(ge=1, le=MAX_BODY_BYTES)]
+    lines: Annotated[int, Meta(ge=1, le=MAX_LINES)]
+    first: Count  # the counter of its first line
+    last: Count  # and of its last
+    asks: bool  # whether the origin wants a member's count as soon as it has passed this slot
+    signature: Signature = b""
+
+
+class _Message(msgspec.Struct, frozen=True, array_like=True, gc=False, tag_field="kind"):
+    pass
+
+
+# The protocol.
+
+
+class Vote(_Message, frozen=True, tag=0):
+    """One message of the protocol. The digest will do for a batch whose header the receiver has had."""
+
+    type: Small
+    batch: Hash | Header
+    tag: Tag = b""  # among liars: what lets the voter recognise this vote when it is handed back
+    body: bytes = b""  # a small batch's body rides with its header
+
+
+class Again(_Message, frozen=True, tag=1):
+    """Asks for the votes in these slots, for which the sender had no room."""
+
+    stream: StreamId
+    urgent: bool
+    start: Count
+    stop: Count
+
+
+# The status, in the order in which it is sent.
+
+
+class Certified(_Message, frozen=True, tag=2):
+    """One certificate that the receiver may lack."""
+
+    certificate: bytes
+
+
+class Standing(_Message, frozen=True, tag=3):
+    """The sender's epochs, and the state of its folder and links."""
+
+    entered: Small
+    closed: Small  # the epochs before this one are closed
+    bundles: Annotated[tuple[tuple[Small, Hash], ...], Meta(max_length=MAX_LISTED)]  # that it has, by epoch
+    blank: Nonce = b""  # its folder's id, for as long as that is blank
+    started: bool = False  # it has caught up since its start
+    down: Small = 0  # the members to which it has no connection, as a mask over its epoch's roster
+
+
+class HasDrained(_Message, frozen=True, tag=4):
+    """Some member's signature towards a closing."""
+
+    key: Key
+    number: Small
+    signature: Signature
+
+
+class Mark(_Message, frozen=True, tag=5):
+    """Below this place, the sender holds the name's lane to be old."""
+
+    name: Annotated[str, Meta(max_length=MAX_NAME)]
+    urgent: bool
+    place: Place
+
+
+class Listed(_Message, frozen=True, tag=6):
+    """The sender lists this stream. It comes before any other message that names the stream."""
+
+    stream: Stream
+
+
+class Running(_Message, frozen=True, tag=7):
+    """The sender's process signs in this stream, and had filled so many slots when it met the receiver."""
+
+    stream: StreamId
+    counts: tuple[Count, Count]
+    ranked: bool = False  # no earlier process of its name has signed in a higher stream
+
+
+class Recalled(_Message, frozen=True, tag=8):
+    """A vote of the receiver's in a slot that is still open. It may have lost the folder that cast it."""
+
+    stream: Stream
+    header: Header
+    type: Small
+    tag: Tag
+
+
+class Counts(_Message, frozen=True, tag=9):
+    """How far the sender is in one lane of a stream that it lists. Until it says so, all are 0."""
+
+    stream: StreamId
+    urgent: bool
+    count: Count
+    stable: Count
+    low: Count = 0  # it can serve the slots from this one up to its count
+    tip: Annotated[bytes, Meta(max_length=8)] = b""  # how the digest of the last of those begins
+
+
+class Complete(_Message, frozen=True, tag=10):
+    """Ends the first status on a connection. The sender counts in no set of listers until then."""
+
+
+class Ask(_Message, frozen=True, tag=11):
+    """Asks for the receiver's `Counts` as soon as its count has reached this one."""
+
+    stream: StreamId
+    urgent: bool
+    count: Count
+
+
+# Catching up.
+
+
+class Pull(_Message, frozen=True, tag=12):
+    """Asks for offers from `start` and for bodies from `bodies`, up to `stop`. It replaces the row's last."""
+
+    stream: StreamId
+    urgent: bool
+    start: Count
+    bodies: Count
+    stop: Count
+
+
+class Offers(_Message, frozen=True, tag=13):
+    """The sender vouches for the batches with these digests, in the slots from `start` on."""
+
+    stream: StreamId
+    urgent: bool
+    start: Count
+    digests: Annotated[list[Hash], Meta(max_length=MAX_PULL)]
+
+
+class Piece(_Message, frozen=True, tag=14):
+    """A part of a body. On one connection, the bodies of one urgency come one after the other."""
+
+    header: Header
+    offset: Count
+    data: bytes
+
+
+class Pulled(_Message, frozen=True, tag=15):
+    """Ends the answer to a `Pull` that asked for bodies."""
+
+    stream: StreamId
+    urgent: bool
+
+
+class FetchBundle(_Message, frozen=True, tag=16):
+    digest: Hash
+    offset: Count
+
+
+class BundlePiece(_Message, frozen=True, tag=17):
+    digest: Hash
+    length: Annotated[int, Meta(ge=0, le=4 << 20)]
+    offset: Count
+    data: bytes
+
+
+Message = (
+    Vote
+    | Again
+    | Certified
+    | Standing
+    | HasDrained
+    | Mark
+    | Listed
+    | Running
+    | Recalled
+    | Counts
+    | Complete
+    | Ask
+    | Pull
+    | Offers
+    | Piece
+    | Pulled
+    | FetchBundle
+    | BundlePiece
+)
+
+pack = msgspec.msgpack.Encoder().encode
+_frames = msgspec.msgpack.Decoder(Annotated[list[Message], Meta(max_length=MAX_MESSAGES)])
+
+
+def encode(messages: Sequence[Message]) -> bytes:
+    """One frame."""
+    return pack(messages)
+
+
+def decode(frame: bytes) -> list[Message]:
+    """Takes any bytes, and raises only `Malformed`."""
+    if len(frame) > MAX_FRAME_BYTES:
+        raise Malformed("a frame that is too long")
+    try:
+        messages: list[Message] = _frames.decode(frame)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise Malformed(f"a frame that cannot be read ({error})") from None
+    return messages
