@@ -38,15 +38,15 @@ class Bench:
         self.store.sync()
         self.readers.release(mark)
 
-    def meet(self, signed, stream=b"1", is_ranked=True):
-        self.log.meet(Place("a", False, stream, signed), is_ranked)
+    def meet(self, signed, stream=b"1"):
+        self.log.meet(Place("a", False, stream, signed))
 
-    def deliver(self, *slots, stream=b"1", count=1, expires=None):
+    def deliver(self, *slots, stream=b"1", count=1, expires=None, signed_since=0):
         for slot in slots:
             place = Place("a", False, stream, slot)
             ids = [f"{stream.decode()}.{slot}.{index}" for index in range(count)]
             self.bodies[place] = [Line(id, id.encode(), id, self.now, expires) for id in ids]
-            self.log.add_batch(place, count)
+            self.log.add_batch(place, count, signed_since)
 
     def read(self, reader, limit=1024):
         self.sync()

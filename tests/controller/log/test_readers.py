@@ -29,14 +29,14 @@ def test_what_was_signed_before_the_origin_met_this_start_is_replayed():
     bench.meet(signed=2)
     bench.meet(signed=3)
     bench.deliver(1, 2)
-    bench.deliver(0, stream=b"2")
+    bench.deliver(0, stream=b"2", signed_since=bench.log.start)
     assert kinds(bench.read(reader)) == "RRDD"
 
 
-def test_an_origin_that_may_have_a_hidden_stream_answers_only_for_its_own():
+def test_an_origin_answers_only_for_the_stream_that_it_runs():
     bench = Bench()
     reader = bench.readers.open(None)
-    bench.meet(signed=0, is_ranked=False)
+    bench.meet(signed=0)
     bench.deliver(0)
     bench.deliver(0, stream=b"2")
     bench.deliver(1)

@@ -14,7 +14,16 @@ from msgspec.structs import astuple, replace
 
 from rbfoundry.controller.certificate import Entry
 from rbfoundry.controller.config import MAX_PAYLOAD
-from rbfoundry.controller.streams.wire import STREAM_ID_BYTES, Count, Header, Malformed, Order, Stream, pack
+from rbfoundry.controller.streams.wire import (
+    STREAM_ID_BYTES,
+    Count,
+    Header,
+    Malformed,
+    Order,
+    Place,
+    Stream,
+    pack,
+)
 
 LEAST_WEIGHT = 512  # a batch counts as at least this many bytes
 STREAM, BATCH = b"stream", b"stream batch"  # the purposes for which a member signs
@@ -67,11 +76,19 @@ def digest_of(header: Header) -> bytes:
 
 
 def make_batch(
-    key: Signer, stream: bytes, urgent: bool, slot: int, lines: Sequence[Line], asks: bool = False
+    key: Signer,
+    stream: bytes,
+    urgent: bool,
+    slot: int,
+    lines: Sequence[Line],
+    asks: bool = False,
+    after: Place | None = None,
 ) -> Batch:
     body = pack(lines)
     counters = lines[0].counter, lines[-1].counter
-    header = Header(stream, urgent, slot, sha256(body).digest(), len(body), len(lines), *counters, asks)
+    header = Header(
+        stream, urgent, slot, sha256(body).digest(), len(body), len(lines), *counters, asks, after
+    )
     digest = digest_of(header)
     return Batch(digest, replace(header, signature=key.sign(BATCH, digest)), body)
 

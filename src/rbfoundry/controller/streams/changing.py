@@ -157,9 +157,12 @@ class Changing:
         self._owed_counts = {context.streams[id].rows[urgent]: count for id, urgent, count in owed.counts}
         self._owed_marks = {context.lanes[name][urgent]: place for name, urgent, place in owed.marks}
 
-    def drain(self) -> None:
+    def drain(self, awaits_verdicts: bool) -> None:
+        """A removed member first gets its verdicts, since no peer answers it after the closing."""
         context, folder, now = self._context, self._context.folder, self._context.entered
-        if not folder.drained < folder.entered > folder.closed:
+        if not folder.drained < folder.entered > folder.closed or (
+            awaits_verdicts and context.me not in now.bits
+        ):
             return
         while self._owed_counts:
             row, count = next(iter(self._owed_counts.items()))

@@ -114,7 +114,8 @@ class Confirming:
         folder = self._context.folder
         if row.stream.order < folder.rival:
             return OUTRANKED
-        if row.stream.epoch < folder.closed:
+        is_told_nothing = row.stream.epoch < folder.closed and not self._context.me.is_seated
+        if row.stream.epoch < folder.forgotten or is_told_nothing:
             return CLOSED
         return OUTRUN if row.place(row.at.judged) < row.lane.mark else ""
 

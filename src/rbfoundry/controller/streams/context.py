@@ -12,11 +12,11 @@ from rbfoundry.controller.machine.effects import Effects, Surroundings
 from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.streams import rows
 from rbfoundry.controller.streams.batches import BATCH, STREAM, Signer, order_of
-from rbfoundry.controller.streams.epochs import HONEST, Epoch, Value
+from rbfoundry.controller.streams.epochs import HONEST, LASTING, Epoch, Value
 from rbfoundry.controller.streams.peers import Link, Peer
 from rbfoundry.controller.streams.rows import Folder, Progress, SavedStream
 from rbfoundry.controller.streams.state import Lane, Row, StreamState
-from rbfoundry.controller.streams.wire import Header, Malformed, Order, Place, Stream, pack
+from rbfoundry.controller.streams.wire import MAX_COUNT, Header, Malformed, Order, Place, Stream, pack
 
 _KEPT_ALARMS = 32
 
@@ -89,6 +89,11 @@ class Context:
         """The counts that rules 6, 7 and 9 believe."""
         return self.stable_counts(row) if row.stream.epoch < self.entered.number else self.counts(row)
 
+    def ceiling(self, row: Row) -> int:
+        """No member is expected to pass this count. A closed epoch leaves only what a lasting set has."""
+        is_closed = row.stream.epoch < self.folder.closed
+        return self.entered.reach(LASTING, self.counts(row), 0) if is_closed else MAX_COUNT
+
     def marks(self, lane: Lane) -> dict[Peer, Place]:
         return lane.marks | {self.me: lane.mark}
 
@@ -121,8 +126,6 @@ class Context:
             return stream
         if signed.epoch not in self.epochs or signed.key not in self.epochs[signed.epoch].certificate.index:
             raise Malformed("a stream of an epoch that lacks its key")
-        if any(after and after.order >= order for after in signed.after):
-            raise Malformed("a stream that comes after a higher one")
         if not self.world.verify(signed.key, STREAM, order.id, signed.signature):
             raise Malformed("a stream that its origin has not signed")
         return self.add_stream(signed, order)
@@ -134,6 +137,8 @@ class Context:
         return stream
 
     def check_header(self, row: Row, digest: bytes, header: Header) -> None:
+        if header.after and (header.slot or header.after.order >= row.stream.order):
+            raise Malformed("a batch that comes after the wrong place")
         if not self.world.verify(row.stream.signed.key, BATCH, digest, header.signature):
             raise Malformed("a batch that its origin has not signed")
 

@@ -7,7 +7,7 @@ from rbfoundry.controller.streams.peers import Peer
 from rbfoundry.controller.streams.rules import Rules
 from rbfoundry.controller.streams.state import Row
 
-MANY_STREAMS = "has started too often in this epoch, and may soon be unable to send: sign any new certificate"
+MANY_STREAMS = "has started so often in this epoch that it may have to wait to send: sign any new certificate"
 
 
 def facts_of(rules: Rules, syncing_since: float) -> Facts:
@@ -18,7 +18,7 @@ def facts_of(rules: Rules, syncing_since: float) -> Facts:
         and not (context.folder.blank and now.has_liars)
         and context.folder.knows_past,
         epoch=now.number,
-        counts={row: row.at.count for row in rows},
+        counts={row: min(row.at.count, most) for row, most in rows.items()},
         unreachable=now.everyone & ~now.mask([context.me, *(link.peer for link in context.links)]),
     )
     peers = context.peers.values()
@@ -33,7 +33,7 @@ def facts_of(rules: Rules, syncing_since: float) -> Facts:
         warnings=[
             f"{context.peers[key].name} {MANY_STREAMS}"
             for (key, epoch), streams in rules.listing.first_hand.items()
-            if epoch == now.number and 2 * streams > listing.MOST_STREAMS
+            if epoch == now.number and streams > 8 * listing.SLOWING_STREAMS
         ],
         alarms=context.alarms,
         unconfirmed=rules.confirming.unconfirmed,
@@ -47,8 +47,8 @@ def facts_of(rules: Rules, syncing_since: float) -> Facts:
     )
 
 
-def _uneven_rows(rules: Rules) -> list[Row]:
-    """A row in which all members in reach have one count is left out until it is next stirred."""
+def _uneven_rows(rules: Rules) -> dict[Row, int]:
+    """Each with its ceiling. One in which all members in reach agree is left out until it is stirred."""
     context = rules.context
     peers = [peer for peer in context.entered.bits if peer.link]
     rules.stirred = {
@@ -56,10 +56,10 @@ def _uneven_rows(rules: Rules) -> list[Row]:
         for row in rules.stirred
         if row.stream.listed and any(row.count_of(peer) != row.at.count for peer in peers)
     }
-    return list(rules.stirred)
+    return {row: context.ceiling(row) for row in rules.stirred}
 
 
-def _standing(rules: Rules, peer: Peer, rows: list[Row]) -> Standing:
+def _standing(rules: Rules, peer: Peer, rows: dict[Row, int]) -> Standing:
     now, said = rules.context.entered, peer.standing
     has_other_bundle = bool(peer.link and now.bundle) and bundle_of(peer, now) not in (b"", now.bundle)
     return Standing(
@@ -68,7 +68,7 @@ def _standing(rules: Rules, peer: Peer, rows: list[Row]) -> Standing:
         is_byzantine=peer.liar,
         can_vote=bool(said and peer.answered and said.started and not (said.blank and now.has_liars)),
         epoch=said.entered if said else 0,
-        counts={row: row.count_of(peer) for row in rows},
+        counts={row: min(row.count_of(peer), most) for row, most in rows.items()},
         unreachable=said.down if said and said.entered == now.number else 0,
     )
 

@@ -1,7 +1,8 @@
 """Rule 2: a member lists a stream if an honest set does, or on its origin's word, which is paced.
 
 A listing is never taken back while its epoch is open, since votes rest on it. So a liar's streams are held
-down at the door: by a pace, and by a limit that no ordinary member reaches.
+down at the door. The pace slows as a key's streams add up, so they grow only with the square root of the
+time, and yet no member is ever refused for good.
 """
 
 from collections import Counter
@@ -14,7 +15,7 @@ from rbfoundry.controller.streams.state import StreamState
 
 BURST = 256  # streams that one key may open at once
 SECONDS_PER_STREAM = 30.0  # after that
-MOST_STREAMS = 16_384  # of one key in one epoch, on its word alone
+SLOWING_STREAMS = 1024  # of one key in one epoch, which add as much again to that pause
 MOST_HEARSAY = 1024  # streams of one name that a peer lists and this member does not
 _REPEATS = 64  # listings that a peer is sent again with each heartbeat
 
@@ -25,8 +26,8 @@ class Listing:
     def __init__(self, context: Context, on_forget: Callable[[StreamState], None]) -> None:
         self._context, self._on_forget = context, on_forget
         self._hearsay: dict[tuple[Peer, str], dict[StreamState, None]] = {}  # the oldest first
-        self._paid_until: dict[Peer, float] = {}
-        self._paced: dict[Peer, StreamState] = {}  # the highest of each origin that waits for its turn
+        self._allowances: dict[Peer, tuple[float, float]] = {}  # the streams that each may open, as of when
+        self._paced: dict[Peer, tuple[StreamState, float]] = {}  # the highest that waits, and until when
         streams = context.streams.values()
         self.first_hand = Counter((each.origin.key, each.epoch) for each in streams if each.first_hand)
 
@@ -58,32 +59,32 @@ class Listing:
 
     def _take_word(self, origin: Peer, stream: StreamState) -> None:
         context, tally = self._context, (stream.origin.key, stream.epoch)
-        if stream.epoch < context.folder.closed or self.first_hand[tally] >= MOST_STREAMS:
+        if stream.epoch < context.folder.closed:
             return
         if origin not in context.epochs[stream.epoch].bits:
             return
-        if context.now < self._turn_of(origin):
-            self._paced[origin] = max(self._paced.get(origin, stream), stream, key=lambda each: each.order)
+        pause = SECONDS_PER_STREAM * (1 + self.first_hand[tally] / SLOWING_STREAMS)
+        allowance, since = self._allowances.get(origin, (BURST, context.now))
+        allowance = min(allowance + (context.now - since) / pause, BURST)
+        if allowance < 1:
+            context.alarm_once(f"{origin.name} opens streams too often: its key may be in use twice")
+            highest = max(self._paced.get(origin, (stream,))[0], stream, key=lambda each: each.order)
+            self._paced[origin] = highest, context.now + (1.001 - allowance) * pause
             return
-        self._paid_until[origin] = max(self._paid_until.get(origin, context.now), context.now)
-        self._paid_until[origin] += SECONDS_PER_STREAM
+        self._allowances[origin] = allowance - 1, context.now
         self.first_hand[tally] += 1
         stream.first_hand = True
         self.add(stream)
 
-    def _turn_of(self, origin: Peer) -> float:
-        return self._paid_until.get(origin, self._context.now) - (BURST - 1) * SECONDS_PER_STREAM
-
     def advance(self) -> None:
         context = self._context
-        for origin, stream in list(self._paced.items()):
-            if stream.listed or origin not in stream.listers:
+        for origin, (stream, due) in list(self._paced.items()):
+            if context.now >= due:
                 del self._paced[origin]
-            elif context.now >= self._turn_of(origin):
-                self._take_word(origin, self._paced.pop(origin))
-            else:
-                context.alarm_once(f"{origin.name} opens streams too often: its key may be in use twice")
-                context.wake(self._turn_of(origin))
+                if not stream.listed and origin in stream.listers:
+                    self._take_word(origin, stream)
+        for _, due in self._paced.values():
+            context.wake(due)
 
     def add(self, stream: StreamState) -> None:
         context = self._context

@@ -90,12 +90,9 @@ class _Meeting(msgspec.Struct, array_like=True):
     start: int
     stream: bytes
     signed: int
-    is_ranked: bool  # no earlier run of the origin has signed in a higher stream
 
     def precedes(self, place: Place) -> bool:
-        if place.stream == self.stream:
-            return place.slot >= self.signed
-        return self.is_ranked and place.stream > self.stream
+        return place.stream == self.stream and place.slot >= self.signed
 
 
 class _Lane(msgspec.Struct, array_like=True):
@@ -124,30 +121,25 @@ class Log:
         self.began_at_first_start = is_trusted
         write_note(self._store, "first start", is_trusted)
 
-    def meet(self, unsigned: Place, is_ranked: bool) -> None:
+    def meet(self, unsigned: Place) -> None:
         """Take an origin's word of the stream that it runs, and of a slot that it had not yet signed."""
         key, lane = self._lane(unsigned)
-        present = [meeting for meeting in lane.meetings if meeting.start == self.start]
-        if any(meeting.is_ranked and meeting.precedes(unsigned) for meeting in present):
-            return
-        earlier = next((meeting for meeting in present if meeting.stream == unsigned.stream), None)
-        if earlier is None:
-            lane.meetings.append(_Meeting(self.start, unsigned.stream, unsigned.slot, is_ranked))
+        if not any((each.start, each.stream) == (self.start, unsigned.stream) for each in lane.meetings):
+            lane.meetings.append(_Meeting(self.start, unsigned.stream, unsigned.slot))
             del lane.meetings[:-_MOST_MEETINGS]
-        elif is_ranked and not earlier.is_ranked:
-            earlier.is_ranked = True
-        else:
-            return
-        self._store.put(key, pack(lane))
+            self._store.put(key, pack(lane))
 
-    def add_batch(self, place: Place, count: int) -> int:
-        """Returns the number of the batch's last event, which `drop` takes."""
+    def add_batch(self, place: Place, count: int, signed_since: int = 0) -> int:
+        """Returns the number of the batch's last event, which `drop` takes.
+
+        `signed_since` is a start that the batch's whole stream is known to follow.
+        """
         key, lane = self._lane(place)
         if place.stream > lane.highest_stream:
             lane.highest_stream = place.stream
             self._store.put(key, pack(lane))
         starts = (meeting.start for meeting in reversed(lane.meetings) if meeting.precedes(place))
-        signed_since = next(starts, int(self.began_at_first_start))
+        signed_since = max(signed_since, next(starts, int(self.began_at_first_start)))
         return self._add(BatchEntry(count, place, place.stream < lane.highest_stream, signed_since))
 
     def add_missed(

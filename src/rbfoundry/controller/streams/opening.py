@@ -14,13 +14,11 @@ from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.streams import rows
 from rbfoundry.controller.streams.batches import order_of, sign_stream
 from rbfoundry.controller.streams.context import Context
-from rbfoundry.controller.streams.history import log_place
 from rbfoundry.controller.streams.listing import Listing
-from rbfoundry.controller.streams.log import Log
-from rbfoundry.controller.streams.peers import Link, Peer
+from rbfoundry.controller.streams.peers import Peer
 from rbfoundry.controller.streams.rows import Folder
-from rbfoundry.controller.streams.state import Lane, StreamState
-from rbfoundry.controller.streams.wire import MAX_COUNT, NONCE_BYTES, NOWHERE, Place, Running, Stream
+from rbfoundry.controller.streams.state import StreamState
+from rbfoundry.controller.streams.wire import MAX_COUNT, NONCE_BYTES, NOWHERE, Stream
 from rbfoundry.core.errors import InputError
 
 MOST_REOPENINGS = 8  # for the blank folders of one peer, so that a liar cannot keep an origin at it
@@ -61,15 +59,14 @@ def open_folder(store: Store, key: bytes, chain: Chain, world: Surroundings, fir
 class Opening:
     """`on_rival` is called when a peer shows that another folder has run under this member's key."""
 
-    def __init__(self, context: Context, listing: Listing, log: Log, on_rival: Callable[[], None]) -> None:
-        self._context, self._listing, self._log, self._on_rival = context, listing, log, on_rival
+    def __init__(self, context: Context, listing: Listing, on_rival: Callable[[], None]) -> None:
+        self._context, self._listing, self._on_rival = context, listing, on_rival
         self.stream: StreamState | None = None
         self.is_listed = False  # by a quorum, so that it may be signed in
         self.is_wanted = True  # though nothing waits to be sent. Two copies of a key would race for ever.
         self.is_attested = False  # the next stream needs no strong set
         self.heard: dict[Peer, None] = {}  # the peers that have answered this process
         self._reopenings: Counter[Peer] = Counter()
-        self._told: tuple[StreamState, bool] | None = None
 
     def on_shown(self, stream: StreamState) -> None:
         """Some peer lists this stream of the member's own name."""
@@ -83,9 +80,10 @@ class Opening:
         folder = self._context.folder
         folder.blank, folder.knows_past, self.is_attested = b"", True, True
 
-    def review(self, has_waiting: bool) -> None:
+    def review(self, has_waiting: bool) -> bool:
+        """Returns whether the running stream has changed."""
         context, folder, now = self._context, self._context.folder, self._context.entered
-        self._learn_past()
+        before = self.stream
         if self.stream and self._has_ended(self.stream):
             self.stream, self.is_listed = None, False
         if (
@@ -99,18 +97,28 @@ class Opening:
             self._open()
         if self.stream and now.is_quorum(now.mask(context.listers(self.stream))):
             self.is_listed, self.is_wanted = True, False
+        return self.stream is not before
 
-    def _learn_past(self) -> None:
+    def learn_past(self) -> None:
+        """A quorum of the others has met each earlier stream, but only all have seen each earlier vote."""
         context, folder, now = self._context, self._context.folder, self._context.entered
-        if folder.knows_past and not folder.blank:
-            return
         others, me = now.mask(self.heard), now.bits.get(context.me, 0)
-        is_new = folder.rival == NOWHERE.order
-        if not self.unheard() or (is_new and now.is_lasting(others | me)):
-            folder.blank, folder.knows_past = b"", True
+        is_new = folder.rival == NOWHERE.order and now.is_lasting(others | me)
+        has_heard_enough = is_new or not self.unheard()
+        if folder.blank and has_heard_enough:
+            folder.blank = b""
             context.recount_all()
-        elif now.is_quorum(others):
-            folder.knows_past = True
+        if not folder.knows_past and (has_heard_enough or now.is_quorum(others)) and self._has_past():
+            folder.knows_past = context.must_review = True
+
+    def _has_past(self) -> bool:
+        """Whether it has delivered the ordinary broadcasts of its name that an honest set in reach has."""
+        context = self._context
+        for row in context.lanes[context.me.name][0].rows.values():
+            counts = {peer: count for peer, count in context.counts(row).items() if peer.link}
+            if context.believed(row.stream.epoch, counts, row.at.done) > row.at.done:
+                return False
+        return True
 
     def unheard(self) -> list[Peer]:
         context = self._context
@@ -119,17 +127,13 @@ class Opening:
 
     def _has_ended(self, stream: StreamState) -> bool:
         folder, now = self._context.folder, self._context.entered
-        lost = any(
-            after and after.order.epoch < folder.forgotten and not row.at.signed
-            for after, row in zip(stream.signed.after, stream.rows, strict=True)
-        )
         unnamed = [
             peer
             for peer, blank in self._blanks().items()
             if blank not in stream.signed.blanks and self._reopenings[peer] < MOST_REOPENINGS
         ]
         self._reopenings.update(unnamed)
-        if stream.epoch < now.number or lost or unnamed:
+        if stream.epoch < now.number or unnamed:
             self.is_wanted = True
             return True
         return stream.order < folder.rival
@@ -142,45 +146,16 @@ class Opening:
 
     def _open(self) -> None:
         context, folder, now = self._context, self._context.folder, self._context.entered
-        ordinary, urgent = context.lanes[context.me.name]
-        known = [folder.rival, *ordinary.rows]
+        known = [folder.rival, *context.lanes[context.me.name][0].rows]
         rank = 1 + max((order.rank for order in known if order.epoch == now.number), default=0)
         if rank > MAX_COUNT:
             context.alarm_once("a stolen copy of this member's key has used up its ranks: replace the key")
             return
         blanks = tuple(filter(None, [folder.blank, *self._blanks().values()]))
-        nonce, after = context.world.random_bytes(NONCE_BYTES), (self._after(ordinary), self._after(urgent))
-        unsigned = Stream(context.me.key, now.number, rank, nonce, now.bundle, after, blanks)
+        met = tuple(folder.met[name] for name in now.certificate.names if name in folder.met)
+        nonce = context.world.random_bytes(NONCE_BYTES)
+        unsigned = Stream(context.me.key, now.number, rank, nonce, now.bundle, blanks, met)
         signed = sign_stream(context.keys, context.group, unsigned)
         stream = self.stream = context.add_stream(signed, order_of(context.group, signed))
         stream.mine = True
         self._listing.add(stream)
-        for link in context.links:
-            link.met_at = 0, 0
-
-    def _after(self, lane: Lane) -> Place | None:
-        last = max((row.place(row.at.signed) for row in lane.rows.values() if row.at.signed), default=None)
-        return last if last and last.order.epoch >= self._context.folder.forgotten else None
-
-    # The origin's word to the peers' logs, by which they know a new broadcast from one that may be a repeat.
-
-    def on_connect(self, link: Link) -> None:
-        if stream := self.stream:
-            link.met_at = stream.rows[0].at.signed, stream.rows[1].at.signed
-            link.running = Running(stream.id, link.met_at, stream.ranked)
-
-    def tell(self) -> None:
-        if (stream := self.stream) and self._told != (stream, stream.ranked):
-            self._told = stream, stream.ranked
-            self._meet(stream, Running(stream.id, (0, 0), stream.ranked))
-            for link in self._context.links:
-                link.running = Running(stream.id, link.met_at, stream.ranked)
-                link.wake()
-
-    def on_running(self, peer: Peer, running: Running) -> None:
-        if (stream := self._context.streams.get(running.stream)) and stream.origin.key == peer.key:
-            self._meet(stream, running)
-
-    def _meet(self, stream: StreamState, running: Running) -> None:
-        for row, count in zip(stream.rows, running.counts, strict=True):
-            self._log.meet(log_place(row, count), running.ranked)

@@ -70,7 +70,6 @@ class Link:
         self.votes: tuple[dict[Instance, None], dict[Instance, None]] = {}, {}  # ordinary and urgent
         self.queue: deque[bytes] = deque()
         self.queued_bytes = 0
-        self.met_at: tuple[int, int] = 0, 0  # the slots that the running stream had when the link began
         self.unlisted: dict[StreamState, None] = {}  # those that this member lists, and the peer does not
 
     def say(self, message: Message) -> None:

@@ -4,7 +4,6 @@ Only when no honest set can serve a slot does the member skip, and then only as 
 """
 
 import math
-from collections import Counter
 
 from rbfoundry.controller.streams.batches import Batch, digest_of
 from rbfoundry.controller.streams.context import Context
@@ -140,6 +139,8 @@ class Pulling:
             if skip_to := self._skip_to(row, gap):
                 self._close(row)
                 return skip_to
+            if self._is_in_vain(row):
+                return 0
             self._ask(row, gap, min(max(count, held), at.count + MAX_PULL))
         context.stir_at(row, gap.due)
         return 0
@@ -184,12 +185,11 @@ class Pulling:
 
     def _first_lacking(self, row: Row, stop: int) -> int:
         """A body that it has may be a rival of the one that it needs."""
-        at, has_liars = row.at, self._context.epochs[row.stream.epoch].has_liars
+        at = row.at
         for slot in range(at.count, stop):
-            cached, needed = self._cache.at(row, slot), self._voting.decision(row, slot)
-            needed = needed or self.offered(row, slot)
-            if needed and has_liars:
-                if needed not in cached:
+            cached, held = self._cache.at(row, slot), row.records.get(slot)
+            if needed := self._voting.decision(row, slot) or self.offered(row, slot):
+                if needed not in cached and not (held and held.digest == needed):
                     return slot
             elif slot >= at.held and not cached:
                 return slot
@@ -234,6 +234,13 @@ class Pulling:
         start = next((low for low in lows if context.is_honest(since, self._servers(row, low))), limit)
         return start if start > at.count else 0
 
+    def _is_in_vain(self, row: Row) -> bool:
+        """Whether all that could offer the next slot of a closed epoch have done so, and to no avail."""
+        offers = self._offers.get(row, {}).get(row.at.count, {})
+        is_closed = row.stream.epoch < self._context.folder.closed
+        has_all = bool(offers) and all(peer in offers for peer in self._servers(row, row.at.count))
+        return is_closed and has_all and not self.offered(row, row.at.count)
+
     def _is_split(self, row: Row) -> bool:
         """Whether correct members differ on the next slot of a closed epoch, which was beyond its model."""
         context = self._context
@@ -242,5 +249,5 @@ class Pulling:
             return False
         return all(
             context.is_honest(row.stream.epoch, (peer for peer in offers if offers[peer] != digest))
-            for digest in Counter(offers.values())
+            for digest in offers.values()
         )

@@ -33,9 +33,11 @@ class Folder(msgspec.Struct):
     entered: int = 0
     closed: int = 0  # the epochs before this one are closed
     drained: int = 0  # the last epoch for which it has signed `drained`
-    forgotten: int = 0  # no new stream comes after a batch of an epoch before this one
+    forgotten: int = 0  # the epochs before this one were closed before it had drained them
     agreed: int = 0  # the last epoch in which a quorum has shown the same bundle
     bundles: dict[int, bytes] = {}  # the digest for each open epoch
+    met: dict[str, bytes] = {}  # the id of the latest process that it has met of each name, its own too
+    starts: dict[bytes, int] = {}  # the log's number for each of its own latest processes
 
 
 class SavedStream(NamedTuple):

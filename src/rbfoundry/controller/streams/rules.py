@@ -19,6 +19,7 @@ from rbfoundry.controller.streams.forgetting import Forgetting
 from rbfoundry.controller.streams.history import Cache, History
 from rbfoundry.controller.streams.listing import Listing
 from rbfoundry.controller.streams.log import Log
+from rbfoundry.controller.streams.meetings import Meetings
 from rbfoundry.controller.streams.opening import Opening, open_folder
 from rbfoundry.controller.streams.peers import MOST_QUEUED_BYTES, Frame, Link, Peer
 from rbfoundry.controller.streams.pulling import Pulling
@@ -50,7 +51,8 @@ class Rules:
         self.bundles = Bundles(context)
         self.changing = Changing(context, self.bundles)
         self.listing = Listing(context, self._forget)
-        self.opening = Opening(context, self.listing, self.log, self.readers.deny_first_start)
+        self.opening = Opening(context, self.listing, self.readers.deny_first_start)
+        self.meetings = Meetings(context, self.log)
         self.confirming = Confirming(context, history)
         self.signing = Signing(context, history, self.opening, self.confirming)
         self.serving = Serving(context, history)
@@ -59,7 +61,15 @@ class Rules:
         self.forgetting = Forgetting(context, history, self.readers)
         self.pulling = Pulling(context, cache, self.voting, self.forgetting, self.follows_offers)
         self.vouching = Vouching(
-            context, history, cache, self.log, self.voting, self.pulling, self.forgetting, self.statuses
+            context,
+            history,
+            cache,
+            self.log,
+            self.meetings,
+            self.voting,
+            self.pulling,
+            self.forgetting,
+            self.statuses,
         )
         self.has_heard = False  # a quorum has answered since the start
         self.started = False  # and the member has since been level with an honest set
@@ -93,8 +103,9 @@ class Rules:
             for lane in lanes:
                 lane.marks.pop(peer, None)
         link.drained += self.changing.signed.values()
-        for part in self.statuses, self.opening, self.voting, self.serving:
+        for part in self.statuses, self.voting, self.serving:
             part.on_connect(link)
+        self.meetings.tell(link, self.opening.stream)
 
     def close_link(self, link: Link) -> None:
         """What the peer has said still counts, like a message that was slow."""
@@ -104,6 +115,7 @@ class Rules:
         context.busy_links.pop(link, None)
         self.pulling.on_disconnect(link)
         self.serving.on_disconnect(link)
+        self.vouching.on_disconnect()
 
     def _hang_up(self, link: Link) -> None:
         self.context.effects.hang_up.append(link.peer.key)
@@ -134,6 +146,9 @@ class Rules:
                     self._dispatch_for_row(link, row, message)
             case wire.Piece():
                 self.pulling.on_piece(peer, message)
+                self.serving.acknowledge(link, message)
+            case wire.Received(pieces):
+                self.serving.on_received(link, pieces)
             case wire.Offers():
                 self.pulling.on_offers(peer, message)
             case wire.Mark(name, urgent, place) if name in context.lanes:
@@ -145,11 +160,12 @@ class Rules:
                 if stream.name == context.me.name:
                     self.opening.on_shown(stream)
             case wire.Running():
-                self.opening.on_running(peer, message)
+                self.meetings.on_running(peer, message)
             case wire.Recalled() if self.voting.is_own(message):
                 self._on_recalled(message)
             case wire.Complete() if peer.standing and not peer.answered:
                 peer.answered, self.opening.heard[peer] = True, None
+                self.meetings.on_answered(peer, peer.standing.process)
                 context.recount_all()
             case wire.FetchBundle():
                 self.bundles.on_fetch(link, message)
@@ -212,7 +228,9 @@ class Rules:
             if context.must_review:
                 self._review()
             self._advance_rows()
-            self.changing.drain()
+            if context.folder.blank or not context.folder.knows_past:
+                self.opening.learn_past()
+            self.changing.drain(bool(self.confirming.pending))
             self.signing.advance()
             if not context.agenda and not context.must_review:
                 break
@@ -270,11 +288,12 @@ class Rules:
     def _review(self) -> None:
         context, opening = self.context, self.opening
         self.review_epochs()
-        opening.review(self.signing.has_waiting)
+        if opening.review(self.signing.has_waiting):
+            for link in context.links:
+                self.meetings.tell(link, opening.stream)
         for stream in [*(row.stream for row in self.confirming.pending), *filter(None, [opening.stream])]:
             self.confirming.rank(stream, opening.is_attested)
         opening.is_attested &= not opening.is_listed
-        opening.tell()
         context.agenda |= dict.fromkeys(self.confirming.pending)
         context.save_folder()
         self.statuses.restate(self.started)
@@ -288,7 +307,11 @@ class Rules:
         if not self.has_heard and now.is_quorum(now.mask(context.answered())):
             self.has_heard = True
             self._catching_up = {row: row.ahead for stream in context.streams.values() for row in stream.rows}
-        self._catching_up = {row: count for row, count in self._catching_up.items() if row.at.count < count}
+        self._catching_up = {
+            row: count
+            for row, count in self._catching_up.items()
+            if row.at.count < min(count, row.ahead) and row.at.count < context.ceiling(row)
+        }
         if self.has_heard and not self._catching_up and context.folder.knows_past:
             self.started = True
             self.statuses.restate(self.started)

@@ -13,7 +13,7 @@ from rbfoundry.controller.streams.epochs import QUORUM
 from rbfoundry.controller.streams.history import History
 from rbfoundry.controller.streams.opening import Opening
 from rbfoundry.controller.streams.state import Row
-from rbfoundry.controller.streams.wire import MAX_COUNT, MAX_LINES
+from rbfoundry.controller.streams.wire import MAX_COUNT, MAX_LINES, Place
 from rbfoundry.core.errors import InputError
 
 _LINE_BYTES = 40  # at most, for a line's fields beside its payload
@@ -154,19 +154,20 @@ class Signing:
     def _may_sign(self, row: Row) -> bool:
         if not self._opening.is_listed or not (row.urgent or self._context.folder.knows_past):
             return False
-        return bool(row.at.signed) or self.unfinished(row) is None
+        return bool(row.at.signed) or self._is_safe(row, self._after(row))
 
-    def unfinished(self, row: Row) -> Row | None:
-        """The row of an earlier, open epoch that this one comes after, until a quorum has passed it.
+    def _after(self, row: Row) -> Place | None:
+        """The end of what this folder has signed or delivered in the lane's lower streams."""
+        ends = (each.place(max(each.at.signed, each.at.done)) for each in row.lane.rows.values())
+        last = max((end for end in ends if end.slot and end.order < row.stream.order), default=None)
+        return last if last and last.order.epoch >= self._context.folder.forgotten else None
 
-        A closing could lose it, and all that came after it would then wait for ever.
-        """
-        context, after = self._context, row.stream.signed.after[row.urgent]
+    def _is_safe(self, row: Row, after: Place | None) -> bool:
+        """A closing could lose a batch of an earlier epoch, and all that followed would wait for ever."""
+        context = self._context
         if after and context.folder.closed <= after.order.epoch < row.stream.epoch:
-            earlier = row.lane.rows[after.order]
-            if context.entered.reach(QUORUM, context.counts(earlier), 0) < after.slot:
-                return earlier
-        return None
+            return context.entered.reach(QUORUM, context.counts(row.lane.rows[after.order]), 0) >= after.slot
+        return True
 
     def _sign(self, queue: _Queue, row: Row) -> bool:
         context, unstable = self._context, queue.unstable
@@ -177,7 +178,8 @@ class Signing:
         weight = queue.unshared.weight + max(sum(each.size for each in taken), LEAST_WEIGHT)
         is_filling = 2 * (unstable.lines + len(lines)) >= context.limits.window or 2 * weight >= room
         asks = is_filling or any(each.confirm for each in taken)
-        batch = make_batch(context.keys, row.stream.id, row.urgent, row.at.signed, lines, asks)
+        after = None if row.at.signed else self._after(row)
+        batch = make_batch(context.keys, row.stream.id, row.urgent, row.at.signed, lines, asks, after)
         self._history.hold(row, batch)
         row.at.signed += 1
         self._signed = max(self._signed, batch.header.last)

@@ -37,7 +37,15 @@ class Statuses:
         context, folder, now = self._context, self._context.folder, self._context.entered
         bundles = tuple((each.number, each.bundle) for each in context.open_epochs() if each.bundle)
         down = now.everyone & ~now.mask([context.me, *(link.peer for link in context.links)])
-        standing = Standing(now.number, folder.closed, bundles[-MAX_LISTED:], folder.blank, started, down)
+        standing = Standing(
+            now.number,
+            folder.closed,
+            bundles[-MAX_LISTED:],
+            folder.blank,
+            started,
+            down,
+            folder.met[context.me.name],
+        )
         if standing != self._standing:
             self._standing = standing
             for link in context.links:

@@ -2,18 +2,19 @@
 
 import math
 
-from rbfoundry.controller.streams.batches import Batch, version, weight_of
+from rbfoundry.controller.streams.batches import version, weight_of
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.epochs import LASTING, QUORUM
 from rbfoundry.controller.streams.forgetting import Forgetting
 from rbfoundry.controller.streams.history import Cache, History, log_place
 from rbfoundry.controller.streams.log import Log
+from rbfoundry.controller.streams.meetings import Meetings
 from rbfoundry.controller.streams.pulling import Pulling
 from rbfoundry.controller.streams.rows import Record
 from rbfoundry.controller.streams.state import Lane, Row
 from rbfoundry.controller.streams.statuses import Statuses
 from rbfoundry.controller.streams.voting import Voting
-from rbfoundry.controller.streams.wire import MAX_COUNT, Order
+from rbfoundry.controller.streams.wire import MAX_COUNT, Header, Order
 
 TIP_BYTES = 8
 
@@ -25,6 +26,7 @@ class Vouching:
         history: History,
         cache: Cache,
         log: Log,
+        meetings: Meetings,
         voting: Voting,
         pulling: Pulling,
         forgetting: Forgetting,
@@ -32,6 +34,7 @@ class Vouching:
     ) -> None:
         self._context, self._history, self._cache, self._log = context, history, cache, log
         self._voting, self._pulling, self._forgetting, self._statuses = voting, pulling, forgetting, statuses
+        self._meetings = meetings
         self._blocked: dict[tuple[Lane, Order], dict[Row, None]] = {}  # by the row that they wait for
 
     def advance(self, row: Row) -> None:
@@ -46,7 +49,7 @@ class Vouching:
         self._voting.advance(row)
         if is_due:
             self._vouch(row)
-            if (skip_to := self._pulling.advance(row)) > at.count:
+            if (skip_to := self._pulling.advance(row)) > at.count and self._may_skip(row):
                 self._skip(row, skip_to)
         if at.done < at.count:
             self._deliver(row)
@@ -72,37 +75,58 @@ class Vouching:
     # Rule 5.
 
     def _is_due(self, row: Row) -> bool:
-        """Whether the stream may begin in this lane. If not, the row is stirred when its blocker moves."""
-        context = self._context
-        if not context.takes_in(row.stream):
-            return False
-        if (blocker := self.blocker(row)) is not None:
-            self._blocked.setdefault((row.lane, blocker), {})[row] = None
-        return blocker is None
+        """Whether the stream may begin in this lane, as far as that depends on what the peers have."""
+        return self._context.takes_in(row.stream) and not self._waits_for(row, self._unfinished(row))
 
-    def blocker(self, row: Row) -> Order | None:
-        """The lower stream of which more must be delivered first."""
-        context, rows = self._context, row.lane.rows
-        if (after := row.stream.signed.after[row.urgent]) and not (
-            after.order in rows and rows[after.order].at.done >= after.slot
-        ):
-            return after.order
-        for order, lower in rows.items():
-            done = lower.at.done
-            if order < row.stream.order and any(said.count > done for said in lower.said.values()):
-                if context.entered.reach(LASTING, context.counts(lower), done) > done:
-                    return order
-                is_open = order.epoch >= context.folder.closed
-                stable_lasts = is_open and not context.epochs[order.epoch].has_brief_quorums
-                if stable_lasts and context.believed(order.epoch, context.stable_counts(lower), done) > done:
-                    return order
+    def _follows(self, row: Row, header: Header) -> bool:
+        """Whether the place that the batch comes after is delivered or missed."""
+        if (after := header.after) is None:
+            return True
+        lower = row.lane.rows.get(after.order)
+        return not self._waits_for(row, None if lower and lower.at.done >= after.slot else after.order)
+
+    def _may_skip(self, row: Row) -> bool:
+        """A member that skips slot 0 never learns what it comes after, so it finishes all lower streams."""
+        lower = (each for order, each in row.lane.rows.items() if order < row.stream.order)
+        behind = (
+            each.stream.order for each in lower if self._forgetting.old_slots(each, each.ahead) > each.at.done
+        )
+        return bool(row.at.count) or not self._waits_for(row, next(behind, None))
+
+    def _waits_for(self, row: Row, lower: Order | None) -> bool:
+        if lower:
+            self._blocked.setdefault((row.lane, lower), {})[row] = None
+        return bool(lower)
+
+    def _unfinished(self, row: Row) -> Order | None:
+        """A lower stream in which more is known to be safe than this member has delivered."""
+        for order, lower in row.lane.rows.items():
+            is_known = any(said.count > lower.at.done for said in lower.said.values())
+            if is_known and order < row.stream.order and self._safe_count(lower) > lower.at.done:
+                return order
         return None
+
+    def _safe_count(self, row: Row) -> int:
+        """How far the member is sure to get. Among liars, an honest set's bare counts promise nothing."""
+        context, epoch = self._context, self._context.epochs[row.stream.epoch]
+        counts = context.counts(row)
+        lasting = context.entered.reach(LASTING, counts, 0)
+        if epoch.has_liars or context.entered.has_liars:
+            is_forced = any(each.force for each in context.chain.after(epoch.number))
+            counts = {} if is_forced else context.stable_counts(row)
+        return context.believed(epoch.number, {peer: counts[peer] for peer in counts if peer.link}, lasting)
+
+    def on_disconnect(self) -> None:
+        """The peer may have been the reason to wait."""
+        while self._blocked:
+            self._context.agenda |= self._blocked.popitem()[1]
 
     def _hold(self, row: Row) -> None:
         """Without liars a slot has one batch, and a member writes it down before it votes for it."""
         context, at = self._context, row.at
         while row.stream.epoch == context.entered.number and at.held < row.base + context.limits.slots:
-            if not (batch := next(iter(self._cache.at(row, at.held).values()), None)):
+            batch = next(iter(self._cache.at(row, at.held).values()), None)
+            if batch is None or not self._follows(row, batch.header):
                 break
             self._history.hold(row, batch)
             self._cache.drop(row, batch.header.slot)
@@ -125,18 +149,16 @@ class Vouching:
         """The batch of the next slot, on disk, if there is a ground to vouch for it."""
         context, at, slot = self._context, row.at, row.at.count
         held = self._history.held(row, slot) if slot < at.held else None
-        for digest in self._voting.decision(row, slot), self._pulling.offered(row, slot):
-            if held and held.digest == digest:
-                return held
-            if digest and (batch := self._cache.at(row, slot).get(digest)):
-                return self._keep(row, batch)
-        if held and not context.epochs[row.stream.epoch].has_liars:
-            return held if slot < at.stable or row.stream.epoch < context.entered.number else None
+        digest = self._voting.decision(row, slot) or self._pulling.offered(row, slot)
+        is_settled = slot < at.stable or row.stream.epoch < context.entered.number
+        if held and not digest and is_settled and not context.epochs[row.stream.epoch].has_liars:
+            digest = held.digest
+        if held and held.digest == digest:
+            return held if self._follows(row, held.header) else None
+        if digest and (batch := self._cache.at(row, slot).get(digest)) and self._follows(row, batch.header):
+            self._history.hold(row, batch)
+            return row.records[slot]
         return None
-
-    def _keep(self, row: Row, batch: Batch) -> Record:
-        self._history.hold(row, batch)
-        return row.records[batch.header.slot]
 
     def _skip(self, row: Row, count: int) -> None:
         at = row.at
@@ -160,6 +182,7 @@ class Vouching:
             limit, trusts_decision = at.stable, not (epoch.uniform and epoch.has_liars)
         else:
             limit, trusts_decision = at.count, True
+        signed_since = self._meetings.signed_since(row.stream)
         while at.done < at.count:
             if at.done < at.low:
                 if limit < at.low or not self._report_missed(row):
@@ -169,7 +192,7 @@ class Vouching:
             is_decided = trusts_decision and self._voting.decision(row, at.done) == record.digest
             if at.done >= limit and not is_decided:
                 break
-            entry = self._log.add_batch(log_place(row, at.done), record.header.lines)
+            entry = self._log.add_batch(log_place(row, at.done), record.header.lines, signed_since)
             self._history.put_record(row, Record(record.digest, record.header, entry))
             row.records.pop(at.done, None)
             at.done, at.counter = at.done + 1, record.header.last + 1

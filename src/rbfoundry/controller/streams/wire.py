@@ -64,10 +64,8 @@ class Stream(msgspec.Struct, frozen=True, array_like=True, gc=False):
     rank: Count
     nonce: Nonce
     bundle: Hash  # the digest of the protocols that its slots run
-    after: tuple[
-        Place | None, Place | None
-    ]  # for the ordinary and the urgent lane: where its folder left off
     blanks: Annotated[tuple[Nonce, ...], Meta(max_length=MAX_LISTED)]  # folders that are older than it
+    met: Annotated[tuple[Nonce, ...], Meta(max_length=MAX_LISTED)] = ()  # the same for processes
     signature: Signature = b""
 
 
@@ -83,6 +81,7 @@ class Header(msgspec.Struct, frozen=True, array_like=True, gc=False):
     first: Count  # the counter of its first line
     last: Count  # and of its last
     asks: bool  # whether the origin wants a member's count as soon as it has passed this slot
+    after: Place | None = None  # in slot 0: how far the lane had got in a lower stream of its name
     signature: Signature = b""
 
 
@@ -129,6 +128,7 @@ class Standing(_Message, frozen=True, tag=3):
     blank: Nonce = b""  # its folder's id, for as long as that is blank
     started: bool = False  # it has caught up since its start
     down: Small = 0  # the members to which it has no connection, as a mask over its epoch's roster
+    process: Nonce = b""  # random for each start
 
 
 class HasDrained(_Message, frozen=True, tag=4):
@@ -158,7 +158,6 @@ class Running(_Message, frozen=True, tag=7):
 
     stream: StreamId
     counts: tuple[Count, Count]
-    ranked: bool = False  # no earlier process of its name has signed in a higher stream
 
 
 class Recalled(_Message, frozen=True, tag=8):
@@ -230,6 +229,12 @@ class Pulled(_Message, frozen=True, tag=15):
     urgent: bool
 
 
+class Received(_Message, frozen=True, tag=18):
+    """The sender has had so many pieces of ordinary bodies on this connection."""
+
+    pieces: Count
+
+
 class FetchBundle(_Message, frozen=True, tag=16):
     digest: Hash
     offset: Count
@@ -259,6 +264,7 @@ Message = (
     | Offers
     | Piece
     | Pulled
+    | Received
     | FetchBundle
     | BundlePiece
 )
