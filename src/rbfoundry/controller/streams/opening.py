@@ -116,7 +116,8 @@ class Opening:
         context = self._context
         for row in context.lanes[context.me.name][0].rows.values():
             counts = {peer: count for peer, count in context.counts(row).items() if peer.link}
-            if context.believed(row.stream.epoch, counts, row.at.done) > row.at.done:
+            is_behind = context.believed(row.stream.epoch, counts, row.at.done) > row.at.done
+            if is_behind and not context.may_be_split(row.stream):
                 return False
         return True
 

@@ -101,6 +101,11 @@ class Pulling:
             gap.source, gap.due = None, context.now + context.timing.retry * min(gap.failures + 1, 8)
             context.stir(row)
 
+    def on_answered(self) -> None:
+        for gap in self._gaps.values():
+            if gap.source is None:
+                gap.due = self._context.now
+
     def on_disconnect(self, link: Link) -> None:
         for urgent in (False, True):
             self._parts.pop((link.peer, urgent), None)

@@ -165,6 +165,7 @@ class Rules:
                 self._on_recalled(message)
             case wire.Complete() if peer.standing and not peer.answered:
                 peer.answered, self.opening.heard[peer] = True, None
+                self.pulling.on_answered()
                 self.meetings.on_answered(peer, peer.standing.process)
                 context.recount_all()
             case wire.FetchBundle():

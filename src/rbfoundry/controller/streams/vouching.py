@@ -112,8 +112,7 @@ class Vouching:
         counts = context.counts(row)
         lasting = context.entered.reach(LASTING, counts, 0)
         if epoch.has_liars or context.entered.has_liars:
-            is_forced = any(each.force for each in context.chain.after(epoch.number))
-            counts = {} if is_forced else context.stable_counts(row)
+            counts = {} if context.may_be_split(row.stream) else context.stable_counts(row)
         return context.believed(epoch.number, {peer: counts[peer] for peer in counts if peer.link}, lasting)
 
     def on_disconnect(self) -> None:
