@@ -1,0 +1,129 @@
+"""Rule 4 among liars: one slot in which the origin signs two batches, and one member forgets its votes.
+
+The protocol is Bracha's, with thresholds for liars beside crashes. Liars have cast every vote and offer, and
+send what they like. Votes are bit masks over the two batches. The forgetful member's votes are lost unless a
+step brings them to a correct peer, which then keeps them and hands them back.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from testbed.streams.model.explore import replaced
+
+BATCHES = {1: "x", 2: "y"}
+
+
+@dataclass(frozen=True)
+class Scenario:
+    n: int
+    liars: int
+    crashes: int
+    loss: str  # what befalls the forgetful member: a key of `LOSSES`
+    without: str = ""
+
+
+LOSSES = {
+    "restart": "restarts",
+    "empty": "loses its folder",
+    "moved": "gets a new key on its folder",
+    "replaced": "gets a new key on an empty folder",
+}
+
+
+class Voter(NamedTuple):
+    echo: int = 0
+    ready: int = 0
+    vouched: int = 0
+
+
+class State(NamedTuple):
+    peers: tuple[Voter, ...]  # the correct members
+    own: Voter = Voter()  # the forgetful member's folder
+    heard: Voter = Voter()  # what a correct peer has had from it
+    has_lost: bool = False
+    is_blank: bool = False
+    abstains: bool = False
+
+
+class Votes:
+    def __init__(self, scenario: Scenario) -> None:
+        self.scenario, self.without = scenario, scenario.without
+        self.honest, self.quorum = scenario.liars + 1, scenario.n - scenario.liars - scenario.crashes
+        self.start = State((Voter(),) * (scenario.n - scenario.liars - 1))
+
+    def canonical(self, state: State) -> State:
+        return state._replace(peers=tuple(sorted(state.peers)))
+
+    def _moves(
+        self, me: Voter, voters: tuple[Voter, ...], liars: int, votes: bool
+    ) -> Iterator[tuple[str, Voter]]:
+        n, most = self.scenario.n, self.scenario.liars
+        for bit, batch in BATCHES.items():
+            echoes, readies, offers = (
+                liars + sum(bool(mask & bit) for mask in one) for one in zip(*voters, strict=True)
+            )
+            if votes and liars and not me.echo:
+                yield f"echoes {batch}", me._replace(echo=bit)
+            if votes and not me.ready and (2 * echoes > n + most or readies >= self.honest):
+                yield f"is ready for {batch}", me._replace(ready=bit)
+            if votes and not me.vouched and readies > 2 * most + self.scenario.crashes:
+                yield f"decides {batch}", me._replace(vouched=bit)
+            if not me.vouched and offers >= self.honest:
+                yield f"follows offers of {batch}", me._replace(vouched=bit)
+
+    def steps(self, state: State) -> Iterator[tuple[str, State]]:
+        liars, own, heard = self.scenario.liars, state.own, state.heard
+        for at, me in enumerate(state.peers):
+            for step, after in self._moves(me, (*state.peers, heard), liars, True):
+                yield f"peer {at} {step}", state._replace(peers=replaced(state.peers, at, after))
+        for step, after in self._moves(
+            own, (*state.peers, own), liars, not (state.is_blank or state.abstains)
+        ):
+            yield f"m {step}", state._replace(own=after)
+        for field, cast, known in zip(Voter._fields, own, heard, strict=True):
+            if cast & ~known:
+                yield (
+                    f"a peer hears m's {field}",
+                    state._replace(heard=heard._replace(**{field: cast | known})),
+                )
+        if not state.has_lost:
+            yield f"m {LOSSES[self.scenario.loss]}", self._lose(state._replace(has_lost=True))
+        if state.is_blank:
+            yield "all peers answer m", self._answer(state._replace(is_blank=False))
+
+    def _lose(self, state: State) -> State:
+        if self.scenario.loss in ("restart", "moved"):
+            return state._replace(own=Voter()) if self.without == "instances are saved" else state
+        if self.scenario.loss == "replaced" and self.without != "a seat's vote passes only with its folder":
+            return state._replace(own=Voter(), abstains=True)
+        return state._replace(own=Voter(), is_blank=self.without != "blank folders do not vote")
+
+    def _answer(self, state: State) -> State:
+        """A new key cannot check the old key's tags, so it takes nothing back."""
+        heard = state.heard
+        if self.scenario.loss == "replaced" or self.without == "votes are handed back":
+            return state
+        own = state.own._replace(echo=heard.echo, ready=heard.ready)
+        has_voted = bool(heard.echo or heard.ready) and self.without != "a vote handed back ends its voting"
+        return state._replace(own=own, abstains=has_voted)
+
+    def broken(self, state: State) -> str | None:
+        """The forgetful member counts as a crash once it has lost its folder, and is otherwise correct."""
+        if len({me.vouched for me in state.peers} - {0}) > 1:
+            return "one slot has one batch"
+        is_correct = self.scenario.loss in ("restart", "moved")
+        correct = (*state.peers, state.own) if is_correct else state.peers
+        if any(any(self._moves(me, correct, 0, True)) for me in correct):
+            return None
+        vouchers = [me for me in correct if me.vouched]
+        if vouchers and len(vouchers) < len(correct) and self._may_deliver(state, vouchers[0].vouched):
+            return "what is delivered reaches all"
+        return None
+
+    def _may_deliver(self, state: State, bit: int) -> bool:
+        """Rule 6: by the protocol's decision, or because a quorum's counts have passed the slot."""
+        voters, liars = (*state.peers, state.heard), self.scenario.liars
+        readies = liars + sum(bool(me.ready & bit) for me in voters)
+        counts = liars + sum(bool(me.vouched) for me in voters)
+        return readies > 2 * liars + self.scenario.crashes or counts >= self.quorum
