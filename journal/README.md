@@ -128,6 +128,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 
 - [What the fixes of 0.7.0 cost in speed](controller/cost-of-learning-the-past.md)
 - [Who may say what a group is](controller/certificates.md)
+- [An exhaustive model of the stream rules](controller/streams-model.md)
 - [Winning back most of an alarm's delay, and not the highest rate](controller/controller-alarm-delay.md)
 - [Bounding a flood without dropping honest messages](controller/controller-bounds.md)
 - [Ending an epoch, and handing over what it has left](controller/controller-epochs.md)

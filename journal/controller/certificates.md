@@ -76,3 +76,15 @@ An unchanged group of an earlier release stays `unchanged`. Calling it `changed`
 them would then have left files on every controller with which the old release cannot start again.
 
 `--renew` used to replace all keys. A member with a new key is now a new member, and all cannot be new at once, so `--new-key` replaces one.
+
+## A sixteenth field changed every digest
+
+I expected that fields with defaults would leave earlier certificates alone, since defaults are not encoded. But msgspec sizes a struct's
+map header by its declared fields, so the sixteenth made the header two bytes longer, and the pinned digest failed. `to_bytes` now encodes a
+dict, whose header fits the fields that are present.
+
+## Keys of small order
+
+`cryptography` verifies a constant signature for many messages under such a key. `check_key` knows all 14 encodings. Refusing them whenever
+a certificate is parsed was simpler, but a group that had once listed one could then never open its files, not even to replace the key. So
+the check runs where a key is typed or read, where a certificate is signed, and in `verify`, through which every signature passes.

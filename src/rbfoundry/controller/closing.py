@@ -4,13 +4,23 @@ The answer depends only on certificates and signatures, so a member that has jus
 """
 
 from collections.abc import Callable, Container
+from typing import Protocol
 
 import msgspec
 
 from rbfoundry.controller.certificate import Certificate, Chain
-from rbfoundry.controller.keys import Keys, verify
+from rbfoundry.controller.keys import verify
 
 _PURPOSE = b"drained"
+
+
+class Signer(Protocol):
+    """A member's key. `Keys` is one."""
+
+    @property
+    def public(self) -> bytes: ...
+
+    def sign(self, purpose: bytes, data: bytes) -> bytes: ...
 
 
 class Drained(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -21,7 +31,7 @@ class Drained(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     signature: bytes
 
     @classmethod
-    def of(cls, keys: Keys, certificate: Certificate) -> "Drained":
+    def of(cls, keys: Signer, certificate: Certificate) -> "Drained":
         return cls(keys.public, certificate.number, keys.sign(_PURPOSE, certificate.digest))
 
     def is_valid(self, chain: Chain, verify: Callable[[bytes, bytes, bytes, bytes], bool] = verify) -> bool:

@@ -1,4 +1,4 @@
-"""Searches the models within their quick or long bounds, or finds the runs in `failures.json` again."""
+"""Searches the models within their quick or long bounds, or brings `failures.json` up to date."""
 
 import argparse
 import json
@@ -21,10 +21,11 @@ def search(name: str) -> bool:
 
 
 def failure(name: str) -> dict:
-    """The shortest failing run, or a short one if the search is large."""
+    """The recorded run if it still fails. Otherwise the shortest, or a short one if the search is large."""
     model = model_of((WITHOUT | LIMITS)[name])
+    trace = json.loads(FAILURES.read_text()).get(name, {}).get("run", ())
     try:
-        trace = explore(model, 100_000).trace
+        trace = trace if replay(model, trace) else explore(model, 100_000).trace
     except OverflowError:
         trace = hunt(model, 20_000) or ()
     return {"breaks": replay(model, trace), "run": trace}

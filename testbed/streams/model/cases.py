@@ -107,7 +107,9 @@ _NEEDED_BY = {
     "instances are saved": votes.Scenario(4, 1, 0, "restart"),
     "blank folders do not vote": forgetful("empty"),
     "votes are handed back": forgetful("empty"),
-    "a vote handed back ends its voting": forgetful("empty"),
+    "a vote handed back binds its voter to one batch": forgetful("empty"),
+    "vote once a quorum lists an own stream": forgetful("empty"),
+    "only a strong set shows a name as new": forgetful("empty"),
     # Rule 5.
     "follow offers": crash("abc"),
     "follow only an honest set": byzantine("abcd", lying="d"),
@@ -164,6 +166,9 @@ LIMITS = {
     ),
     "a stolen key and a newcomer to a pair whose group file predates the closing": crash(
         "ab bc", stolen="a", deaths=0
+    ),
+    "a closing that needs force, after a liar and a dying origin have convinced one member": mixed(
+        "abcdef bcdegh-af", lying="f", deaths=0
     ),
     "a second copy beside a lost folder, with n at most 3f": ranks("abcde", 2, empties=1, twins=True),
     "a second copy beside a gone key, with n at most 3f": ranks("abcde abcdf-e", 2, twins=True),

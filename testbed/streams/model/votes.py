@@ -12,6 +12,7 @@ from typing import NamedTuple
 from testbed.streams.model.explore import replaced
 
 BATCHES = {1: "x", 2: "y"}
+BOTH = 3
 
 
 @dataclass(frozen=True)
@@ -43,7 +44,7 @@ class State(NamedTuple):
     heard: Voter = Voter()  # what a correct peer has had from it
     has_lost: bool = False
     is_blank: bool = False
-    abstains: bool = False
+    allowed: int = BOTH  # the batches that it may vote for
 
 
 class Votes:
@@ -56,13 +57,14 @@ class Votes:
         return state._replace(peers=tuple(sorted(state.peers)))
 
     def _moves(
-        self, me: Voter, voters: tuple[Voter, ...], liars: int, votes: bool
+        self, me: Voter, voters: tuple[Voter, ...], liars: int, allowed: int
     ) -> Iterator[tuple[str, Voter]]:
         n, most = self.scenario.n, self.scenario.liars
         for bit, batch in BATCHES.items():
             echoes, readies, offers = (
                 liars + sum(bool(mask & bit) for mask in one) for one in zip(*voters, strict=True)
             )
+            votes = allowed & bit
             if votes and liars and not me.echo:
                 yield f"echoes {batch}", me._replace(echo=bit)
             if votes and not me.ready and (2 * echoes > n + most or readies >= self.honest):
@@ -75,10 +77,10 @@ class Votes:
     def steps(self, state: State) -> Iterator[tuple[str, State]]:
         liars, own, heard = self.scenario.liars, state.own, state.heard
         for at, me in enumerate(state.peers):
-            for step, after in self._moves(me, (*state.peers, heard), liars, True):
+            for step, after in self._moves(me, (*state.peers, heard), liars, BOTH):
                 yield f"peer {at} {step}", state._replace(peers=replaced(state.peers, at, after))
         for step, after in self._moves(
-            own, (*state.peers, own), liars, not (state.is_blank or state.abstains)
+            own, (*state.peers, own), liars, 0 if state.is_blank else state.allowed
         ):
             yield f"m {step}", state._replace(own=after)
         for field, cast, known in zip(Voter._fields, own, heard, strict=True):
@@ -91,12 +93,14 @@ class Votes:
             yield f"m {LOSSES[self.scenario.loss]}", self._lose(state._replace(has_lost=True))
         if state.is_blank:
             yield "all peers answer m", self._answer(state._replace(is_blank=False))
+            if self._may_seem_new():
+                yield "peers that know no stream of m answer it", state._replace(is_blank=False)
 
     def _lose(self, state: State) -> State:
         if self.scenario.loss in ("restart", "moved"):
             return state._replace(own=Voter()) if self.without == "instances are saved" else state
         if self.scenario.loss == "replaced" and self.without != "a seat's vote passes only with its folder":
-            return state._replace(own=Voter(), abstains=True)
+            return state._replace(own=Voter(), allowed=0)
         return state._replace(own=Voter(), is_blank=self.without != "blank folders do not vote")
 
     def _answer(self, state: State) -> State:
@@ -104,9 +108,19 @@ class Votes:
         heard = state.heard
         if self.scenario.loss == "replaced" or self.without == "votes are handed back":
             return state
-        own = state.own._replace(echo=heard.echo, ready=heard.ready)
-        has_voted = bool(heard.echo or heard.ready) and self.without != "a vote handed back ends its voting"
-        return state._replace(own=own, abstains=has_voted)
+        if self.without == "a vote handed back binds its voter to one batch":
+            return state._replace(own=state.own._replace(echo=heard.echo, ready=heard.ready))
+        batches = heard.echo | heard.ready
+        return state._replace(allowed=BOTH if not batches else 0 if batches == BOTH else batches)
+
+    def _may_seem_new(self) -> bool:
+        """Whether so many peers may know no stream of a member that has voted that it seems new."""
+        n, liars = self.scenario.n, self.scenario.liars
+        listers = 1 if self.without == "vote once a quorum lists an own stream" else self.quorum - liars - 1
+        strong = max(self.quorum, (2 * n - self.quorum) // 2 + 1)
+        return n - listers >= (
+            self.quorum if self.without == "only a strong set shows a name as new" else strong
+        )
 
     def broken(self, state: State) -> str | None:
         """The forgetful member counts as a crash once it has lost its folder, and is otherwise correct."""
@@ -114,7 +128,7 @@ class Votes:
             return "one slot has one batch"
         is_correct = self.scenario.loss in ("restart", "moved")
         correct = (*state.peers, state.own) if is_correct else state.peers
-        if any(any(self._moves(me, correct, 0, True)) for me in correct):
+        if any(any(self._moves(me, correct, 0, BOTH)) for me in correct):
             return None
         vouchers = [me for me in correct if me.vouched]
         if vouchers and len(vouchers) < len(correct) and self._may_deliver(state, vouchers[0].vouched):

@@ -38,7 +38,7 @@ STATES = {
     "four, the origin renewed, a lying peer": 22_610,
     "six, a liar and a crash": 14_304,
     "votes of four, a key renewed": 1_932,
-    "votes of six, a lost folder": 51_595,
+    "votes of six, a lost folder": 77_217,
     "votes of six, a new key on an empty folder": 24_034,
     "order in a pair": 91,
     "order of three, a change": 23_422,
