@@ -14,6 +14,8 @@ class StandIn(Owner):
         self.report = Report(group.epoch, group.epoch, dict.fromkeys(group.names, "up"), [])
         self.newest, self.certificates = group.epoch, list(group.signed)
         self._monitor, self._queries = group.certificate.monitor, Queries()
+        self._monitors = {certificate.monitor for certificate in group.chain}
+        self._digests = {certificate.number: certificate.digest for certificate in group.chain}
 
     async def serve(self, listening):
         return await asyncio.get_running_loop().create_server(lambda: Channel(self), sock=listening)
@@ -23,6 +25,12 @@ class StandIn(Owner):
 
     def newest_certificate(self):
         return self.newest
+
+    def newest_digest(self):
+        return self._digests.get(self.newest, b"")
+
+    def knows(self, key):
+        return key in self._monitors
 
     def certificates_after(self, number):
         return self.certificates[number:]

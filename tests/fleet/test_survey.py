@@ -48,6 +48,9 @@ async def test_only_the_key_that_the_latest_certificate_names_gets_an_answer(tmp
 
 async def test_the_key_can_change_nothing(tmp_path):
     class Pushing(Owner):
+        def knows(self, key):
+            return True
+
         def certificates_after(self, number):
             return [rig.operator.chain.latest.to_bytes()]
 
@@ -63,7 +66,7 @@ async def test_the_key_can_change_nothing(tmp_path):
         caller.name, channel = MONITOR, Channel(caller, "a")
         await asyncio.get_running_loop().create_connection(lambda: channel, *rig.sockets["a"].getsockname())
         await channel.closed.wait()
-        assert channel.frames_sent == 3
+        assert channel.frames_sent == 4
         assert (node.machine.chain.latest.number, KEY.public in node.links.channels) == (1, False)
         await node.confirmed(await node.broadcast(b"alarm"))
 
@@ -114,8 +117,17 @@ async def test_a_controller_that_is_many_epochs_ahead_shows_them_all():
         first = Group.of([operator.chain.first])
         status = await status_of(first)
         assert (status.verdict, status.epoch, status.margin) == ("rollout stale", 100, 0)
-        heard = await asyncio.to_thread(hear, [first], Keys.generate("lost"))
-        assert "a has epoch 100" in heard["group"].stale
+        assert "a has epoch 100" in (await asyncio.to_thread(hear, [first], KEY))["group"].stale
+
+
+async def test_a_key_that_no_certificate_names_sees_none_and_is_still_kept_from_a_split():
+    async with lone_stand_in(2) as (operator, _):
+        first, second = operator.chain
+        rival = msgspec.structs.replace(second, share=2 * second.share).signed(operator.key)
+        for chain, problem in ([first], "no certificate"), ([first, rival], "a different epoch"):
+            heard = await asyncio.to_thread(hear, [Group.of(chain)], Keys.generate("lost"))
+            assert problem in heard["group"].unheard
+        assert not (await asyncio.to_thread(hear, [operator.group], Keys.generate("lost")))["group"].unheard
 
 
 async def test_a_rival_that_is_many_epochs_behind_is_found():

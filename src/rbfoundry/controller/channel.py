@@ -5,9 +5,11 @@ Knows nothing of what frames hold, or of what happens after the connection is lo
 1. A greeting in the clear, with a fresh X25519 key. Each direction's AES-GCM key is derived from the shared
    secret and both greetings, and a frame's nonce is its number. So no later frame can be forged, replayed,
    reflected or moved, and a key that is stolen later opens no recording.
-2. The certificates that the other side lacks, and its signature of both greetings. The certificates come
-   first because they may be what makes the signer a member. They carry the operator's own signature.
-3. Whether it lets the other side in.
+   Whoever is called greets only a caller that knows its name and its group's random id.
+2. Its signature of both greetings.
+3. The certificates that the other side lacks, if that has now proved a key which one of them names. They
+   may be what makes the sender a member, and carry the operator's own signature.
+4. Whether it lets the other side in.
 """
 
 import asyncio
@@ -25,12 +27,12 @@ from rbfoundry.controller.certificate import MAX_CERTIFICATE_BYTES
 from rbfoundry.controller.datagrams import LENGTH_BYTES, Copies
 from rbfoundry.controller.keys import MAX_NAME, Keys, verify
 
-VERSION = 7  # of all that goes over a connection
+VERSION = 8  # of all that goes over a connection
 
 _PURPOSE = b"link"
 _TAG_BYTES = 16
 _CERTIFICATES = 64  # in one handshake, of `MAX_CERTIFICATE_BYTES` in all; the next carries more
-_MAX_GREETING_BYTES, _MAX_PROOF_BYTES = 512, MAX_CERTIFICATE_BYTES + 1024
+_MAX_GREETING_BYTES, _MAX_CHAIN_BYTES = 512, MAX_CERTIFICATE_BYTES + 1024
 _WELCOME, _UNWELCOME = b"", b"\0"
 # One connection may keep the others waiting for a part of the time that it has waited itself, within bounds.
 # With a fixed slice, a member whose turns are slow would read less than its peers send.
@@ -54,11 +56,10 @@ class _Greeting(_Opening, frozen=True):
     certificate: Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)]  # the number of the sender's newest
     key: bytes
     exchange: bytes
+    digest: bytes = b""  # of that certificate, so that a rival of it shows even to a stranger
 
 
-class _Proof(msgspec.Struct, array_like=True, frozen=True):
-    certificates: Annotated[list[bytes], msgspec.Meta(max_length=_CERTIFICATES)]
-    signature: bytes
+_Certificates = Annotated[list[bytes], msgspec.Meta(max_length=_CERTIFICATES)]
 
 
 def framed(data: bytes) -> bytes:
@@ -79,6 +80,13 @@ class Owner:
 
     def newest_certificate(self) -> int:
         return 0
+
+    def newest_digest(self) -> bytes:
+        return b""
+
+    def knows(self, key: bytes) -> bool:
+        """Whether the holder of this key may be shown the certificates."""
+        return False
 
     def certificates_after(self, number: int) -> list[bytes]:
         return []
@@ -111,7 +119,7 @@ class Channel(asyncio.Protocol):
 
     def __init__(self, owner: Owner, peer: str = "", max_frame: int = 1 << 20) -> None:
         self.peer, self.peer_key, self.was_dialled = peer, b"", bool(peer)
-        self.peer_certificate = 0  # the number of the newest that it had
+        self.peer_certificate, self.peer_digest = 0, b""  # of the newest that it had
         self.is_open = False
         self.pause_seconds = 0.0  # the owner may ask for a pause after the present frame
         self.heard_at = time.monotonic()
@@ -242,7 +250,7 @@ class Channel(asyncio.Protocol):
 
     def _greet(self) -> X25519PrivateKey:
         owner, self._exchange = self._owner, X25519PrivateKey.generate()
-        keys = owner.keys.public, self._exchange.public_key().public_bytes_raw()
+        keys = owner.keys.public, self._exchange.public_key().public_bytes_raw(), owner.newest_digest()
         greeting = _Greeting(VERSION, owner.name, self.peer, owner.group, owner.newest_certificate(), *keys)
         self._greeting = framed(msgspec.msgpack.encode(greeting))
         self._write(self._greeting)
@@ -255,37 +263,50 @@ class Channel(asyncio.Protocol):
             self.peer = self.peer or opening.sender
             if not owner.answers(self):
                 return self.close()
-            exchange, self._exchange = self._exchange or self._greet(), None
             if opening.version != VERSION:
-                return self._refuse("it runs a version of rbfoundry that cannot be mixed with this one")
+                return self._turn_away("it runs a version of rbfoundry that cannot be mixed with this one")
             greeting = msgspec.msgpack.decode(data, type=_Greeting)
+            if not hmac.compare_digest(greeting.group, owner.group):
+                return self._turn_away(ANOTHER_GROUP)
+            if (greeting.sender, greeting.receiver) != (self.peer, owner.name) or self.peer == owner.name:
+                return self._turn_away("it is not the member that was expected", greeting.group)
+            exchange, self._exchange = self._exchange or self._greet(), None
             secret = exchange.exchange(X25519PublicKey.from_public_bytes(greeting.exchange))
         except (ValueError, msgspec.DecodeError, RecursionError):
             return self._refuse("it does not speak this protocol")
-        if greeting.group != owner.group:
-            return self._refuse(ANOTHER_GROUP)
-        if (greeting.sender, greeting.receiver) != (self.peer, owner.name) or self.peer == owner.name:
-            return self._refuse("it is not the member that was expected")
         outgoing = self._greeting + framed(data)
         self._to_be_signed = incoming = framed(data) + self._greeting
         self._sealing = AESGCM(hmac.digest(secret, outgoing, "sha256"))
         self._opening = AESGCM(hmac.digest(secret, incoming, "sha256"))
         self.peer_key, self.peer_certificate = greeting.key, greeting.certificate
-        self._take, self._longest = self._take_proof, _MAX_PROOF_BYTES
-        newer = owner.certificates_after(greeting.certificate)[:_CERTIFICATES]
+        self.peer_digest = greeting.digest
+        self._take = self._take_signature
+        self.send(owner.keys.sign(_PURPOSE, outgoing))
+
+    def _turn_away(self, reason: str, group: bytes = b"") -> None:
+        """A caller gets an empty greeting, from which it can tell the reason and nothing else."""
+        if not self.was_dialled:
+            self._write(framed(msgspec.msgpack.encode(_Greeting(VERSION, "", "", group, 0, b"", b""))))
+        self._refuse(reason)
+
+    def _take_signature(self, data: bytes) -> None:
+        if not verify(self.peer_key, _PURPOSE, self._to_be_signed, data):
+            return self._refuse("it does not hold the key that it shows")
+        owner = self._owner
+        newer = owner.certificates_after(self.peer_certificate) if owner.knows(self.peer_key) else []
+        newer = newer[:_CERTIFICATES]
         while sum(map(len, newer)) > MAX_CERTIFICATE_BYTES:
             newer.pop()
-        self.send(msgspec.msgpack.encode(_Proof(newer, owner.keys.sign(_PURPOSE, outgoing))))
+        self._take, self._longest = self._take_certificates, _MAX_CHAIN_BYTES
+        self.send(msgspec.msgpack.encode(newer))
 
-    def _take_proof(self, data: bytes) -> None:
+    def _take_certificates(self, data: bytes) -> None:
         try:
-            proof = msgspec.msgpack.decode(data, type=_Proof)
+            certificates = msgspec.msgpack.decode(data, type=_Certificates)
         except (ValueError, msgspec.DecodeError, RecursionError):
             return self._refuse("it does not speak this protocol")
-        if not verify(self.peer_key, _PURPOSE, self._to_be_signed, proof.signature):
-            return self._refuse("it does not hold the key that it shows")
-        if proof.certificates:
-            self._owner.on_certificates(self, proof.certificates)
+        if certificates:
+            self._owner.on_certificates(self, certificates)
         if not self._owner.admits(self):
             self.send(_UNWELCOME)
             return self._refuse("its key is not that of a member with its name")

@@ -54,7 +54,7 @@ class Feed:
         self._ahead_bytes, self.unanswered_bytes = ahead_bytes, 0
         self._payload_room = payload_bytes
         self._room = asyncio.Event()
-        self.writers = self._answer, self._answer if in_order else partial(self._answer)  # by lane
+        self._writers = self._answer, self._answer if in_order else partial(self._answer)  # by lane
 
     @property
     def is_empty(self) -> bool:
@@ -78,7 +78,7 @@ class Feed:
         made_ns = None if made is None else round(made * 1e9)
         try:
             broadcast = self._controller.prepare(
-                payload, urgent, expires_in, confirm, self.writers[urgent], self.lines + 1, made_ns
+                payload, urgent, expires_in, confirm, self._writers[urgent], self.lines + 1, made_ns
             )
         except InputError as error:
             self.refuse(str(error))

@@ -204,6 +204,13 @@ class Links(Owner):
     def newest_certificate(self) -> int:
         return self._machine.chain.latest.number
 
+    def newest_digest(self) -> bytes:
+        return self._machine.chain.latest.digest
+
+    def knows(self, key: bytes) -> bool:
+        """An earlier member or monitor too, which has to learn that it has been replaced."""
+        return any(key in each.index or key == each.monitor for each in self._machine.chain)
+
     def certificates_after(self, number: int) -> list[bytes]:
         return [certificate.to_bytes() for certificate in self._machine.chain.after(number)]
 

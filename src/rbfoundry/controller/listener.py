@@ -9,7 +9,6 @@ import os
 import select
 import socket
 import stat
-from collections import deque
 from collections.abc import AsyncIterator, Collection, Iterator
 from contextlib import aclosing, asynccontextmanager, contextmanager, suppress
 from pathlib import Path
@@ -34,6 +33,7 @@ _MOST_HELD_REPLIES = 10_000  # behind an event that the client is slow to take
 _HANG_UP_SECONDS = 0.5  # between looks at a client that has finished writing
 _LAST_READING_SECONDS = 10.0
 _PARTING_SECONDS = 2.0  # for clients to take their last answers
+_PAUSED = "the socket lets no client in, until there is room for the broadcasts of writers that have left"
 
 
 @contextmanager
@@ -87,7 +87,7 @@ class Listener:
     def __init__(self, controller: Controller, marks: Marks, reserved_readers: Collection[str] = ()) -> None:
         self._controller, self._marks, self._reserved_readers = controller, marks, reserved_readers
         self._clients: dict[_Client, asyncio.Task[None]] = {}
-        self._spool, self._left = Spool(controller.folder), deque[Feed]()
+        self._spool, self._left = Spool(controller.folder), list[Feed]()
 
     @asynccontextmanager
     async def serving(self, listening: socket.socket) -> AsyncIterator[None]:
@@ -132,31 +132,33 @@ class Listener:
                 await asyncio.gather(*(client.close() for client in clients))
 
     async def _make_room(self) -> None:
-        """Clients that have hung up give up their places. Their broadcasts wait on, within a bound."""
-        if len(self._clients) < MAX_CLIENTS:
-            return
-        gone = {client: task for client, task in self._clients.items() if client.has_hung_up()}
-        await _read_to_the_end(gone)
-        for client, task in gone.items():
-            self._clients.pop(client, None)
-            task.cancel()
-            client.abort()
-        self._left = deque(feed for feed in (*self._left, *(each.feed for each in gone)) if not feed.is_empty)
-        if (excess := sum(feed.unanswered_bytes for feed in self._left) - _LEFT_BYTES) > 0:
-            self._controller.alarm("broadcasts that waited for room are dropped, as their writers have left")
-        dropped: set[object] = set()
-        while excess > 0:
-            excess -= self._left[0].unanswered_bytes
-            dropped.update(self._left.popleft().writers)
-        if dropped:
-            self._controller.sending.withdraw(dropped)
+        """Clients that have hung up give up their places, and their broadcasts wait on.
+
+        While too many of those wait, nobody is let in. Later clients then wait in the kernel's queue.
+        """
+        has_warned = False
+        while len(self._clients) >= MAX_CLIENTS:
+            gone = {client: task for client, task in self._clients.items() if client.has_hung_up()}
+            await _read_to_the_end(gone)
+            feeds = [feed for feed in (*self._left, *(client.feed for client in gone)) if not feed.is_empty]
+            if sum(feed.unanswered_bytes for feed in feeds) <= _LEFT_BYTES:
+                self._left = feeds
+                for client, task in gone.items():
+                    self._clients.pop(client, None)
+                    task.cancel()
+                    client.abort()
+                return
+            if not has_warned:
+                has_warned = True
+                self._controller.alarm(_PAUSED)
+            await asyncio.sleep(_HANG_UP_SECONDS)
 
     def _admit(
         self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, left: list["_Client"]
     ) -> None:
         """`left` has the earlier clients that have hung up with requests unread. This one may join them."""
         client = _Client(self._controller, self._marks, self._spool, self._reserved_readers, reader, writer)
-        if len(self._clients) >= MAX_CLIENTS:
+        if len(self._clients) >= MAX_CLIENTS and not client.has_hung_up():  # or it would never know
             client.reply(Error(f"the node has {MAX_CLIENTS} clients already", busy=True))
             client.flush()
             writer.close()

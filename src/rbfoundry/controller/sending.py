@@ -1,7 +1,7 @@
 """This member's broadcasts, from when a program hands them over until they are answered. Does no I/O."""
 
 from collections import OrderedDict, defaultdict
-from collections.abc import Callable, Container
+from collections.abc import Callable
 
 import msgspec
 
@@ -91,10 +91,6 @@ class Sending:
         del self._waiting[one.urgent][one.turn]
         if self._last[one.urgent].get(one.on_answer) is one:
             del self._last[one.urgent][one.on_answer]
-
-    def withdraw(self, writers: Container[object]) -> None:
-        for one in [one for waiting in self._waiting for one in waiting.values() if one.on_answer in writers]:
-            self.cancel(one)
 
     def when_confirmed(self, broadcast_id: str, callback: Callable[[Verdict], object]) -> None:
         self._on_confirmed[broadcast_id].append(callback)

@@ -9,7 +9,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from rbfoundry.controller.channel import Channel, Owner, framed
+from rbfoundry.controller.channel import VERSION, Channel, Owner, framed
 from rbfoundry.controller.keys import Keys
 
 
@@ -19,10 +19,13 @@ class Side(Owner):
     def __init__(self, name, *members, group=b"group", certificates=()):
         super().__init__(Keys.generate(name), group)
         self.members, self.certificates = {one.keys.public for one in members}, list(certificates)
-        self.frames, self.refusals = [], []
+        self.frames, self.refusals, self.former = [], [], set()
 
     def newest_certificate(self):
         return len(self.certificates)
+
+    def knows(self, key):
+        return key in self.members | self.former
 
     def certificates_after(self, number):
         return self.certificates[number:]
@@ -79,6 +82,7 @@ async def test_a_newcomer_is_let_in_on_the_certificate_that_it_brings(newcomer_d
 async def test_a_member_that_is_refused_still_gets_the_certificates_and_long_chains_go_in_parts():
     group = Side("b", certificates=[bytes([number]) * 20_000 for number in range(7)])
     removed = Side("a", group)
+    group.former.add(removed.keys.public)
     for had in 3, 6, 7:
         assert not any(channel.is_open for channel in await join(removed, group))
         assert removed.certificates == group.certificates[:had]
@@ -137,7 +141,7 @@ def test_an_earlier_release_is_named_as_such():
 
 @given(st.binary() | st.binary(max_size=40).map(framed), st.binary(max_size=33), st.integers(-9, 1 << 62))
 def test_no_bytes_from_a_stranger_raise_or_open(junk, exchange, number):
-    greeting = framed(msgspec.msgpack.encode([5, "a", "b", b"group", number, junk[:40], exchange]))
+    greeting = framed(msgspec.msgpack.encode([VERSION, "a", "b", b"group", number, junk[:40], exchange]))
     for data in junk, greeting + junk:
         (channel := Channel(Side("b"))).data_received(data)
         assert not channel.is_open

@@ -3,16 +3,18 @@
 import asyncio
 import dataclasses
 import socket
+from unittest.mock import Mock
 
 import msgspec
 import pytest
 
-from rbfoundry.controller.channel import Channel, Owner
+from rbfoundry.controller.channel import VERSION, Channel, Owner, framed
 from rbfoundry.controller.config import Timing
 from rbfoundry.controller.group import Member
 from rbfoundry.controller.keys import Keys
 from rbfoundry.controller.links import Links
 from rbfoundry.controller.machine.wire import MAX_MESSAGES
+from rbfoundry.controller.queries import MONITOR
 from tests.controller.runtime.rig import QUICK, Rig, numbered, until
 
 
@@ -113,6 +115,30 @@ async def test_nobody_gets_in_under_another_members_name(tmp_path, own_key):
         assert not channel.is_open
         assert rig.nodes["b"].links.channels == before
         assert rig.nodes["b"].health().members["a"] == "up"
+
+
+async def test_a_caller_without_a_members_key_gets_no_certificate(tmp_path):
+    async with Rig(tmp_path) as rig:
+        for name, keys, is_told in (
+            ("a", Keys.generate("a"), False),
+            (MONITOR, Keys.generate("a"), False),
+            ("a", rig.operator.keys("c"), True),
+        ):
+            owner = Owner(keys, rig.operator.chain.first.group)
+            owner.name, owner.on_certificates, owner.admits = name, Mock(), lambda _: True
+            channel, address = Channel(owner, "b"), rig.sockets["b"].getsockname()
+            await asyncio.get_running_loop().create_connection(lambda channel=channel: channel, *address)
+            await channel.closed.wait()
+            assert owner.on_certificates.called == is_told
+
+
+@pytest.mark.parametrize("version", [VERSION - 1, VERSION])
+async def test_a_caller_that_does_not_know_the_group_learns_nothing_of_it(tmp_path, version):
+    async with Rig(tmp_path, "eager", ["relay-north", "relay-south"], "crash:0") as rig:
+        reader, writer = await asyncio.open_connection(*rig.sockets["relay-south"].getsockname())
+        writer.write(framed(msgspec.msgpack.encode([version, "x", "y", bytes(16), 0, b"k" * 32, b"e" * 32])))
+        assert msgspec.msgpack.decode((await reader.read())[4:]) == [VERSION, "", "", b"", 0, b"", b"", b""]
+        writer.close()
 
 
 async def test_strangers_get_nowhere(tmp_path):

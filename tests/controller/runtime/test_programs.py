@@ -20,12 +20,10 @@ import pytest
 from rbfoundry.controller.client import NodeClient
 from rbfoundry.controller.controller import Controller, ControllerStopped
 from rbfoundry.controller.events import Delivery, Expired
-from rbfoundry.controller.feed import Marks
 from rbfoundry.controller.input import Arrivals
 from rbfoundry.controller.intake import _Answers
-from rbfoundry.controller.listener import Listener
 from rbfoundry.controller.machine.health import UNHELD
-from rbfoundry.controller.messages import Accepted, Confirmed, Refused
+from rbfoundry.controller.messages import Accepted, Confirmed, Refused, prefixed
 from rbfoundry.controller.output import Output
 from rbfoundry.controller.queries import Report, report_of
 from rbfoundry.controller.reading import ReadingTime
@@ -345,14 +343,32 @@ async def test_what_closed_connections_have_left_outlasts_their_places_among_the
         assert pair.got[1:-1] == lines
 
 
-async def test_the_oldest_of_too_many_left_broadcasts_are_dropped_in_one_pass_with_an_alarm(tmp_path):
-    """A pass goes through all that wait, so one for each connection would freeze the node."""
-    listener = Listener(controller := Mock(folder=tmp_path), Marks())
-    listener._left += (Mock(is_empty=False, unanswered_bytes=1 << 20, writers=[age]) for age in range(100))
-    with patch("rbfoundry.controller.listener.MAX_CLIENTS", 0):
-        await listener._make_room()
-    controller.sending.withdraw.assert_called_once_with(set(range(100 - 32)))
-    controller.alarm.assert_called_once()
+async def test_past_its_bounds_a_node_stops_accepting_and_drops_no_closed_connections_broadcast(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr("rbfoundry.controller.listener.MAX_CLIENTS", 4)
+    monkeypatch.setattr("rbfoundry.controller.listener._LEFT_BYTES", 4000)
+    async with Rig(tmp_path, "eager", "ab", "crash:0", window=1) as rig, socket_of(rig.nodes["a"]) as path:
+        heal, lines = rig.cut("a"), numbered(40, size=1000)
+        for line in lines:
+            connect(Mock(socket=path), {"request": "send", "text": line.decode()}).close()
+        await until(lambda: any("have left" in alarm for alarm in rig.alarms["a"]))
+        heal()
+        await to_thread(NodeClient(path).send, b"last")
+        await until(lambda: b"last" in rig.payloads("b"))
+        assert rig.payloads("b") == [*lines, b"last"]
+
+
+async def test_a_writer_that_has_left_before_it_could_be_refused_is_still_read(tmp_path, monkeypatch):
+    monkeypatch.setattr("rbfoundry.controller.listener.MAX_CLIENTS", 1)
+    async with Rig(tmp_path, "eager", "ab", "crash:0") as rig, socket_of(rig.nodes["a"]) as path:
+        with connect(Mock(socket=path), {"request": "follow"}) as staying:
+            connect(Mock(socket=path), {"request": "send", "text": "first"}).close()
+            with pytest.raises(ConnectionError, match="clients already"):
+                await to_thread(NodeClient(path).health)
+            staying.sendall(prefixed(b'{"request": "send", "text": "last"}'))
+            await until(lambda: b"last" in rig.payloads("b"))
+        assert rig.payloads("b") == [b"first", b"last"]
 
 
 async def test_a_reader_that_finds_no_room_is_not_told_that_its_position_is_wrong(tmp_path):

@@ -23,6 +23,7 @@ class Answer(NamedTuple):
     newest: int = 0  # the number of its newest certificate, as it says
     certificates: tuple[bytes, ...] = ()  # unchecked
     report: Report | None = None
+    digest: bytes = b""  # of its newest certificate, as it says
 
     @property
     def is_stranger(self) -> bool:
@@ -41,7 +42,9 @@ class _Caller(Owner):
         self.answer = self.answer._replace(certificates=tuple(certificates))
 
     def admits(self, channel: Channel) -> bool:
-        self.answer = self.answer._replace(key=channel.peer_key, newest=channel.peer_certificate)
+        self.answer = self.answer._replace(
+            key=channel.peer_key, newest=channel.peer_certificate, digest=channel.peer_digest
+        )
         return True
 
     def on_frame(self, channel: Channel, frame: bytes) -> None:
@@ -59,7 +62,7 @@ class _Caller(Owner):
 
 
 async def ask(key: Keys, group: bytes, name: str, address: str, after: int, due: float) -> Answer:
-    """Also fetches the certificates with numbers past `after`, which are public and so need no valid key."""
+    """Also fetches the certificates with numbers past `after`, for which a replaced key will do."""
     loop, (host, port) = asyncio.get_running_loop(), split_address(address)
 
     async def attempt(place: str) -> Answer:
