@@ -196,7 +196,9 @@ class Group:
     def _start(self, number: int, *options: str) -> None:
         own = self._folder / f"c{number}"
         files = (self._bundle, self._folder / "group.json", "--keys", f"{own}.keys", "--data", own)
-        self._nodes[number] = start(self._stack, "node", *files, *options, pipes=subprocess.PIPE)
+        self._nodes[number] = start(
+            self._stack, "node", *files, "--one-writer", *options, pipes=subprocess.PIPE
+        )
 
     def _await_each(self, wanted: Callable[[dict[str, object]], bool]) -> None:
         for node in self._nodes.values():

@@ -18,11 +18,13 @@ from rbfoundry.chaos.network import LOOPBACK, Network
 from rbfoundry.cli.main import cli
 from rbfoundry.controller.client import NodeClient
 from rbfoundry.net.layout import Address
+from rbfoundry.system.durable import write_file
 from testbed.networks.bundles import answer_file
 from testbed.networks.known import FOLDER, problem_of
 from testbed.ports import reserved_ports
 
 PATIENCE = 180
+_TOKEN = b"for-the-metrics-of-a-test"
 _SAMPLE = re.compile(r'link_(\w+)_total\{direction="sent",peer="(.+)"\} (\S+)')
 
 
@@ -92,6 +94,8 @@ class RunningGroup:
         """With an `attack` of `chaos liar`, it is a liar."""
         self.kill(node)
         honest = ["node", "--no-pipes", f"--socket={node}.socket", f"--metrics={self._metrics[node]}"]
+        honest.append("--metrics-token=token")
+        write_file(self._folder / "token", _TOKEN, secret=True)
         command = ["chaos", "liar", f"--attack={attack}"] if attack else honest
         command += [
             "bundle",
@@ -143,7 +147,7 @@ class RunningGroup:
         counts = Counter()
         for node in self.names:
             reader, writer = await asyncio.open_connection(*self._metrics[node])
-            writer.write(b"GET /metrics HTTP/1.1\r\n\r\n")
+            writer.write(b"GET /metrics HTTP/1.1\r\nAuthorization: Bearer %s\r\n\r\n" % _TOKEN)
             samples = _SAMPLE.findall((await reader.read()).decode())
             counts.update({(node, peer): round(float(count)) for its, peer, count in samples if its == unit})
             writer.close()

@@ -59,7 +59,11 @@ def test_the_start_script_runs_by_hand_on_pipes(tmp_path, roll, stack, ports):
     nodes = [
         stack.enter_context(
             subprocess.Popen(
-                [home / "start", "--first-start"], env={"PATH": PATH}, stdin=PIPE, stdout=PIPE, text=True
+                [home / "start", "--first-start", "--one-writer"],
+                env={"PATH": PATH},
+                stdin=PIPE,
+                stdout=PIPE,
+                text=True,
             )
         )
         for home in sorted((tmp_path / "out/west/epoch-1").iterdir())

@@ -123,7 +123,7 @@ async def test_a_controller_that_is_many_epochs_ahead_shows_them_all():
 async def test_a_key_that_no_certificate_names_sees_none_and_is_still_kept_from_a_split():
     async with lone_stand_in(2) as (operator, _):
         first, second = operator.chain
-        rival = msgspec.structs.replace(second, share=2 * second.share).signed(operator.key)
+        rival = msgspec.structs.replace(second, monitor=Keys.generate("other").public).signed(operator.key)
         for chain, problem in ([first], "no certificate"), ([first, rival], "a different epoch"):
             heard = await asyncio.to_thread(hear, [Group.of(chain)], Keys.generate("lost"))
             assert problem in heard["group"].unheard

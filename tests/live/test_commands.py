@@ -89,7 +89,7 @@ class Node:
     def __init__(self, stack, name, *options):
         command = ["node", "bracha.bundle", "now/group.json", "--keys", f"now/{name}.keys", "--data", name]
         self.process = subprocess.Popen(
-            [sys.executable, "-m", "rbfoundry", *command, *options],
+            [sys.executable, "-m", "rbfoundry", *command, "--one-writer", *options],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
         )

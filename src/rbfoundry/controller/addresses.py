@@ -1,6 +1,9 @@
 """The one rule by which a controller's address is read. Resolves no name and opens no socket."""
 
+import os
 import re
+from collections.abc import Iterator
+from contextlib import contextmanager
 from functools import lru_cache
 from ipaddress import IPv4Address, IPv6Address
 
@@ -10,6 +13,17 @@ _ADDRESS = re.compile(r"(?P<host>[!-~]{1,255}):(?P<port>0|[1-9][0-9]{0,4})")
 _LABEL = re.compile(r"\w([\w-]{0,61}\w)?", re.ASCII)
 _NUMBER = re.compile(r"[0-9]+|0x[0-9a-f]*")
 _ZONE = re.compile(r"[\w.-]{1,32}", re.ASCII)
+
+
+@contextmanager
+def short_name(path: str | os.PathLike[str]) -> Iterator[str]:
+    """A name for a Unix socket, whose whole path may have only 107 bytes, however deep its folder lies."""
+    folder, name = os.path.split(path)
+    descriptor = os.open(folder or ".", os.O_PATH | os.O_DIRECTORY)
+    try:
+        yield f"/proc/self/fd/{descriptor}/{name}" if len(os.fsencode(path)) > 107 else os.fspath(path)
+    finally:
+        os.close(descriptor)
 
 
 @lru_cache(maxsize=256)

@@ -11,6 +11,7 @@ from contextlib import contextmanager, suppress
 from msgspec.structs import replace
 
 from rbfoundry.controller import messages
+from rbfoundry.controller.addresses import short_name
 from rbfoundry.controller.config import check_payload, check_reader_name
 from rbfoundry.controller.events import Event, Health, NotConfirmed, Superseded, as_of
 from rbfoundry.controller.input import LOOK_SECONDS, PIECE, READ_BYTES, Input, whole_lines
@@ -147,7 +148,8 @@ class NodeClient:
         with socket.socket(socket.AF_UNIX) as connection:
             connection.settimeout(self._timeout)
             try:
-                connection.connect(self._path)
+                with short_name(self._path) as name:
+                    connection.connect(name)
             except OSError as error:
                 raise ConnectionError(
                     f"{self._path}: cannot reach a node: {error.strerror or error}"

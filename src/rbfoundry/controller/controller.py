@@ -214,7 +214,7 @@ class Controller(Driver):
         self.check_bundle(bundle, group)
         self._check_running()
         with self._calling():
-            self.machine.reconfigure(group.chain, bundle)
+            self._give_files(bundle, group)
         self.links.addresses = group
         self.wake()
         saved, outcome = self._syncs + self._syncing + self._store.changed, self._outcome
@@ -223,6 +223,9 @@ class Controller(Driver):
             await self._wait_for_progress()
         if outcome.failure:
             raise outcome.failure
+
+    def _give_files(self, bundle: Bundle, group: Group) -> None:
+        self.machine.reconfigure(group.chain, bundle)
 
     async def ended(self) -> None:
         """Raises `ControllerStopped` once it has stopped."""

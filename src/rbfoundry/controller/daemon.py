@@ -22,6 +22,7 @@ from rbfoundry.controller.listener import Listener, bound
 from rbfoundry.controller.output import Output
 from rbfoundry.controller.printer import Printer
 from rbfoundry.core.errors import InputError
+from rbfoundry.system.durable import make_folder
 
 Load = Callable[[], tuple[Bundle, Group, Keys]]
 
@@ -35,12 +36,21 @@ class Options:
     """Those of `rbfoundry node`."""
 
     pipes: bool = True
+    reads_input: bool = False
     after: int | None = None
     binary: bool = False
     confirm: bool = False
     marks: Marks = Marks()  # noqa: RUF009 - it is a tuple
     socket: Path | None = None
     metrics: str | None = None
+    metrics_token: bytes = b""
+
+
+def _make_data_folder(folder: Path) -> None:
+    try:
+        make_folder(folder, secret=True)
+    except OSError as error:
+        raise InputError(f"cannot make {folder}: {error.strerror}") from None
 
 
 class Daemon:
@@ -82,13 +92,15 @@ class Daemon:
         try:
             async with AsyncExitStack() as services:
                 # A start that cannot listen must leave the folder as it was, or it would be no first start.
+                if options.socket and options.socket.absolute().parent == controller.folder:
+                    _make_data_folder(controller.folder)
                 local = options.socket and services.enter_context(bound(options.socket))
                 port = None if options.metrics is None else services.enter_context(listen(options.metrics))
                 await services.enter_async_context(controller)
                 if port:
                     from rbfoundry.controller.metrics import serve_metrics  # It loads an HTTP stack.
 
-                    services.callback(serve_metrics(controller, port).close)
+                    services.callback(serve_metrics(controller, port, options.metrics_token).close)
                 if local:
                     await services.enter_async_context(listener.serving(local))
                 await self._serve(controller, listener, printer, intake)
@@ -120,7 +132,7 @@ class Daemon:
                 following = asyncio.create_task(printer.follow_reader(self._stop))
                 pipes.push_async_callback(asyncio.wait_for, following, None)
                 pipes.callback(intake.close)
-                intake.start()
+                intake.start(reads=options.reads_input)
                 jobs += printer.print_events(options.after), printer.print_health()
             tasks = [asyncio.create_task(job) for job in jobs]
             done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)

@@ -59,6 +59,7 @@ class Driver:
     """An asynchronous context manager. It stops for good at the first error of its disk or its machine."""
 
     machine_class = Machine
+    has_run_on = staticmethod(has_run_on)
     surroundings = Surroundings(time.monotonic, time.time_ns, secrets.token_bytes)
 
     def __init__(
@@ -162,7 +163,7 @@ class Driver:
             if damaged:  # no later start would know
                 if_refused.callback(self._on_alarm, alarm)
             mark = fingerprint(self.folder) if isinstance(store, Disk) else ""
-            if isinstance(store, Disk) and not has_run_on(store, mark):
+            if isinstance(store, Disk) and not self.has_run_on(store, mark):
                 store.check()  # a copy may be torn or mixed, and peers would take it for a holder
             self.machine = self._open_machine(store, first_start and not damaged, mark)
             listening = self._listen(self.machine)

@@ -103,6 +103,11 @@ def is_named_pipe(descriptor: int) -> bool:
     return is_pipe and not os.readlink(f"/proc/self/fd/{descriptor}").startswith("pipe:")
 
 
+def may_hold_lines(descriptor: int) -> bool:
+    """Whether it is a pipe, a socket or a file, unlike a terminal or /dev/null."""
+    return not stat.S_ISCHR(os.fstat(descriptor).st_mode)
+
+
 class Input:
     """The file `mark` names the pipe while a line may be half read, and after that the last one opened.
 

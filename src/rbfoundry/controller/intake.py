@@ -87,9 +87,11 @@ class Intake:
         self._input = Input(0, controller.folder / "input", is_timed=bool(marks.expiries))
         self._marks, self._begins_inside_a_line = marks, False
 
-    def start(self) -> None:
+    def start(self, *, reads: bool) -> None:
+        """The output shows the verdicts on the socket's broadcasts even if no line is read."""
         self._controller.on_verdict = self._answers.conclude
-        threading.Thread(target=self._read, daemon=True).start()
+        if reads:
+            threading.Thread(target=self._read, daemon=True).start()
 
     def close(self) -> None:
         self._input.close()

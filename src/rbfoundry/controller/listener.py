@@ -16,6 +16,7 @@ from pathlib import Path
 import msgspec
 
 from rbfoundry.controller import messages
+from rbfoundry.controller.addresses import short_name
 from rbfoundry.controller.controller import Controller, ControllerStopped
 from rbfoundry.controller.events import Event, Superseded
 from rbfoundry.controller.feed import Feed, Marks
@@ -46,10 +47,12 @@ def bound(path: Path) -> Iterator[socket.socket]:
                 raise OSError("it exists, and is not a socket")
             probe.setblocking(False)
             with suppress(ConnectionRefusedError):
-                probe.connect(str(path))
+                with short_name(path) as name:
+                    probe.connect(name)
                 raise OSError("another program is listening there")
             path.unlink()  # a killed node has left it
-        listening.bind(str(path))
+        with short_name(path) as name:
+            listening.bind(name)
         os.chmod(path, _MODE)
         listening.listen(socket.SOMAXCONN)
     except OSError as error:

@@ -1,6 +1,8 @@
-"""Serves a controller's health and traffic to Prometheus, at /metrics. It asks for no credentials."""
+"""Serves a controller's health and traffic to Prometheus, at /metrics, for a bearer token."""
 
 import asyncio
+import hmac
+import re
 import socket
 from collections.abc import Iterator
 from typing import cast
@@ -20,6 +22,7 @@ from rbfoundry.system.gate import Gate
 
 _PREFIX = "rbfoundry_node_"
 _MAX_CONNECTIONS = 8
+_BEARER = re.compile(rb"\r\nauthorization: *bearer +(\S+) *\r\n", re.IGNORECASE)
 _GAUGES = {
     "epoch": "The number of the certificate in force.",
     "faults_left": "Further faults that the proof allows. Below 0 the group may be outside it.",
@@ -66,8 +69,8 @@ class _Figures(Collector):
 class _Scrape(asyncio.Protocol):
     """One request. The gate bounds its size and its time."""
 
-    def __init__(self, registry: CollectorRegistry) -> None:
-        self._registry, self._request = registry, b""
+    def __init__(self, registry: CollectorRegistry, token: bytes) -> None:
+        self._registry, self._token, self._request = registry, token, b""
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -76,15 +79,18 @@ class _Scrape(asyncio.Protocol):
         self._request += data
         if b"\r\n\r\n" in self._request:
             status, body = "404 Not Found", b"expected GET /metrics\n"
-            if self._request.startswith((b"GET /metrics ", b"GET /metrics?")):
+            shown = _BEARER.search(self._request)
+            if not (shown and hmac.compare_digest(shown[1], self._token)):
+                status, body = "401 Unauthorized\r\nWWW-Authenticate: Bearer", b"expected the bearer token\n"
+            elif self._request.startswith((b"GET /metrics ", b"GET /metrics?")):
                 status, body = "200 OK", generate_latest(self._registry)
             head = f"Content-Type: {CONTENT_TYPE_LATEST}\r\nContent-Length: {len(body)}\r\nConnection: close"
             self._transport.write(f"HTTP/1.1 {status}\r\n{head}\r\n\r\n".encode() + body)
             self._transport.close()
 
 
-def serve_metrics(controller: Controller, listening: socket.socket) -> Gate:
+def serve_metrics(controller: Controller, listening: socket.socket, token: bytes) -> Gate:
     registry = CollectorRegistry(auto_describe=False)
     registry.register(_Figures(controller))
     ProcessCollector(registry=registry)
-    return Gate(listening, lambda: _Scrape(registry), None, _MAX_CONNECTIONS)
+    return Gate(listening, lambda: _Scrape(registry, token), None, _MAX_CONNECTIONS)

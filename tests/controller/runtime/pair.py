@@ -84,7 +84,8 @@ class Pair:
         await self.reader
         self._short.cleanup()
 
-    def spawn(self, *options, stdin=subprocess.DEVNULL, **streams):
+    def spawn(self, *options, stdin=subprocess.DEVNULL, one_writer=True, **streams):
+        options += ("--one-writer",) * (one_writer and stdin != subprocess.DEVNULL)
         files = ["bundle", "group.json", "--keys", "b.keys", "--data", "b"]
         command = [sys.executable, "-c", WATCHED, "node", *files, *options]
         self.processes.append(subprocess.Popen(command, cwd=self.folder, stdin=stdin, **streams))

@@ -111,12 +111,24 @@ async def test_a_named_pipe_is_read_only_on_the_word_that_it_has_one_writer(tmp_
     async with Pair(tmp_path) as pair:
         with open(tmp_path / "fifo", "r+b", buffering=0) as fifo:
             fifo.write(b"line\n")
-            node = pair.spawn("--first-start", stdin=fifo, stderr=subprocess.PIPE)
+            node = pair.spawn("--first-start", stdin=fifo, one_writer=False, stderr=subprocess.PIPE)
             await until(lambda: pair.got or node.poll() is not None)
             assert node.poll() == 2
             assert b"--one-writer" in node.stderr.read()
-            await pair.start("--first-start", "--one-writer", stdin=fifo, stdout=subprocess.DEVNULL)
+            await pair.start("--first-start", stdin=fifo, stdout=subprocess.DEVNULL)
             await until(lambda: pair.got == [b"line"])
+
+
+async def test_by_default_programs_write_to_the_socket_and_a_shared_pipe_is_refused(tmp_path):
+    (folder := tmp_path / ("deep" * 30)).mkdir()
+    async with Pair(folder) as pair:
+        node = pair.spawn("--first-start", stdin=subprocess.PIPE, one_writer=False, stderr=subprocess.PIPE)
+        await until(lambda: pair.a.health().members["b"] == "up" or node.poll() is not None)
+        assert node.poll() == 2
+        assert b"--one-writer" in node.stderr.read()
+        node = await pair.start("--first-start", stdout=subprocess.DEVNULL)
+        await to_thread(NodeClient(folder / "b" / "socket").send, b"line")
+        await until(lambda: pair.got == [b"line"])
 
 
 @pytest.mark.parametrize("other", [{"after": 0}, {"reader": "quick"}])

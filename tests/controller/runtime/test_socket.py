@@ -245,11 +245,17 @@ async def test_the_commands_send_receive_and_show_health(tmp_path):
 async def test_metrics_show_health_and_each_links_traffic(tmp_path):
     async with Pair(tmp_path) as pair:
         with reserved_ports(1) as [port]:
-            await pair.serve("--first-start", "--metrics", f"127.0.0.1:{port}")
+            options = "--first-start", "--metrics", f"127.0.0.1:{port}"
+            assert await ended(pair.spawn(*options)) == 2
+            (tmp_path / "token").write_text(f"{'secret' * 3}\r\n", encoding="utf-8-sig")
+            await pair.serve(*options, "--metrics-token", "token")
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
-        def scrape(path="metrics"):
-            with opener.open(f"http://127.0.0.1:{port}/{path}") as answer:
+        def scrape(path="metrics", token="secret" * 3):
+            headers = {"Authorization": f"Bearer {token}"} if token else {}
+            with opener.open(
+                urllib.request.Request(f"http://127.0.0.1:{port}/{path}", None, headers)
+            ) as answer:
                 families = text_string_to_metric_families(answer.read().decode())
             samples = (sample for family in families for sample in family.samples)
             return {
@@ -272,6 +278,9 @@ async def test_metrics_show_health_and_each_links_traffic(tmp_path):
         )
         with pytest.raises(urllib.error.HTTPError, match="404"):
             scrape("other")
+        for token in None, "secret" * 2:
+            with pytest.raises(urllib.error.HTTPError, match="401"):
+                scrape(token=token)
 
 
 def test_an_expiry_that_json_cannot_carry_is_refused_by_the_client(tmp_path):

@@ -59,7 +59,7 @@ class Program:
         self._add(NodeStarted(self.name, disk, after, self.lies))
         self.output.write_bytes(b"")
         self._read, self._piped = 0, []
-        command = ["chaos", "liar"] if self.lies else ["node"]
+        command = ["chaos", "liar"] if self.lies else ["node", "--one-writer"]
         return command + ["--first-start"] * (disk == "new") + [f"--after={after}"] * (after is not None)
 
     def feed(self, rate: float) -> None:

@@ -1,7 +1,9 @@
 """`rbfoundry node`: run one controller."""
 
+import codecs
 import gc
 import os
+import re
 import sys
 from functools import partial
 from pathlib import Path
@@ -17,11 +19,18 @@ from rbfoundry.controller.controller import Controller, ControllerStopped, Remov
 from rbfoundry.controller.daemon import Daemon, Options
 from rbfoundry.controller.feed import Marks
 from rbfoundry.controller.group import Group, Keys
-from rbfoundry.controller.input import is_named_pipe
+from rbfoundry.controller.input import may_hold_lines
 from rbfoundry.controller.messages import checked_expiry
 from rbfoundry.core.errors import InputError
 
 FAILED, REMOVED = 1, 3
+
+
+def _read_token(path: Path) -> bytes:
+    token = path.read_bytes().removeprefix(codecs.BOM_UTF8).strip()
+    if not re.fullmatch(rb"[!-~]{16,1024}", token):
+        raise InputError(f"{path}: expected a token of 16 to 1,024 visible ASCII characters")
+    return token
 
 
 def _expiry(text: str) -> tuple[bytes, float]:
@@ -62,11 +71,15 @@ def _expiry(text: str) -> tuple[bytes, float]:
 )
 @click.option("--confirm", is_flag=True, help="Ask peers to confirm each line of input at once.")
 @click.option(
-    "--socket", metavar="PATH", type=click.Path(path_type=Path), help="Serve programs on this Unix socket."
+    "--socket",
+    metavar="PATH",
+    type=click.Path(path_type=Path),
+    help="Serve programs here, not on `socket` in the data folder.",
 )
 @click.option("--no-pipes", is_flag=True, help="Read no input and print no events.")
-@click.option("--one-writer", is_flag=True, help="Read a named pipe, to which one program writes at a time.")
+@click.option("--one-writer", is_flag=True, help="Broadcast the lines of input, which one program writes.")
 @click.option("--metrics", metavar="HOST:PORT", help="Serve Prometheus metrics here.")
+@file_option("--metrics-token", help="A file with the bearer token that --metrics demands.")
 @click.option("--datagrams", is_flag=True, help="Also send votes over UDP, for long links that lose packets.")
 @click.option("--backlog", metavar="MIB", type=click.IntRange(8), hidden=True, expose_value=False)
 def command(
@@ -86,30 +99,36 @@ def command(
     no_pipes: bool,
     one_writer: bool,
     metrics: str | None,
+    metrics_token: Path | None,
     datagrams: bool,
 ) -> None:
     """Run one controller of a group.
 
-    Each line of input is broadcast. Deliveries and the group's health are printed as JSON, one object a line.
-    With --socket, any number of programs can use `send`, `receive` and `health`. A bundle's signature is
-    checked, and a .rbp file is proven first. SIGHUP reads the three files again, to move to a new epoch.
+    Any number of programs can use `send`, `receive` and `health` on its socket. Deliveries and the group's
+    health are also printed as JSON, one object a line. A bundle's signature is checked, and a .rbp file is
+    proven first. SIGHUP reads the three files again, to move to a new epoch.
     """
     if no_pipes and (after is not None or binary or confirm):
         raise InputError("--after, --base64 and --confirm apply to the pipes: expected none with --no-pipes")
-    if not (no_pipes or one_writer) and sys.stdin and is_named_pipe(0):
+    if not (no_pipes or one_writer) and (confirm or (sys.stdin and may_hold_lines(0))):
         raise InputError(
-            "standard input is a named pipe, in which the lines of two writers can mix: use --socket, "
-            "or give --one-writer if only one program writes to it at a time"
+            "standard input is not read, since the lines of two writers can mix there: use the socket with "
+            "--no-pipes or </dev/null, or give --one-writer if only one program writes at a time"
         )
+    if (metrics is None) != (metrics_token is None):
+        raise InputError("metrics name the group's members: expected --metrics and --metrics-token together")
+    token = _read_token(metrics_token) if metrics_token else b""
     marks = Marks(None if urgent is None else os.fsencode(urgent), tuple(map(_expiry, expire)))
     options = Options(
         pipes=not no_pipes,
+        reads_input=one_writer,
         after=after,
         binary=binary,
         confirm=confirm,
         marks=marks,
-        socket=socket,
+        socket=socket or (None if one_writer and not no_pipes else data / "socket"),
         metrics=metrics,
+        metrics_token=token,
     )
     load = partial(load_member, protocol, group_file, keys_file)
     files = load()

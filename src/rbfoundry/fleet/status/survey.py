@@ -62,7 +62,7 @@ class Survey:
             answer = Answer("gives no valid answer (the key is not this controller's)")
         elif answer.key and not (self.chain.get(epoch) and self.chain.get(answer.newest)):
             answer = Answer("claims an epoch for which it shows no certificate")
-        elif (newest := self.chain.get(answer.newest)) and answer.digest != newest.digest:
+        elif (newest := self.chain.get(answer.newest)) and answer.digest not in (b"", newest.digest):
             answer = Answer("claims a different epoch of the same number")
         self.answers[name] = max(self.answers.get(name, answer), answer, key=self._worth)
 
