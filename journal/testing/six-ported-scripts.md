@@ -9,3 +9,5 @@ Each original waits for something that a fix has removed on purpose, so it ends 
 | `send_all_eats_payload` | An idle stream ends when its node restarts | The stream may also go on, and an error no longer excuses a lost alarm |
 | `interrupted_rollout_unchanged` | A change is signed although no controller answers | It gives `--offline` |
 | `long_lines_interleave`, `rotated_events_lost` | A node takes a FIFO as its input by default | They give `--one-writer` |
+
+Since `node` reads standard input only with `--one-writer`, [a second patch](../bugs/scripts/one-writer.patch), applied after the first, adds that option to three rigs and four scripts. It changes nothing else.
