@@ -7,7 +7,9 @@ import pytest
 from click.testing import CliRunner
 from jinja2 import Environment, PackageLoader
 
+from rbfoundry.cli import files
 from rbfoundry.cli.main import cli
+from rbfoundry.core.errors import InputError
 
 
 def options_of(command, words=()):
@@ -82,3 +84,13 @@ def test_an_option_before_a_subcommand_is_not_dropped(ran):
 def test_only_a_start_scripts_own_options_may_be_replaced(ran, before):
     result = CliRunner().invoke(cli, f"node {before} --data one/data --data two")
     assert result.exit_code == 2 and "'one/data' and 'two'" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("field", "read"),
+    [("plans", files.read_plan_file), ("trace", lambda path: files._failed_check(path).__enter__())],
+)
+def test_a_saved_file_may_not_give_a_field_twice(tmp_path, field, read):
+    (path := tmp_path / "saved.json").write_text(f'{{"{field}": [], "{field}": []}}')
+    with pytest.raises(InputError, match=f"saved.json.*'{field}' is given twice"):
+        read(path)

@@ -38,3 +38,9 @@ def test_a_group_whose_price_has_risen_is_searched_again_and_the_rise_is_shown(d
     )
     assert "has risen" in desk.change("--new-key", "Moor", "a")["Moor"]["why"]
     assert desk.propose()["Moor"]["why"] == ""
+
+
+def test_a_proposal_cannot_show_other_steps_than_it_applies(desk):  # noqa: F811
+    desk.propose()
+    edit("change.json", '"steps": [', '"steps": [], "steps": [')
+    assert "given twice" in desk.apply(code=2)

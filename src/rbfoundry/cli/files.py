@@ -19,6 +19,7 @@ from rbfoundry.language.fit import Misfit, misfit
 from rbfoundry.language.parse import parse, read_source
 from rbfoundry.language.stated_ranks import stated_ranks
 from rbfoundry.language.tariff import require_links
+from rbfoundry.system.json_fields import require_distinct_fields
 
 MAX_SAVED = 16 << 20  # characters in a command's saved output
 
@@ -115,7 +116,8 @@ def read_plan_file(path: Path | str) -> PlanFile:
     expected = f"{name}: expected a protocol, or the output of `search --network --json`"
     try:
         answer = msgspec.json.decode(text, type=_Answer)
-    except (RecursionError, msgspec.DecodeError) as error:
+        require_distinct_fields(text)
+    except (RecursionError, ValueError, msgspec.DecodeError) as error:
         raise InputError(f"{expected}: {error}") from None
     if not (plans := answer.plans):
         raise InputError(f"{expected}: this has no plans")
@@ -192,6 +194,7 @@ def _failed_check(path: Path) -> Iterator[dict[str, Any]]:
     text = read_source(path, MAX_SAVED)
     try:
         objects = msgspec.json.Decoder(dict[str, Any]).decode_lines(text)
+        require_distinct_fields(text)
         if (saved := next((one for one in objects if one.get("trace") is not None), None)) is None:
             raise InputError("this has no trace")
         yield saved

@@ -8,6 +8,7 @@ import msgspec
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.system.durable import write_file
+from rbfoundry.system.json_fields import require_distinct_fields
 
 FORMAT = 1
 MAX_FILE_BYTES = 64 << 20
@@ -36,10 +37,13 @@ def read_text(path: Path, what: str) -> str:
 
 
 def read_json(path: Path, kind: type[Content], what: str) -> Content:
+    text = read_text(path, what)
     try:
-        return msgspec.json.decode(read_text(path, what), type=kind)
-    except (msgspec.DecodeError, RecursionError) as error:
+        content = msgspec.json.decode(text, type=kind)
+        require_distinct_fields(text)
+    except (msgspec.DecodeError, InputError, RecursionError) as error:
         raise InputError(f"{path}: expected {what}: {error}") from None
+    return content
 
 
 class _Versioned(msgspec.Struct):
