@@ -22,7 +22,7 @@ from rbfoundry.controller.config import Limits
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.machine.wire import MAX_FRAME_BYTES
-from rbfoundry.controller.queries import MONITOR, Queries, report_of
+from rbfoundry.controller.queries import MONITOR, Queries, Report, report_of
 from rbfoundry.controller.relay import Arrival
 from rbfoundry.controller.router import Router
 from rbfoundry.system.gate import Entrant, Gate
@@ -232,9 +232,14 @@ class Links(Owner):
             channel.close()  # While a key is being replaced, both are dialled at one address.
         return is_member and not channel.closed.is_set()
 
+    def report(self) -> Report:
+        dialled = ((key, channel) for key, channel in self.channels.items() if channel.was_dialled)
+        relayed = (channel.peer for key, channel in dialled if self.router.routes.get(key))
+        return report_of(self._machine.health(), self.addresses.epoch, relayed)
+
     def on_open(self, channel: Channel) -> None:
         if channel.peer == MONITOR:
-            return self._queries.answer(channel, report_of(self._machine.health(), self.addresses.epoch))
+            return self._queries.answer(channel, self.report())
         key, transport = channel.peer_key, channel.transport
         if transport is None or channel.peer in self.blocked or self._charge(key, 0) > _BURST_SECONDS:
             channel.close()

@@ -1,7 +1,9 @@
 """What a group's proof still covers. A set of members is a mask over the roster."""
 
 from rbfoundry.controller.certificate import Certificate
+from rbfoundry.core.adversary import Placement
 from rbfoundry.core.families import Family, cheapest, family_of, holding_all, subsets
+from rbfoundry.core.pairs import Pairs, touching
 
 OUTSIDE = "more members or links are down than the proof allows: members may deliver different sets"
 UNCOVERED = "part of a site or unit is down, so the proof does not cover the rest of it: "
@@ -24,18 +26,28 @@ def cover(links: set[tuple[int, int]], most: int) -> int:
     return best
 
 
-class Margin:
-    """Counts only the fault models, or the placements, in which all the known `liars` lie."""
+def allows_cut(placement: Placement, cut: Pairs) -> bool:
+    """No message to or from a faulty member need arrive, so its links may be down too."""
+    return not (cut and cut & ~placement.cut & ~touching(placement.faulty))
 
-    def __init__(self, certificate: Certificate, liars: int = 0) -> None:
+
+class Margin:
+    """Counts only the fault models, or the placements, in which the known `liars` lie.
+
+    A placement must also allow for the pairs that are known to be `cut`.
+    """
+
+    def __init__(self, certificate: Certificate, liars: int = 0, cut: Pairs = 0) -> None:
         self.certificate, self.liars, self._n = certificate, liars, certificate.n
+        self.cut = cut
         self._everyone = (1 << self._n) - 1
         lying = liars if self._n > 2 else 0  # a pair runs a liar as a crasher
         allowed = [model.f for model in certificate.models if model.liars >= lying.bit_count()]
         self._most_faults = min(max(allowed, default=lying.bit_count() - 1), self._n - 1)
         self._placements: Family = 0
         if certificate.layout:
-            faulty = (one.faulty for one in certificate.adversary.placements if not lying & ~one.liars)
+            placements = (one for one in certificate.adversary.placements if not lying & ~one.liars)
+            faulty = (one.faulty for one in placements if allows_cut(one, cut))
             self._placements = family_of(faulty, self._n)
         self._may_fail = subsets(self._placements, self._n) if self._placements else 0
 

@@ -5,6 +5,7 @@ up. It takes nothing from the caller, so that key can change nothing.
 """
 
 import time
+from collections.abc import Iterable
 from textwrap import shorten
 from typing import Annotated
 
@@ -31,12 +32,13 @@ class Report(msgspec.Struct, frozen=True):
         list[Annotated[str, msgspec.Meta(max_length=_LONGEST_WARNING)]],
         msgspec.Meta(max_length=_MOST_WARNINGS),
     ]
+    relayed: list[str] = []  # the members that it has dialled through others
 
 
-def report_of(health: Health, files_epoch: int) -> Report:
+def report_of(health: Health, files_epoch: int, relayed: Iterable[str] = ()) -> Report:
     """A warning that names many members is cut short, since a monitor refuses a long one."""
     warnings = [shorten(text, _LONGEST_WARNING) for text in health.warnings[:_MOST_WARNINGS]]
-    return Report(health.epoch, files_epoch, health.members, warnings)
+    return Report(health.epoch, files_epoch, health.members, warnings, sorted(relayed))
 
 
 class Queries:

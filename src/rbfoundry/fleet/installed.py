@@ -13,10 +13,11 @@ from rbfoundry import api
 from rbfoundry.controller.bundle import Bundle, OriginPlan, Proof
 from rbfoundry.controller.certificate import Certificate
 from rbfoundry.controller.group import Group as Certified
-from rbfoundry.controller.routes import cheapest_route
+from rbfoundry.controller.routes import cheapest_route, cutting
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.network import Network
 from rbfoundry.core.problem import Problem
+from rbfoundry.core.terms import Kind
 from rbfoundry.fleet.addresses import file_name
 from rbfoundry.fleet.epochs import Roster
 from rbfoundry.language.parse import parse
@@ -64,8 +65,16 @@ def misfits(problem: Problem, signed: Certificate) -> Iterator[str]:
     """Why an epoch with the same members no longer serves. A new tariff matters only if it moves a route."""
     order = [{file_name(node): node for node in problem.ranks}[name] for name in signed.names]
     now, before = members_network(problem.ranked(order)), signed.network
-    if problem.ranked(order).adversary.placements != signed.adversary.placements:
+    adversary = problem.ranked(order).adversary
+    if {one[:3] for one in adversary.placements} != {one[:3] for one in signed.adversary.placements}:
         yield "other controllers may now fail together"
+    counts_cuts = any(term.kind is Kind.CUT for model in adversary.models for term in model.terms)
+    if now.transits != before.transits:
+        yield "its routed links pass through other sites now"
+    elif counts_cuts and sorted(now.spans) != sorted(before.spans):
+        yield "its circuits between sites have changed"
+    elif cutting(adversary) != cutting(signed.adversary):
+        yield "other links may now be cut"
     pairs = combinations(range(signed.n), 2)
     if any(cheapest_route(now, *pair) != cheapest_route(before, *pair) for pair in pairs):
         yield "its links or their cheapest routes have changed"

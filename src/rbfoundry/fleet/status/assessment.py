@@ -12,8 +12,10 @@ import msgspec
 
 from rbfoundry.controller.certificate import Certificate
 from rbfoundry.controller.machine.quorums import Quorums
-from rbfoundry.controller.margin import OF_THE_MARGIN, Margin, cover
+from rbfoundry.controller.margin import OF_THE_MARGIN, Margin, allows_cut, cover
 from rbfoundry.controller.queries import Report
+from rbfoundry.controller.routes import may_be_cut
+from rbfoundry.core.pairs import Pairs, listed, pairs_of
 from rbfoundry.core.protocol import mask, ranks
 from rbfoundry.fleet.status.query import Answer
 from rbfoundry.fleet.status.survey import Survey
@@ -82,17 +84,12 @@ def _assess_in(survey: Survey, certificate: Certificate) -> GroupStatus:
         for other, name in enumerate(names)
         if report.members.get(name) == "liar"
     ]
-    proof, up = _with_liars(Margin(certificate), well, disputes, charges)
+    cut = _cut_links(reports, certificate)
+    proof, up = _with_liars(Margin(certificate, cut=cut), well, disputes, charges)
     margin = proof.faults_left(up) if reports else None
     uncovered = proof.uncovered(up)
     members = list(_members(survey, certificate, up & ~uncovered, uncovered, disputes))
-    exposed = [
-        site
-        for site, nodes in (certificate.layout.sites if certificate.layout else {}).items()
-        if quorums.is_quorum(up)
-        and quorums.is_quorum(quorums.everyone & ~nodes)
-        and not quorums.is_quorum(up & ~nodes)
-    ]
+    exposed = _exposed_sites(certificate, up, cut)
     drifts = bool(reports) and certificate.number < survey.group.epoch
     outdated = [
         (member.name, f"last read the files of epoch {member.files_epoch}")
@@ -103,8 +100,8 @@ def _assess_in(survey: Survey, certificate: Certificate) -> GroupStatus:
         "outside model": margin is not None and margin < 0,
         "rollout stale": survey.why_stale,
         "no answer": margin is None,
-        "no margin": margin == 0 and up != quorums.everyone,
-        "degraded": up != quorums.everyone,
+        "no margin": margin == 0 and (up != quorums.everyone or cut),
+        "degraded": up != quorums.everyone or cut,
         "drift": drifts or outdated,
         "warning": any(member.warnings for member in members),
         "ok": True,
@@ -113,6 +110,7 @@ def _assess_in(survey: Survey, certificate: Certificate) -> GroupStatus:
         survey.why_stale,
         f"epoch {latest.number} {_progress(survey)}" if drifts else "",
         *_together((member.name, member.problem) for member in members if member.problem),
+        *(f"the link between {names[one]} and {names[other]} is down" for one, other in listed(cut)),
         *_together(outdated),
         f"it cannot now lose the site {' or '.join(exposed)}" if exposed else "",
         *_together((member.name, f"warns that {text}") for member in members for text in member.warnings),
@@ -138,6 +136,36 @@ def _reports(survey: Survey, certificate: Certificate) -> dict[int, Report]:
         for answer in survey.answers.values()
         if answer.report and answer.report.epoch == certificate.number and answer.key in certificate.index
     }
+
+
+def _cut_links(reports: dict[int, Report], certificate: Certificate) -> Pairs:
+    """The pairs that have a link, and yet reach each other only through relays."""
+    return pairs_of(
+        (one, other)
+        for one, report in (reports.items() if certificate.layout else ())
+        for other, name in enumerate(certificate.names)
+        if name in report.relayed and one != other and may_be_cut(certificate.adversary, one, other)
+        if certificate.network.links[one][other]
+    )
+
+
+def _exposed_sites(certificate: Certificate, up: int, cut: Pairs) -> list[str]:
+    """Those whose loss the model covers only with fewer faults. A site takes the routes through it along."""
+    if certificate.layout is None:
+        return []
+    network, down = certificate.network, (1 << certificate.n) - 1 & ~up
+
+    def is_covered(faulty: int, cut: Pairs) -> bool:
+        return any(
+            not faulty & ~one.faulty and allows_cut(one, cut) for one in certificate.adversary.placements
+        )
+
+    return [
+        site
+        for site in (sorted({*network.sites, *network.transits}) if is_covered(down, cut) else ())
+        for nodes, routed in [(network.sites.get(site, 0), network.transits.get(site, 0))]
+        if is_covered(nodes, routed) and not is_covered(down | nodes, cut | routed)
+    ]
 
 
 def possible_epochs(survey: Survey) -> list[Certificate]:
@@ -184,7 +212,7 @@ def _with_liars(margin: Margin, well: int, disputes: Disputes, charges: list[int
     busiest = 1 << max(ends, key=ends.count)
     others = mask({end for pair in charges if pair & busiest for end in ranks(pair & ~busiest or pair)})
     cases = (
-        _with_liars(Margin(margin.certificate, margin.liars | liars), well, disputes, charges)
+        _with_liars(Margin(margin.certificate, margin.liars | liars, margin.cut), well, disputes, charges)
         for liars in (busiest, others)
     )
     return max(cases, key=lambda case: (case[0].faults_left(case[1]), case[1].bit_count()))
