@@ -1,16 +1,15 @@
 """Rule 9: entering an epoch, draining the earlier ones into it, and closing them."""
 
 from collections.abc import Iterable
-from typing import cast
 
 import msgspec
 
 from rbfoundry.controller.certificate import Certificate, Chain, Conflict
 from rbfoundry.controller.closing import Drained, awaited, closed_before
-from rbfoundry.controller.keys import Keys
 from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.streams import rows
 from rbfoundry.controller.streams.bundles import Bundles
+from rbfoundry.controller.streams.confirming import Confirming
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.epochs import LASTING, QUORUM, Epoch
 from rbfoundry.controller.streams.rows import Owed
@@ -26,8 +25,8 @@ def stored_chain(store: Store, given: Chain) -> Chain:
 
 
 class Changing:
-    def __init__(self, context: Context, bundles: Bundles) -> None:
-        self._context, self._bundles = context, bundles
+    def __init__(self, context: Context, bundles: Bundles, confirming: Confirming) -> None:
+        self._context, self._bundles, self._confirming = context, bundles, confirming
         self.signed: dict[tuple[bytes, int], Drained] = {}
         self.has_exited = False
         self._latest = b""  # the latest certificate, which every peer sends
@@ -157,13 +156,12 @@ class Changing:
         self._owed_counts = {context.streams[id].rows[urgent]: count for id, urgent, count in owed.counts}
         self._owed_marks = {context.lanes[name][urgent]: place for name, urgent, place in owed.marks}
 
-    def drain(self, awaits_verdicts: bool) -> None:
-        """A removed member first gets its verdicts, since no peer answers it after the closing."""
+    def drain(self) -> None:
         context, folder, now = self._context, self._context.folder, self._context.entered
-        if not folder.drained < folder.entered > folder.closed or (
-            awaits_verdicts and context.me not in now.bits
-        ):
+        if not folder.drained < folder.entered > folder.closed:
             return
+        if context.me not in now.bits and self._confirming.expects_verdicts():
+            return  # No peer answers a removed member after the closing.
         while self._owed_counts:
             row, count = next(iter(self._owed_counts.items()))
             if row.stream.epoch < folder.closed or context.me not in context.epochs[row.stream.epoch].bits:
@@ -174,7 +172,7 @@ class Changing:
         marks = self._owed_marks.items()
         if all(now.reach(LASTING, context.marks(lane), NOWHERE) >= place for lane, place in marks):
             folder.drained, context.must_review = folder.entered, True
-            self.take_drained(Drained.of(cast(Keys, context.keys), now.certificate))
+            self.take_drained(Drained.of(context.keys, now.certificate))
 
     def undrained(self, now: Epoch) -> list[str]:
         """The names for which the closing of the epochs before this one waits."""

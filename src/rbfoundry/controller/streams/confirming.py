@@ -60,17 +60,23 @@ class Confirming:
         context = self._context
         if stream.ranked or stream.order < context.folder.rival:
             return
-        if is_attested or self.unranked_in(stream) is None:
+        if is_attested or self.lacks_strong_set(self.abreast(stream)) is None:
             stream.ranked = context.must_review = True
             context.save_stream(stream)
             for row in stream.rows:
                 context.stir(row)
 
-    def unranked_in(self, stream: StreamState) -> Epoch | None:
-        """The first open epoch of which no strong set lists the stream. A vacant seat shows nothing else."""
-        context, listers = self._context, self.abreast(stream)
+    def lacks_strong_set(self, members: list[Peer]) -> Epoch | None:
+        """The first open epoch, up to the member's own, in which these and the vacant seats are none."""
+        context = self._context
         epochs = (epoch for epoch in context.open_epochs() if epoch.number <= context.entered.number)
-        return next((each for each in epochs if not each.is_strong(each.mask(listers) | each.vacant)), None)
+        return next((each for each in epochs if not each.is_strong(each.mask(members) | each.vacant)), None)
+
+    def expects_verdicts(self) -> bool:
+        """Whether some batch has none, though the peers in reach are enough to confirm it."""
+        context = self._context
+        can_rank = not self.lacks_strong_set([context.me, *(link.peer for link in context.links)])
+        return any(row.stream.ranked or can_rank for row in self.pending)
 
     def abreast(self, stream: StreamState) -> list[Peer]:
         """The listers that are in this member's epoch."""

@@ -88,7 +88,7 @@ def _waits(rules: Rules) -> dict[Wait, list[str]]:
         )
     running = [opening.stream] if opening.stream and opening.is_listed else []
     for stream in [*(row.stream for row in confirming.pending), *running]:
-        if not stream.ranked and (epoch := confirming.unranked_in(stream)):
+        if not stream.ranked and (epoch := confirming.lacks_strong_set(confirming.abreast(stream))):
             waits[Wait.RANKING] = epoch.names_but(confirming.abreast(stream))
     for row in confirming.pending:
         if now.is_quorum(now.mask(holders := confirming.holders(row))) and row.stream.ranked:

@@ -97,13 +97,17 @@ class Opening:
             self._open()
         if self.stream and now.is_quorum(now.mask(context.listers(self.stream))):
             self.is_listed, self.is_wanted = True, False
+            if not folder.is_known:
+                folder.is_known = True
+                context.recount_all()
         return self.stream is not before
 
     def learn_past(self) -> None:
         """A quorum of the others has met each earlier stream, but only all have seen each earlier vote."""
         context, folder, now = self._context, self._context.folder, self._context.entered
         others, me = now.mask(self.heard), now.bits.get(context.me, 0)
-        is_new = folder.rival == NOWHERE.order and now.is_lasting(others | me)
+        is_enough = now.is_strong if now.has_liars else now.is_lasting
+        is_new = folder.rival == NOWHERE.order and is_enough(others | me)
         has_heard_enough = is_new or not self.unheard()
         if folder.blank and has_heard_enough:
             folder.blank = b""

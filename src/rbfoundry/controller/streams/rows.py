@@ -29,6 +29,7 @@ class Folder(msgspec.Struct):
     fingerprint: str = ""  # of the place where it last ran
     blank: bytes = b""  # a random id, from an empty start until its votes have been handed back
     knows_past: bool = True  # it has been shown the earlier streams of its name
+    is_known: bool = False  # a quorum has listed one of its streams, and so would show that to a later folder
     rival: Order = NOWHERE.order  # the highest stream of its name that another folder has opened
     entered: int = 0
     closed: int = 0  # the epochs before this one are closed

@@ -49,11 +49,11 @@ class Rules:
         self.log = Log(store, history, first_start=first_start)
         self.readers = Readers(self.log, store, world, limits.timing)
         self.bundles = Bundles(context)
-        self.changing = Changing(context, self.bundles)
+        self.confirming = Confirming(context, history)
+        self.changing = Changing(context, self.bundles, self.confirming)
         self.listing = Listing(context, self._forget)
         self.opening = Opening(context, self.listing, self.readers.deny_first_start)
         self.meetings = Meetings(context, self.log)
-        self.confirming = Confirming(context, history)
         self.signing = Signing(context, history, self.opening, self.confirming)
         self.serving = Serving(context, history)
         self.voting = self.voting_class(context, history, cache, self.serving)
@@ -231,7 +231,7 @@ class Rules:
             self._advance_rows()
             if context.folder.blank or not context.folder.knows_past:
                 self.opening.learn_past()
-            self.changing.drain(bool(self.confirming.pending))
+            self.changing.drain()
             self.signing.advance()
             if not context.agenda and not context.must_review:
                 break

@@ -216,13 +216,13 @@ class Voting:
             self.act(instance, digest, slots.program.on_broadcast)
 
     def may_begin(self, instance: Instance) -> bool:
-        slots, blank = instance.slots, self.context.folder.blank
+        slots, folder = instance.slots, self.context.folder
         row = slots.row
         if instance.slot < max(row.open_from, row.at.stable):
             return False
         if not slots.epoch.has_liars:
             return instance.slot < row.at.held
-        if blank and blank not in row.stream.signed.blanks:
+        if not folder.is_known or (folder.blank and folder.blank not in row.stream.signed.blanks):
             return False
         return self._pacing.admits(row, next(iter(instance.candidates.values())).header)
 
