@@ -1,0 +1,64 @@
+"""Sweeps seeds, or tells the story of one.
+
+python -m testbed.streams --seeds 1000 --jobs 4
+python -m testbed.streams --first 17 --show [--frames]
+"""
+
+import argparse
+import sys
+import time
+import traceback
+from collections import Counter
+from functools import partial
+from multiprocessing import Pool
+
+from testbed.streams.designs import WEIGHTS
+from testbed.streams.fate import Fate
+from testbed.streams.judge.record import Violation
+
+
+def attempt(seed, group=None, **options):
+    """Returns the seed, its group, the counts, and the kind and text of its failure if it has one."""
+    began, fate = time.process_time(), Fate(seed, group, **options)
+    try:
+        counts, failure = fate.run(), None
+    except Violation as violation:
+        counts, failure = Counter(), (violation.promise, violation.text)
+    except Exception as error:
+        place = traceback.extract_tb(error.__traceback__)[-1]
+        counts, failure = Counter(), ("crash", f"{error!r} in {place.name}, {place.filename}:{place.lineno}")
+    counts["CPU milliseconds"] = round(1000 * (time.process_time() - began))
+    return seed, fate.group, counts, failure
+
+
+def sweep(seeds, group, jobs):
+    totals, failures = Counter(), Counter()
+    with Pool(jobs) as pool:
+        for seed, name, counts, failure in pool.imap_unordered(partial(attempt, group=group), seeds, 4):
+            totals += counts
+            if failure:
+                failures[failure[0]] += 1
+                print(f"seed {seed}, {name}: {': '.join(failure)}", flush=True)
+    print(f"{failures.total()} of seeds {seeds[0]} to {seeds[-1]} failed", dict(failures) or "")
+    print(", ".join(f"{count:,} {what}" for what, count in sorted(totals.items())))
+    return bool(failures)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--seeds", type=int, default=100)
+    parser.add_argument("--first", type=int, default=0)
+    parser.add_argument("--jobs", type=int, default=1)
+    parser.add_argument("--group", choices=WEIGHTS, help="in place of the one that each seed draws")
+    parser.add_argument("--show", action="store_true", help="print the timeline of the first seed")
+    parser.add_argument("--frames", action="store_true", help="with every message")
+    options = parser.parse_args()
+    if options.show:
+        failure = attempt(options.first, options.group, transcript=print, shows_frames=options.frames)[-1]
+        print(": ".join(failure or ["passed"]))
+        return bool(failure)
+    return sweep(range(options.first, options.first + options.seeds), options.group, options.jobs)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,17 @@
+"""Written runs, for corners that seeds reach too seldom. Each ends in a rest, so the whole judge reads it.
+
+A case asserts that its scenario has come about, and whatever it demands beyond the contract.
+"""
+
+from importlib import import_module
+
+_SUBJECTS = (
+    *("catching_up", "changing", "confirming", "floods", "forcing"),
+    *("lost_folders", "lost_votes", "reading", "retired_keys"),
+)
+CASES = {
+    name: case
+    for module in (import_module(f"{__name__}.{subject}") for subject in _SUBJECTS)
+    for name, case in vars(module).items()
+    if callable(case) and case.__module__ == module.__name__ and not name.startswith("_")
+}

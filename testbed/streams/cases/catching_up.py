@@ -1,0 +1,174 @@
+"""Members that lag, and the only reasons for `missed`."""
+
+from dataclasses import replace
+
+from rbfoundry.controller.config import Limits
+from testbed.streams import lies
+from testbed.streams.cases.stage import (
+    A_WHILE,
+    CRAMPED,
+    SHARE,
+    is_confirmed,
+    is_ready,
+    payloads,
+    set_moods,
+)
+from testbed.streams.tap import is_offer, is_vote
+from testbed.streams.world import World
+
+FILE = SHARE // 8
+
+
+def one_lost_vote_under_steady_load():
+    """The origin never pauses, and g loses the votes of one broadcast with its connections."""
+    for design in "three-crashes-7", "two-liars-7":
+        world = World.running(design)
+        for number in range(30):
+            world.drop(
+                (lambda _, receiver, message: receiver == "g" and is_vote(message)) if number == 4 else None
+            )
+            world.send("a", wait=0.4)
+        assert len(payloads(world, "g")) == 30
+        world.rest()
+
+
+def _burst(design):
+    """Forty files, which are five shares. Bodies are slower than statuses."""
+    world = World.running(design, **CRAMPED)
+    world.send("a", wait=1)
+    world.slow_down(world.roster, world.roster, 80_000)
+    calls = [world.send("a", FILE) for _ in range(40)]
+    world.run(3 * A_WHILE)
+    assert all(is_confirmed(world, call) for call in calls)
+    assert not any(map(world.missed, world.roster))
+    world.rest()
+
+
+def a_burst_of_files_with_no_fault():
+    _burst("three-crashes-7")
+
+
+def a_burst_of_files_in_a_pair():
+    _burst("pair")
+
+
+def a_burst_of_files_where_half_may_fail():
+    _burst("two-crashes-4")
+
+
+def a_stalled_partner_does_not_stop_its_pair():
+    world = World.running("pair", **CRAMPED)
+    world.send("a", wait=1)
+    world["b"].sync_seconds = 1000
+    world.disturb()
+    calls = [world.send("a", FILE) for _ in range(20)]
+    world.run(3 * A_WHILE)
+    assert world.who_has(calls[-1].payload) == "a"
+    world.restart("b")
+    world.rest()
+
+
+def catching_up_is_slower_than_the_origin():
+    """The origin fills more than a window in each heartbeat, before, during and after a cut."""
+    world = World.running("crash-3", limits=replace(Limits(), slots=8))
+    for number in range(600):
+        if number in (20, 200):
+            world.split(*["ab"] if number == 20 else ["abc"])
+        world.send("a", wait=0.02)
+    assert len(payloads(world, "c")) >= 600 - 8
+    world.rest()
+
+
+def a_member_that_was_away_misses_only_what_is_old():
+    for design in "pair", "crash-3", "liar-4":
+        world = World.running(design, **CRAMPED)
+        world.send("a", wait=1)
+        world.crash("b")
+        alarm = world.send("a", urgent=True)
+        calls = [world.send("a", FILE, wait=0.5) for _ in range(30)]
+        world.run(A_WHILE)
+        world.rest()
+        assert world.missed("b") and {alarm.payload, calls[-7].payload} <= {*payloads(world, "b")}
+        world.judge_folders()
+
+
+def a_roomy_history_serves_more_than_its_share():
+    world = World.running("crash-3", share=SHARE)
+    world.crash("b")
+    calls = [world.send("a", FILE, wait=0.5) for _ in range(30)]
+    world.rest()
+    assert payloads(world, "b") == [call.payload for call in calls]
+
+
+def a_liar_lets_one_member_run_ahead():
+    """Only a decides the last batches, so it may not delete what the others still lack."""
+    world = World.running("liar-4", liars="d", **CRAMPED)
+    world.split("abd")
+    for _ in range(8):
+        world.send("a", FILE, wait=0.5)
+    world.drop(lambda _, receiver, message: receiver == "b" and (is_ready(message) or is_offer(message)))
+    for _ in range(8):
+        world.send("a", FILE, wait=0.5)
+    assert len(payloads(world, "a")) > len(payloads(world, "b"))
+    set_moods(world, lies.mute)
+    world.rest()
+
+
+def a_member_that_has_skipped_gives_no_receipt():
+    """Only b and the liars can decide the first broadcast, and one more pushes it out."""
+    world = World.running("two-liars-7", liars="fg", **CRAMPED)
+    world.send("a", wait=1)
+    world.drop(lambda _, receiver, message: receiver in "acde" and (is_offer(message) or is_ready(message)))
+    first = world.send("a", wait=1)
+    world.send("a", SHARE, wait=A_WHILE)
+    assert world.who_has(first.payload) == "b"
+    set_moods(world, lies.mute)
+    world.rest()
+
+
+def liars_cannot_make_a_member_skip():
+    """They call the origin's broadcasts old to a member that lags, and hears them and one correct peer."""
+    world = World.running("two-liars-7", liars="fg", **CRAMPED)
+    world.split("abcdfg")
+    call = world.send("a", wait=A_WHILE)
+    world.split("abcdfg", "cdefg")
+    world.drop(lambda _, receiver, message: receiver == "e" and (is_offer(message) or is_vote(message)))
+    world.run(1)
+    for liar in world.liars:
+        liar.call_old("abcde", world.tap.stream_of(call), 1)
+    world.run(2 * A_WHILE)
+    world.rest()
+    assert not world.missed("e")
+
+
+def a_liar_that_serves_slowly_delays_nobody_for_long():
+    world = World.running("liar-4", liars="d")
+    world.crash("c")
+    calls = [world.send("a", 20_000, wait=0.1) for _ in range(20)]
+    set_moods(world, lies.true, c=lies.bare)
+    world.start("c")
+    world.run(A_WHILE)
+    assert payloads(world, "c") == [call.payload for call in calls]
+    world.rest()
+
+
+def a_member_skips_during_a_change():
+    """What the leaving members have deleted, the newcomers must be able to skip."""
+    for design, roster in ("crash-3", "ade"), ("liar-4", "abef"):
+        world = World.running(design, **CRAMPED)
+        for _ in range(24):
+            world.send("b", FILE, wait=0.5)
+        world.change(roster)
+        world.rest()
+        world.restore("a")
+        world.rest()
+        assert world.closed == 2 and world.missed("e") and world.missed("a")
+
+
+def a_relay_dies_under_load():
+    world = World.running("square")
+    world.send("a", wait=1)
+    world.kill("b")
+    world.rest(busy="ac")
+    world.rest()
+    assert world.network.relayed > 2 and len(payloads(world, "c")) > 2

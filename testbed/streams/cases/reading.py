@@ -1,0 +1,126 @@
+"""What readers see across restarts and restores."""
+
+from testbed.streams.cases.stage import A_WHILE
+from testbed.streams.judge.record import DELIVERY, EXPIRED, REPLAYED
+from testbed.streams.world import World
+
+
+def _kinds(reader, call):
+    return [event.kind for event in reader.facts.events if event.payload == call.payload]
+
+
+def _readers(world, label):
+    return [world.add_reader(label, name) for name in (None, "default")]
+
+
+def an_unnoticed_restore_does_not_repeat_a_command():
+    for design in "pair", "crash-3", "liar-4":
+        world = World.running(design)
+        readers = _readers(world, "b")
+        world.send("a")
+        world.rest()
+        image = world["b"].backup()
+        command = world.send("a")
+        world.rest()
+        world.restore("b", image)
+        world.rest()
+        fresh = world.send("a")
+        world.rest()
+        for reader in readers:
+            assert _kinds(reader, command) == [DELIVERY, REPLAYED] and _kinds(reader, fresh) == [DELIVERY]
+
+
+def a_restore_does_not_repeat_what_a_lost_folder_sent():
+    """The origin is restored too, and meets the reader's member with a lower stream than the command's."""
+    world = World.running("two-crashes-5")
+    readers = _readers(world, "b")
+    images = {label: world[label].backup() for label in "ab"}
+    world.split("abd", "ce")
+    for _ in range(3):
+        world.restart("a")
+        command = world.send("a", wait=A_WHILE)
+    world.split("abc")
+    for label, image in images.items():
+        world.restore(label, image)
+    world.send("a", wait=A_WHILE)
+    world.rest()
+    assert all(_kinds(reader, command) == [DELIVERY, REPLAYED] for reader in readers)
+
+
+def a_restore_does_not_repeat_what_a_second_copy_sent():
+    """The restored member meets the copy with the lower stream first."""
+    world = World.running("crash-3")
+    readers = _readers(world, "b")
+    world.send("a", wait=A_WHILE)
+    image = world["b"].backup()
+    world.cut("a")
+    twin = world.start_twin("a", world["a"].backup())
+    command = world.send(twin, wait=A_WHILE)
+    world.end_twin("a")
+    world.restore("b", image)
+    world.mend()
+    world.split("ab")
+    world.run(A_WHILE)
+    world.mend()
+    world.run(A_WHILE)
+    world.judge()
+    assert all(_kinds(reader, command) == [DELIVERY, REPLAYED] for reader in readers)
+
+
+def a_reader_with_a_position_gets_what_it_slept_through_as_new():
+    world = World.running("crash-3")
+    keeper = world.add_reader("b")
+    world.send("a")
+    world.rest()
+    world.crash("b")
+    command = world.send("a", wait=1)
+    world.restart("a")
+    later = world.send("a", wait=1)
+    world.rest()
+    assert _kinds(keeper, command) == _kinds(keeper, later) == [DELIVERY]
+
+
+def the_first_broadcast_after_an_origins_restart_is_new():
+    """The reader's member has forgotten the origin, and has never met this run of it."""
+    world = World.running("crash-3")
+    readers = _readers(world, "b")
+    world.send("a", wait=1)
+    world.restore("b")
+    world.rest()
+    world.restart("a")
+    call = world.send("a")
+    world.rest()
+    assert all(_kinds(reader, call) == [DELIVERY] for reader in readers)
+
+
+def an_alarm_from_a_restart_beside_a_dead_member_is_new():
+    """The origin signs it before it has met the reader's member again, which has kept running."""
+    world = World.running("two-crashes-3")
+    world.kill("c")
+    world.restart("ab")
+    readers = _readers(world, "b")
+    world.rest()
+    world.restart("a")
+    alarm = world.send("a", urgent=True)
+    world.rest()
+    assert all(_kinds(reader, alarm) == [DELIVERY] for reader in readers)
+
+
+def named_readers_keep_their_own_places():
+    world = World.running("pair")
+    quick, slow = world.add_reader("b", "quick"), world.add_reader("b", "slow")
+    world.rest()
+    slow.paused = True
+    call = world.send("a", wait=1)
+    world.restart("b")
+    world.rest()
+    assert _kinds(quick, call) == [DELIVERY] and _kinds(slow, call) == [REPLAYED]
+
+
+def a_late_command_expires():
+    world = World.running("crash-3")
+    reader = world.add_reader("b")
+    world.split("ac")
+    call = world.send("a", lifetime=5, wait=A_WHILE)
+    world.rest()
+    assert _kinds(reader, call) == [EXPIRED]

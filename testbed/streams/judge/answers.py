@@ -1,0 +1,52 @@
+"""What an origin tells its program: `refused`, `confirmed` and `unconfirmed` each need their reason."""
+
+from math import inf
+
+from testbed.streams.judge.missed import is_pushed_out
+from testbed.streams.judge.record import need
+
+
+def judge(record):
+    versions, ids = record.versions(), {}
+    for call in record.calls.values():
+        if call.id:
+            need(ids.setdefault(call.id, call) is call, "ids", f"{call} has the id of {ids[call.id]}")
+        if call.refused_at < inf:
+            need(_may_refuse(record, call), "refused", f"{call} is refused for no reason")
+        if call.confirmed_at < inf:
+            need(call.unconfirmed_at == inf, "verdicts", f"{call} is both confirmed and unconfirmed")
+            text = f"{call} is confirmed when only {' '.join(sorted(call.holders))} have had it on disk"
+            need(_is_saved(record, call), "saved", text)
+        if call.unconfirmed_at < inf:
+            need(_may_give_up(record, call, versions), "verdicts", f"{call} is unconfirmed for no reason")
+
+
+def _may_refuse(record, call):
+    """Its key has been removed, or a later call has overtaken it in the other lane and fixed the order."""
+    if record.removed_at(call.run.label) <= call.refused_at:
+        return True
+    calls = list(record.calls.values())
+    return any(
+        later.run is call.run and later.urgent != call.urgent and later.accepted_at <= call.refused_at
+        for later in calls[calls.index(call) + 1 :]
+    )
+
+
+def _is_saved(record, call):
+    liars = {label for label, at in record.liars.items() if at <= call.confirmed_at}
+    epochs = [terms for terms in record.certificates.values() if terms.number >= call.epoch]
+    return any(terms.faults.is_lasting(terms.seats(call.holders | liars)) for terms in epochs)
+
+
+def _may_give_up(record, call, versions):
+    at, label = call.unconfirmed_at, call.run.label
+    if record.has_forgotten(call.name, by=at) or record.forced_at(call.epoch) <= at:
+        return True
+    if label in record.newest.gone and record.removed_at(label) <= at:
+        return True
+    own = (other for other in record.calls.values() if other.run is call.run and other.epoch == call.epoch)
+    is_ranked = any(other.confirmed_at <= at for other in own)  # Until then it may wait for a strong set.
+    has_changed = any(terms.number > call.epoch and terms.at <= at for terms in record.certificates.values())
+    if has_changed and not is_ranked:
+        return True
+    return is_pushed_out(record, call, at, versions) and not (is_ranked and record.is_peaceful(call.at, at))

@@ -1,0 +1,35 @@
+"""Bounds on a folder at rest. They follow from what was sent and from the time, and not from what lies."""
+
+from testbed.streams.judge.record import need
+
+ROWS_AT_FIRST = 64
+ROWS_A_START = 8  # for each process of any member, and for each certificate and member
+ROWS_A_BROADCAST = 6
+ROWS_A_LIAR = 400, 4  # at once, and for each second since
+
+
+def judge_folder(record, label, rows, history_bytes, now):
+    """`rows` are the folder's, as any tool could list them."""
+    starts = len(record.runs) + sum(len(terms.roster) for terms in record.certificates.values())
+    starts *= 1 + len(record.forgetting) * record.newest.faults.has_liars
+    lying = sum(ROWS_A_LIAR[0] + ROWS_A_LIAR[1] * (now - at) for at in record.liars.values())
+    most = ROWS_AT_FIRST + ROWS_A_START * starts + ROWS_A_BROADCAST * (len(record.calls) + len(record.lies))
+    need(len(rows) <= most + lying, "bounds", f"{label} keeps {len(rows)} rows")
+    names = {label[0] for terms in record.certificates.values() for label in terms.roster}
+    for name in sorted(names - {label[0] for label in record.liars}):
+        calls = [call for call in record.calls.values() if call.name == name]
+        sent = sum(len(call.payload) for call in calls)
+        if sent > record.share:
+            tags = {call.payload[:24]: call for call in calls if len(call.payload) > 24}
+            _judge_history(record, label, rows, tags, history_bytes)
+
+
+def _judge_history(record, label, rows, tags, history_bytes):
+    """Each lane keeps its share, the batch that fills it, and what is not yet stable."""
+    everything = b"".join(rows.values())
+    for urgent in (False, True):
+        kept = [
+            len(call.payload) for tag, call in tags.items() if call.urgent == urgent and tag in everything
+        ]
+        most = max(history_bytes, 2 * record.share) + max(kept, default=0)
+        need(sum(kept) <= most, "bounds", f"{label} keeps {sum(kept)} bytes of one lane")

@@ -1,0 +1,89 @@
+"""Promise 4: the order of versions, and the order in which each member hands a name's broadcasts over."""
+
+from collections import defaultdict
+from itertools import combinations, pairwise
+from math import inf
+
+from testbed.streams.judge.record import DELIVERY, EMPTY, MISSED, need
+
+
+def judge(record):
+    versions, by_name = record.versions(), defaultdict(list)
+    for call in record.calls.values():
+        if call.payload in versions:
+            by_name[call.name].append(call)
+    for folder in record.folders:
+        _judge_own_versions(record, folder, versions)
+    for calls in by_name.values():
+        for earlier, later in combinations(calls, 2):
+            if earlier.run is not later.run and versions[earlier.payload] >= versions[later.payload]:
+                _judge_outranked(record, earlier, later)
+    for folder in record.folders:
+        _judge_log(record, folder)
+
+
+def _judge_own_versions(record, folder, versions):
+    own = {call for call in folder.calls if call.payload in versions}
+    calls = [call for call in record.calls.values() if call in own]
+    for earlier, later in pairwise(calls):
+        rises = versions[earlier.payload] < versions[later.payload]
+        need(rises, "versions", f"{later} ranks below {earlier}, which its folder had sent before")
+
+
+def _judge_outranked(record, earlier, later):
+    """The later call has the lower version."""
+    if later.confirmed_at == inf or later.epoch in record.broken:
+        return
+    faults = record.certificates[later.epoch].faults
+    if earlier.confirmed_at <= later.at:
+        text = f"{later} is confirmed, and ranks below {earlier}, which was confirmed before it was sent"
+        need(_is_a_hidden_twin(record, later, faults), "versions", text)
+    elif faults.quorums_are_strong and earlier.epoch == later.epoch and earlier.run.ended <= later.run.began:
+        need(False, "versions", f"{later} is confirmed, and ranks below the unconfirmed {earlier}")
+
+
+def _is_a_hidden_twin(record, call, faults):
+    """The contract's limit: a second copy, where n <= 3f, beside members that cannot tell of the first."""
+    others = [label for label, _ in record.forgetting if label != call.run.label]
+    return call.run.label in record.twins and not faults.quorums_are_strong and (others or record.newest.gone)
+
+
+def _judge_log(record, folder):
+    lanes, gaps = defaultdict(list), []
+    for event in folder.log:
+        if event.kind == MISSED:
+            gaps.append(event)
+        elif call := record.calls.get(event.payload):
+            before = lanes[call.name, call.urgent]
+            overtakers = [(other, seen) for other, seen in before if seen.version > event.version]
+            if event.kind == DELIVERY and not record.has_lied(call.name) and (overtakers or not gaps):
+                need(event.late == bool(overtakers), "late", f"{event.run.label} mislabels {call}")
+            for other, seen in overtakers:
+                text = f"{event.run.label} has {other} before {call}"
+                promise = "order" if call in other.run.folder.calls else "order across folders"
+                need(_may_overtake(record, other, seen, call), promise, text)
+            before.append((call, event))
+
+
+def _may_overtake(record, later, seen, earlier):
+    """Whether `later`, which has the higher version, may be handed over first, as the event `seen`."""
+    if record.forced_at(earlier.epoch) <= seen.at and earlier.confirmed_at == inf:
+        return True
+    if record.is_beyond_the_model(earlier.epoch):
+        return True
+    is_own = earlier in later.run.folder.calls or earlier.run is later.run
+    if is_own and earlier.run.label == later.run.label:
+        was_a_fault = earlier.by_a_fault or record.has_forgotten_since(earlier.run.label, earlier.at)
+        return was_a_fault and earlier.epoch < later.epoch and earlier.confirmed_at == inf
+    if earlier.confirmed_at > later.at:
+        return True  # A call that has not returned may rank on either side.
+    if is_own or (later.run.start == EMPTY and not later.urgent and not later.run.attested):
+        return False
+    return not _could_tell(record, earlier, seen.reach)
+
+
+def _could_tell(record, call, peers):
+    """Whether an honest set of the peers had the call when it was confirmed, and still has its folders."""
+    sound = {label for label in call.holders & peers if not record.has_forgotten_since(label, call.at)}
+    epochs = [terms for terms in record.certificates.values() if terms.number >= call.epoch]
+    return all(terms.faults.is_honest(sound - record.liars.keys()) for terms in epochs)

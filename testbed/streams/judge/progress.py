@@ -1,0 +1,176 @@
+"""What must have happened once the network has worked for a while, whether or not the origins have paused."""
+
+from math import inf
+
+from testbed.streams.judge.events import may_split
+from testbed.streams.judge.record import COPY, MISSED, SOUND, need, show
+
+
+def judge(record, rest):
+    members = [run for run in rest.runs if run.label in record.newest.roster]
+    for run in members:
+        epoch = rest.healths[run.label].epoch
+        need(epoch == record.newest.number, "change", f"{run.label} stays in epoch {epoch}")
+    _judge_same_set(record, rest, members)
+    _judge_health(record, rest, members)
+    _judge_closing(record, rest, members)
+
+
+def _judge_closing(record, rest, members):
+    """Epochs close once all their seats' keys run, and removed members then exit."""
+    newest, present = record.newest, {run.label for run in rest.runs}
+    closed = max(rest.healths[run.label].closed for run in members)
+    earlier = [terms for terms in record.certificates.values() if closed <= terms.number < newest.number]
+    awaited = {record.seat_holder(label) for terms in earlier for label in terms.roster} - {None}
+    is_lasting = newest.faults.is_lasting(present)
+    need(not (earlier and is_lasting and awaited <= present), "closing", f"epoch {closed} stays open")
+    for run in members:
+        known = rest.healths[run.label].closed
+        need(known == closed, "closing", f"{run.label} does not learn that epoch {known} is closed")
+    for run in rest.runs:
+        last = [terms for terms in record.certificates.values() if run.label in terms.roster][-1]
+        can_be_told = any(member.label in last.roster for member in members)
+        is_done = run.label in newest.gone or (last.number < closed and is_lasting)
+        need(not (is_done and can_be_told), "exits", f"{run.label} has been removed, and does not exit")
+
+
+def waiting_runs(record, rest):
+    """Every call gets its answer and its verdict. Returns the runs that may wait for `attest` instead.
+
+    A run may wait only while the members that run are no strong set, and it must name one that is absent.
+    """
+    newest, waiting = record.newest, []
+    present = {run.label for run in rest.runs} - newest.gone
+    closed = max(health.closed for health in rest.healths.values())
+    epochs = [terms for terms in record.certificates.values() if terms.number >= closed]
+    is_strong = all(terms.faults.is_strong(terms.seats(present) | newest.gone) for terms in epochs)
+    absent = {label[0] for terms in epochs for label in terms.roster - terms.seats(present)}
+    for run in rest.runs:
+        if run.label in newest.roster:
+            may_wait = not is_strong and not _is_attested(run, newest)
+            waits = _judge_acceptance(record, rest, run, may_wait)
+            if newest.faults.is_lasting(present):
+                waits |= _judge_verdicts(record, rest, run, may_wait)
+            if waits:
+                need(_names_one(rest.healths[run.label], absent), "health", f"{run.label} hides why it waits")
+                waiting.append(run)
+    return waiting
+
+
+def _is_attested(run, terms):
+    return any(at >= terms.at for at in run.attested)
+
+
+def _judge_acceptance(record, rest, run, may_wait):
+    """Only an ordinary broadcast waits, and only on a folder that has never known its past."""
+    calls = [call for call in record.calls.values() if call.run is run and call.at <= rest.since]
+    unanswered = [call for call in calls if call.accepted_at == call.refused_at == inf]
+    knows_past = any(not call.urgent and (call.run is run or run.start == SOUND) for call in run.folder.calls)
+    is_copy = any(other.folder is run.folder and other.start == COPY for other in record.runs)
+    for call in unanswered:
+        is_blank = rest.healths[run.label].states[call.name] == "recovering" and (is_copy or not knows_past)
+        need(may_wait and is_blank and not call.urgent, "accepted", f"{call} gets no answer")
+    return bool(unanswered)
+
+
+def _judge_verdicts(record, rest, run, may_wait):
+    """A process that has confirmed in an epoch goes on confirming, unless another folder has outranked it."""
+    calls = [call for call in run.folder.calls if call.at <= rest.since]
+    pending = [call for call in calls if call.confirmed_at == call.unconfirmed_at == inf]
+    for call in pending:
+        own = (other for other in calls if other.run is call.run and other.epoch == call.epoch)
+        is_ranked = any(other.confirmed_at < inf for other in own) and not record.has_forgotten(call.name)
+        need(may_wait and not is_ranked, "verdicts", f"{call} gets no verdict")
+    return bool(pending)
+
+
+def _names_one(health, names):
+    words = {word.strip(".,:;()") for warning in health.warnings for word in warning.split()}
+    return bool(words & names)
+
+
+def _judge_same_set(record, rest, members):
+    versions, due = record.versions(), _due(record, rest, members)
+    for run in members:
+        had = {event.payload for event in run.folder.log}
+        gaps = [event for event in run.folder.log if event.kind == MISSED]
+        for payload, (origin, why) in due.items():
+            if payload not in had and not may_split(record, payload):
+                version = versions.get(payload)
+                is_missed = any(gap.covers(origin, version or gap.last) for gap in gaps)
+                need(is_missed, "same set", f"{run.label} lacks {show(payload)} of {origin}, {why}")
+
+
+def _due(record, rest, members):
+    """The payloads that every member must have, each with its origin and the reason."""
+    due, had = {}, {}
+    folders = {run.folder: run.label for run in members}
+    folders |= {run.folder: run.label for run in record.runs if run.exited and _is_correct(record, run)}
+    is_uniform = all(terms.faults.uniform for terms in record.certificates.values())
+    for folder in record.folders:
+        for event in folder.log:
+            counts = folder in folders or (is_uniform and event.run.label not in record.liars)
+            if counts and event.kind != MISSED and event.at <= rest.since:
+                had.setdefault(event.payload, []).append((folders.get(folder), event))
+    for payload, events in had.items():
+        event = events[0][1]
+        if _survives(record, payload, events):
+            due[payload] = event.origin, f"which {event.run.label} has had"
+    for folder, label in folders.items():
+        for call in folder.calls:
+            if call.at <= rest.since and _is_promised(record, call):
+                due[call.payload] = call.name, f"which {label} has accepted"
+    for call in record.calls.values():
+        if call.confirmed_at <= rest.since and not record.is_beyond_the_model(call.epoch):
+            due[call.payload] = call.name, "which was confirmed"
+    return due
+
+
+def _is_correct(record, run):
+    return run.label not in record.liars and run.label not in record.newest.gone
+
+
+def _is_promised(record, call):
+    """Whether `accepted` alone binds the group. Another folder may have drained in the member's name."""
+    was_stale = call.epoch < record.newest.number and call.unconfirmed_at < inf
+    was_stale &= call.by_a_fault or record.has_forgotten_since(call.run.label, call.at)
+    was_gone = call.run.label in record.newest.gone and call.run.ended > record.removed_at(call.run.label)
+    return not (was_stale or was_gone or record.forced_at(call.epoch) < inf)
+
+
+def _survives(record, payload, events):
+    """Whether deliveries bind the group. After a forced closing only those of a quorum's honest part do."""
+    call = record.calls.get(payload)
+    signers = [terms for terms in record.certificates.values() if _signer(record, payload) in terms.roster]
+    epoch = call.epoch if call and call.epoch else signers[0].number
+    forced_at = record.forced_at(epoch)
+    if forced_at < inf or record.is_beyond_the_model(epoch):
+        holders = {label for label, _ in events if label in record.newest.roster}
+        return record.newest.faults.is_quorum(holders)
+    by_faults = (
+        event.by_a_fault or record.has_forgotten_since(event.run.label, event.at) for _, event in events
+    )
+    return epoch == record.newest.number or not all(by_faults)
+
+
+def _signer(record, payload):
+    return record.calls[payload].run.label if payload in record.calls else record.lies[payload][0]
+
+
+def _judge_health(record, rest, members):
+    """Health shows the absent as faults, and every other member as `up` or as waiting for a named peer."""
+    newest, present = record.newest, {run.label for run in members}
+    absent = newest.roster - present
+    for run in members:
+        health = rest.healths[run.label]
+        unwell = {label for label in newest.roster if health.states.get(label[0]) != "up"}
+        for label in sorted(absent - unwell - record.liars.keys()):
+            need(False, "health", f"{run.label} shows {label} as up, which is down")
+        for label in sorted(unwell & present):
+            state, own = health.states.get(label[0]), rest.healths[label]
+            silent = {key[0] for terms in record.certificates.values() for key in terms.roster - present}
+            waits = state == "recovering" and _names_one(own, silent)
+            need(waits, "health", f"{run.label} shows {label} as {state}")
+        most = newest.faults.most - len(unwell)
+        text = f"{run.label} shows {health.faults_left} faults left, with {len(unwell)} members not up"
+        need(health.faults_left <= most or newest.faults.placements, "health", text)

@@ -1,0 +1,82 @@
+"""What programs that outlive their member's folder see: each event, and no command as a `delivery` twice."""
+
+from testbed.streams.judge.record import DELIVERY, MISSED, REPLAYED, need, show
+
+
+def judge(record):
+    for reading in record.readings:
+        _judge_repeats(record, reading)
+        last = None
+        for session in reading.sessions:
+            _judge_session(session, last)
+            _judge_labels(record, session.events, session.at)
+            if session.after is None:
+                last = None
+            last = session.events[-1] if session.events else last
+    for run in record.runs:
+        _judge_labels(record, [event for event in run.folder.log if event.run is run], run.began)
+
+
+def judge_at_rest(record, rest):
+    for reading in record.readings:
+        if reading.sessions and (run := reading.sessions[-1].run) in rest.runs:
+            events = reading.events
+            seen = {event.id for event in events}
+            if record.is_roomy or all(event.origin for event in events):
+                for event in run.folder.log:
+                    is_given = event.kind == MISSED or event.id in seen or event.at > rest.since
+                    need(is_given, "readers", f"a reader of {run.label} lacks {show(event.payload)}")
+
+
+def _judge_repeats(record, reading):
+    seen = set()
+    for event in reading.events:
+        if event.kind == DELIVERY and event.id in seen and event.payload not in record.lies:
+            text = f"a reader of {event.run.label} has had {show(event.payload)}, and gets it as a delivery"
+            need(record.has_lied(event.origin), "replayed", text)
+        seen.add(event.id)
+
+
+def _judge_session(session, last):
+    """A session is a piece of its folder's log. With a position, it begins just after the `last` event."""
+    who, log = session.run.label, session.run.folder.log
+    if session.refused and last:
+        need(last.run.folder is not session.run.folder, "positions", f"{who} refuses its own position")
+    places = {_identity(event): at for at, event in enumerate(log)}
+    expected, position = None, session.after or 0
+    if session.after is not None and last and last.origin:
+        need(_identity(last) in places, "positions", f"{who} takes a position that another folder gave out")
+        expected = places[_identity(last)] + 1
+    for event in session.events:
+        need(event.position > position, "positions", f"a reader of {who} goes back to {event.position}")
+        position = event.position
+        if event.origin is None:
+            expected = None
+            continue
+        place = places.get(_identity(event))
+        text = f"a reader of {who} gets {show(event.payload) or 'a gap'} out of turn"
+        need(place is not None and expected in (None, place), "readers", text)
+        expected = place + 1
+
+
+def _identity(event):
+    return event.id or (event.origin, event.version, event.last)
+
+
+def _judge_labels(record, events, opened):
+    """A broadcast is no history if its origin's key had met this reader's process at a rest before."""
+    for event in events:
+        call = record.calls.get(event.payload)
+        if event.kind != REPLAYED or not call or record.removed_at(call.run.label) <= event.at:
+            continue
+        for at, runs in record.rests:
+            is_known = any(run.label == call.run.label for run in runs) and not record.has_forgotten(
+                call.name
+            )
+            has_met = opened <= at <= call.at and event.run in runs and (is_known or call.run in runs)
+            is_outranked = {call.run.label, event.run.label} & record.twins or record.has_lied(call.name)
+            need(
+                not has_met or is_outranked,
+                "replayed",
+                f"{event.run.label} calls {call} replayed, which is new",
+            )
