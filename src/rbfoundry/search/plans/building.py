@@ -7,11 +7,13 @@ done. No count is written here: each is the least that is safe for the node's se
 """
 
 from collections.abc import Callable, Generator, Iterable
+from functools import reduce
 from itertools import accumulate
 from operator import or_
 from random import Random
 from typing import NamedTuple
 
+from rbfoundry.core.pairs import partners
 from rbfoundry.core.protocol import ORIGIN, mask, ranks
 from rbfoundry.search.nodes.fitting import without_dead_gates
 from rbfoundry.search.nodes.layout import Layout
@@ -59,6 +61,7 @@ class Builder:
         self._voting = voting
         self._layout, self._random, self._counting = layout, random, Counting(layout)
         self._everyone, self._alive = (1 << layout.n) - 1, self._counting.alive
+        self._sure_of_origin = layout.linked[0] & ~partners(reduce(or_, layout.adversary.cuts, 0), 0)
         self._clock = Walk(Group.on(layout), Tactics(), None, 0)  # only to time nets
 
     def build(self, thinning: int, hasty: bool) -> Generator[None, None, Built]:
@@ -131,7 +134,7 @@ class Builder:
         told = self._word(tellers)
         done = self._counting.spread(draft.done, told)
         gaps = draft.unready + sum(
-            (lanes & ~self._counting.met(told[node], done)).bit_count()
+            (lanes & ~self._counting.met(told[node], self._counting.heard(node, done))).bit_count()
             for node, lanes in enumerate(draft.untold)
             if lanes and (node or not self._layout.sure_of_itself)
         )
@@ -148,8 +151,9 @@ class Builder:
     def _vote(self, voters: int, core: int, hasty: bool, tries: int) -> Generator[None, None, _Vote]:
         """A node that takes every quorum it can may leave the others none, so later tries take fewer."""
         counting, linked, alive = self._counting, self._layout.linked, self._alive
-        echoes = self._word(self._neighbours(voters, voters & ~linked[0]))
-        echoes |= {node: [Count(1, ORIGIN)] for node in ranks(voters & linked[0] & ~ORIGIN)}
+        echoes = self._word(self._neighbours(voters, voters & ~self._sure_of_origin))
+        for node in ranks(voters & linked[0] & ~ORIGIN):
+            echoes[node] = [Count(1, ORIGIN), *echoes.get(node, ())]
         for node in ranks(voters & linked[0] if hasty else 0):
             ticks = self._layout.ticks
             sooner = mask(
@@ -174,18 +178,19 @@ class Builder:
             ready = counting.spread(vote.decided, word)
             for node in sorted(ranks(core & ~ORIGIN), key=views.__getitem__, reverse=True):
                 wanted, quorums = alive[node] & alive[0] & (-1 if hasty else ~ready[node]), list[Count]()
+                votes = counting.heard(node, echoed)
                 while wanted and len(quorums) < _OWN_TERMS:
                     counts = [
                         counting.agreeing(Count(max(k, floor), nodes), chosen) for k, nodes in safe[node]
                     ]
-                    if not (best := counting.covering(counts, wanted, echoed, 1)):
+                    if not (best := counting.covering(counts, wanted, votes, 1)):
                         break
                     quorums, chosen, wanted = (
                         quorums + best,
                         chosen | {*best},
-                        wanted & ~counting.met(best, echoed),
+                        wanted & ~counting.met(best, votes),
                     )
-                vote.quorums[node], vote.decided[node] = quorums, counting.met(quorums, echoed) & alive[node]
+                vote.quorums[node], vote.decided[node] = quorums, counting.met(quorums, votes) & alive[node]
                 ready[node] |= vote.decided[node]
                 ready = counting.spread(ready, word) if quorums else ready
             ballots.append(vote._replace(gaps=self._unready(ready, core)))
@@ -214,13 +219,13 @@ class Builder:
             self._unready(counting.spread(vote.decided, word), core),
         )
         for node, lanes in enumerate(alive):
-            heard = senders[node] | core & 1 << node
+            heard, ready = senders[node] | core & 1 << node, counting.heard(node, all_ready)
             for rules, unsafe in ((draft.sure, in_doubt), (draft.direct, doubts[node])):
                 rules[node] = counting.covering(
-                    counting.safe_counts(heard, unsafe), lanes, all_ready, _OWN_TERMS
+                    counting.safe_counts(heard, unsafe), lanes, ready, _OWN_TERMS
                 )
-            draft.done.append(counting.met(draft.sure[node], all_ready) & lanes)
-            draft.untold.append(lanes & ~counting.met(draft.direct[node], all_ready))
+            draft.done.append(counting.met(draft.sure[node], ready) & lanes)
+            draft.untold.append(lanes & ~counting.met(draft.direct[node], ready))
         return draft
 
     def _thin(

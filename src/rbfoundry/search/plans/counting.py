@@ -1,10 +1,11 @@
 """Works out which counts of senders are safe under a network's placements, and where they are met.
 
-A *lane* is a bit that stands for one set of faulty nodes, so that one integer follows a run under them all.
+A *lane* is a bit that stands for one set of faulty nodes and one cut, so that one integer follows a run
+under them all.
 """
 
 from collections.abc import Iterable
-from functools import lru_cache, reduce
+from functools import cache, lru_cache, reduce
 from itertools import combinations
 from operator import or_
 from typing import NamedTuple
@@ -19,8 +20,9 @@ from rbfoundry.core.families import (
     with_all,
     with_any,
 )
-from rbfoundry.core.protocol import ORIGIN, mask, ranks
-from rbfoundry.language.cost import at_least
+from rbfoundry.core.pairs import Pairs, partners
+from rbfoundry.core.protocol import ORIGIN, ranks
+from rbfoundry.language.cost import at_least, lanes_of
 from rbfoundry.search.nodes.layout import Layout
 
 TRUST_TERMS = 2  # the most counts by which a node takes others' word
@@ -41,20 +43,18 @@ Rules = dict[int, list[Count]]
 class Counting:
     def __init__(self, layout: Layout) -> None:
         self._layout, self._n = layout, (n := layout.n)
-        faulty = sorted({placement.faulty for placement in layout.placements})
-        self._every_lane = (1 << len(faulty)) - 1
-        self.alive = [mask(i for i, nodes in enumerate(faulty) if not nodes >> j & 1) for j in range(n)]
+        faults = sorted({(placement.faulty, placement.cut) for placement in layout.placements})
+        self._every_lane, self.alive, self._cut = lanes_of(faults, n)
         self._false_origins = [liars for liars in layout.adversary.liar_sets if liars & ORIGIN]
         self._lying = subsets(family_of(layout.adversary.liar_sets, n), n)
         honest, false = family_of(layout.silent_sets, n), family_of(self._false_origins, n)
         self.outvoted = subsets(unions(honest, false, n), n) | self._lying & ~holding(0, n)
         """The sets that could vote for one value while the rest decide on another."""
-        self._excused: dict[
-            int, int
-        ] = {}  # by faulty nodes, the origin among them: whose deliveries never count
-        for liars, crashers, uniform, _ in layout.placements:
+        # By the faulty nodes, the origin among them, and the cut: whose deliveries never count.
+        self._excused: dict[tuple[int, Pairs], int] = {}
+        for liars, crashers, uniform, cut in layout.placements:
             if (nodes := liars | crashers) & ORIGIN:
-                self._excused[nodes] = self._excused.get(nodes, nodes) & (liars if uniform else nodes)
+                self._excused[nodes, cut] = self._excused.get((nodes, cut), nodes) & (liars if uniform else nodes)
         units = {unit for model in layout.adversary.models for term in model.terms for unit in term.units}
         wide = sorted(unit for unit in units if unit.bit_count() > 1)
         pairs = combinations(wide, 2) if len(wide) <= _MOST_UNITS else ()
@@ -92,16 +92,17 @@ class Counting:
         The first is for all placements, and the rest for those in which each node's delivery counts.
         """
         n, within = self._n, _within(core, self._n)
-        calm = {
-            node: within & holding(node, n)
-            | within ^ within & reduce(or_, (_meeting(one, n) for one in counts), 0)
-            for node, counts in word.items()
-        }
+
+        @cache
+        def calm(node: int, unheard: int) -> Family:
+            met = (_meeting(Count(least, nodes & ~unheard), n) for least, nodes in word[node])
+            return within & holding(node, n) | within ^ within & reduce(or_, met, 0)
+
         in_doubt, doubts = self._lying, [self._lying] * n
-        for faulty, excused in self._excused.items():
+        for (faulty, cut), excused in self._excused.items():
             stuck = _within(core & ~faulty, n) ^ 1 << (core & ~faulty)
             for node in ranks(core & ~faulty):
-                stuck &= calm[node]
+                stuck &= calm(node, partners(cut, node))
             in_doubt |= (stuck := with_all(stuck or ONLY_EMPTY, faulty & core, n))
             for node in ranks((1 << n) - 1 & ~excused):
                 doubts[node] |= stuck
@@ -119,6 +120,10 @@ class Counting:
             wanted &= ~lanes[best]
         return chosen
 
+    def heard(self, node: int, sent: list[int]) -> list[int]:
+        """The lanes in which each node's message is sure to reach this one."""
+        return [lanes & ~self._cut.get((other, node), 0) for other, lanes in enumerate(sent)] if self._cut else sent
+
     def met(self, counts: Iterable[Count], sent: list[int]) -> int:
         return reduce(or_, (at_least(*count, sent, self._every_lane) for count in counts), 0)
 
@@ -129,7 +134,7 @@ class Counting:
             before = list(sent)
             for node, counts in rules.items():
                 if sent[node] != self.alive[node]:
-                    sent[node] |= self.met(counts, sent) & self.alive[node]
+                    sent[node] |= self.met(counts, self.heard(node, sent)) & self.alive[node]
         return sent
 
     def _trusted(self, senders: int) -> list[Count]:
@@ -148,6 +153,6 @@ def _within(nodes: int, n: int) -> Family:
     return with_any(ONLY_EMPTY, nodes, n)
 
 
-@lru_cache(maxsize=128)
+@lru_cache(maxsize=512)
 def _meeting(count: Count, n: int) -> Family:
     return at_least(*count, [holding(node, n) for node in range(n)], (1 << (1 << n)) - 1)
