@@ -4,7 +4,6 @@ docs/bounds.md proves each. The placements are followed all at once, in the lane
 """
 
 import heapq
-from collections import deque
 from collections.abc import Iterator, Sequence
 from functools import lru_cache
 from typing import NamedTuple
@@ -12,8 +11,10 @@ from typing import NamedTuple
 from rbfoundry.core.adversary import Adversary
 from rbfoundry.core.network import Network
 from rbfoundry.core.pairs import Pairs
-from rbfoundry.core.protocol import ORIGIN, ranks
+from rbfoundry.core.protocol import ORIGIN, mask, ranks
 from rbfoundry.language.cost import lanes_of
+
+_members = lru_cache(maxsize=1024)(ranks)
 
 
 class Severed(NamedTuple):
@@ -43,7 +44,12 @@ class Paths:
         self._adversary, self._n = adversary, adversary.n
         cases = {(placement.faulty, placement.cut) for placement in adversary.placements}
         self._cases = sorted(cases, key=lambda case: (case[0].bit_count(), case[1].bit_count(), case))
-        self._every, self._alive, self._cut = lanes_of(self._cases, self._n)
+        self._every, self._alive, cut = lanes_of(self._cases, self._n)
+        # By sender and receiver: the lanes in which the receiver is correct, and their link is not cut.
+        self._up = [
+            [lanes & ~cut.get((rank, other), 0) for other, lanes in enumerate(self._alive)]
+            for rank in range(self._n)
+        ]
 
     def unconnected(self, neighbours: Sequence[int]) -> Severed | None:
         """Theorem N7. Each placement is followed from its first correct node."""
@@ -62,11 +68,14 @@ class Paths:
         """Theorems N2 and N6, over every honest placement and each largest set of liars."""
         liar_sets = self._adversary.liar_sets if any(self._adversary.liar_sets) else ()
         cases = [("N2", 0, liars & ~ORIGIN) for liars in liar_sets]
+        # A node whose links reach every other under every placement is not cut off from any.
+        exposed = [
+            one
+            for one, up in enumerate(self._up)
+            if one and (up != self._alive or (neighbours[one] | 1 << one).bit_count() < self._n)
+        ]
         cases += [
-            ("N6", one, liars & ~(1 << one))
-            for liars in liar_sets
-            if liars & ORIGIN
-            for one in range(1, self._n)
+            ("N6", one, liars & ~(1 << one)) for liars in liar_sets if liars & ORIGIN for one in exposed
         ]
         for theorem, one, liars in dict.fromkeys(cases):
             for other, lanes in self._unreached(neighbours, one, liars):
@@ -86,7 +95,7 @@ class Paths:
                 unreached[rank] &= ~fresh
                 last = time, rank, fresh
                 for other, link in enumerate(network.links[rank]):
-                    if link and (onward := fresh & unreached[other] & ~self._cut.get((rank, other), 0)):
+                    if link and (onward := fresh & unreached[other] & self._up[rank][other]):
                         if (arrival := (time + link.delay, other)) not in arriving:
                             heapq.heappush(times, arrival)
                         arriving[arrival] = arriving.get(arrival, 0) | onward
@@ -101,14 +110,15 @@ class Paths:
 
     def _reached(self, neighbours: Sequence[int], starts: list[int], avoided: int) -> list[int]:
         """For each node, the lanes in which a path leads to it. A path may end at an `avoided` node."""
-        reached, waiting = list(starts), deque(rank for rank, lanes in enumerate(starts) if lanes)
+        reached, waiting = list(starts), mask(rank for rank, lanes in enumerate(starts) if lanes)
         while waiting:
-            for other in ranks(neighbours[rank := waiting.popleft()]):
-                onward = reached[rank] & self._alive[other] & ~self._cut.get((rank, other), 0)
-                if onward & ~reached[other]:
-                    reached[other] |= onward
-                    if other not in waiting and not avoided >> other & 1:
-                        waiting.append(other)
+            senders, waiting = ranks(waiting), 0
+            for rank in senders:
+                lanes, up = reached[rank], self._up[rank]
+                for other in _members(neighbours[rank]):
+                    if (grown := reached[other] | lanes & up[other]) != reached[other]:
+                        reached[other] = grown
+                        waiting |= 1 << other & ~avoided
         return reached
 
     def _first(self, lanes: int) -> tuple[int, Pairs]:

@@ -195,7 +195,7 @@ class Walk:
         )
         if walk == ffi.NULL:
             raise MemoryError("there is no room for a walk")
-        self._walk = ffi.gc(walk, lib.walk_free)
+        self._walk = ffi.gc(walk, lib.free)
 
     def start(self, net: Net) -> bool:
         """From a net of the group's size, right or wrong. False if it does not fit."""

@@ -68,7 +68,7 @@ class Annealer:
         native = lib.annealer_new(self._network, self._tactics, self._progress, random.getrandbits(64))
         if native == ffi.NULL:
             raise MemoryError("there is no room for an annealer")
-        self._native = ffi.gc(native, lib.annealer_free)
+        self._native = ffi.gc(native, lib.free)
         self.take(Advice(cooling))
 
     def take(self, advice: Advice) -> None:

@@ -221,9 +221,7 @@ class Builder:
         for node, lanes in enumerate(alive):
             heard, ready = senders[node] | core & 1 << node, counting.heard(node, all_ready)
             for rules, unsafe in ((draft.sure, in_doubt), (draft.direct, doubts[node])):
-                rules[node] = counting.covering(
-                    counting.safe_counts(heard, unsafe), lanes, ready, _OWN_TERMS
-                )
+                rules[node] = counting.covering(counting.safe_counts(heard, unsafe), lanes, ready, _OWN_TERMS)
             draft.done.append(counting.met(draft.sure[node], ready) & lanes)
             draft.untold.append(lanes & ~counting.met(draft.direct[node], ready))
         return draft

@@ -54,7 +54,9 @@ class Counting:
         self._excused: dict[tuple[int, Pairs], int] = {}
         for liars, crashers, uniform, cut in layout.placements:
             if (nodes := liars | crashers) & ORIGIN:
-                self._excused[nodes, cut] = self._excused.get((nodes, cut), nodes) & (liars if uniform else nodes)
+                self._excused[nodes, cut] = self._excused.get((nodes, cut), nodes) & (
+                    liars if uniform else nodes
+                )
         units = {unit for model in layout.adversary.models for term in model.terms for unit in term.units}
         wide = sorted(unit for unit in units if unit.bit_count() > 1)
         pairs = combinations(wide, 2) if len(wide) <= _MOST_UNITS else ()
@@ -122,7 +124,11 @@ class Counting:
 
     def heard(self, node: int, sent: list[int]) -> list[int]:
         """The lanes in which each node's message is sure to reach this one."""
-        return [lanes & ~self._cut.get((other, node), 0) for other, lanes in enumerate(sent)] if self._cut else sent
+        return (
+            [lanes & ~self._cut.get((other, node), 0) for other, lanes in enumerate(sent)]
+            if self._cut
+            else sent
+        )
 
     def met(self, counts: Iterable[Count], sent: list[int]) -> int:
         return reduce(or_, (at_least(*count, sent, self._every_lane) for count in counts), 0)

@@ -316,7 +316,3 @@ Walk *walk_new(const Group *group, const Tactics *tactics, Progress *progress, u
     }
     return walk;
 }
-
-void walk_free(Walk *walk) {
-    free(walk);
-}

@@ -122,7 +122,7 @@ typedef struct {
 typedef struct Walk Walk;
 
 Walk *walk_new(const Group *group, const Tactics *tactics, Progress *progress, uint64_t seed);
-void walk_free(Walk *walk);
+void free(void *memory);
 void walk_start(Walk *walk, const Gate *gates);
 void walk_prove(Walk *walk, bool brief);
 int walk_delay(const Walk *walk);

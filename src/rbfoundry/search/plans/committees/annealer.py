@@ -44,7 +44,7 @@ class CommitteeAnnealer:
         native = lib.annealer_new(self._network, self._committee, self._progress, random.getrandbits(64))
         if native == ffi.NULL:
             raise MemoryError("there is no room for an annealer")
-        self._native = ffi.gc(native, lib.annealer_free)
+        self._native = ffi.gc(native, lib.free)
 
     @property
     def charges(self) -> Charges | None:

@@ -153,10 +153,8 @@ static void examine(Annealer *a) {
     int delay = prove(a);
     if (delay < 0) return;
     progress->best = progress->now, progress->best_price = progress->price;
-    progress->best_delay = delay, progress->best_sends = 0,
+    progress->best_delay = delay, progress->best_sends = most_sends(progress->now.heard);
     progress->best_size = size_of_rules(&a->circuit.version);
-    for (int node = 0; node < a->network->n; node++)
-        progress->best_sends = later(progress->best_sends, sends_of(&progress->now, node));
 }
 
 static void copy_nodes(Wiring *to, const Wiring *from, unsigned nodes) {
@@ -286,7 +284,7 @@ static bool try_edit(Annealer *a) {
         !hastens && a->progress->flaws && rng_chance(&a->rng, tactics->focus) && draw_flaw(a, flaw);
     if (!edit(&a->editor, tactics, is_focused || hastens ? flaw : NULL)) return false;
     unsigned edited = a->editor.edited;
-    int dearer = price_at(a->network, new, edited) - price_at(a->network, old, edited);
+    int dearer = price_at(a->network, new->heard, edited) - price_at(a->network, old->heard, edited);
     float limit = a->penalty - dearer - tolls_at(tactics, new, edited) + tolls_at(tactics, old, edited) -
                   tactics->heat * logf(rng_unit(&a->rng));
     float least = is_focused ? 0 : (1 - tactics->hope) * (a->penalty - a->late * a->late_weight);
@@ -330,7 +328,8 @@ void annealer_run(Annealer *a, int work) {
 bool annealer_start(Annealer *a, const Wiring *wiring, const Forgery *forgeries, int honest, int count) {
     if (count > 64 * (FORGERY_WORDS - 1)) return false;
     unsigned nodes = owners(a->circuit.all);
-    a->progress->now = a->editor.wiring = *wiring, a->progress->price = price_at(a->network, wiring, nodes);
+    a->progress->now = a->editor.wiring = *wiring,
+    a->progress->price = price_at(a->network, wiring->heard, nodes);
     set_forgeries(&a->circuit, forgeries, honest, count);
     if (!derive(&a->circuit, &a->editor.wiring, nodes)) return false;
     a->late_weight = a->tactics->late_weight;
@@ -388,8 +387,4 @@ Annealer *annealer_new(const Network *network, const Tactics *tactics, Progress 
     EACH_TIME (lane)
         set_clock(&a->clocks, lane, &network->silences, lane);
     return a;
-}
-
-void annealer_free(Annealer *a) {
-    free(a);
 }

@@ -112,7 +112,7 @@ typedef struct {
 typedef struct Annealer Annealer;
 
 Annealer *annealer_new(const Network *network, const Tactics *tactics, Progress *progress, uint64_t seed);
-void annealer_free(Annealer *annealer);
+void free(void *memory);
 bool annealer_start(Annealer *annealer, const Wiring *wiring, const Forgery *forgeries, int honest,
                     int count);
 void annealer_run(Annealer *annealer, int work);

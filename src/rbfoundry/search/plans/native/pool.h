@@ -75,14 +75,6 @@ static inline int size_of_rules(const Version *version) {
     return version->steps + SIGNAL_SIZE * (size_of(version->sent) + size_of(version->sent & LOCKED));
 }
 
-static int price_at(const Network *network, const Wiring *wiring, unsigned nodes) {
-    int price = 0;
-    EACH (node, nodes)
-        EACH (slot, wiring->heard[node])
-            price += network->price[node][slot / KINDS];
-    return price;
-}
-
 static float tolls_at(const Tactics *tactics, const Wiring *wiring, unsigned nodes) {
     float tolls = 0;
     EACH (node, nodes) {
@@ -93,19 +85,10 @@ static float tolls_at(const Tactics *tactics, const Wiring *wiring, unsigned nod
     return tolls;
 }
 
-static int sends_of(const Wiring *wiring, int sender) {
-    int sends = 0;
-    for (int node = 0; node < NODES; node++)
-        sends += node == sender ? 0 : size_of(wiring->heard[node] & own(sender));
-    return sends;
-}
-
 /* How far the edited wiring is over its limits on delay and on sends. */
 WIDE static int count_excess(Annealer *a) {
     const Network *network = a->network;
-    int excess = 0;
-    for (int node = 0; network->most_sends && node < network->n; node++)
-        excess += LATE_SHARES * later(sends_of(&a->editor.wiring, node) - network->most_sends, 0);
+    int excess = LATE_SHARES * excess_sends(network, a->editor.wiring.heard);
     if (!network->limit) return excess;
     Times fired[SLOTS], delivered[NODES];
     time_circuit(&a->clocks, &a->circuit, &a->editor.wiring, a->circuit.version.sent, fired, delivered);

@@ -50,3 +50,34 @@ static inline unsigned owners(Slots slots) {
 enum { WORDS = 8 };
 
 #include "lanes.h"
+
+/* What a wiring costs, by the signals that each node has `heard`. */
+
+static inline int price_at(const Network *network, const Slots *heard, unsigned nodes) {
+    int price = 0;
+    EACH (node, nodes)
+        EACH (slot, heard[node])
+            price += network->price[node][slot / KINDS];
+    return price;
+}
+
+static inline int sends_of(const Slots *heard, int sender) {
+    int sends = 0;
+    for (int node = 0; node < NODES; node++)
+        sends += node == sender ? 0 : size_of(heard[node] & own(sender));
+    return sends;
+}
+
+static inline int most_sends(const Slots *heard) {
+    int most = 0;
+    for (int node = 0; node < NODES; node++)
+        most = later(most, sends_of(heard, node));
+    return most;
+}
+
+static inline int excess_sends(const Network *network, const Slots *heard) {
+    int excess = 0;
+    for (int node = 0; network->most_sends && node < network->n; node++)
+        excess += later(sends_of(heard, node) - network->most_sends, 0);
+    return excess;
+}

@@ -24,14 +24,6 @@
 enum { EDIT_WORK = 6, RESHAPE_ODDS = 16 }; /* one edit in so many tries every part of a gate */
 enum { LEVEL_ODDS = 8 };                   /* and one in so many need not lessen a lack */
 
-static inline int price_at(const Network *network, const Wiring *wiring, unsigned nodes) {
-    int price = 0;
-    EACH (node, nodes)
-        EACH (slot, wiring->heard[node])
-            price += network->price[node][slot / KINDS];
-    return price;
-}
-
 static inline int messages_at(const Wiring *wiring, unsigned nodes) {
     int messages = 0;
     EACH (node, nodes)
@@ -39,26 +31,12 @@ static inline int messages_at(const Wiring *wiring, unsigned nodes) {
     return messages;
 }
 
-static inline int sends_of(const Wiring *wiring, int sender) {
-    int sends = 0;
-    for (int node = 0; node < NODES; node++)
-        sends += size_of(wiring->heard[node] & own(sender));
-    return sends;
-}
-
-static inline int excess_sends(const Network *network, const Wiring *wiring) {
-    int excess = 0;
-    for (int node = 0; network->most_sends && node < network->n; node++)
-        excess += MOST_LATENESS * later(sends_of(wiring, node) - network->most_sends, 0);
-    return excess;
-}
-
 /* Under the silent sets that have a clock. */
 WIDE static int excess_delay(Annealer *a) {
     const Network *network = a->network;
     if (!network->limit) return 0;
     Times delivered[NODES] = {0};
-    time_plan(network, a->committee, &a->trial, a->clocks, delivered, &a->progress->work);
+    time_plan(network, a->committee, &a->trial, &a->clocks, delivered, &a->progress->work);
     int excess = 0;
     for (int node = 0; node < network->n; node++) {
         int16_t last = 0, late = 0, slowest = 0;
@@ -76,11 +54,13 @@ WIDE static int excess_delay(Annealer *a) {
 /* The delay under the next few silent sets. If it is over the limit, the slowest of them takes a clock. */
 WIDE static int time_some(Annealer *a) {
     const Network *network = a->network;
-    uint16_t sets[CLOCKS];
+    Clocks clocks;
+    int first = a->next_set + 1;
     Times delivered[NODES] = {0};
     EACH_TIME (lane)
-        sets[lane] = network->silences.nodes[a->next_set = (a->next_set + 1) % network->silences.count];
-    time_plan(network, a->committee, &a->trial, sets, delivered, &a->progress->work);
+        set_clock(&clocks, lane, &network->silences, first + lane);
+    a->next_set = (a->next_set + CLOCKS) % network->silences.count;
+    time_plan(network, a->committee, &a->trial, &clocks, delivered, &a->progress->work);
     for (int node = 1; node < network->n; node++)
         EACH_TIME (lane)
             delivered->at[lane] = later(delivered->at[lane], delivered[node].at[lane]);
@@ -90,7 +70,8 @@ WIDE static int time_some(Annealer *a) {
         idlest = a->needed[lane] < a->needed[idlest] ? lane : idlest;
     }
     if (network->limit && delivered->at[slowest] > network->limit)
-        a->clocks[idlest] = sets[slowest], a->needed[idlest] = a->progress->work;
+        set_clock(&a->clocks, idlest, &network->silences, first + slowest),
+            a->needed[idlest] = a->progress->work;
     return delivered->at[slowest];
 }
 
@@ -167,7 +148,7 @@ WIDE static bool adopt(Annealer *a, unsigned *edited, unsigned unsafe, float all
         *edited |= raised;
         if (raised ? !most_lack && !could_deliver(a, raised) : !is_first) return false;
         if ((lack = lack_of(a, most_lack)) > most_lack - (most_lack && a->must_gain)) return false;
-        excess = lack ? 0 : excess_sends(a->network, &a->trial.wiring) + excess_delay(a);
+        excess = lack ? 0 : MOST_LATENESS * excess_sends(a->network, a->trial.wiring.heard) + excess_delay(a);
         if (excess > allowed) return false;
         if (!(changed = affected(a, *edited, &exposed)) || scan(a, changed, exposed)) break;
     }
@@ -181,7 +162,7 @@ WIDE static bool adopt(Annealer *a, unsigned *edited, unsigned unsafe, float all
 
 /* As `adopt`, after working out the gates of the edited nodes. */
 WIDE static bool adopt_wiring(Annealer *a, unsigned *edited, uint64_t parts, float allowed) {
-    if (excess_sends(a->network, &a->trial.wiring) > allowed) return false;
+    if (MOST_LATENESS * excess_sends(a->network, a->trial.wiring.heard) > allowed) return false;
     a->sorts = sorts_of(a->committee, &a->trial.wiring), a->progress->derived++;
     *edited = (*edited | newly_told(a)) & owners(a->gates);
     EACH (node, *edited & a->committee->voters)
@@ -206,7 +187,7 @@ static void try_edit(Annealer *a, const Tactics *tactics) {
     a->editor.sent = a->old_sorts.sent;
     if (edit(&a->editor, old, false)) {
         unsigned edited = a->editor.edited;
-        int dearer = price_at(a->network, new, edited) - price_at(a->network, old, edited);
+        int dearer = price_at(a->network, new->heard, edited) - price_at(a->network, old->heard, edited);
         int more = messages_at(new, edited) - messages_at(old, edited);
         float slack = -tactics->heat * logf(rng_unit(&a->rng)) - dearer - tactics->toll * more;
         float allowed = progress->excess + slack / tactics->late_weight;
@@ -225,9 +206,7 @@ static void keep_if_best(Annealer *a) {
     int delay = time_fully(a);
     if ((progress->excess = excess_delay(a)) || progress->price >= progress->best_price) return;
     progress->best = progress->now, progress->best_price = progress->price;
-    progress->best_delay = delay, progress->best_sends = 0;
-    for (int node = 0; node < a->network->n; node++)
-        progress->best_sends = later(progress->best_sends, sends_of(&progress->now.wiring, node));
+    progress->best_delay = delay, progress->best_sends = most_sends(progress->now.wiring.heard);
 }
 
 void annealer_run(Annealer *a, Tactics tactics, int work) {
@@ -242,7 +221,7 @@ void annealer_run(Annealer *a, Tactics tactics, int work) {
 void annealer_start(Annealer *a, const Wiring *wiring) {
     Progress *progress = a->progress;
     unsigned nodes = (1 << a->network->n) - 1;
-    progress->now = a->trial = (Plan){*wiring}, progress->price = price_at(a->network, wiring, nodes);
+    progress->now = a->trial = (Plan){*wiring}, progress->price = price_at(a->network, wiring->heard, nodes);
     a->old_sorts = (Sorts){0}, a->exposed = 0, progress->lack = INT_MAX;
     adopt_wiring(a, &nodes, every_part(a->network), INFINITY);
 }
@@ -259,7 +238,7 @@ void annealer_mend(Annealer *a, int work) {
         if (touched) adopt_wiring(a, &touched, every_part(a->network), INFINITY);
         copy_nodes(&a->trial, &progress->now, touched);
     }
-    progress->price = price_at(a->network, old, (1 << a->network->n) - 1);
+    progress->price = price_at(a->network, old->heard, (1 << a->network->n) - 1);
 }
 
 int annealer_delay(Annealer *a) {
@@ -314,10 +293,6 @@ Annealer *annealer_new(const Network *network, const Committee *committee, Progr
     a->editor =
         (Editor){network, &a->rng, &a->trial.wiring, a->gates | BROADCAST, forwarding_slots(committee)};
     EACH_TIME (lane)
-        a->clocks[lane] = network->silences.nodes[lane % network->silences.count];
+        set_clock(&a->clocks, lane, &network->silences, lane);
     return a;
-}
-
-void annealer_free(Annealer *a) {
-    free(a);
 }

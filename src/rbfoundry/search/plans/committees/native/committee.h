@@ -58,7 +58,7 @@ typedef struct {
 typedef struct Annealer Annealer;
 
 Annealer *annealer_new(const Network *network, const Committee *committee, Progress *progress, uint64_t seed);
-void annealer_free(Annealer *annealer);
+void free(void *memory);
 void annealer_start(Annealer *annealer, const Wiring *wiring);
 void annealer_mend(Annealer *annealer, int work);
 int annealer_delay(Annealer *annealer);

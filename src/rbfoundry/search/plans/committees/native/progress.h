@@ -43,16 +43,17 @@ static inline int lack_in(const Plan *plan, const Sorts *sorts, Slots gates, boo
 }
 
 /* Lowers `soonest` to when the term's count of inputs has reached the node. */
-static inline void time_term(const Network *network, const Wiring *wiring, const Term *term, int node,
-                             const Times *fired, Times *soonest) {
+static inline void time_term(const Network *network, const Clocks *clocks, const Wiring *wiring,
+                             const Term *term, int node, const Times *fired, Times *soonest) {
     Times first[MOST_COUNT];
     int known = 0;
     EACH (slot, term->inputs) {
-        int from = wiring->source[slot];
-        int16_t near = network->delay[node][slot / KINDS], far = network->delay[slot / KINDS][from / KINDS];
+        int from = wiring->source[slot], by = slot / KINDS;
         Times time;
+        arrive(clocks, by, from / KINDS, &fired[from], network->delay[by][from / KINDS], &time);
         EACH_TIME (lane)
-            time.at[lane] = later(sooner(fired[from].at[lane] + far, NEVER), fired[slot].at[lane]) + near;
+            time.at[lane] = later(sooner(time.at[lane], NEVER), fired[slot].at[lane]);
+        arrive(clocks, node, by, &time, network->delay[node][by], &time);
         for (int place = 0; place < known; place++)
             EACH_TIME (lane) {
                 int16_t kept = first[place].at[lane], other = time.at[lane];
@@ -66,16 +67,13 @@ static inline void time_term(const Network *network, const Wiring *wiring, const
 
 /* When each node delivers under each of the silent sets, or 0 where it is silent. */
 static inline void time_plan(const Network *network, const Committee *committee, const Plan *plan,
-                             const uint16_t *silent_sets, Times *delivered, int64_t *work) {
+                             const Clocks *clocks, Times *delivered, int64_t *work) {
     Slots gates = gates_of(network, committee), sources[SLOTS];
-    Times fired[SLOTS], silent[NODES];
-    for (int node = 0; node < network->n; node++) {
+    const Times *silent = clocks->silent;
+    Times fired[SLOTS];
+    for (int slot = 0; slot < KINDS * network->n; slot++)
         EACH_TIME (lane)
-            silent[node].at[lane] = silent_sets[lane] >> node & 1 ? NEVER : 0;
-        EACH (slot, own(node))
-            EACH_TIME (lane)
-                fired[slot].at[lane] = gates >> slot & 1 ? NEVER : silent[node].at[lane];
-    }
+            fired[slot].at[lane] = gates >> slot & 1 ? NEVER : silent[slot / KINDS].at[lane];
     EACH (slot, gates) {
         sources[slot] = slot % KINDS == VOTE ? one(slot - VOTE + UNIQUE) : 0;
         EACH (input, inputs_of(gate_at(plan, slot)))
@@ -88,7 +86,7 @@ static inline void time_plan(const Network *network, const Committee *committee,
                 const Gate *gate = gate_at(plan, slot);
                 Times now = fired[kind == VOTE && committee->relays_votes ? slot - VOTE + UNIQUE : slot];
                 for (int index = 0; index < gate->terms; index++, *work += 3)
-                    time_term(network, &plan->wiring, &gate->term[index], slot / KINDS, fired, &now);
+                    time_term(network, clocks, &plan->wiring, &gate->term[index], slot / KINDS, fired, &now);
                 int16_t change = 0;
                 EACH_TIME (lane) {
                     now.at[lane] = later(now.at[lane], silent[slot / KINDS].at[lane]);

@@ -33,8 +33,8 @@ struct Annealer {
     const Network *network;
     const Committee *committee;
     Progress *progress;
-    uint16_t clocks[CLOCKS]; /* the silent sets that were slowest lately */
-    int64_t needed[CLOCKS];  /* and when each last was */
+    Clocks clocks;          /* the silent sets that were slowest lately */
+    int64_t needed[CLOCKS]; /* and when each last was */
     int next_recent, next_block, next_owed, next_set;
 };
 
