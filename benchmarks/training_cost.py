@@ -24,7 +24,7 @@ from rbfoundry.catalog.records import VerdictRecord
 from rbfoundry.chaos.writers import connect
 from rbfoundry.client import Client
 from rbfoundry.net.layout import Address, Layout
-from rbfoundry.net.messages import PlanAdvice, Policy, SearchOrder
+from rbfoundry.net.messages import Advice, Policy, SearchOrder
 from rbfoundry.search.plans.searcher import PlanSearcher
 from rbfoundry.search.policy.notes import Note
 from rbfoundry.worker import session
@@ -35,7 +35,7 @@ SEARCHES, SEARCH_SECONDS, TICK_SECONDS, AT_ONCE = 100, 2, 5, 16
 
 def stock_from(number: int) -> list[VerdictRecord]:
     problem, limits = drawn_request("training", number)
-    searcher, order = PlanSearcher(problem, number), SearchOrder(0, problem, None, 0, PlanAdvice(problem.id))
+    searcher, order = PlanSearcher(problem, number), SearchOrder(0, problem.id, problem, None, 0, Advice())
     trainee, young = Trainee(order, number, session.Session(None, None, Counter())), Policy(is_young=True)
     searcher.aim([limits])
     records, end = [], time.process_time() + SEARCH_SECONDS

@@ -24,7 +24,7 @@ SEARCH_SECONDS = 0.2
 
 
 class Recorded(NamedTuple):
-    """A `Find`, its `Listing` and its `Evidence`, each encoded, and the CPU time of the last two."""
+    """A `Find`, its `PlanListing` and its `Evidence`, each encoded, and the CPU time of the last two."""
 
     find: bytes
     listing: bytes
@@ -46,8 +46,8 @@ def _record(problem: Problem, max_delay: int | None) -> list[Recorded]:
         order = tuple(map(problem.ranks.index, one.ranks))
         verdict = check(parse(one.source, ranked.adversary), ranked.adversary)
         parts = (
-            Find(one.source, one.messages, one.steps, True, False, order, one.charges),
-            listing(one.source, problem, order),
+            Find(one.source, tuple(one.charges), True, False, order),
+            listing(one.source, ranked, order)[0],
             evidence_of(one.source, verdict, b"", on=ranked),
         )
         recorded.append(Recorded(*map(encode, parts), time.process_time() - began))

@@ -32,15 +32,15 @@ from benchmarks.scheduler.recording import Recorded, recording
 from benchmarks.scheduler.stand_ins import seconds_until
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.records import Evidence, PlanJob, PlansLiveJob, PriceJob, decode, plan_digest
+from rbfoundry.catalog.records import Evidence, LiveJob, PriceJob, ProveJob, decode, plan_digest
 from rbfoundry.net.clients import CatalogClient, CoordinatorClient
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Address, Layout
 from rbfoundry.net.messages import Find, JobOrder, JobReport, Lead, Policy, Work
-from rbfoundry.worker import jobs, plans, process
+from rbfoundry.worker import jobs, process
 from rbfoundry.worker.offload import Offload
 from rbfoundry.worker.plans import starts_for
-from rbfoundry.worker.searching import WorkerPlanSearch
+from rbfoundry.worker.searching import WorkerSearch
 from rbfoundry.worker.session import Session
 
 EACH_PROCESS = 170
@@ -51,8 +51,12 @@ _recorded: dict[tuple[str, int | None], list[Recorded]] = {}
 _proofs: dict[tuple[str, str, tuple[int, ...]], Recorded] = {}
 
 
-class ReplayedSearch(WorkerPlanSearch):
+class ReplayedSearch(WorkerSearch):
     _spent = _counted_at = 0.0
+
+    def __init__(self, order, *others) -> None:
+        super().__init__(order, *others)
+        self._problem_id = order.problem_id
 
     def _count(self) -> None:
         seconds, self._counted_at = (time.monotonic() - self._counted_at) * self._running, time.monotonic()
@@ -69,13 +73,13 @@ class ReplayedSearch(WorkerPlanSearch):
 
     async def run(self) -> None:
         advice = self._told[0]
-        recorded = _recorded[advice.problem_id, advice.targets[0].max_delay] if advice.targets else []
+        recorded = _recorded[self._problem_id, advice.targets[0][1]] if advice.targets else []
         for due, one in zip(FOUND_AT[-len(recorded) :], recorded, strict=False):
             while self._spent < due and not self._ended:
                 await asyncio.sleep(max(due - self._spent, 0.1))
                 self._count()
             find = decode(one.find, Find)
-            if all(find.charges.price < bar.price for bar in self._told[0].bars):
+            if all(find.costs[0] < bar[0] for bar in self._told[0].bars):
                 self._gather(api.Effort(), [find], [])
 
 
@@ -84,18 +88,18 @@ async def replay(order: JobOrder, session: Session, *_: object) -> JobReport:
         case PriceJob():
             await session.query(starts_for(job))
             await asyncio.sleep(PRICE_SECONDS)
-        case PlanJob():
+        case ProveJob():
             one = _proofs[job.problem_id, job.source, job.order]
-            listed = decode(one.listing, plans.Listing)
+            listed = decode(one.listing, c.PlanListing)
             await session.query(c.IsProven(plan_digest(listed.key, job.source)))
             with process.pace.current().delegated():
                 await asyncio.sleep(one.seconds)
             receipt = await session.write(
-                plans.offer_of(session, job.source, listed, decode(one.evidence, Evidence))
+                c.Offer(session.stamp, (decode(one.evidence, Evidence),), plan=listed)
             )
             return JobReport(order.handed, done=True, version=receipt.version)
-        case PlansLiveJob():
-            for digest in {plan.digest for plan in job.plans}:
+        case LiveJob():
+            for digest in {plan.digest for plan in job.texts}:
                 await session.query(c.GetText(digest))
             await asyncio.sleep(LIVE_SECONDS)
             await session.write(
@@ -114,7 +118,7 @@ def stand_ins(numbers: range, layout: Layout, file: Path) -> None:
         _proofs.update(
             {(problem_id, (find := decode(one.find, Find)).source, find.order): one for one in some}
         )
-    process.WorkerPlanSearch, jobs.do, process.gc = ReplayedSearch, replay, SimpleNamespace(collect=int)
+    process.WorkerSearch, jobs.do, process.gc = ReplayedSearch, replay, SimpleNamespace(collect=int)
     credentials = Credentials(layout.credentials, Role.WORKER)
 
     async def stand_in(number: int) -> None:

@@ -14,4 +14,4 @@ format, is damage. The disk is set aside and filled again.
 
 A state that is lost before the upgrade leaves no such sign. That replica applies its log under the new release, as does one that had never flushed.
 
-**Test.** `test_an_upgraded_folder_that_has_lost_its_state_does_not_replay_the_old_log` in [test_earlier_formats.py](../../tests/ledger/test_earlier_formats.py)
+**Test.** `test_an_upgraded_folder_that_has_lost_its_state_does_not_replay_the_old_log` in [test_folders.py](../../tests/upgrade/test_folders.py)

@@ -19,8 +19,8 @@ on real processes.
 **Tests.**
 
 - `test_after_an_upgrade_every_answer_comes_from_one_basis` in [test_simulation.py](../../tests/ledger/test_simulation.py)
-- `test_the_logs_of_format_4_replay_to_the_same_outcomes_and_rows` in [test_replay.py](../../tests/catalog/test_replay.py)
-- `test_it_gives_the_same_answers_while_replicas_are_killed_in_mid_upgrade` in [test_earlier_formats.py](../../tests/ledger/test_earlier_formats.py)
+- `test_the_logs_of_format_4_replay_to_the_same_outcomes_and_rows` in [test_replay.py](../../tests/upgrade/test_replay.py)
+- `test_it_gives_the_same_answers_while_replicas_are_killed_in_mid_upgrade` in [test_folders.py](../../tests/upgrade/test_folders.py)
 
 **Costs and choices.** The format is 5. After an upgrade the ledger answers nothing until three replicas share a state, which can take a copy of it.
 Naming the basis in a log entry was rejected, since one lost disk could then hold the only such state. So was a frozen copy of the old catalog, at

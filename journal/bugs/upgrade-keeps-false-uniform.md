@@ -10,6 +10,6 @@ Rank 1. Found by the testing of the fixes for requests.
 
 **Fix.** The refusal is worked out from the models' spelling, so the catalog can apply it to saved requests. The first command of format 7 ends the open ones as `none-found`, with the refusal as the reason. Ended ones read the same.
 
-**Tests.** `test_a_request_for_uniform_against_liars_alone_gets_the_refusal_and_no_plans` in `tests/coordinator/test_upgraded.py`.
+**Tests.** `test_a_request_for_uniform_against_liars_alone_gets_the_refusal_and_no_plans` in `tests/upgrade/test_scenes.py`.
 
 Answers without a network, from the releases that still took such a model, go through the same rule: `test_an_early_answer_for_uniform_against_liars_alone_is_marked` in [test_true_answers.py](../../tests/coordinator/test_true_answers.py).

@@ -10,7 +10,7 @@ Rank 1. Found by the testing of the fixes for requests.
 
 **Fix.** A worker puts its `ledger_format` in a run's report, and from format 7 on a confirmation without one does not count. The review of answers orders the new runs.
 
-**Tests.** The two tests of runs in `tests/coordinator/test_upgraded.py`.
+**Tests.** The two tests of runs in `tests/upgrade/test_scenes.py`.
 
 **Cost.** One more live run for each distinct winner or set of plans in the saved answers. New requests for them wait for it.
 

@@ -1,4 +1,4 @@
-"""Makes a release's archive for tests/ledger/test_earlier_formats.py, with that release's own programs.
+"""Makes a release's archive for tests/upgrade/test_folders.py, with that release's own programs.
 
 Run it with the release's Python: record_folders.py ledger-format-7.tar.xz
 """

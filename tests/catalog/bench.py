@@ -6,12 +6,23 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.application import Catalog
-from rbfoundry.catalog.records import Leader, SearchRecord, decode, encode, pack_body, unpack_body
+from rbfoundry.catalog.records import (
+    ProveJob,
+    SearchRecord,
+    decode,
+    encode,
+    pack_body,
+    text_digest,
+    unpack_body,
+)
+from rbfoundry.catalog.runs import of_protocol
 from rbfoundry.check import check
 from rbfoundry.core.model import Model
+from rbfoundry.core.problem import Problem
 from rbfoundry.language.parse import parse
 from rbfoundry.ledger.application import Wait
+from rbfoundry.net.messages import SearchOrder
+from rbfoundry.upgrade import UpgradingCatalog
 from rbfoundry.worker.proving import evidence_of
 from testbed.known import source
 from testbed.ledger.memory import MemoryLedger
@@ -39,6 +50,20 @@ def committee(n, core=3):
     )
 
 
+def proof_job(name, text, *models, **options):
+    problem = Problem.of_models(models)
+    return ProveJob(name, text, problem, problem_id=problem.id, **options)
+
+
+def live_job(piece):
+    (job,) = of_protocol(text_digest(piece.verdict.source), [piece.verdict.key], (piece.verdict.model,))
+    return job
+
+
+def order_for(problem, *fields, **options):
+    return SearchOrder(1, problem.id, problem, *fields, **options)
+
+
 def altered(record, **fields):
     """A verdict record whose body says something else."""
     body = unpack_body(record.body) | fields
@@ -55,10 +80,14 @@ def rebuilt(piece, checker=None, rechecker=None):
 
 
 class Bench:
+    rows = ()
+    """Those that the ledger holds at the start."""
+
     def __init__(self):
-        self.ledger = MemoryLedger(Catalog())
+        self.ledger = MemoryLedger(UpgradingCatalog())
+        self.ledger.table.write(dict(self.rows))
         self.stamp = self.do(c.Join("worker", "first-life"))
-        self.epoch = self.do(c.TakeLead(1, Leader())).epoch
+        self.epoch = self.do(c.TakeLead(1, self.ask(c.GetChanges(None, leading=False)).leader)).epoch
 
     def do(self, command, role=None):
         role = role or ("worker" if isinstance(command, c.WorkerCommand) else "coordinator")
@@ -96,6 +125,9 @@ class Bench:
 
     def request(self, request_id):
         return self.ask(c.GetRequest(request_id))
+
+    def text_of(self, run):
+        return self.ask(c.GetText(run.texts[0].digest))
 
     def standing(self, key):
         return self.ask(c.ShowKey(key)).standing

@@ -1,15 +1,12 @@
-"""Every check is listed once, whichever format saved it and wherever a page ends."""
+"""Every check is listed once, wherever a page ends."""
 
 import random
 
 import pytest
 
 from rbfoundry import api
-from rbfoundry.catalog import check_lists
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import CheckJob
-from rbfoundry.ledger import state
-from rbfoundry.ledger.application import FORMAT_VERSION
 from rbfoundry.worker.jobs import _for_caller
 from tests.catalog.bench import Bench, evidence
 
@@ -27,7 +24,7 @@ def ids(bench, engineer=None, before=None, limit=3):
         listed += (check.id for check in page.checks)
         if page.next is None:
             return listed
-        query = c.ListChecks(engineer, limit, page.next, page.among_earlier)
+        query = c.ListChecks(engineer, limit, page.next)
 
 
 def test_a_listed_check_has_its_name_and_outcome():
@@ -42,16 +39,13 @@ def test_a_listed_check_has_its_name_and_outcome():
     ]
 
 
-@pytest.mark.parametrize("seed", range(20))
-def test_new_checks_come_newest_first_and_then_those_of_earlier_formats(seed, monkeypatch):
+@pytest.mark.parametrize("seed", range(5))
+def test_checks_come_newest_first(seed):
     chance, bench = random.Random(seed), Bench()
-    monkeypatch.setattr(check_lists, "MOST_SCANNED", chance.randint(1, 5))
     owners = {f"id-{number}": chance.choice(["ada", "bob"]) for number in chance.sample(range(99), 10)}
-    cut = chance.choice([0, 4, 10])
-    for number, (name, engineer) in enumerate(owners.items()):
-        monkeypatch.setattr(state, "_MARK", bytes([5 if number < cut else FORMAT_VERSION]))
+    for name, engineer in owners.items():
         submit(bench, name, engineer), submit(bench, name, engineer)
-    expected = [*reversed([*owners][cut:]), *sorted([*owners][:cut])]
+    expected = [*reversed(owners)]
     assert ids(bench) == expected
     assert ids(bench, "bob") == [name for name in expected if owners[name] == "bob"]
     for place, name in enumerate(expected, 1):

@@ -23,8 +23,8 @@ class Telling(Catalog):
 def test_many_placements_go_to_another_process(fault, elsewhere):
     ring = problem_of("ring-15")
     problem = Problem(ring.n, (fault,), ring.network_text, ring.ranks)
-    plan = "#" * 600, (), Bearings((), (), ()), "key", Charges(1, 1, 1), None
-    command = encode(c.OfferPlan(Stamp("w", "life", 1), "id", problem, *plan))
+    plan = "#" * 600, (), Bearings((), (), ()), "key", Charges(1, 1, 1), (), ()
+    command = encode(c.Offer(Stamp("w", "life", 1), (), plan=c.PlanListing("id", problem, *plan)))
     intake = Intake(Telling())
     try:
         process = int(asyncio.run(intake.vet(command, bulk=False)).answer)

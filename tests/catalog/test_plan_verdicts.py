@@ -1,22 +1,20 @@
 """The ledger holds the verdict of a plan on a network to the same rules as that of a protocol."""
 
 from functools import cache
-from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.plans import front_of
-from rbfoundry.catalog.records import CheckJob, Placed, unpack_body
+from rbfoundry.catalog.preferences import pareto
+from rbfoundry.catalog.records import CheckJob, Indexed, Placed, unpack_body
 from rbfoundry.check import check
 from rbfoundry.coordinator.service import _check_job
 from rbfoundry.core import adversary
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.parse import parse
-from rbfoundry.language.tariff import Charges
 from rbfoundry.learner.learner import Learner
 from rbfoundry.ledger.application import Rejected
 from rbfoundry.worker.jobs import _for_caller, audit_verdict
@@ -187,7 +185,6 @@ def test_a_bad_question_is_refused_before_it_is_saved(fields, why):
         _check_job("c", ADA, replace(question, **fields))
 
 
-def test_a_later_plan_with_fewer_sends_takes_its_equals_place_in_a_front(monkeypatch):
-    entries = [SimpleNamespace(charges=Charges(198, 24, sends)) for sends in (3, 2)]
-    monkeypatch.setattr("rbfoundry.catalog.plans.standing", lambda *_: entries)
-    assert front_of(None, "") == entries[1:]
+def test_a_later_plan_with_fewer_sends_takes_its_equals_place_in_a_front():
+    entries = [Indexed("digest", (198, 24, sends), 1) for sends in (3, 2)]
+    assert pareto(entries) == entries[1:]

@@ -25,9 +25,9 @@ at far on N from core and O from core: deliver
 def test_the_estimate_of_a_shrunk_text_is_a_lower_bound():
     large, small = Model(5, crashes=1), Model(4, crashes=1)
     protocol = parse(TEXT, large)
-    entry = Indexed("digest", *cost(protocol, large), lines=9, savings=savings(protocol))
+    entry = Indexed("digest", cost(protocol, large), lines=9, savings=savings(protocol))
     [estimate] = resizes((small,), [], {5: [entry]})
-    assert estimate.steps <= min(one.steps for one in resized(TEXT, 5, [small]))
+    assert estimate.costs[1] <= min(one.steps for one in resized(TEXT, 5, [small]))
 
 
 def test_a_request_with_a_limit_on_steps_gets_the_shrunk_text():

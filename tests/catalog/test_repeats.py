@@ -5,10 +5,9 @@ from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.parse import parse
 from rbfoundry.language.printer import render
-from rbfoundry.worker.plans import relisting
 from testbed.known import source
 from tests.catalog.bench import proved
-from tests.coordinator.test_networks import DEAR, FAULTS, GOOD, LOCAL, LONG, PAIR, Networked, price
+from tests.coordinator.test_networks import DEAR, FAULTS, GOOD, LOCAL, LONG, PAIR, Networked, listed, price
 
 
 def price_of_a_repeat(world):
@@ -22,7 +21,7 @@ def test_a_plan_that_came_meanwhile_under_another_tariff_is_priced():
     world, dearer = Networked(), Problem.on_network(PAIR.replace("price = 20", "price = 30"), FAULTS, LOCAL)
     world.search("first")
     world.find_plan(DEAR)
-    world.do(world.plan_offer(GOOD, relisting(GOOD, dearer)))
+    world.do(world.plan_offer(GOOD, listed(GOOD, dearer)))
     assert not world.request("first").closed
     world.run(LONG)
     assert price_of_a_repeat(world) == price(GOOD)

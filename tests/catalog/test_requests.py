@@ -6,15 +6,15 @@ import pytest
 from msgspec.structs import replace
 
 from rbfoundry import api
+from rbfoundry.catalog import atlas as pages
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog import problems
-from rbfoundry.catalog.records import MOST_STEPS, Aim, CheckJob, LiveJob, ReproveJob
+from rbfoundry.catalog.records import MOST_STEPS, Aim, CheckJob, ReproveJob
 from rbfoundry.catalog.views import completed
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Verdict
 from rbfoundry.ledger.application import Rejected
-from tests.catalog.bench import CRASH, LIAR, altered, committee, evidence, proved, rebuilt
+from tests.catalog.bench import CRASH, LIAR, altered, committee, evidence, live_job, proved, rebuilt
 
 BRACHA, TWO_STEP = evidence("bracha"), evidence("imbs-raynal")
 KEY = BRACHA.verdict.key
@@ -39,7 +39,7 @@ def test_a_first_answer_does_not_wait_for_its_live_run_but_queues_it(bench):
     bench.time_up("loose")
     assert keys(bench.request("loose")) == keys(bench.submit("later", first=True)) == [KEY]
     assert [r.id for r in bench.ask(c.ListRequests(None, True, 10, None)).requests] == ["tight"]
-    assert bench.jobs == [LiveJob(f"live/{KEY}", KEY, BRACHA.verdict.source, LIAR)]
+    assert bench.jobs == [live_job(BRACHA)]
 
 
 def test_the_ledger_answers_at_once_with_what_nothing_beats(bench):
@@ -225,7 +225,7 @@ def test_requests_are_found_by_label_id_size_and_outcome(bench):
 
 
 def test_the_atlas_has_each_cell_that_is_proven_or_asked_for(bench, monkeypatch):
-    monkeypatch.setattr(problems, "ATLAS_PAGE", 2)
+    monkeypatch.setattr(pages, "CELLS_A_PAGE", 2)
     bench.offer(BRACHA)
     bench.offer(proved(committee(9), Model(9, liars=1)))
     bench.submit("r", n=8)
@@ -408,6 +408,6 @@ def test_a_check_of_a_disputed_key_reads_as_inconclusive(bench):
 
 
 def test_a_protocol_that_is_too_slow_is_not_called_optimal(bench, monkeypatch):
-    monkeypatch.setattr("rbfoundry.catalog.views.lower_bound", lambda models, max_steps: 90)
+    monkeypatch.setattr("rbfoundry.catalog.size_answers.lower_bound", lambda models, max_steps: 90)
     bench.offer(BRACHA)
     assert not bench.submit("r", seconds=0, max_steps=2).answer.cheapest_over_budget.optimal

@@ -72,14 +72,19 @@ BUGS = {
 ON_NETWORKS = {
     "answering before the run": Bug(
         "catalog/requests.py",
-        "elif needs_live_run(record.question) and",
+        "elif record.question.awaits_live_run and",
         "elif False and",
         "kill",
         17,
         "that no run had confirmed",
     ),
     "running one origin": Bug(
-        "catalog/plan_runs.py", "tuple(run)", "tuple(run)[:1]", "kill", 17, "counted other origins"
+        "catalog/plan_answers.py",
+        "key, problem, texts,",
+        "key, problem, texts[:1],",
+        "kill",
+        17,
+        "counted other origins",
     ),
     "taking uniform with liars alone": Bug(
         "api/questions.py",
@@ -93,7 +98,13 @@ ON_NETWORKS = {
         "catalog/starts.py", "yield from _plans(tables, query, first)", "pass", "kill", 17, "has lost a plan"
     ),
     "keeping the plan of a disputed protocol": Bug(
-        "catalog/plans.py", "tie(tables, twin.key, command.key)", "pass", "kill", 16, "and shown at", 4
+        "catalog/verdicts/disputes.py",
+        "new = [twin.key for twin in twins if twin.key not in known]",
+        "new = []",
+        "kill",
+        16,
+        "and shown at",
+        4,
     ),
     "sharing the results of offers in a batch": Bug(
         "catalog/views.py",
@@ -121,17 +132,17 @@ AFTER_SETBACKS = {
         "a liar's log shows no lie",
     ),
     "reviving a withdrawn build's costs": Bug(
-        "catalog/plans.py",
-        "(builds.isdisjoint(meta.withdrawn) and era",
-        "(era",
+        "catalog/fronts.py",
+        " and set(entry.builds).isdisjoint(meta.withdrawn)",
+        "",
         "kill",
         17,
         "after the withdrawal: the plan from a is said to be",
     ),
     "reviving them by a restore": Bug(
-        "catalog/plans.py",
-        " and era == meta.restored_at)",
-        ")",
+        "catalog/fronts.py",
+        "entry.era == meta.restored_at and ",
+        "",
         "kill",
         17,
         "after the restore: the plan from a is said to be",
@@ -139,7 +150,7 @@ AFTER_SETBACKS = {
     "passing over plans that await a new proof": Bug(
         "catalog/starts.py",
         "key := text.proofs[0].key):",
-        "key := text.proofs[0].key) and plans.proof_of(tables, digest):",
+        "key := text.proofs[0].key) and proofs.proof_of(tables, digest):",
         "kill",
         17,
         "lost their plans",

@@ -2,7 +2,7 @@
 
 import pytest
 
-from rbfoundry.catalog.records import PlanJob, ProveJob
+from rbfoundry.catalog.records import ProveJob
 from rbfoundry.coordinator.candidates import MOST_PROOFS
 from rbfoundry.net.messages import Find, JobReport
 from tests.catalog.bench import committee
@@ -28,7 +28,7 @@ def test_it_is_proved_and_few_proofs_stay_on_shards(large, workers):
     world.submit("other", "bob", faults=("crash:1",), seconds=600)
     world.run(0)
     world.find(TWO_STEP)
-    world.finds["byzantine:1/07"] = tuple(Find(f"large {at}", 20 + at, 2, False) for at in range(large))
+    world.finds["byzantine:1/07"] = tuple(Find(f"large {at}", (20 + at, 2), False) for at in range(large))
     world.find(FAIR, checked=False)
     world.run(30 + 15 * large)
     assert world.costs("r") == [(30, 2)]
@@ -43,7 +43,7 @@ def test_so_is_a_plan(seconds):
     class Slow(Networked):
         def report(self, name, order):
             computed = self.computed[name, order.handed]
-            if isinstance(order.job, PlanJob) and order.job.source == DEAR and computed < seconds:
+            if isinstance(order.job, ProveJob) and order.job.source == DEAR and computed < seconds:
                 return JobReport(order.handed, awaited=order.awaited, computed=computed)
             return super().report(name, order)
 

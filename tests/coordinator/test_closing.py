@@ -150,9 +150,9 @@ def test_the_winner_is_run_before_the_search_ends_and_the_run_of_a_beaten_one_is
     world.run(5 - timing.HEAD_START - TICK)
     assert not world.holders(LiveJob)
     world.run(TICK)
-    assert [world.job(name, LiveJob).source for name in world.holders(LiveJob)] == [BRACHA]
+    assert [world.text_of(world.job(name, LiveJob)) for name in world.holders(LiveJob)] == [BRACHA]
     world.find(FAIR)
-    assert [world.job(name, LiveJob).source for name in world.holders(LiveJob)] == [FAIR]
+    assert [world.text_of(world.job(name, LiveJob)) for name in world.holders(LiveJob)] == [FAIR]
     assert not world.request("r").closed
 
 
@@ -173,7 +173,7 @@ def test_the_write_that_saves_a_first_protocol_closes_a_first_request_with_its_e
     world = asked(quick=(), first=True)
     world.submit("tight", budget=20, first=True)
     world.submit("patient")
-    work = Work(api.Effort(0, 0.02, 384, 1, 1), finds=(Find(FAIR, 30, 2, checked=True),))
+    work = Work(api.Effort(0, 0.02, 384, 1, 1), finds=(Find(FAIR, (30, 2), checked=True),))
     world.scheduler.heard(replace(world.poll("w0"), work={Problem.of_models((LIAR,)).id: work}), world.now)
     world.run(0)
     assert not world.request("r").closed
@@ -276,7 +276,7 @@ def test_a_sharded_proof_of_a_slight_gain_does_not_hold_up_an_answer():
     world.find(committee(7, core=5))
     world.run(timing.SAVE)
     world.quick, world.on_shards = (LiveJob,), True
-    world.finds["byzantine:1/07"] = (Find("# slow\n" + BRACHA, 29, 3),)
+    world.finds["byzantine:1/07"] = (Find("# slow\n" + BRACHA, (29, 3)),)
     world.run(timing.LONG_TIME_LIMIT - timing.SAVE + timing.SLIGHT_GRACE)
     assert world.costs("r") == [(30, 2)]
 
@@ -289,7 +289,7 @@ def test_a_sharded_proof_is_awaited_for_as_long_as_its_gain_is_worth(messages, o
     world.find(FAIR)
     world.run(timing.SAVE)
     world.quick, world.on_shards = (LiveJob,), True
-    world.finds["byzantine:1/07"] = (Find("# slow\n" + BRACHA, messages, 3),)
+    world.finds["byzantine:1/07"] = (Find("# slow\n" + BRACHA, (messages, 3)),)
     world.run(timing.LONG_TIME_LIMIT - timing.SAVE + grace - TICK)
     assert world.costs("r") is None
     world.run(2 * TICK)
@@ -302,11 +302,11 @@ def test_the_winner_so_far_is_run_while_a_slow_proof_is_awaited():
     world.find(FAIR)
     world.run(timing.SAVE)
     world.quick = ()
-    world.finds["byzantine:1/07"] = (Find("# slow\n" + BRACHA, 24, 3, checked=True),)
+    world.finds["byzantine:1/07"] = (Find("# slow\n" + BRACHA, (24, 3), checked=True),)
     world.run(timing.LONG_TIME_LIMIT - timing.SAVE)
     assert not world.holders(LiveJob)
     world.run(timing.SLOW_PROOF)
-    assert world.job(*world.holders(LiveJob), LiveJob).source == FAIR
+    assert world.text_of(world.job(*world.holders(LiveJob), LiveJob)) == FAIR
     assert world.holders(ProveJob)
 
 
@@ -317,7 +317,7 @@ def closing_beside_a_tight_request(**options):
     world.submit("tight", "bob", budget=29, **options)
     world.run(timing.LONG_TIME_LIMIT + 2 * timing.TOGETHER)
     world.quick = ()
-    world.finds["byzantine:1/07"] = (Find("# slight\n" + BRACHA, 29, 3, checked=True),)
+    world.finds["byzantine:1/07"] = (Find("# slight\n" + BRACHA, (29, 3), checked=True),)
     world.run(0)
     return world
 
@@ -353,7 +353,7 @@ def test_a_proof_that_is_no_longer_awaited_stops_until_its_request_has_closed():
     world.find(FAIR)
     world.run(timing.SAVE)
     world.quick, world.on_shards = (), True
-    world.finds["byzantine:1/07"] = (Find("# slow\n" + BRACHA, 29, 3, checked=True),)
+    world.finds["byzantine:1/07"] = (Find("# slow\n" + BRACHA, (29, 3), checked=True),)
     world.run(timing.LONG_TIME_LIMIT - timing.SAVE + timing.SLIGHT_GRACE - TICK)
     assert world.holders(ProveJob)
     world.run(TICK)
@@ -380,7 +380,7 @@ def test_after_a_restore_idle_workers_search_the_problems_that_were_asked_about(
     assert world.request("r").closed
     world.do(c.Restored("origin"), "operator")
     for job in world.jobs:
-        world.offer(*(proved(job.source, model) for model in job.models), job=job.id)
+        world.offer(*(proved(job.source, model) for model in job.problem.models), job=job.id)
     world.fail_over()
     assert world.run(30)[7] > 15
 

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.records import PlanJob, ProveJob
+from rbfoundry.catalog.records import ProveJob
 from rbfoundry.net import timing
 from rbfoundry.net.messages import BorrowHosts
 from tests.coordinator.test_closing import FAIR
@@ -46,7 +46,7 @@ def with_a_plan():
     world.search("r", seconds=99)
     world.find_plan(GOOD, checked=False)
     world.run(2)
-    with_shards(world, world.job(world.holders(PlanJob)[0], PlanJob).id)
+    with_shards(world, world.job(world.holders(ProveJob)[0], ProveJob).id)
     return world, lambda: world.find_plan(GOOD, checked=False)
 
 

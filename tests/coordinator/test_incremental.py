@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.records import Aim, LiveJob, PlanJob, PlansLiveJob, PriceJob, ProveJob
+from rbfoundry.catalog.records import Aim, LiveJob, PriceJob, ProveJob
 from rbfoundry.coordinator.backlog import Kind
 from rbfoundry.coordinator.holding import MOST_IN_A_TURN, Holding
 from rbfoundry.coordinator.queues import KeyedQueue
@@ -110,7 +110,7 @@ def test_under_a_backlog_only_the_last_plan_of_a_search_is_proved():
         world.find_plan(text)
     while not world.request("r0").closed:
         world.run(TICK)
-    assert [job.source for job in world.finished(PlanJob)] == [GOOD]
+    assert [job.source for job in world.finished(ProveJob)] == [GOOD]
     assert world.prices("r0") == everywhere(price(GOOD)) and len(networks) == 20
 
 
@@ -121,7 +121,7 @@ def test_under_a_backlog_a_cheaper_unchecked_find_is_still_waited_for(found_at):
     report, slow_until = world.report, timing.PLAN_TIME_LIMIT + 2
 
     def slowly(name, order):
-        is_slow = isinstance(order.job, PlanJob) and order.job.source == GOOD and world.now < slow_until
+        is_slow = isinstance(order.job, ProveJob) and order.job.source == GOOD and world.now < slow_until
         return JobReport(order.handed) if is_slow else report(name, order)
 
     world.report = slowly
@@ -338,7 +338,7 @@ def test_an_answer_holds_a_plan_whose_proof_is_slow_though_another_proof_has_out
     world.find_plan(GOOD, SPREAD, network)
     world.endless.add(large := f"# large\n{GOOD}")
     world.find_plan(large, LOCAL, network, checked=False)
-    world.quick = (PriceJob, PlansLiveJob)
+    world.quick = (PriceJob, LiveJob)
     world.find_plan(GOOD, LOCAL, network, checked=False)
     latest = world.now + timing.PLAN_TIME_LIMIT
     while world.sizes():
@@ -346,7 +346,7 @@ def test_an_answer_holds_a_plan_whose_proof_is_slow_though_another_proof_has_out
         assert world.now <= latest
     world.run(100)
     assert not world.request("r").closed
-    world.quick = (PriceJob, PlansLiveJob, PlanJob)
+    world.quick = (PriceJob, LiveJob, ProveJob)
     world.run(3)
     assert world.prices("r") == {"a1": price(GOOD, LOCAL, network)}
 

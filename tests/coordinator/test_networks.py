@@ -10,11 +10,11 @@ from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.origins import submission
 from rbfoundry.catalog.records import (
     LiveJob,
-    PlanJob,
-    PlansLiveJob,
     PriceJob,
+    ProveJob,
     ReproveJob,
-    ThresholdJob,
+    costs_of,
+    in_order,
     plan_digest,
 )
 from rbfoundry.check import check
@@ -59,11 +59,15 @@ def price(text, ranks=LOCAL, network=PAIR):
     return charges(parse(text, ranked.adversary), ranked.adversary, ranked.network).price
 
 
+def listed(*plan):
+    return plans.listing(*plan)[0]
+
+
 class Networked(World):
     def __init__(self, workers=4):
         self.release = {"ledger_format": 7}
         self.proofs, self.build, self.endless = 0, None, set()
-        super().__init__(workers, quick=(PlanJob, PlansLiveJob, PriceJob, ReproveJob))
+        super().__init__(workers, quick=(ProveJob, LiveJob, PriceJob, ReproveJob))
 
     def search(self, name, network=PAIR, engineer="ada", faults=FAULTS, **fields):
         self.do(submission(name, engineer, api.Question(faults=faults, network=network, **fields)))
@@ -72,38 +76,38 @@ class Networked(World):
     def find_plan(self, text, ranks=LOCAL, network=PAIR, checked=True):
         ranked = Problem.on_network(network, FAULTS, ranks)
         charged = charges(parse(text, ranked.adversary), ranked.adversary, ranked.network)
-        find = Find(text, 0, 0, checked, False, tuple(map(ranked.identity.ranks.index, ranks)), charged)
+        find = Find(text, costs_of(charged), checked, False, tuple(map(ranked.identity.ranks.index, ranks)))
         self.finds[ranked.id] = (*self.finds.get(ranked.id, ()), find)
         self.run(0)
 
     def plan_offer(self, text, listed, job=None):
         piece, listed = None, replace(listed, builds=(self.build,)) if self.build else listed
         if not self.ask(c.IsProven(plan_digest(listed.key, text))):
-            piece = evidence(text, plans._ranked(listed.problem, listed.order))
+            piece = evidence(text, in_order(listed.problem, listed.order))
             piece, self.proofs = rebuilt(piece, self.build), self.proofs + 1
-        return plans.offer_of(self, text, listed, piece, job)
+        return c.Offer(self.stamp, (piece,) if piece else (), job, plan=listed)
 
     def report(self, name, order):
         job, version, finds = order.job, 0, ()
-        if isinstance(job, PlanJob) and job.source in self.endless:
+        if isinstance(job, ProveJob) and job.order and job.source in self.endless:
             return JobReport(
                 order.handed, done=job.local, undecided=job.local, progress={} if job.local else {"shards": 2}
             )
-        if not isinstance(job, self.quick) or isinstance(job, ThresholdJob | LiveJob):
+        if not isinstance(job, self.quick) or (job.problem.is_threshold and not isinstance(job, ReproveJob)):
             return super().report(name, order)
         if order not in self.done:
             if isinstance(job, PriceJob):
                 finds = plans.best_start(job, self.starts(job))
-            elif isinstance(job, PlansLiveJob):
+            elif isinstance(job, LiveJob):
                 version = self.save_run(job).version
-            elif isinstance(job, PlanJob):
+            elif isinstance(job, ProveJob):
                 version = self.do(
-                    self.plan_offer(job.source, plans.listing(job.source, job.problem, job.order))
+                    self.plan_offer(job.source, listed(job.source, job.problem, job.order))
                 ).version
-            elif job.models:
-                self.offer(*(proved(job.source, model) for model in job.models), job=job.id)
+            elif job.problem.is_threshold:
+                self.offer(*(proved(job.source, model) for model in job.problem.models), job=job.id)
             else:
-                self.do(self.plan_offer(job.source, plans.relisting(job.source, job.plan, job.order), job.id))
+                self.do(self.plan_offer(job.source, listed(job.source, job.problem, job.order), job.id))
             self.done[order] = JobReport(order.handed, True, None, version, finds)
         return self.done[order]
 
@@ -115,8 +119,8 @@ class Networked(World):
 
     def save_run(self, job, outcome="confirmed", broken=()):
         run = api.LiveRun(outcome, "w0", "folder", 0.0, {"outcome": outcome, "drills": 1} | self.release)
-        keys = tuple({plan.key for plan in job.plans})
-        return self.do(c.SavePlansLive(self.stamp, job.key, job.attempt, run, keys, broken))
+        keys = tuple({plan.key for plan in job.texts})
+        return self.do(c.SaveLive(self.stamp, job.key, job.attempt, run, keys, broken))
 
     def prices(self, name):
         request = self.request(name)
@@ -183,7 +187,7 @@ def test_a_repeated_question_waits_for_workers_if_they_could_do_better(news):
         world.find_plan(GOOD, network=network)
         world.run(5)
     elif news == "dispute":
-        world.save_run(world.finished(PlansLiveJob)[0], "violated")
+        world.save_run(world.finished(LiveJob)[0], "violated")
     again = world.do(submission("again", "ada", api.Question(faults=FAULTS, network=PAIR)))
     assert again.state == "searching"
 
@@ -281,7 +285,7 @@ def test_an_origin_without_a_plan_is_unserved_and_gets_the_others_as_starts():
     orders = {
         orders.search.problem.ranks[0]: orders.search for orders in world.orders.values() if orders.search
     }
-    ((text, order),) = orders["b1"].advice.seeds
+    ((text, _, order),) = orders["b1"].advice.seeds
     assert (list(orders), text, orders["b1"].problem.ranks[order[0]]) == (["b1"], committee(9), "a1")
     world.run(LONG)
     request = world.request("r")
@@ -332,7 +336,7 @@ def test_the_cheapest_find_of_the_last_moment_is_waited_for():
     world.run(5)
     assert not world.request("r").closed and not world.sizes()
     assert [task.id for task in world.overview().tasks if task.kind == "request"] == ["r"]
-    world.quick = (PriceJob, PlanJob, PlansLiveJob)
+    world.quick = (PriceJob, ProveJob, LiveJob)
     world.run(0)
     assert world.prices("r") == everywhere(price(GOOD))
 
@@ -345,7 +349,7 @@ def test_a_proof_that_needs_shards_holds_up_only_a_request_that_has_no_other_pla
     world.find_plan(GOOD, checked=False)
     world.run(3)
     assert all(o.search.advice.seeds and not o.search.advice.bars for o in world.orders.values() if o.search)
-    assert not world.request("r").closed and not world.job(world.holders(PlanJob)[0], PlanJob).local
+    assert not world.request("r").closed and not world.job(world.holders(ProveJob)[0], ProveJob).local
     world.find_plan(DEAR)
     world.run(3)
     assert world.prices("r") == everywhere(price(DEAR))
@@ -356,7 +360,7 @@ def test_a_proof_that_needs_shards_holds_up_only_a_request_that_has_no_other_pla
 def test_a_default_answer_holds_a_cheaper_plan_that_one_worker_can_prove(comes_first):
     class Slow(Networked):
         def report(self, name, order):
-            if isinstance(order.job, PlanJob) and order.job.source == GOOD and self.now < 100:
+            if isinstance(order.job, ProveJob) and order.job.source == GOOD and self.now < 100:
                 return JobReport(order.handed, awaited=order.awaited, computed=self.now)
             return super().report(name, order)
 
@@ -436,22 +440,26 @@ def swapped(problem):
     return problem.ranked(("a1", "b1", "a2", "b2", "a3", "b3", "a4", "b4"))
 
 
+def forged(offer, has_evidence=True, **fields):
+    return replace(offer, evidence=offer.evidence * has_evidence, plan=replace(offer.plan, **fields))
+
+
 FORGERIES = {
-    "does not cost": lambda offer: replace(offer, evidence=None, charges=offer.charges._replace(price=1)),
-    "not that of the plan": lambda offer: replace(offer, evidence=None, source=WRONG),
-    "for another plan": lambda offer: replace(offer, charges=offer.charges._replace(delay=1)),
-    "has another id": lambda offer: replace(offer, problem_id=Problem.on_network(PAIR, ["crash:1"]).id),
-    "canonical order": lambda offer: replace(offer, problem=swapped(offer.problem)),
-    "starts with the origin": lambda offer: replace(offer, order=offer.order[::-1]),
+    "does not cost": lambda offer: forged(offer, False, charges=offer.plan.charges._replace(price=1)),
+    "not that of the plan": lambda offer: forged(offer, False, source=WRONG),
+    "for another plan": lambda offer: forged(offer, charges=offer.plan.charges._replace(delay=1)),
+    "has another id": lambda offer: forged(offer, problem_id=Problem.on_network(PAIR, ["crash:1"]).id),
+    "canonical order": lambda offer: forged(offer, problem=swapped(offer.plan.problem)),
+    "starts with the origin": lambda offer: forged(offer, order=offer.plan.order[::-1]),
 }
 
 
 @pytest.mark.parametrize("why", FORGERIES)
 def test_the_ledger_takes_no_worker_at_its_word(why):
     world = Networked()
-    offer = world.plan_offer(GOOD, plans.relisting(GOOD, Problem.on_network(PAIR, FAULTS)))
-    assert not world.do(replace(offer, evidence=None)).proven
-    assert not world.do(replace(offer, evidence=replace(offer.evidence, recheck=None))).proven
+    offer = world.plan_offer(GOOD, listed(GOOD, Problem.on_network(PAIR, FAULTS)))
+    assert not world.do(replace(offer, evidence=())).proven
+    assert not world.do(replace(offer, evidence=(replace(*offer.evidence, recheck=None),))).proven
     assert world.do(offer).proven
     with pytest.raises(Rejected, match=why):
         world.do(FORGERIES[why](offer))

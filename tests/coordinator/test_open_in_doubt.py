@@ -7,8 +7,6 @@ from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import (
     LiveJob,
-    PlanJob,
-    PlansLiveJob,
     PriceJob,
     ProveJob,
     ReproveJob,
@@ -29,14 +27,14 @@ class Upgraded(Networked):
     def __init__(self):
         self.is_late = False
         super().__init__()
-        self.quick, self.build = (PlanJob, PlansLiveJob, PriceJob, ProveJob, ResizeJob, LiveJob), "old"
+        self.quick, self.build = (PriceJob, ProveJob, ResizeJob, LiveJob), "old"
 
     def offer(self, *pieces, **options):
         return super().offer(*(rebuilt(one, self.build) for one in pieces), **options)
 
     def report(self, name, order):
         report = super().report(name, order)
-        if self.is_late and isinstance(order.job, PlanJob | ProveJob):
+        if self.is_late and isinstance(order.job, ProveJob):
             self.withdraw()  # The scheduler reads of the proof and the withdrawal at once, before the report.
             return JobReport(order.handed, awaited=order.awaited)
         return report
@@ -80,11 +78,11 @@ def test_it_keeps_a_find_whose_proof_is_saved_before_and_reported_after(on_netwo
 
 
 def test_a_replaced_plan_is_called_unsafe_only_until_it_is_proved_again():
-    (world := with_a_sound_plan()).quick = PlanJob, PriceJob
+    (world := with_a_sound_plan()).quick = ProveJob, PriceJob
     world.search("r", seconds=1, origins=("a1",), installed=(api.InstalledPlan(DEAR, LOCAL),))
     world.run(3)
     world.withdraw()
-    world.quick += (PlansLiveJob,)
+    world.quick += (LiveJob,)
     world.run(3)
     assert (ended := world.request("r")).closed and "may be unsafe" in ended.warnings[0]
     world.quick += (ReproveJob,)

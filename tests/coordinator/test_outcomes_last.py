@@ -8,13 +8,12 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.origins import submission
-from rbfoundry.catalog.records import OffersJob, PlanJob, PlansLiveJob, PriceJob, ResizeJob, encode, task_id
+from rbfoundry.catalog.records import LiveJob, OffersJob, PriceJob, ProveJob, ResizeJob, encode, task_id
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
 from rbfoundry.ledger.application import Rejected
 from rbfoundry.net.messages import JobReport
-from rbfoundry.worker.plans import relisting
 from tests.catalog.bench import LIAR, committee, proved
 from tests.coordinator.test_networks import (
     DEAR,
@@ -26,10 +25,11 @@ from tests.coordinator.test_networks import (
     SPREAD,
     Networked,
     everywhere,
+    listed,
     price,
 )
 
-BUT_REPEATED_PROOFS = PlanJob, PlansLiveJob, PriceJob
+BUT_REPEATED_PROOFS = ProveJob, LiveJob, PriceJob
 
 
 def tariff(price):
@@ -37,7 +37,7 @@ def tariff(price):
 
 
 def hold(world, text, network=PAIR, ranks=LOCAL, faults=FAULTS):
-    world.do(world.plan_offer(text, relisting(text, Problem.on_network(network, faults, ranks))))
+    world.do(world.plan_offer(text, listed(text, Problem.on_network(network, faults, ranks))))
 
 
 class Failing(Networked):
@@ -101,11 +101,11 @@ def test_after_a_restore_a_request_has_what_the_atlas_held_proved_again(held, ne
 
 def test_a_request_whose_plan_fails_its_live_run_gets_its_time_again():
     world = Networked()
-    world.quick = PlanJob, PriceJob
+    world.quick = ProveJob, PriceJob
     world.search("r", seconds=2)
     world.find_plan(DEAR)
     world.run(4)
-    world.save_run(world.job(world.holders(PlansLiveJob)[0], PlansLiveJob), "violated")
+    world.save_run(world.job(world.holders(LiveJob)[0], LiveJob), "violated")
     world.run(1)
     assert world.sizes() and not world.request("r").closed
 
@@ -180,7 +180,7 @@ def test_long_plans_come_in_small_pages():
 
 
 def test_the_next_start_is_tried_if_the_best_gets_no_proof():
-    world = Failing(lambda job: isinstance(job, PlanJob) and "core = 3" in job.source)
+    world = Failing(lambda job: isinstance(job, ProveJob) and "core = 3" in job.source)
     for text in GOOD, DEAR:
         world.offer(proved(text, Model(8, liars=1)))
     world.search("r", seconds=0)
@@ -222,7 +222,7 @@ def test_an_offered_plan_is_searched_from_though_its_network_was_searched_before
     world = Networked()
     world.solved(DEAR)
     world.search("r", offered=(api.OfferedProtocol(GOOD),))
-    offer = world.plan_offer(GOOD, relisting(GOOD, Problem.on_network(PAIR, FAULTS, LOCAL)))
+    offer = world.plan_offer(GOOD, listed(GOOD, Problem.on_network(PAIR, FAULTS, LOCAL)))
     world.do(replace(offer, offered=True))
     world.do(c.SaveOffers(world.stamp, "r", (api.OfferResult("", "proven", ""),)))
     world.run(LONG)
@@ -231,12 +231,12 @@ def test_an_offered_plan_is_searched_from_though_its_network_was_searched_before
 
 def test_a_live_run_is_not_cancelled_while_a_later_request_waits_for_it():
     world = Networked()
-    world.quick = PlanJob, PriceJob
+    world.quick = ProveJob, PriceJob
     hold(world, GOOD)
     world.search("first", seconds=0)
     world.search("second", seconds=1)
     world.run(3)
-    run = world.job(world.holders(PlansLiveJob)[0], PlansLiveJob).id
+    run = world.job(world.holders(LiveJob)[0], LiveJob).id
     with pytest.raises(Rejected, match="request second is waiting"):
         world.do(c.CancelTask(task_id(run), api.Engineer("olga", True), run))
 
@@ -256,7 +256,7 @@ def test_the_unproven_find_of_a_cancelled_request_does_not_prolong_a_timed_one()
 
 def test_a_withdrawal_during_the_live_run_of_a_timed_request_costs_it_no_plan():
     world = Networked()
-    world.quick, world.build = (PlanJob, PriceJob), "faulty"
+    world.quick, world.build = (ProveJob, PriceJob), "faulty"
     world.search("r", seconds=1)
     world.find_plan(GOOD)
     world.run(3)
@@ -285,7 +285,7 @@ def test_a_plan_that_is_lost_after_a_spent_search_does_not_bar_later_searches(pr
 
 
 def test_a_group_that_was_answered_from_an_alike_one_keeps_its_plans_under_a_new_tariff(monkeypatch):
-    monkeypatch.setattr("rbfoundry.catalog.plans.LATEST_PLANS", 0)
+    monkeypatch.setattr("rbfoundry.catalog.offers.LATEST_PLANS", 0)
     (world := Networked()).solved()
     for name, network in ("alike", PAIR), ("r", tariff(30)):
         world.search(name, network.replace('"a1"', '"z"'), seconds=0)

@@ -4,7 +4,7 @@ import pytest
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.records import PlansLiveJob, task_id
+from rbfoundry.catalog.records import LiveJob, task_id
 from rbfoundry.ledger.application import Rejected
 from rbfoundry.net import timing
 from tests.coordinator.test_networks import DEAR, GOOD, LOCAL, PAIR, Networked, everywhere, price
@@ -15,11 +15,11 @@ class Held(Networked):
 
     def __init__(self):
         super().__init__()
-        self.quick = tuple(kind for kind in self.quick if kind is not PlansLiveJob)
+        self.quick = tuple(kind for kind in self.quick if kind is not LiveJob)
 
     def running(self):
-        (holder,) = self.holders(PlansLiveJob)
-        return self.job(holder, PlansLiveJob)
+        (holder,) = self.holders(LiveJob)
+        return self.job(holder, LiveJob)
 
     def end_run(self, outcome="confirmed", broken=()):
         self.save_run(self.running(), outcome, broken)
@@ -32,7 +32,7 @@ class Held(Networked):
 def test_a_request_waits_for_one_run_from_every_origin():
     world = Held()
     assert world.solved().state == "confirming" and not world.sizes()
-    assert tuple(plan.ranks[0] for plan in world.running().plans) == LOCAL
+    assert tuple(plan.ranks[0] for plan in world.running().texts) == LOCAL
     with pytest.raises(Rejected, match="request first is waiting"):
         job = world.running().id
         world.do(c.CancelTask(task_id(job), api.Engineer("root", operator=True), job))
@@ -108,7 +108,7 @@ def test_the_run_follows_an_answer_that_did_not_wait_and_is_repeated_after_a_res
 
 
 def test_the_atlas_lists_each_design_once_in_pages(monkeypatch):
-    monkeypatch.setattr("rbfoundry.catalog.plan_requests.ATLAS_PAGE", 2)
+    monkeypatch.setattr("rbfoundry.catalog.atlas.NETWORKS_A_PAGE", 2)
     world = Networked()
     key = world.solved().plans[0].key
     for number, tariff in enumerate((20, 21, 22)):
@@ -123,7 +123,7 @@ def test_the_atlas_lists_each_design_once_in_pages(monkeypatch):
 
 
 def test_a_key_never_loses_a_run_that_it_has_shown(monkeypatch):
-    monkeypatch.setattr("rbfoundry.catalog.plan_runs.LISTED_RUNS", 1)
+    monkeypatch.setattr("rbfoundry.catalog.runs.LISTED_RUNS", 1)
     world = Held()
     key = world.solved().plans[0].key
     world.end_run()

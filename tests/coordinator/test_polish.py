@@ -34,7 +34,7 @@ def test_a_find_is_shortened_during_the_time_limit_and_only_the_short_text_is_ru
     world.find(LONG)
     seconds_until_closed(world)
     assert len(winner(world, "r").source.splitlines()) < len(LONG.splitlines()) / 2
-    assert [job.source for job in world.finished(LiveJob)] == [winner(world, "r").source]
+    assert [world.text_of(job) for job in world.finished(LiveJob)] == [winner(world, "r").source]
 
 
 def test_a_slow_polish_holds_up_no_answer_and_serves_the_next():

@@ -52,7 +52,7 @@ def test_the_winner_keeps_to_the_budget_and_a_disputed_one_is_replaced_and_run(p
     bench.live(bench.submit("r", prefer=prefer, seconds=0).answer.winner.key, "violated")
     bench.time_up()
     assert bench.request("r").answer.winner.source == SLOW
-    assert [job.source for job in bench.jobs if isinstance(job, LiveJob)] == [SLOW]
+    assert [bench.text_of(job) for job in bench.jobs if isinstance(job, LiveJob)] == [SLOW]
     assert bench.submit("tight", budget=20, prefer=prefer, seconds=0).answer.winner.source == SLOW
 
 

@@ -5,13 +5,12 @@ from msgspec.structs import replace
 
 from rbfoundry.api import Engineer
 from rbfoundry.catalog.commands import CancelCheck
-from rbfoundry.catalog.records import CheckJob, ProveJob
+from rbfoundry.catalog.records import CheckJob
 from rbfoundry.coordinator import retries
 from rbfoundry.coordinator.backlog import Want
-from rbfoundry.core.problem import Problem
 from rbfoundry.net import timing
 from rbfoundry.net.messages import BorrowHosts
-from tests.catalog.bench import LIAR
+from tests.catalog.bench import LIAR, proof_job
 from tests.coordinator.test_trouble import die
 from tests.coordinator.world import World
 
@@ -97,7 +96,7 @@ def test_a_proof_that_nobody_waits_for_keeps_no_host_from_a_check_that_has_fille
     proof_is_firm, awaited
 ):
     world = lending(3, "ada")
-    scheduler, proof = world.scheduler, ProveJob("p", "", Problem.of_models((LIAR,)), False, None)
+    scheduler, proof = world.scheduler, proof_job("p", "", LIAR)
     scheduler.backlog.want("search", [Want(proof, "bob" if awaited else None)])
     ask = BorrowHosts("w1", 100, "p", "p", proof_is_firm)
     assert len(scheduler.lend(ask, world.now)) == 3

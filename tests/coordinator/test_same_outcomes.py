@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.origins import submission
-from rbfoundry.catalog.records import LiveJob, PlanJob, ProveJob, ReproveJob, ResizeJob
+from rbfoundry.catalog.records import LiveJob, ProveJob, ReproveJob, ResizeJob
 from rbfoundry.coordinator.search import Phase
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.cost import cost
@@ -32,10 +32,10 @@ def scaled(factor):
 def find_for(problem):
     if problem.is_threshold:
         text, (model,) = committee(problem.n, core=4), problem.models
-        return Find(text, *cost(parse(text, model), model), True)
+        return Find(text, cost(parse(text, model), model), True)
     ranked = Problem.on_network(problem.network_text, FAULTS, LOCAL)
     charged = charges(parse(GOOD, ranked.adversary), ranked.adversary, ranked.network)
-    return Find(GOOD, 0, 0, True, False, tuple(map(ranked.identity.ranks.index, LOCAL)), charged)
+    return Find(GOOD, tuple(charged), True, False, tuple(map(ranked.identity.ranks.index, LOCAL)))
 
 
 class Busy(Networked):
@@ -59,7 +59,7 @@ class Busy(Networked):
     def report(self, name, order):
         is_idle = isinstance(order.job, ResizeJob) and not order.awaited
         is_idle |= isinstance(order.job, ReproveJob) and bool(self.scheduler.searches.requests)
-        seconds = 2 if isinstance(order.job, PlanJob | ProveJob) else 2 * TICK
+        seconds = 2 if isinstance(order.job, ProveJob) else 2 * TICK
         if is_idle or self.computed[name, order.handed] < seconds:
             return JobReport(order.handed, awaited=order.awaited)
         return super().report(name, order)

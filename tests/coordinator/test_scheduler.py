@@ -79,7 +79,7 @@ def test_a_flood_of_live_runs_does_not_go_before_anothers():
         world.offer(proved(committee(n), Model(n, liars=1)))
         world.submit(f"r{n}", "ada" if n < 20 else "bob", n=n)
     world.run(0)
-    assert sorted(world.job(name, LiveJob).model.n for name in world.holders(LiveJob)) == [8, 20]
+    assert sorted(world.job(name, LiveJob).problem.n for name in world.holders(LiveJob)) == [8, 20]
 
 
 @pytest.mark.parametrize("trouble", ["silent", "stalled"])
@@ -363,7 +363,7 @@ def test_a_find_that_reaches_a_new_coordinator_before_its_problem_does_is_kept()
     world.submit("r", first=True)
     world.run(0)
     world.fail_over()
-    world.finds["byzantine:1/07"] = (Find(committee(7), 18, 2, checked=True),)
+    world.finds["byzantine:1/07"] = (Find(committee(7), (18, 2), checked=True),)
     world.scheduler.heard(world.poll("w0"), world.now)
     world.run(0)
     assert world.costs("r") == [(18, 2)]

@@ -10,7 +10,7 @@ from rbfoundry.net.messages import BorrowHosts, Find
 from tests.coordinator.test_closing import BRACHA, EVERYTHING, FAIR, TWO_STEP, asked
 from tests.coordinator.world import TICK, World
 
-SLOW = Find("# slow\n" + BRACHA, 27, 3)
+SLOW = Find("# slow\n" + BRACHA, (27, 3))
 
 
 def with_a_background_proof(workers, found_at=15):
@@ -57,7 +57,7 @@ def with_unchecked_finds(*finds):
 
 
 def test_a_default_request_awaits_the_slow_proof_of_a_slightly_cheaper_find_until_that_needs_shards():
-    world = with_unchecked_finds(Find(SLOW.source, 47, 3))
+    world = with_unchecked_finds(Find(SLOW.source, (47, 3)))
     world.run(5 * timing.GAIN_GRACE)
     assert not world.request("r").closed
     world.on_shards = True
@@ -68,7 +68,7 @@ def test_a_default_request_awaits_the_slow_proof_of_a_slightly_cheaper_find_unti
 
 @pytest.mark.parametrize("takeover", [True, False])
 def test_a_default_answer_holds_a_cheaper_find_that_one_worker_can_prove(takeover):
-    world = with_unchecked_finds(Find(FAIR, 30, 2))
+    world = with_unchecked_finds(Find(FAIR, (30, 2)))
     if takeover:
         world.fail_over()
         world.find(FAIR, checked=False)

@@ -137,7 +137,7 @@ def test_idle_workers_run_a_new_winner_of_a_problem_that_was_asked_about():
     world.run(2 * timing.CALM)
     world.find(FAIR)
     world.run(timing.SAVE + 2 * timing.CALM)
-    assert [job.source for job in world.finished(LiveJob)] == [TWO_STEP, FAIR]
+    assert [world.text_of(job) for job in world.finished(LiveJob)] == [TWO_STEP, FAIR]
     assert world.submit("again").closed
 
 
@@ -149,7 +149,7 @@ def test_a_size_too_small_for_the_best_voters_leads_no_other(faults, smallest, m
         world.submit(f"r{n}", faults=faults, n=n, budget=999, max_steps=max_steps)
     world.run(0)
     for n in sizes:
-        world.finds[f"{'+'.join(faults)}/{n:02}"] = (Find(f"# {n}\n{BRACHA}", 50 * n, 3, checked=True),)
+        world.finds[f"{'+'.join(faults)}/{n:02}"] = (Find(f"# {n}\n{BRACHA}", (50 * n, 3), checked=True),)
     world.run(2 * TICK)
     assert world.sizes().keys() == {smallest, 15}
 

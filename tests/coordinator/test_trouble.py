@@ -52,8 +52,8 @@ def test_a_cheaper_protocols_allowance_is_not_used_up_while_its_proof_waits():
 
 def test_a_checked_find_does_not_wait_behind_the_slow_proof_of_a_cheaper_one():
     candidates = Candidates()
-    candidates.add(Find("slow", 30, 2, checked=True), [])
-    candidates.add(Find("resized", 40, 2, checked=True), [], resized=True)
+    candidates.add(Find("slow", (30, 2), checked=True), [])
+    candidates.add(Find("resized", (40, 2), checked=True), [], resized=True)
     candidates.owe()
     assert [one.source for one in candidates.to_prove(roomy=False)] == ["slow"]
     candidates.advance(text_digest("slow"), SLOW_SECONDS)

@@ -1,7 +1,6 @@
 """Answers, reports and audits say only what is true of the ledger as it stands."""
 
 import asyncio
-from contextlib import nullcontext
 
 import msgspec
 import pytest
@@ -9,19 +8,19 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog import runs
 from rbfoundry.catalog.origins import submission
-from rbfoundry.catalog.records import AuditJob, CheckJob, LiveJob, PlanJob, ProveJob, encode
+from rbfoundry.catalog.records import AuditJob, CheckJob, LiveJob, ProveJob, encode
+from rbfoundry.catalog.tables import Table
 from rbfoundry.coordinator.intake import Intake
 from rbfoundry.coordinator.retries import MOST_DEATHS, Retries
 from rbfoundry.core.model import Model
 from rbfoundry.explain.answers import answer_json
 from rbfoundry.language.offered import Way
 from rbfoundry.ledger.application import Rejected
+from rbfoundry.worker.indexing import Saved
 from rbfoundry.worker.offers import _result
 from rbfoundry.worker.offload import Unable
 from tests.catalog.bench import Bench, committee, evidence, proved
-from tests.catalog.test_runs import in_format_4
 from tests.coordinator.test_networks import DEAR, FAULTS, GOOD, LOCAL, PAIR, Networked, everywhere, price
 from tests.coordinator.test_outcomes_last import hold, tariff
 from tests.coordinator.test_what_falls import dispute
@@ -68,17 +67,6 @@ def test_a_timed_search_in_a_backlog_gets_its_time_before_it_finds_none():
         world.search(name, tariff(30 + number), seconds=3)
     world.run(60)
     assert min(world.request(name).answer.searched.cpu_seconds for name in names) >= 2
-
-
-def test_an_early_answer_for_uniform_against_liars_alone_is_marked():
-    with in_format_4():
-        (bench := Bench()).offer(evidence("bracha", Model.parse(7, fault := "byzantine:1,uniform")))
-        bench.submit("r", faults=(fault,), seconds=0)
-        bench.submit("open", faults=(fault,), seconds=60)
-    bench.time_up()
-    for request in map(bench.request, ("r", "open")):
-        assert (request.answer.outcome, request.front, request.answer.retracted) == ("none-found", (), ())
-        assert "ask for both byzantine:1 and crash:1,uniform" in answer_json(request)["reason"]
 
 
 def test_a_timed_search_for_a_size_gets_its_time_in_a_backlog_too():
@@ -133,7 +121,7 @@ def test_an_audit_stays_its_engineers_though_another_uses_its_id():
 
 def test_an_installed_plan_is_neither_offered_nor_taught():
     (world := Networked()).search("r", seconds=0, installed=(api.InstalledPlan(GOOD, LOCAL),))
-    assert [(job.offered, job.note) for job in world.finished(PlanJob)] == [(False, None)]
+    assert [(job.offered, job.note) for job in world.finished(ProveJob)] == [(False, None)]
 
 
 @pytest.mark.parametrize("prefer", ["cheapest", "simplest"])
@@ -142,7 +130,7 @@ def test_a_plan_teaches_only_if_the_protocol_that_it_was_made_from_does(note, pr
     piece = proved(GOOD, Model(8, liars=1))
     (world := Networked()).offer(replace(piece, verdict=replace(piece.verdict, note=note)))
     world.search("r", seconds=0, prefer=prefer)
-    assert [job.note for job in world.finished(PlanJob)] == [note]
+    assert [job.note for job in world.finished(ProveJob)] == [note]
 
 
 def test_long_plans_are_not_sent_to_coordinators_and_workers_as_starts():
@@ -159,7 +147,8 @@ def test_large_requests_are_reviewed_a_few_at_a_time(monkeypatch):
     bench, pages = Bench(), []
     for number in range(40):
         bench.submit(f"r{number}", offered=(api.OfferedProtocol("#" * 250_000),))
-    monkeypatch.setattr(runs, "order_for_winners", lambda _, page: pages.append(len(page)))
+    page = Table.page
+    monkeypatch.setattr(Table, "page", lambda *given: pages.append(len((read := page(*given))[0])) or read)
     bench.do(c.Restored("backup"))
     for _ in range(6):
         bench.time_up()
@@ -186,25 +175,19 @@ def test_a_rolling_restart_that_follows_a_job_does_not_end_it(is_deadly):
 def test_an_offered_file_has_not_failed_because_its_build_was_withdrawn_meanwhile():
     (bench := Bench()).do(c.Withdraw((piece := evidence("bracha")).verdict.build, "olga", installed=True))
     with pytest.raises(Unable):
-        _result(Way((90, 3), "", (), 7), api.Question(7), bench.offer(piece), piece.verdict.key, piece)
+        _result(
+            Way((90, 3), "", (), 7), api.Question(7), Saved(bench.offer(piece), piece.verdict.key, (piece,))
+        )
 
 
-@pytest.mark.parametrize("release", [nullcontext, in_format_4])
-def test_a_file_that_was_only_checked_answers_nothing_but_is_named_where_it_would(release):
-    piece = proved(committee(7), Model(7, liars=1))
-    with release():
-        bench = Bench()
-        bench.do(
-            c.SubmitCheck(CheckJob("k", "bob", api.CheckQuestion(piece.verdict.source, 7, "byzantine:1")))
+def test_a_file_that_was_only_checked_answers_nothing_but_is_named_where_it_would():
+    bench, piece = Bench(), proved(committee(7), Model(7, liars=1))
+    bench.do(c.SubmitCheck(CheckJob("k", "bob", api.CheckQuestion(piece.verdict.source, 7, "byzantine:1"))))
+    bench.do(
+        c.SaveCheck(
+            bench.stamp, "k", piece.verdict.body, replace(piece, verdict=replace(piece.verdict, note=None))
         )
-        bench.do(
-            c.SaveCheck(
-                bench.stamp,
-                "k",
-                piece.verdict.body,
-                replace(piece, verdict=replace(piece.verdict, note=None)),
-            )
-        )
+    )
     bench.time_up()
     said = answer_json(bench.submit("r", seconds=0))
     assert said["outcome"] == "none-found" and piece.verdict.key[:12] in said["reason"]

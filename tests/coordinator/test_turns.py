@@ -8,14 +8,14 @@ import pytest
 
 from rbfoundry.api import Audit, CheckQuestion, Engineer
 from rbfoundry.catalog.commands import Cancel
-from rbfoundry.catalog.records import CheckJob, LiveJob, ProveJob, ReproveJob, Stamp
+from rbfoundry.catalog.records import CheckJob, LiveJob, ReproveJob, Stamp
 from rbfoundry.coordinator import backlog
 from rbfoundry.coordinator.placing import MOST_JOBS, Placing
 from rbfoundry.coordinator.workers import SLOW_JOB_SECONDS, WorkerRecord, Workers
 from rbfoundry.core.problem import Problem
 from rbfoundry.net import timing
 from rbfoundry.net.messages import JobReport, Poll
-from tests.catalog.bench import LIAR
+from tests.catalog.bench import LIAR, proof_job
 from tests.coordinator.test_closing import TWO_STEP
 from tests.coordinator.world import TICK, World
 
@@ -43,7 +43,7 @@ class Queue:
     def add(self, kind, engineer):
         name = f"{kind}/{engineer}/{next(self.numbers)}"
         if kind == "proof":
-            job = ProveJob(name, "", Problem.of_models((LIAR,)), False, None)
+            job = proof_job(name, "", LIAR)
             self.backlog.want(name, [backlog.Want(job, engineer)])
         elif kind == "audit":
             self.store(audits={engineer: Audit(engineer, total=10**6)})
@@ -51,8 +51,8 @@ class Queue:
         else:
             jobs = {
                 "check": CheckJob(name, engineer, CheckQuestion("text", 7, "crash:1")),
-                "redo": ReproveJob(name, "", (LIAR,)),
-                "run": LiveJob(name, name, "", LIAR, 1),
+                "redo": ReproveJob(name, "", Problem.of_models((LIAR,))),
+                "run": LiveJob(name, name, Problem.of_models((LIAR,)), ()),
             }
             self.store({name: jobs[kind]})
         return name

@@ -10,9 +10,8 @@ from rbfoundry.catalog.verdicts import admission
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
 from rbfoundry.worker.jobs import _resize
-from rbfoundry.worker.plans import relisting
 from tests.catalog.bench import LIAR, Bench, altered, committee, evidence, proved, rebuilt
-from tests.coordinator.test_networks import DEAR, FAULTS, GOOD, LOCAL, Networked, everywhere, price
+from tests.coordinator.test_networks import DEAR, FAULTS, GOOD, LOCAL, Networked, everywhere, listed, price
 from tests.coordinator.test_outcomes_last import hold, tariff
 
 
@@ -46,18 +45,18 @@ def test_a_protocol_falls_with_a_plan_that_it_covers():
 def test_the_charges_of_a_withdrawn_build_are_not_served_on_anothers_proof(monkeypatch):
     world = Networked()
     hold(world, GOOD)
-    listed = relisting(GOOD, Problem.on_network(tariff(30), FAULTS, LOCAL))
-    world.build, false = "faulty", listed.charges._replace(delay=listed.charges.delay - 1)
+    listing = listed(GOOD, Problem.on_network(tariff(30), FAULTS, LOCAL))
+    world.build, false = "faulty", listing.charges._replace(delay=listing.charges.delay - 1)
     with monkeypatch.context() as faulty:
         faulty.setattr(admission, "charges", lambda *_: false)
-        world.do(world.plan_offer(GOOD, replace(listed, charges=false)))
+        world.do(world.plan_offer(GOOD, replace(listing, charges=false)))
     world.search("first", tariff(30), seconds=0)
     assert world.request("first").plans[0].delay == false.delay
     world.do(c.Withdraw("faulty", "olga", installed=True))
     world.build = None
     world.search("r", tariff(30), seconds=0)
     world.run(3)
-    assert {plan.delay for plan in world.request("r").plans} == {listed.charges.delay}
+    assert {plan.delay for plan in world.request("r").plans} == {listing.charges.delay}
     assert world.request("first").answer.retracted and not world.request("first").plans
 
 
@@ -67,7 +66,7 @@ def test_after_a_restore_the_answers_for_every_tariff_come_back_unasked():
     world.do(c.Restored("backup"))
     assert not world.request("second").plans
     for job in (job for job in world.jobs if getattr(job, "models", ())):
-        world.offer(proved(job.source, *job.models), job=job.id)
+        world.offer(proved(job.source, *job.problem.models), job=job.id)
     world.run(10)
     assert world.prices("second") == everywhere(price(GOOD, network=tariff(30)))
     assert world.request("second").plans[0].proof.live and not world.jobs
@@ -121,21 +120,6 @@ def test_a_pass_leaves_the_feed_with_its_rechecker():
     assert bench.feed()
     bench.do(c.Withdraw("faulty", "olga"))
     assert not bench.feed()
-
-
-def test_a_plan_of_format_6_falls_with_a_protocol_that_was_disputed_before_the_upgrade(monkeypatch):
-    offer = Networked.plan_offer
-    with monkeypatch.context() as earlier:
-        earlier.setattr("rbfoundry.ledger.state._MARK", bytes([6]))
-        earlier.setattr(Networked, "plan_offer", lambda *given: replace(offer(*given), builds=(), twins=()))
-        sound, doubted = with_a_protocol_as_a_plan(), with_a_protocol_as_a_plan()
-        dispute(doubted, 0)
-        doubted.run(1)
-        assert doubted.request("first").plans
-    for world in sound, doubted:
-        world.run(10)
-    assert sound.prices("first") == everywhere(price(GOOD)) and not sound.jobs
-    assert not doubted.request("first").plans and not doubted.jobs
 
 
 def test_a_plan_falls_with_a_protocol_that_was_proved_after_it():

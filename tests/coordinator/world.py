@@ -141,7 +141,10 @@ class World(Bench):
     def find(self, text, model=LIAR, checked=True):
         messages, steps = cost(parse(text, model), model)
         problem_id = Problem.of_models((model,)).id
-        self.finds[problem_id] = (*self.finds.get(problem_id, ()), Find(text, messages, steps or 1, checked))
+        self.finds[problem_id] = (
+            *self.finds.get(problem_id, ()),
+            Find(text, (messages, steps or 1), checked),
+        )
         self.run(0)
 
     def sizes(self):

@@ -4,9 +4,6 @@
 from unittest.mock import patch
 
 from rbfoundry import api
-from tests.coordinator.test_networks import GOOD, Networked
-from tests.coordinator.test_outcomes_last import hold
-from tests.coordinator.test_upgraded import in_format_6
 from tests.fleet.desk import desk, edit  # noqa: F401
 from tests.fleet.inventories import keys, lines, read, workbook
 
@@ -40,18 +37,3 @@ def test_repeated_header_merges_groups(tmp_path):
     header = "Group,Controller,Failure kind,Budget"
     north, south = ([f"Ring 1,RTU-{side}{k},2 liars,300" for k in range(7)] for side in (1, 2))
     assert keys(read(tmp_path, lines(header, *north, "", header, *south)))
-
-
-def test_retracted_key_is_served():
-    faults = ("byzantine:1,uniform",)
-    with (
-        in_format_6(),
-        patch.object(api.Question, "askable_problem", api.Question.problem),
-        patch("rbfoundry.catalog.plan_runs.refusal", return_value=None),
-    ):
-        hold(world := Networked(), GOOD, faults=faults)
-        world.search("old", faults=faults, seconds=0)
-    world.search("new", seconds=0)
-    world.run(3)
-    served = {plan.key for plan in world.request("new").plans}
-    assert served.isdisjoint(world.request("old").answer.retracted)

@@ -7,7 +7,7 @@ import pytest
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.origins import submission
-from rbfoundry.catalog.records import LiveJob, PlanJob, ProveJob, ResizeJob
+from rbfoundry.catalog.records import LiveJob, ProveJob, ResizeJob
 from rbfoundry.core.problem import Problem
 from rbfoundry.fleet.asking import ask_all
 from rbfoundry.fleet.inventory import Group
@@ -93,7 +93,7 @@ def test_nor_is_a_plan_lost_when_its_search_is_cut_short():
             world.quick = quick
 
     quick, cut = (world := Starved()).quick, []
-    world.quick = tuple(kind for kind in quick if kind is not PlanJob)
+    world.quick = tuple(kind for kind in quick if kind is not ProveJob)
     question = api.Question(faults=FAULTS, network=PAIR, origins=("a1",))
     [name] = ask_all(Client(world, meanwhile), [question], SECONDS, lambda *_: None, {}, cut.append).values()
     request = world.request(name)

@@ -96,14 +96,14 @@ def test_the_ranks_in_a_comment_are_read_as_a_shell_would_give_them(said):
 async def examined(monkeypatch, outcomes, *files):
     """Each file has ways that cost so many messages. A way's outcome may be an error of its proof."""
 
-    async def save(way, *_):
-        if isinstance(outcome := outcomes.pop(way.costs[0]), Exception):
+    async def save(cost, *_):
+        if isinstance(outcome := outcomes.pop(cost), Exception):
             raise outcome
-        return (outcome,)
+        return outcome
 
-    monkeypatch.setattr(offers, "_save", save)
+    monkeypatch.setattr(offers, "index", save)
     monkeypatch.setattr(offers, "_result", lambda _, __, outcome: api.OfferResult("", outcome, ""))
-    tries = [(number, Way((cost, 1), ""), None) for number, costs in enumerate(files) for cost in costs]
+    tries = [(number, Way((cost, 1), ""), cost) for number, costs in enumerate(files) for cost in costs]
     prover = AsyncMock(**{"offload.in_child.return_value": (sorted(tries, key=lambda one: one[1]), {})})
     results = await offers._results(asking(7, *[api.OfferedProtocol("")] * len(files)), None, prover)
     return [results[number].outcome for number in range(len(files))]

@@ -8,7 +8,7 @@ import pytest
 from msgspec import structs
 
 from rbfoundry.catalog.commands import Offer, Receipt
-from rbfoundry.catalog.records import Indexed, ProveJob, ResizeJob, Stamp
+from rbfoundry.catalog.records import Indexed, ResizeJob, Stamp
 from rbfoundry.catalog.resizing import resizes
 from rbfoundry.catalog.verdicts.admission import flaw_in_depth, require_fit_to_offer
 from rbfoundry.core.model import Model
@@ -16,15 +16,15 @@ from rbfoundry.core.problem import Problem
 from rbfoundry.language.parse import parse
 from rbfoundry.language.plan_bounds import floors
 from rbfoundry.language.resize import resized, savings
-from rbfoundry.language.tariff import Charges, Limits
-from rbfoundry.net.messages import Advice, JobOrder, PlanAdvice, Policy, SearchOrder
+from rbfoundry.language.tariff import Limits
+from rbfoundry.net.messages import Advice, JobOrder, Policy
 from rbfoundry.worker import jobs, session
 from rbfoundry.worker.offload import Offload
 from rbfoundry.worker.proving import Prover
-from rbfoundry.worker.searching import WorkerPlanSearch, WorkerSearch
+from rbfoundry.worker.searching import WorkerSearch
 from testbed.known import source
 from testbed.records import RECORDS
-from tests.catalog.bench import committee, evidence
+from tests.catalog.bench import committee, evidence, order_for, proof_job
 from tests.coordinator.test_networks import FAULTS, PAIR
 
 
@@ -61,7 +61,7 @@ def test_a_find_is_reported_until_it_is_heard_and_again_to_a_new_coordinator():
     async def run():
         own, news = session_on(ledger), asyncio.Event()
         search = WorkerSearch(
-            SearchOrder(1, Problem.named("byzantine:1/05"), 1, 0, Advice()), own, Offload(), news.set
+            order_for(Problem.named("byzantine:1/05"), 1, 0, Advice()), own, Offload(), news.set
         )
         search.resume(Advice(targets=((40, None),)), Policy())
         saving, running = asyncio.create_task(own.save_batches()), asyncio.create_task(search.run())
@@ -83,25 +83,20 @@ def test_a_find_is_reported_until_it_is_heard_and_again_to_a_new_coordinator():
 
     find = asyncio.run(run())
     assert [flaw_in_depth(record) for record in ledger.saved] == [None] * len(ledger.saved)
-    assert (
-        do(
-            ledger, ProveJob("p", find.source, Problem.of_models((Model(5, liars=1),)), False, None, True)
-        ).version
-        == 7
-    )
+    assert do(ledger, proof_job("p", find.source, Model(5, liars=1), quick=True)).version == 7
     require_fit_to_offer(ledger.offers[0])
     assert (ledger.offers[0][0].recheck.outcome, ledger.offers[0][0].recheck.messages) == (
         "verified",
-        find.messages,
+        find.costs[0],
     )
 
 
 async def test_a_search_with_nothing_left_to_find_still_uses_up_its_time_unless_it_is_paused():
     """An unchecked plan at the lower bound settles the searcher, but the coordinator cannot rely on it."""
     problem = Problem.on_network(PAIR, FAULTS)
-    advice = PlanAdvice(problem.id, bars=(Charges(floors(problem).price, 1, 1),), targets=(Limits(),))
-    order, has_begun = SearchOrder(1, problem, 1, 0, advice), asyncio.Event()
-    search = WorkerPlanSearch(order, session_on(Ledger()), Offload(), has_begun.set)
+    advice = Advice(bars=((floors(problem).price, 1, 1),), targets=(Limits(),))
+    order, has_begun = order_for(problem, 1, 0, advice), asyncio.Event()
+    search = WorkerSearch(order, session_on(Ledger()), Offload(), has_begun.set)
     search.resume(advice, Policy())
     running = asyncio.create_task(search.run())
     await has_begun.wait()
@@ -119,8 +114,8 @@ async def test_a_search_with_nothing_left_to_find_still_uses_up_its_time_unless_
 def test_a_protocol_is_resized_and_then_proved_at_its_new_size():
     ledger, models = Ledger(), (Model(9, liars=1),)
     best = do(ledger, ResizeJob("r", ((committee(5), 5),), Problem.of_models(models))).finds[0]
-    assert (best.messages, best.grown, best.checked) == (24, True, False)
-    do(ledger, ProveJob("p", best.source, Problem.of_models(models), True, 60))
+    assert (best.costs[0], best.grown, best.checked) == (24, True, False)
+    do(ledger, proof_job("p", best.source, *models, grown=True, local=True))
     assert [(piece.verdict.model, piece.recheck.outcome) for piece in ledger.offers[0]] == [
         (*models, "verified")
     ]
@@ -131,18 +126,14 @@ def test_a_wrong_candidate_is_saved_as_a_failure(quick):
     ledger = Ledger()
     do(
         ledger,
-        ProveJob(
-            "p", source("wrong-single-value"), Problem.of_models((Model(4, liars=1),)), False, None, quick
-        ),
+        proof_job("p", source("wrong-single-value"), Model(4, liars=1), quick=quick),
     )
     assert [(piece.verdict.outcome, piece.recheck) for piece in ledger.offers[0]] == [("failed", None)]
 
 
 @pytest.mark.parametrize(("give_up", "setback"), [("", "crashed"), ("it crashes", None)])
 def test_a_proof_that_cannot_be_made_is_handed_back_and_in_the_end_given_up(give_up, setback):
-    report = do(
-        ledger := Ledger(), ProveJob("p", "nonsense", Problem.of_models((Model(4),)), False, None), give_up
-    )
+    report = do(ledger := Ledger(), proof_job("p", "nonsense", Model(4)), give_up)
     assert (report.done, report.setback, ledger.offers) == (True, setback, [])
 
 
@@ -150,7 +141,7 @@ async def test_a_search_pauses_and_drops_no_verdict_while_the_ledger_holds_them_
     monkeypatch.setattr(session, "BACKLOG_BYTES", 10_000)
     own, record, news = session_on(ledger := Ledger()), evidence("bracha").verdict, asyncio.Event()
     own.add([record] * 100)
-    order = SearchOrder(1, Problem.of_models((Model(7, liars=1),)), 1, 0, Advice())
+    order = order_for(Problem.of_models((Model(7, liars=1),)), 1, 0, Advice())
     search = WorkerSearch(order, own, Offload(), news.set)
     search.resume(order.advice, Policy())
     running = asyncio.create_task(search.run())
@@ -169,18 +160,18 @@ async def test_a_search_pauses_and_drops_no_verdict_while_the_ledger_holds_them_
 def test_resizing_never_does_better_than_the_catalog_foresees(record):
     n, text = record.models[0].n, record.source
     saved = savings(parse(text, record.models[0]))
-    fronts = {n: [Indexed("digest", record.messages, record.steps, 0, savings=saved)]}
+    fronts = {n: [Indexed("digest", (record.messages, record.steps), 0, savings=saved)]}
     for size in {max(7, n - 8), max(7, n - 1), n + 2} - {n}:
         models = tuple(replace(model, n=size) for model in record.models)
         hoped = resizes(models, [], fronts)
         for way in resized(text, n, models):
-            assert hoped[0].messages <= way.messages
-            assert hoped[0].steps <= way.steps
+            assert hoped[0].costs[0] <= way.messages
+            assert hoped[0].costs[1] <= way.steps
 
 
 def test_a_text_that_passes_under_one_model_and_then_fails_under_another_is_saved_as_a_failure():
     ledger, models = Ledger(), (Model(4, crashes=1), Model(4, liars=1))
-    do(ledger, ProveJob("p", source("eager"), Problem.of_models(models), False, None, quick=True))
+    do(ledger, proof_job("p", source("eager"), *models, quick=True))
     require_fit_to_offer(ledger.offers[0])
     assert [piece.verdict.outcome for piece in ledger.offers[0]] == ["failed"]
 

@@ -14,18 +14,18 @@ import pytest
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.records import AuditJob, CheckJob, LiveJob, ReproveJob, ResizeJob, encode, text_digest
+from rbfoundry.catalog.records import AuditJob, CheckJob, ReproveJob, ResizeJob, encode, text_digest
 from rbfoundry.core.problem import Problem
 from rbfoundry.core.verdict import Reason
 from rbfoundry.net import timing
-from rbfoundry.net.messages import Advice, JobOrder, Lead, Orders, Policy, Polled, SearchOrder
+from rbfoundry.net.messages import Advice, JobOrder, Lead, Orders, Policy, Polled
 from rbfoundry.search.searcher import Searcher
 from rbfoundry.worker import jobs, pace, process, proving
 from rbfoundry.worker.offload import Offload
 from rbfoundry.worker.searching import WorkerSearch
 from rbfoundry.worker.session import Session
 from testbed.known import source
-from tests.catalog.bench import LIAR, Bench, evidence, proved
+from tests.catalog.bench import LIAR, Bench, evidence, live_job, order_for, proved
 
 BRACHA = evidence("bracha")
 
@@ -112,7 +112,7 @@ def test_a_live_run_that_does_not_finish_is_handed_back_with_its_reason(monkeypa
         to_json=lambda: {"outcome": "unfinished", "reason": "a node was lost", "seconds": 1}
     )
     monkeypatch.setattr("rbfoundry.live.run_live", lambda *_, **__: result)
-    report = catalog.work(LiveJob("live/x", BRACHA.verdict.key, BRACHA.verdict.source, LIAR), tmp_path)
+    report = catalog.work(live_job(BRACHA), tmp_path)
     assert (report.setback, "a node was lost" in report.why, catalog.counts.live_runs) == ("unable", True, 0)
 
 
@@ -126,7 +126,7 @@ async def test_a_live_run_that_needs_more_than_the_usual_time_finishes_in_the_en
     catalog = Catalog()
     catalog.offer(BRACHA)
     session, prover = catalog.session(), proving.Prover("worker", None, None, Offload())
-    order = JobOrder(LiveJob("live/x", BRACHA.verdict.key, BRACHA.verdict.source, LIAR), 1)
+    order = JobOrder(live_job(BRACHA), 1)
     setbacks = [(await jobs.do(order, session, prover, tmp_path)).setback for _ in range(5)]
     assert (setbacks, catalog.counts.live_runs) == ([*["unable"] * 4, None], 1)
 
@@ -180,7 +180,7 @@ def test_a_job_advances_only_while_its_child_computes(stopped):
 
 
 def test_a_worker_obeys_no_coordinator_older_than_one_it_has_heard_of():
-    order = SearchOrder(1, Problem.named("crash:1/04"), 1, 0, Advice())
+    order = order_for(Problem.named("crash:1/04"), 1, 0, Advice())
 
     class Deposed:
         async def call(self, poll, *_):
@@ -207,7 +207,7 @@ def test_a_worker_that_cannot_start_a_thread_says_so(monkeypatch):
     async def run():
         worker = shift(Catalog())
         async with worker._tasks:
-            worker._orders = Orders(SearchOrder(1, Problem.named("crash:1/04"), 1, 0, Advice()))
+            worker._orders = Orders(order_for(Problem.named("crash:1/04"), 1, 0, Advice()))
             worker._direct_searches()
         monkeypatch.undo()
         return worker._heartbeat().stalled
@@ -219,7 +219,7 @@ def test_a_search_that_is_dropped_gives_up_its_memory():
     async def run():
         worker = shift(Catalog())
         async with worker._tasks:
-            worker._orders = Orders(SearchOrder(1, Problem.named("byzantine:2/09"), 1, 0, Advice()))
+            worker._orders = Orders(order_for(Problem.named("byzantine:2/09"), 1, 0, Advice()))
             worker._direct_searches()
             await worker._news.wait()
             worker._searches.pop("byzantine:2/09").end()
@@ -240,7 +240,7 @@ def test_a_find_that_was_rejected_before_it_was_made_bars_no_other():
     async def run():
         news = asyncio.Event()
         search = WorkerSearch(
-            SearchOrder(1, Problem.named("crash:1/05"), 1, 0, Advice()),
+            order_for(Problem.named("crash:1/05"), 1, 0, Advice()),
             Catalog().session(),
             Offload(),
             news.set,
@@ -265,7 +265,7 @@ async def test_a_search_that_raises_is_reported_and_not_started_again_at_once(mo
     monkeypatch.setattr(process, "RETRY_SEARCH_SECONDS", 600)
     worker, started = shift(Catalog()), []
     worker._tasks = SimpleNamespace(create_task=lambda work: started.append(asyncio.create_task(work)))
-    worker._orders = Orders(SearchOrder(1, Problem.of_size(7, ["crash:1"]), None, 0, Advice()))
+    worker._orders = Orders(order_for(Problem.of_size(7, ["crash:1"]), None, 0, Advice()))
     for errors in {"crash:1/07": "ValueError: it is broken"}, {}:
         worker._direct_searches()
         await asyncio.sleep(0)

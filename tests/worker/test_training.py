@@ -22,13 +22,13 @@ from rbfoundry.search.policy.weights import UNTRAINED, Policy, Table, shipped
 from rbfoundry.search.searcher import Searcher
 from rbfoundry.worker import searching, session, training
 from rbfoundry.worker.offload import Offload
-from rbfoundry.worker.searching import WorkerPlanSearch, WorkerSearch
+from rbfoundry.worker.searching import WorkerSearch
 from rbfoundry.worker.training import MOST_WASTED, NOTE_SECONDS, Trainee
 from testbed.networks.known import problem_of
-from tests.catalog.bench import evidence
+from tests.catalog.bench import evidence, order_for
 from tests.worker.test_searching import Ledger, session_on
 
-ORDER = m.SearchOrder(1, Problem.named("byzantine:1/05"), None, 0, m.Advice(), has_rival=True)
+ORDER = order_for(Problem.named("byzantine:1/05"), None, 0, m.Advice(), has_rival=True)
 TABLES = {"test": Table(1, (1,))}
 
 
@@ -113,7 +113,12 @@ def test_rare_samples_survive_while_full_notes_wait_for_a_failure():
 def test_problems_take_turns_to_be_studied_by_all_their_workers_but_not_under_a_seed(monkeypatch):
     own, published, noting, now = session_on(Ledger()), m.Policy(), [], 0
     monkeypatch.setattr(training, "time", SimpleNamespace(time=lambda: now))
-    orders = ORDER, ORDER, replace(ORDER, problem=Problem.named("byzantine:2/09")), replace(ORDER, seed=1)
+    orders = (
+        ORDER,
+        ORDER,
+        order_for(Problem.named("byzantine:2/09"), None, 0, m.Advice(), True),
+        replace(ORDER, seed=1),
+    )
     for seed, order in enumerate(orders):
         trainee, periods = Trainee(order, seed, own), []
         for now in range(3200):  # noqa: B007
@@ -129,10 +134,8 @@ def test_problems_take_turns_to_be_studied_by_all_their_workers_but_not_under_a_
 def test_a_real_search_saves_notes_on_failures_that_an_audit_accepts(name, monkeypatch):
     monkeypatch.setattr(searching, "_seed", lambda _: 16)
     problem = problem_of("triangle-9") if name == "a network" else Problem.named("byzantine:2/10")
-    kind, advice = (
-        (WorkerSearch, m.Advice()) if problem.is_threshold else (WorkerPlanSearch, m.PlanAdvice(problem.id))
-    )
-    search = kind(m.SearchOrder(1, problem, None, 0, advice), session_on(Ledger()), Offload(), lambda: None)
+    advice = m.Advice()
+    search = WorkerSearch(order_for(problem, None, 0, advice), session_on(Ledger()), Offload(), lambda: None)
     learner = Learner(None, Training("tuned"))
     search.resume(advice, learner.policy())
     for record in (record for _ in range(2000) for record in search._slice()[2]):

@@ -1,5 +1,6 @@
 """Requests as they stand, their answers, and the atlas."""
 
+from enum import IntEnum
 from hashlib import sha256
 from operator import add, sub
 from typing import Any, Literal
@@ -35,6 +36,15 @@ class Effort(Struct, frozen=True):
         return Effort(*map(sub, astuple(self), astuple(other)))
 
 
+class Rigour(IntEnum):
+    """What a live run has tried. Release 0.7.0 ran one storm for all the fault models of a network."""
+
+    NO_DRILLS = 0
+    FEW_FAULTS = 1
+    ONE_STORM = 2
+    FULL = 3
+
+
 class LiveRun(Struct, frozen=True):
     """A run on real node processes. `folder`, on `worker`'s machine, holds its logs."""
 
@@ -45,9 +55,24 @@ class LiveRun(Struct, frozen=True):
     report: dict[str, Any]
 
     @property
+    def rigour(self) -> Rigour:
+        """How much a confirmation shows, going by what its report holds. Any other outcome counts in full."""
+        report = self.report
+        if report.get("outcome") != "confirmed":
+            return Rigour.FULL
+        if not report.get("drills"):
+            return Rigour.NO_DRILLS
+        if "ledger_format" not in report:
+            return Rigour.FEW_FAULTS
+        is_short = " or " in report.get("fault", "") and "storms" not in report
+        return Rigour.ONE_STORM if is_short else Rigour.FULL
+
+    @property
     def is_outdated(self) -> bool:
-        """Up to release 0.6.0, a run could be confirmed with too few drills or faults."""
-        return self.outcome == "confirmed" and "ledger_format" not in self.report
+        """Whether an earlier release confirmed it with fewer drills or faults than a run has today."""
+        return self.outcome == "confirmed" and (
+            "ledger_format" not in self.report or self.rigour < Rigour.FULL
+        )
 
     @staticmethod
     def plan_name(ranked: Problem, source: str) -> str:
@@ -82,6 +107,10 @@ class Found(Struct, frozen=True):
     proofs: tuple[Proof, ...]
     optimal: bool = False
     offered: bool = False
+
+    @property
+    def costs(self) -> tuple[int, int]:
+        return self.messages, self.steps
 
     @property
     def lines(self) -> int:
@@ -198,6 +227,7 @@ class Request(Struct, frozen=True):
     On a network, `plans` are the answer's, or the best so far, and `unserved` are the origins that have none.
     `fronts` are what the atlas holds for its origins, whatever the limits, or held when it closed.
     `offers` has a result for each offered protocol, once all have one. `history` shows how the best improved.
+    `assumes` says which links of a network are assumed to stay up.
     """
 
     id: str
@@ -222,6 +252,7 @@ class Request(Struct, frozen=True):
     fronts: tuple[PlanFront, ...] = ()
     offers: tuple[OfferResult, ...] = ()
     history: tuple[Gain, ...] = ()
+    assumes: str = ""
 
     @property
     def closed(self) -> bool:

@@ -117,6 +117,11 @@ class Question(Struct, frozen=True, forbid_unknown_fields=True):
         return self.network is not UNSET
 
     @property
+    def awaits_live_run(self) -> bool:
+        """Whether the answer waits for its live run. Otherwise the run follows."""
+        return not self.first and self.seconds != 0
+
+    @property
     def most_messages(self) -> int:
         """The budget of a question that has no network, and so must have one."""
         if self.budget is None:
@@ -156,11 +161,17 @@ class Question(Struct, frozen=True, forbid_unknown_fields=True):
             return _of_size(self.n, tuple(self.faults))
         return _on_network(self.network, self.n or None, tuple(self.faults), None)
 
-    def admits(self, messages: int, steps: int) -> bool:
-        return messages <= self.most_messages and self.in_time(steps)
+    @property
+    def ceilings(self) -> tuple[int | None, ...]:
+        """Its limit on each cost: on messages and steps, or on a network on price, delay and sends."""
+        return (self.budget, self.max_steps) if self.network is UNSET else self.limits
 
-    def in_time(self, steps: int) -> bool:
-        return self.max_steps is None or steps <= self.max_steps
+    def admits(self, *costs: int) -> bool:
+        return all(most is None or cost <= most for cost, most in zip(costs, self.ceilings, strict=True))
+
+    def in_time(self, *others: int) -> bool:
+        """Whether the costs that follow the first are within their limits, whatever the budget."""
+        return self.admits(0, *others)
 
     def require_askable(self) -> None:
         """The test of a new question. One that is already in the ledger need only pass `models`."""

@@ -2,22 +2,20 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from typing import assert_never, cast
+from typing import assert_never
 
 from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import (
+    atlas,
     audits,
     changes,
     check_lists,
-    fronts,
     jobs,
     leases,
-    plan_requests,
-    plan_runs,
-    plans,
-    problems,
+    offers,
+    proofs,
     requests,
     runs,
     starts,
@@ -26,28 +24,22 @@ from rbfoundry.catalog import (
     withdrawals,
 )
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.conversion import go_on, tables_for_command, tables_for_query, with_answer
-from rbfoundry.catalog.earlier import Earlier, Supervise
 from rbfoundry.catalog.fronts import Fronts
-from rbfoundry.catalog.records import Evidence, RequestRecord, decode, encode, text_digest
+from rbfoundry.catalog.records import Evidence, RequestRecord, decode, encode
 from rbfoundry.catalog.requests import Requests
 from rbfoundry.catalog.tables import META_KEY, VERSION_KEY, Tables
 from rbfoundry.catalog.verdicts import admission, batches, sequence, standing
 from rbfoundry.catalog.verdicts.disputes import handed_after, latest_alarms
 from rbfoundry.catalog.verdicts.parcels import Vetted, wrap
 from rbfoundry.core.errors import InputError
-from rbfoundry.core.problem import Problem
+from rbfoundry.core.problem import ProblemId
 from rbfoundry.ledger.application import Context, Reader, Rejected, Store, Wait
 
 _SUPERVISORS = ("coordinator", "operator")
 _COMMANDS = c.WorkerCommand | c.CoordinatorCommand
-_Write = (
-    Vetted | c.Offer | c.OfferPlan | c.SaveOffers | c.SaveLive | c.SavePlansLive | c.SaveCheck | c.SaveAudit
-)
+_Write = Vetted | c.Offer | c.SaveOffers | c.SaveLive | c.SaveCheck | c.SaveAudit
 _FromWorker = c.Join | _Write
-_Logged = _FromWorker | c.CoordinatorCommand | Supervise
-_ANY_FORMAT = _COMMANDS | Supervise
-_FINDINGS = Vetted | list[str | None]
+_Logged = _FromWorker | c.CoordinatorCommand
 
 
 class Catalog:
@@ -55,12 +47,12 @@ class Catalog:
 
     def vet(self, command: bytes) -> bytes:
         """Runs before the log. Refuses bad evidence, and wraps a batch with the flaw of each verdict."""
-        with _rejecting():
+        with rejecting():
             message = decode(command, _COMMANDS)
-            if isinstance(message, c.Offer):
+            if isinstance(message, c.Offer) and message.plan:
+                admission.require_fit_to_index(message.plan, message.evidence)
+            elif isinstance(message, c.Offer):
                 admission.require_fit_to_offer(message.evidence)
-            elif isinstance(message, c.OfferPlan):
-                admission.require_fit_to_index(message)
             elif isinstance(message, c.SaveCheck) and message.evidence is not None:
                 admission.require_sound(message.evidence)
             elif isinstance(message, c.SaveVerdicts):
@@ -72,26 +64,26 @@ class Catalog:
         """Whether `vet` belongs in another process. Any plan takes 10 ms, and many placements far more."""
         with suppress(InputError):
             match decode(command, _COMMANDS):
-                case c.OfferPlan(problem=problem):
+                case c.Offer(plan=c.PlanListing(problem=problem)):
                     return is_busy or admission.is_costly(problem)
                 case c.SaveCheck(evidence=Evidence(verdict=verdict)) if verdict.plan:
                     return is_busy or admission.is_costly(verdict.plan.problem)
         return False
 
     def apply(self, store: Store, command: bytes, context: Context) -> bytes:
-        with _rejecting():
-            tables = tables_for_command(store, context)
-            message = _logged(command, context.findings)
+        with rejecting():
+            tables = Tables(store, context.time, context.memory)
+            message = decode(context.findings, Vetted) if context.findings else decode(command, _COMMANDS)
             if context.role not in (("worker",) if isinstance(message, _FromWorker) else _SUPERVISORS):
                 kind = c.SaveVerdicts if isinstance(message, Vetted) else type(message)
                 raise InputError(f"a {context.role} may not send {kind.__name__}")
-            result = _apply(tables, message) if tables.meta.upgraded else _apply_earlier(tables, message)
+            result = _apply(tables, message)
             tables.finish()
             return encode(result)
 
     def query(self, store: Reader, query: bytes, role: str) -> bytes | Wait:
-        with _rejecting():
-            tables, message = tables_for_query(store), decode(query, c.AnyQuery)
+        with rejecting():
+            tables, message = Tables(store), decode(query, c.AnyQuery)
             answer = encode(result := _answer(tables, message))
         match result:  # A caller may wait for any of these to end.
             case api.Request(closed=False, id=name):
@@ -109,7 +101,7 @@ class Catalog:
 
 
 @contextmanager
-def _rejecting() -> Iterator[None]:
+def rejecting() -> Iterator[None]:
     try:
         yield
     except InputError as error:
@@ -118,30 +110,6 @@ def _rejecting() -> Iterator[None]:
 
 def _rejection(error: InputError) -> str:
     return f"{type(error).__name__}: {error}"
-
-
-def _logged(command: bytes, findings: bytes) -> _Logged:
-    """What an entry asks for. Up to format 2, a batch was logged as it came, with a list of its flaws."""
-    found = decode(findings, _FINDINGS) if findings else []
-    message = found if isinstance(found, Vetted) else decode(command, _ANY_FORMAT)
-    if isinstance(message, c.SaveVerdicts):
-        return Vetted(message.stamp, wrap(message.verdicts, found, compress=False))
-    return cast(_Logged, message)
-
-
-def _apply_earlier(tables: Tables, message: _Logged) -> object:
-    if isinstance(message, c.Submit | c.Cancel | Supervise):
-        record = Earlier(tables).apply(message)
-        return record and views.view(tables, Fronts(tables), record)
-    generation = tables.meta.generation
-    result = _apply(tables, message)
-    if tables.meta.generation != generation:
-        Earlier(tables).reconsider()
-    elif isinstance(message, c.SaveLive):
-        Earlier(tables).reconsider(only="confirming")
-    for problem_id in tables.touched("cell"):
-        Earlier(tables).reconsider(Problem.named(problem_id))
-    return result
 
 
 def _apply(tables: Tables, command: _Logged) -> object:
@@ -175,9 +143,8 @@ def _apply(tables: Tables, command: _Logged) -> object:
             tables.meta.revoked = sorted({*tables.meta.revoked, command.token_id})
             tables.touch("cluster")
         case c.Restored():
-            withdrawals.restored(tables, command.origin)
-        case Supervise():
-            raise InputError("this command is from an earlier release: upgrade the coordinators")
+            withdrawals.begin_era(tables, command.origin)
+            withdrawals.review(tables)
         case _:
             assert_never(command)
     return None
@@ -191,19 +158,11 @@ def _write(tables: Tables, command: _Write) -> c.Receipt:
         case Vetted():
             return batches.save(tables, command.stamp.worker, command.parcels)
         case c.Offer():
-            return _receipt(tables, _offer(tables, command), command.evidence)
-        case c.OfferPlan():
-            proven, evidence = plans.offer(tables, command), (command.evidence,) if command.evidence else ()
-            if proven or command.evidence or standing.is_ruled_out(tables, command.key):
-                _end_reproof(tables, command.job, evidence)
-            return _receipt(tables, proven, evidence)
+            return _offer(tables, command)
         case c.SaveOffers():
             requests.save_offers(tables, command)
         case c.SaveLive():
-            runs.save_live(tables, command, [command.key], [command.key])
-            return c.Receipt(version=tables.next_version)
-        case c.SavePlansLive():
-            if request_id := plan_runs.save(tables, command):
+            if request_id := runs.save(tables, command):
                 Requests(tables, Fronts(tables)).conclude(requests.load(tables, request_id))
             return c.Receipt(version=tables.next_version)
         case c.SaveCheck():
@@ -221,32 +180,22 @@ def _verdicts_in(command: _Write) -> int:
             return sum(len(parcel.keys) for parcel in command.parcels)
         case c.Offer():
             return len(command.evidence)
-        case c.SaveCheck() | c.OfferPlan():
+        case c.SaveCheck():
             return command.evidence is not None
     return 0
 
 
-def _receipt(tables: Tables, proven: bool, evidence: tuple[Evidence, ...]) -> c.Receipt:
-    return c.Receipt(proven=proven, version=tables.next_version, withdrawn=_is_withdrawn(tables, evidence))
-
-
-def _is_withdrawn(tables: Tables, evidence: tuple[Evidence, ...]) -> bool:
-    builds = {made.build for piece in evidence for made in (piece.verdict, piece.recheck) if made}
-    return not builds.isdisjoint(tables.meta.withdrawn)
-
-
-def _end_reproof(tables: Tables, job: str | None, evidence: tuple[Evidence, ...]) -> None:
-    if job is not None and job.startswith("reprove/") and not _is_withdrawn(tables, evidence):
+def _offer(tables: Tables, command: c.Offer) -> c.Receipt:
+    """A job that proves a text again ends with evidence from builds that stand, or once it needs none."""
+    proven, job, plan = offers.save(tables, command), command.job, command.plan
+    builds = {made.build for piece in command.evidence for made in (piece.verdict, piece.recheck) if made}
+    is_withdrawn = not builds.isdisjoint(tables.meta.withdrawn)
+    is_settled = proven or command.evidence or (plan and standing.is_ruled_out(tables, plan.key))
+    if job and job.startswith("reprove/") and is_settled and not is_withdrawn:
         jobs.dequeue(tables, job)
-
-
-def _offer(tables: Tables, command: c.Offer) -> bool:
-    fronts.offer(tables, command)
-    _end_reproof(tables, command.job, command.evidence)
-    for problem_id in tables.touched("cell") if tables.meta.upgraded else ():
-        Requests(tables, Fronts(tables)).answer_first(Problem.named(problem_id))
-    digest = text_digest(command.evidence[0].verdict.source)
-    return fronts.found(tables, digest, tuple(piece.verdict.model for piece in command.evidence)) is not None
+    for problem_id in tables.touched("cell"):
+        Requests(tables, Fronts(tables)).answer_first(ProblemId(problem_id))
+    return c.Receipt(proven=proven, version=tables.next_version, withdrawn=is_withdrawn)
 
 
 def _submit_all(tables: Tables, command: c.SubmitAll) -> c.Submitted:
@@ -263,29 +212,15 @@ def _submit_all(tables: Tables, command: c.SubmitAll) -> c.Submitted:
 def _report(tables: Tables, command: c.Report) -> int:
     leases.renew_lead(tables, command.epoch)
     tables.meta.is_reading = command.is_reading
-    for stamp in command.expired:
-        leases.expire(tables, stamp)
-    if command.staff is not None and command.staff != tables.staff.get(""):
-        tables.staff.put("", command.staff)
-    for name, is_on in command.roster.items():
-        if is_on is None:
-            tables.roster.delete(name)
-        else:
-            tables.roster.put(name, is_on)
+    leases.note_workers(tables, command.expired, command.staff, command.roster)
     for problem_id, record in command.searches.items():
-        problems.save(tables, problem_id, record)
-    served = Requests(tables, proven := Fronts.remembered(tables))
-    for request_id in command.decided if command.generation in (None, tables.meta.generation) else ():
-        served.decide(request_id)
+        tables.searches.put(problem_id, record)
+    served = Requests(tables, Fronts.remembered(tables))
+    if command.generation in (None, tables.meta.generation):
+        for request_id in command.decided:
+            served.decide(request_id)
     withdrawals.review(tables)
-    if tables.format >= 5:
-        page = runs.next_reviewed(tables)
-        page = [with_answer(tables, proven, record) for record in page] if command.all_answers else page
-        runs.order_for_winners(tables, page)
-        for answer in page:
-            if answer.origins and answer.closed:
-                plan_requests.review(tables, answer, answer.origins)
-        go_on(tables)
+    served.review_answers()
     return tables.next_version
 
 
@@ -300,15 +235,15 @@ def _answer(tables: Tables, query: c.AnyQuery) -> object:
                 raise api.NotFound(f"there is no text {query.digest[:64]!r}")
             return text.source
         case c.WhichTeach():
-            return [fronts.teaches(tables, digest) for digest in query.digests]
+            return [proofs.teaches(tables, digest) for digest in query.digests]
         case c.IsProven():
-            return plans.proof_of(tables, query.digest) is not None
+            return proofs.proof_of(tables, query.digest) is not None
         case c.GetStarts():
             return starts.read(tables, query)
         case c.FindTask():
             return tasks.find(tables, query)
         case c.GetAtlas():
-            return plan_requests.atlas(tables, query.after)
+            return atlas.page(tables, query.after)
         case c.GetCheck():
             return jobs.view_check(tables, query.id)
         case c.ListChecks():
@@ -316,17 +251,7 @@ def _answer(tables: Tables, query: c.AnyQuery) -> object:
         case c.GetAudit():
             return audits.load(tables, query.id)
         case c.ShowKey():
-            report = standing.report(tables, query.prefix)
-            if query.place:
-                return plan_requests.placed(tables, report, query.place)
-            home = tables.plan_homes.get(report.key) if report.problem else None
-            return (
-                replace(
-                    report, front=plans.shown_front(tables, home[0], plans.front_of(tables, home[0]), home[1])
-                )
-                if home
-                else report
-            )
+            return atlas.report(tables, query)
         case c.ListAlarms():
             return latest_alarms(tables, query.limit, query.before)
         case c.ListHanded():

@@ -31,7 +31,7 @@ def start(tables: Tables, audit_id: str, engineer: str | None) -> api.Audit:
     if audit_id == BACKGROUND_AUDIT:
         raise api.Conflict(f"the id {audit_id} names the audit that idle workers do")
     earlier = tables.audits.get(audit_id)
-    if earlier and tables.format >= 7 and earlier.engineer not in (None, engineer):
+    if earlier and earlier.engineer not in (None, engineer):
         raise api.Conflict(f"the id {audit_id} already names another engineer's audit")
     if earlier is None:
         if len(tables.meta.auditing) >= MAX_OPEN:
@@ -67,29 +67,29 @@ def save(tables: Tables, command: SaveAudit) -> None:
             # A pass from before a restore does not count again on the re-checker's word alone.
             era = tables.meta.restored_at if finding.position >= tables.meta.restored_verdicts else 0.0
             standing.save_recheck(tables, verdict, finding.recheck, "audit", era)
-            is_void = tables.format >= 7 and finding.recheck.build in tables.meta.withdrawn
+            is_void = finding.recheck.build in tables.meta.withdrawn
             if is_void or finding.recheck.outcome == "inconclusive":
-                undecided += tables.format < 7 or not _is_audited(tables, audit, finding.position)
+                undecided += not is_audited(tables, audit, finding.position)
         if is_disputed(tables, verdict.key):
             disputed[verdict.key] = None
     audit = replace(audit, disputed=tuple(disputed)[:MAX_LISTED])
     if audit.cancelled and audit.id != BACKGROUND_AUDIT:  # What it found still counts.
         tables.audits.put(audit.id, audit)
         return
-    audited = _advance(tables, audit, command.start, command.end)
+    audited = advance(tables, audit, command.start, command.end)
     if audit.id == BACKGROUND_AUDIT:
         tables.counts.audited = audited
     done = audited == audit.total and audit.id != BACKGROUND_AUDIT
     if done and audit.id in tables.meta.auditing:
         tables.meta.auditing.remove(audit.id)
-        audit = _with_earlier_disputes(tables, audit) if tables.format >= 7 else audit
+        audit = with_earlier_disputes(tables, audit)
     tables.audits.put(
         audit.id, replace(audit, audited=audited, undecided=audit.undecided + undecided, done=done)
     )
     tables.touch("audit", audit.id)
 
 
-def _with_earlier_disputes(tables: Tables, audit: api.Audit) -> api.Audit:
+def with_earlier_disputes(tables: Tables, audit: api.Audit) -> api.Audit:
     """Workers are not given the verdicts of a disputed key. Those do not hold either."""
     earlier = (key for key, _ in tables.disputes.items() if tables.keys[key][0].position < audit.total)
     disputed = dict.fromkeys([*audit.disputed, *islice(earlier, MAX_LISTED)])
@@ -106,13 +106,13 @@ def begin_again(tables: Tables) -> None:
     tables.counts.audited = 0
 
 
-def _is_audited(tables: Tables, audit: api.Audit, position: int) -> bool:
+def is_audited(tables: Tables, audit: api.Audit, position: int) -> bool:
     own = f"{audit.id}/"
     ends = tables.audited.values(own, own + place(position), reverse=True)
     return position < audit.audited or any(position < end for end in ends)
 
 
-def _advance(tables: Tables, audit: api.Audit, start: int, end: int) -> int:
+def advance(tables: Tables, audit: api.Audit, start: int, end: int) -> int:
     """Ranges finish in any order. Returns the position below which all have."""
     own = f"{audit.id}/{place(start)}"
     tables.audited.put(own, max(end, tables.audited.get(own) or 0))

@@ -11,16 +11,18 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from rbfoundry.api import OfferedProtocol
-from rbfoundry.catalog import audits, plans, problems, runs
+from rbfoundry.catalog import audits, problems, runs
 from rbfoundry.catalog.commands import Changes, Cursor, GetChanges, ProblemState, Proven
 from rbfoundry.catalog.fronts import Fronts, problems_after
-from rbfoundry.catalog.records import BACKGROUND_AUDIT, AnyLiveJob, CheckJob, Indexed, Staff, encode
+from rbfoundry.catalog.records import BACKGROUND_AUDIT, CheckJob, Indexed, LiveJob, Staff, encode
 from rbfoundry.catalog.tables import CHANGES_KEPT, Table, Tables, place
-from rbfoundry.core.problem import FamilyId, Problem, ProblemId
+from rbfoundry.core.problem import FamilyId, Problem, ProblemId, is_on_network
 
 PAGE_BYTES = 1 << 20
 ITEM_BYTES = 4 << 10
 """Each item counts for at least this much, so that a page is also quick to make."""
+LONGEST_SEED, SEED_BYTES = 32 << 10, 1 << 20
+"""The characters of a plan from which a search may start, and the bytes of all that a coordinator is sent."""
 
 
 def read(tables: Tables, query: GetChanges) -> Changes:
@@ -57,7 +59,7 @@ def read(tables: Tables, query: GetChanges) -> Changes:
             page.add_family(family)
     for problem_id in query.on_networks:
         if page.size < PAGE_BYTES // 2:
-            page.add("plans", problem_id)
+            page.add("cell", problem_id)
     for position, subject, name in _listing(tables, cursor) if cursor.listing else _log(tables, cursor):
         if page.size >= PAGE_BYTES:
             changes.cursor = position
@@ -128,9 +130,9 @@ class _Page:
                 if record.question.offered:  # Only the worker that proves them needs their texts.
                     bare = replace(record.question, offered=(OfferedProtocol(""),))
                     changes.requests[name] = replace(record, question=bare, offers=record.offers[:1])
-                if not (record.closed or record.origins):
+                if not (record.closed or record.question.is_on_network):
                     self._add_if_new(record.question.problem().family)
-                if record.origins and record.origins.run and not record.closed:
+                if record.origins.run and not record.closed:
                     self.add("job", record.origins.run)
                 if record.offers_job:
                     self.add("job", record.offers_job)
@@ -143,7 +145,7 @@ class _Page:
                     changes.jobs[name] = replace(
                         job, question=replace(job.question, source="", network=UNSET)
                     )
-                elif isinstance(job, AnyLiveJob):
+                elif isinstance(job, LiveJob):
                     self.add("live", job.key)
                 return job
             case "lease":
@@ -153,20 +155,30 @@ class _Page:
                 changes.cancelled[name] = tables.cancelled.get(name) is not None
             case "live":
                 changes.attempts[name] = runs.next_attempt(tables, name)
-            case "plans":
-                return changes.plans.setdefault(ProblemId(name), plans.state(tables, ProblemId(name)))
             case "cell":
-                return changes.problems.setdefault(ProblemId(name), self._state(Problem.named(name)))
+                return changes.problems.setdefault(ProblemId(name), self._state(ProblemId(name)))
         return None
 
-    def _state(self, problem: Problem) -> ProblemState:
-        front = self._proven(self._fronts.front(problem), problem)
-        is_awaited = next(self._tables.open.values(f"{problem.id}/"), None) is not None
-        brief = self._proven(self._fronts.brief(problem), problem) if is_awaited else ()
+    def _state(self, problem_id: ProblemId) -> ProblemState:
+        fronts, record = self._fronts, problems.load(self._tables, problem_id)
+        if is_on_network(problem_id):
+            return ProblemState(record, tuple(self._seeds(fronts.front(problem_id))))
+        problem = Problem.named(problem_id)
+        front = self._proven(fronts.front(problem_id), problem)
+        is_awaited = next(self._tables.open.values(f"{problem_id}/"), None) is not None
+        brief = self._proven(fronts.brief(problem_id), problem) if is_awaited else ()
         shown = {proven.entry.digest for proven in front}
-        others = (entry for entry in self._fronts.indexed(problem) if entry.digest not in shown)
-        reserve = tuple(entry for entry in others if not self._fronts.is_disputed(entry.digest, problem))
-        return ProblemState(problems.load(self._tables, problem.id), front, reserve, brief)
+        others = (entry for entry in fronts.indexed(problem_id) if entry.digest not in shown)
+        reserve = tuple(entry for entry in others if not fronts.is_disputed(entry.digest, problem))
+        return ProblemState(record, front, reserve, brief)
+
+    def _seeds(self, entries: list[Indexed]) -> Iterator[Proven]:
+        size = 0
+        for entry in entries:
+            text = self._tables.texts[entry.digest]
+            source = text.source if len(text.source) <= LONGEST_SEED and size < SEED_BYTES else ""
+            size += len(source.encode())
+            yield Proven(entry, source, (text.proofs[0].key,))
 
     def _proven(self, entries: list[Indexed], problem: Problem) -> tuple[Proven, ...]:
         proven = []

@@ -17,7 +17,7 @@ MOST_SCANNED = 256
 
 
 def note(tables: Tables, record: CheckRecord) -> None:
-    if tables.format >= 7 and record.key and not record.job.question.network:
+    if record.key and not record.job.question.network:
         verdict = unpack_verdict(record.body)
         if verdict.outcome is Outcome.VERIFIED and isinstance(verdict.faults, Model):
             if not _may_be_offered(record.job.question.source, verdict.faults):
@@ -38,7 +38,7 @@ def better(tables: Tables, question: api.Question, messages: int | None) -> str 
     """The key of the cheapest that fits, was checked under each model, and has fewer than these messages."""
     first, *others = map(_under, question.models())
     most = question.most_messages if messages is None else messages - 1
-    for name, entry in islice(tables.checked.items(first), MOST_SCANNED) if tables.format >= 7 else ():
+    for name, entry in islice(tables.checked.items(first), MOST_SCANNED):
         if entry[1] > most:
             break
         entries = entry, *(tables.checked.get(other + name.removeprefix(first)) for other in others)

@@ -10,103 +10,64 @@ from itertools import chain, groupby
 from operator import itemgetter
 
 from rbfoundry import api
-from rbfoundry.catalog import plans
 from rbfoundry.catalog.fronts import Fronts
-from rbfoundry.catalog.preferences import rank_of
-from rbfoundry.catalog.records import Indexed, IndexedPlan, Origins, RequestRecord
+from rbfoundry.catalog.preferences import chosen, rank_of
+from rbfoundry.catalog.records import Indexed, RequestRecord
 from rbfoundry.catalog.tables import Tables
 
 MOST_GAINS = 50
 """Those are the first and the latest."""
 
 
-def of_protocols(fronts: Fronts, record: RequestRecord) -> tuple[api.Gain, ...]:
-    question, problem = record.question, record.question.problem()
-    if record.closed:
-        return tuple(
-            gain
-            for gain in record.history
-            if any(
-                (one.messages, one.steps) == (gain.cost, gain.time) and fronts.stands(one, problem)
-                for one in fronts.indexed(problem)
-            )
-        )
-    began = (record.searched - record.effort).seconds
-
-    def rank(one: Indexed) -> tuple[int, ...]:
-        return rank_of(question, question.admits(one.messages, one.steps), one.messages, one.steps, one.lines)
-
-    def arrival(one: Indexed) -> float:
-        return _since(began, one.arrival)
-
-    def bests() -> Iterator[api.Gain]:
-        in_time = (one for one in fronts.indexed(problem) if question.in_time(one.steps))
-        entries = sorted((one for one in in_time if fronts.stands(one, problem)), key=arrival)
-        best: list[Indexed] = []
-        for seconds, new in groupby(entries, arrival):
-            best = [min([*best, *new], key=rank)]
-            yield api.Gain(seconds, float(best[0].messages), best[0].steps)
-
-    return _gains(record, bests())
+def so_far(fronts: Fronts, record: RequestRecord) -> tuple[api.Gain, ...]:
+    if not record.has_history or record.offers_job:
+        return ()
+    gains = [next(same) for _, same in groupby(_bests(fronts, record), _figures)]
+    return (*gains[:1], *gains[1:][1 - MOST_GAINS :])
 
 
-def of_plans(tables: Tables, record: RequestRecord, origins: Origins) -> tuple[api.Gain, ...]:
+def shown(tables: Tables, fronts: Fronts, record: RequestRecord) -> tuple[api.Gain, ...]:
     if not record.closed:
-        return _gains(record, _best_plans(tables, record.question, origins, tables.format))
+        return so_far(fronts, record)
     if not (record.history and tables.meta.generation):
         return record.history
-    held = chain(*record.fronts.values(), (one.plan for one in origins.each if one.plan))
-    newest = max((one.number for one in held), default=0)
-    standing = set(map(_figures, _best_plans(tables, record.question, origins, record.format, newest)))
+    if record.question.is_on_network:
+        held = chain(*record.fronts.values(), (origin.plan for origin in record.origins.each if origin.plan))
+        standing = set(
+            map(_figures, _bests(fronts, record, max((entry.number for entry in held), default=0)))
+        )
+    else:
+        standing = {(entry.cost, entry.time, 0) for entry in fronts.standing(record.question.problem().id)}
     return tuple(gain for gain in record.history if _figures(gain) in standing)
 
 
-def _best_plans(
-    tables: Tables, question: api.Question, origins: Origins, format: int, newest: float = math.inf
-) -> Iterator[api.Gain]:
-    """The figures that the answer would have had at each arrival, once every origin had some plan.
+def _bests(fronts: Fronts, record: RequestRecord, newest: float = math.inf) -> Iterator[api.Gain]:
+    """The figures that the answer would have had at each arrival, once every origin had something.
 
-    Until one fits the budget they are those of the cheapest. Log entries from before format 7 must come out
-    as they did, so they count each origin's best plan, whatever is installed or over the budget.
+    Until something fits the budget, they are those of the cheapest.
     """
-    limits, alike = question.limits, origins.by_problem()
-
-    def rank(one: IndexedPlan) -> tuple[int, ...]:
-        return rank_of(question, limits.admit(one.charges), *plans.rank(one.charges), one.lines)
-
+    question, alike = record.question, record.origins.by_problem()
     entries = {
         name: [
-            (_since(alike[name][0].began.seconds, one.arrival), one)
-            for one in plans.standing(tables, name)
-            if one.number <= newest and limits._replace(budget=None).admit(one.charges)
+            (round(max(0.0, entry.arrival - origins[0].began.seconds), 1), entry)
+            for entry in fronts.standing(name)
+            if entry.number <= newest and question.in_time(*entry.costs[1:])
         ]
-        for name in alike
+        for name, origins in alike.items()
     }
     arrivals = sorted({(seconds, name) for name in alike for seconds, _ in entries[name]})
-    best, chosen = dict[str, IndexedPlan](), dict[str, IndexedPlan | None]()
+    best, fitting = dict[str, list[Indexed]](), dict[str, list[Indexed]]()
     for seconds, new in groupby(arrivals, itemgetter(0)):
         for _, name in new:
-            known = [one for at, one in entries[name] if at <= seconds]
-            best |= dict.fromkeys((origin.name for origin in alike[name]), min(known, key=rank))
-            if format >= 7:
-                chosen |= {origin.name: plans.chosen(known, question, origin) for origin in alike[name]}
-        if len(best) == len(origins.each):
-            served = list(filter(None, chosen.values())) or list(best.values())
-            prices, delays = zip(*(plans.rank(one.charges) for one in served), strict=True)
-            yield api.Gain(seconds, round(sum(prices) / len(served), 1), max(delays), len(best) - len(served))
-
-
-def _since(began: float, arrival: float) -> float:
-    """Both are seconds for which the problem had been searched."""
-    return round(max(0.0, arrival - began), 1)
+            known = [entry for at, entry in entries[name] if at <= seconds]
+            best[name] = [min(known, key=lambda e: rank_of(question, e.costs, e.lines))] * len(alike[name])
+            fitting[name] = [entry for origin in alike[name] if (entry := chosen(question, known, origin))]
+        if len(best) == len(alike):
+            served = [*chain(*fitting.values())] or [*chain(*best.values())]
+            cost = round(sum(entry.cost for entry in served) / len(served), 1)
+            unserved = len(record.origins.each) - len(served)
+            yield api.Gain(seconds, cost, max(entry.time for entry in served), unserved)
 
 
 def _figures(gain: api.Gain) -> tuple[float, int, int]:
     return gain.cost, gain.time, gain.unserved
-
-
-def _gains(record: RequestRecord, bests: Iterator[api.Gain]) -> tuple[api.Gain, ...]:
-    if not record.has_history or record.offers_job:
-        return ()
-    gains = [next(same) for _, same in groupby(bests, _figures)]
-    return (*gains[:1], *gains[1:][1 - MOST_GAINS :])

@@ -6,7 +6,7 @@ A job stays in the queue until the command that saves its result takes it out, s
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import checked, fronts
+from rbfoundry.catalog import checked, proofs
 from rbfoundry.catalog.commands import CancelCheck, SaveCheck
 from rbfoundry.catalog.records import (
     AnyJob,
@@ -62,17 +62,15 @@ def submit_check(tables: Tables, job: CheckJob) -> api.Check:
             raise api.Conflict(f"the id {job.id} already names a different check")
     else:
         take_slot(tables, job.engineer)
-        if tables.format >= 6:
-            _number_check(tables, job)
+        number_check(tables, job, (tables.check_count.get("") or 0) + 1, tables.now)
         tables.checks.put(job.id, CheckRecord(job, "queued"))
         enqueue(tables, job)
     return view_check(tables, job.id)
 
 
-def _number_check(tables: Tables, job: CheckJob) -> None:
-    count, has_earlier = tables.check_count.get("") or (0, next(tables.checks.items(), None) is not None)
-    tables.check_count.put("", (number := count + 1, has_earlier))
-    tables.check_numbers.put(job.id, CheckNumber(number, tables.now))
+def number_check(tables: Tables, job: CheckJob, number: int, submitted: float | None) -> None:
+    tables.check_count.put("", number)
+    tables.check_numbers.put(job.id, CheckNumber(number, submitted))
     for owner in EVERYONE, job.engineer:
         tables.numbered_checks.put(f"{owner}/{place(number)}", job.id)
 
@@ -86,16 +84,22 @@ def cancel_check(tables: Tables, command: CancelCheck) -> api.Check:
 
 
 def save_check(tables: Tables, command: SaveCheck) -> None:
+    if done := finish_check(tables, command):
+        checked.note(tables, done)
+
+
+def finish_check(tables: Tables, command: SaveCheck) -> CheckRecord | None:
+    """Save the evidence. Returns the check's record if that has ended it."""
     record, evidence = load_check(tables, command.job), command.evidence
     builds: tuple[str, ...] = ()
     key, proof = "", None
     if evidence is not None:
         if evidence.verdict.note is not None:
             raise InputError("an engineer's file may not be saved as the search's own")
-        key, proof = evidence.verdict.key, fronts.save_evidence(tables, command.stamp.worker, evidence)
+        key, proof = evidence.verdict.key, proofs.save_evidence(tables, command.stamp.worker, evidence)
         builds = (evidence.verdict.build, *([evidence.recheck.build] if evidence.recheck else []))
     if record.state != "queued" or not set(builds).isdisjoint(tables.meta.withdrawn):
-        return
+        return None
     said, question = unpack_verdict(command.body), record.job.question
     is_proven = proof and evidence and proof.key == said.key and _is_about(evidence.verdict, question)
     if said.outcome is Outcome.VERIFIED and not is_proven:
@@ -110,8 +114,8 @@ def save_check(tables: Tables, command: SaveCheck) -> None:
     if key:
         tables.handed.put(f"{key}/{command.job}", command.job)
     done = CheckRecord(record.job, "done", key, command.body, builds, tables.meta.restored_at)
-    checked.note(tables, done)
     _close_check(tables, replace(done, charges=plan.charges if plan else None))
+    return done
 
 
 def _is_about(verdict: VerdictRecord, question: api.CheckQuestion) -> bool:
@@ -132,11 +136,8 @@ def _close_check(tables: Tables, record: CheckRecord) -> None:
 
 def reopen_check(tables: Tables, record: CheckRecord) -> None:
     """Queue a finished check again. Its engineer did not ask for that, so it counts toward no limit."""
-    if has_slot := tables.format < 5:
-        tables.load.put(record.job.engineer, tables.load[record.job.engineer] + 1)
-        tables.counts.open_requests += 1
-    tables.checks.put(record.job.id, CheckRecord(record.job, "queued", has_slot=has_slot))
-    redone = tables.format >= 5 and unpack_verdict(record.body).outcome is not Outcome.INCONCLUSIVE
+    tables.checks.put(record.job.id, CheckRecord(record.job, "queued", has_slot=False))
+    redone = unpack_verdict(record.body).outcome is not Outcome.INCONCLUSIVE
     enqueue(tables, replace(record.job, redone=redone))
 
 

@@ -4,10 +4,11 @@ Nothing here reads a clock. A lease ends when the active coordinator says so or 
 and the log's order settles whether a write came before that or after.
 """
 
+from collections.abc import Iterable, Mapping
 from typing import Literal
 
 from rbfoundry.catalog.commands import Fenced, Join, TakeLead
-from rbfoundry.catalog.records import Leader, Lease, Stamp
+from rbfoundry.catalog.records import Leader, Lease, Staff, Stamp
 from rbfoundry.catalog.tables import Tables
 
 
@@ -24,6 +25,21 @@ def join(tables: Tables, command: Join) -> Stamp:
 def expire(tables: Tables, stamp: Stamp) -> None:
     if tables.leases.get(stamp.worker) == Lease(stamp):
         tables.leases.put(stamp.worker, Lease(stamp, expired=True))
+
+
+def note_workers(
+    tables: Tables, expired: Iterable[Stamp], staff: Staff | None, roster: Mapping[str, bool | None]
+) -> None:
+    """Save what a coordinator's report says of the workers."""
+    for stamp in expired:
+        expire(tables, stamp)
+    if staff is not None and staff != tables.staff.get(""):
+        tables.staff.put("", staff)
+    for name, is_on in roster.items():
+        if is_on is None:
+            tables.roster.delete(name)
+        else:
+            tables.roster.put(name, is_on)
 
 
 def staleness(tables: Tables, stamp: Stamp) -> Literal["earlier_life", "expired_lease"] | None:

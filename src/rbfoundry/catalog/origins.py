@@ -55,7 +55,14 @@ def submission(request_id: str, engineer: str, question: api.Question) -> Submit
         engineer,
         question,
         reason,
-        Origins(tuple(each), problem.ranks, tuple(warnings), ruled_out, unasked=unasked),
+        Origins(
+            tuple(each),
+            problem.ranks,
+            tuple(warnings),
+            ruled_out,
+            unasked=unasked,
+            assumes=problem.assumption,
+        ),
     )
 
 

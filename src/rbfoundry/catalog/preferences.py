@@ -1,30 +1,74 @@
-"""What a question's preference means for its winner and its search. The ledger and the scheduler share it."""
+"""How costs compare, and what a question prefers. The ledger, the scheduler and the workers share it."""
 
 from collections.abc import Iterable
+from functools import lru_cache
+from operator import le
 from typing import TypeVar
 
 from msgspec.structs import replace
 
 from rbfoundry.api import Found, Question
-from rbfoundry.catalog.records import MOST_STEPS, Indexed
-from rbfoundry.catalog.resizing import bounds
+from rbfoundry.catalog.records import MOST_STEPS, Costs, Indexed, Models, Origin
+from rbfoundry.language.theorems import lower_bound
+
+WORTH_A_CHANGE = 5
+"""The percent by which a plan must beat an installed one in what the question prefers, to take its place."""
 
 Entry = TypeVar("Entry", Found, Indexed)
 
 
-def winner_of(question: Question, entries: Iterable[Entry]) -> Entry | None:
-    """Of equals, the first."""
-    admitted = (one for one in entries if question.admits(one.messages, one.steps))
-    return min(admitted, key=lambda one: question.rank(one.messages, one.steps, one.lines), default=None)
+def beats(costs: Costs, other: Costs) -> bool:
+    """Whether they are at least as good under any limits."""
+    return all(map(le, costs, other))
 
 
-def rank_of(question: Question, fits: bool, cost: int, time: int, lines: int) -> tuple[int, ...]:
+def is_beaten(costs: Costs, entries: Iterable[Indexed]) -> bool:
+    return any(beats(entry.costs, costs) for entry in entries)
+
+
+def pareto(entries: Iterable[Indexed]) -> list[Indexed]:
+    """Those that no other beats, in the order given. Of equals, the first stays."""
+    front: list[Indexed] = []
+    for entry in entries:
+        if not is_beaten(entry.costs, front):
+            front = [*(other for other in front if not beats(entry.costs, other.costs)), entry]
+    return front
+
+
+def rank_of(question: Question, costs: Costs, lines: int = 0) -> tuple[int, ...]:
     """The least is the best. Of those that do not fit the limits, that is the cheapest."""
-    return (0, *question.rank(cost, time, lines)) if fits else (1, cost, time)
+    return (0, *question.rank(costs[0], costs[1], lines)) if question.admits(*costs) else (1, *costs[:2])
 
 
-def goals(question: Question, costs: Iterable[tuple[int, int]]) -> tuple[Question, ...]:
-    """What to search for, given the messages and steps that have been reached.
+def winner_of(question: Question, entries: Iterable[Entry]) -> Entry | None:
+    """The one that it prefers within its limits. Of equals, that is the first."""
+    admitted = (entry for entry in entries if question.admits(*entry.costs))
+    return min(admitted, key=lambda entry: rank_of(question, entry.costs, entry.lines), default=None)
+
+
+def chosen(question: Question, entries: list[Indexed], origin: Origin) -> Indexed | None:
+    """The entry that answers for an origin: its winner, or an installed plan that is nearly as good."""
+    winner = winner_of(question, entries)
+    installed = winner_of(question, (e for e in entries if (e.digest, e.order) == origin.installed))
+    if winner is None or installed is None:
+        return winner
+    best, own = (question.rank(entry.cost, entry.time, entry.lines)[0] for entry in (winner, installed))
+    return installed if 100 * best > (100 - WORTH_A_CHANGE) * own else winner
+
+
+@lru_cache(maxsize=4096)
+def bounds(models: Models) -> list[tuple[int, int]]:
+    """The best front that the theorems allow, as (messages, steps), cheapest first."""
+    corners: list[tuple[int, int]] = []
+    for steps in range(MOST_STEPS + 1):
+        least = lower_bound(models, None if steps == MOST_STEPS else steps)
+        if least is not None and (not corners or least < corners[0][0]):
+            corners.insert(0, (least, steps))
+    return corners
+
+
+def goals(question: Question, costs: Iterable[Costs]) -> tuple[Question, ...]:
+    """What to search a size for, given the messages and steps that have been reached.
 
     The fastest is searched for as two requests would be: one that is limited to the fewest steps so far, and
     one that asks for fewer, unless a theorem rules that out within the budget.

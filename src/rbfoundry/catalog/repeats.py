@@ -13,8 +13,7 @@ from rbfoundry.core.problem import ProblemId, family_of
 
 
 def note_protocol(tables: Tables, size: int) -> None:
-    if tables.format >= 6:
-        tables.last_proved.put(str(size), tables.counts.requests)
+    tables.last_proved.put(str(size), tables.counts.requests)
 
 
 def note_plan(tables: Tables, problem_id: ProblemId) -> None:
@@ -22,8 +21,7 @@ def note_plan(tables: Tables, problem_id: ProblemId) -> None:
     family = family_of(problem_id)
     others = [one for one in tables.last_planned.get(family) or () if one[0] != problem_id]
     tables.last_planned.put(family, [(problem_id, tables.counts.requests), *others[:MAX_NETWORK_NODES]])
-    if tables.format >= 7:
-        tables.planned.put(family, (tables.planned.get(family) or 0) + 1)
+    tables.planned.put(family, (tables.planned.get(family) or 0) + 1)
 
 
 def note_answer(tables: Tables, record: RequestRecord) -> None:
@@ -31,7 +29,7 @@ def note_answer(tables: Tables, record: RequestRecord) -> None:
     is_whole = (
         record.outcome == "found" and question.seconds is None and not (question.offered or record.given_up)
     )
-    if is_whole and record.origins and not _has_had_news(tables, record, record.origins):
+    if is_whole and not _has_had_news(tables, record, record.origins):
         tables.repeats.put(_name(record), _offerings(tables, record))
 
 
@@ -53,10 +51,7 @@ def _name(record: RequestRecord) -> str:
 
 
 def _offerings(tables: Tables, record: RequestRecord) -> str:
-    families = sorted({family_of(one.problem_id) for one in record.origins.each}) if record.origins else ()
-    newest = [
-        tables.planned.get(family) if tables.format >= 7 else (tables.latest_plans.get(family) or [])[:1]
-        for family in families
-    ]
+    families = sorted({family_of(one.problem_id) for one in record.origins.each})
+    newest = [tables.planned.get(family) for family in families]
     protocols = tables.last_proved.get(str(record.question.n))
     return text_digest(encode((tables.meta.generation, protocols, newest)).hex())

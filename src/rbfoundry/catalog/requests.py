@@ -1,44 +1,40 @@
 """A request's life: it is open, and then done or cancelled, with an answer that is fixed in that command.
 
-The scheduler says when a request has had enough search. Whatever it says, none is closed while a protocol of
-another size might yet do better, or while its only protocol awaits a proof, or before a live run has
-confirmed the protocol that it prefers, of all that the atlas then holds.
+A request is a list of problems: one for a size, and one for each distinct origin on a network. The protocols
+that it offers are proved first, by a stored job. Only a cancel closes it before that has ended. The scheduler
+then says when it has had enough search, and the ledger tests that again.
 
-The protocols that it offers are proved first, by a stored job. Only a cancel closes it before that has ended.
-
-On a network, the scheduler's word fixes the plans. The request is then `confirming` until their live run has
-a result. If one of them no longer stands by then, it goes back to `searching`.
+Without a network, the winner is run live first, and the answer is what the atlas holds as it closes
+(size_answers.py). On a network, the scheduler's word fixes the plans (plan_answers.py). The request is then
+`confirming` until their live run has a result. If one no longer stands by then, it goes back to `searching`.
 """
 
-from itertools import islice, starmap
+from itertools import islice
 
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import checked, history, jobs, plan_requests, plan_runs, problems, repeats, runs
+from rbfoundry.catalog import history, jobs, plan_answers, problems, repeats, runs, size_answers
 from rbfoundry.catalog.commands import Cancel, SaveOffers, Submit
 from rbfoundry.catalog.fronts import Fronts
-from rbfoundry.catalog.preferences import goals, winner_of
 from rbfoundry.catalog.records import (
     BACKGROUND_AUDIT,
-    Indexed,
     LiveJob,
     OffersJob,
+    Origin,
+    Origins,
     ReproveJob,
     RequestRecord,
-    SearchRecord,
-    aim_of,
     other_sizes,
     task_id,
 )
-from rbfoundry.catalog.resizing import bounds, untried
 from rbfoundry.catalog.tables import EVERYONE, Tables, place
-from rbfoundry.catalog.withdrawals import reproof_id
 from rbfoundry.core.errors import InputError
-from rbfoundry.core.problem import Problem
+from rbfoundry.core.problem import Problem, ProblemId
 
 MOST_CLOSED_BY_A_PROOF = 8
 """How many of a problem's open requests the command that saves a proof looks at."""
+REVIEW_PAGE, REVIEW_BYTES = 256, 2 << 20
 
 
 def load(tables: Tables, request_id: str) -> RequestRecord:
@@ -54,7 +50,7 @@ def places(record: RequestRecord) -> list[str]:
 
 
 def _open_name(record: RequestRecord) -> str:
-    return f"{'network' if record.origins else record.question.problem().id}/{record.id}"
+    return f"{'network' if record.question.is_on_network else record.question.problem().id}/{record.id}"
 
 
 def save_ended(tables: Tables, record: RequestRecord) -> None:
@@ -68,27 +64,23 @@ def save_ended(tables: Tables, record: RequestRecord) -> None:
 
 
 def save_offers(tables: Tables, command: SaveOffers) -> None:
-    """Its search begins now, so what others have spent on its problem meanwhile is not its own."""
+    """The request's search begins now."""
     record = load(tables, command.request)
     if len(command.results) != len(record.question.offered or ()):
         raise InputError("expected one result for each offered protocol")
     if record.offers_job:
         tables.touch("request", record.id)
         jobs.dequeue(tables, record.offers_job)
-        if record.origins:
-            record = replace(record, origins=plan_requests.begun(tables, record.origins))
-        else:
-            record = replace(record, searched=problems.load(tables, record.question.problem().id).effort)
-        tables.requests.put(record.id, replace(record, offers=command.results))
+        origins = problems.begun(tables, record.origins)
+        tables.requests.put(record.id, replace(record, origins=origins, offers=command.results))
 
 
-def needs_live_run(question: api.Question) -> bool:
-    """Whether the answer waits for it. Otherwise it follows."""
-    return not question.first and question.seconds != 0
-
-
-def _awaits_proof(question: api.Question, search: SearchRecord) -> bool:
-    return any(question.admits(*cost) for cost in search.unproven)
+def as_it_stands(tables: Tables, fronts: Fronts, record: RequestRecord) -> RequestRecord:
+    """With the effort so far, and on a network the atlas's plans, unless those are fixed."""
+    if record.state != "searching":
+        return record
+    record = problems.with_effort(tables, record)
+    return plan_answers.with_plans(fronts, record) if record.question.is_on_network else record
 
 
 class Requests:
@@ -96,7 +88,6 @@ class Requests:
 
     def __init__(self, tables: Tables, fronts: Fronts) -> None:
         self._tables, self._fronts = tables, fronts
-        self._searches: dict[Problem, SearchRecord] = {}
 
     def submit(self, command: Submit) -> RequestRecord:
         """If it raises, it has written nothing."""
@@ -109,52 +100,46 @@ class Requests:
             return earlier
         if question.is_on_network != bool(command.origins and command.origins.each):
             raise InputError("expected origins for a question on a network, and for no other")
-        problem = None if command.origins else Problem.of_models(question.models())  # That tests its fields.
-        number = tables.counts.requests + 1
+        origins = command.origins or Origins((Origin(Problem.of_models(question.models()).id),))
+        number, origins = tables.counts.requests + 1, problems.begun(tables, origins)
         record = RequestRecord(
-            command.id,
-            number,
-            command.engineer,
-            question,
-            "searching",
-            tables.now,
-            has_history=tables.format >= 6,
-            format=max(tables.format, 6),
+            command.id, number, command.engineer, question, origins, "searching", tables.now
         )
-        if command.origins:
-            record = replace(record, origins=plan_requests.begun(tables, command.origins))
         if command.impossible is not None:
             record = replace(
                 record, state="done", finished=tables.now, outcome="impossible", reason=command.impossible
             )
-            record = plan_requests.with_fronts(tables, record)
-        elif command.origins:
+            record = plan_answers.with_fronts(self._fronts, record) if question.is_on_network else record
+        elif question.is_on_network:
             self._open(record)
-            plan_requests.note_design(tables, record, command.origins)
-        elif problem:
-            record = self._admit(replace(record, searched=self._search(problem).effort), problem)
-            tables.asked.put(problem.id, (tables.asked.get(problem.id) or 0) + 1)
+            plan_answers.note_design(tables, record)
+        else:
+            record = self._admit(record, question.problem())
         tables.counts.requests = number
         tables.requests.put(record.id, record)
         for name in places(record):
             tables.numbered.put(name, record.id)
             if not record.closed:
                 tables.waiting.put(name, record.id)
-        if record.origins and not record.closed and repeats.is_repeat(tables, record):
+        if question.is_on_network and not record.closed and repeats.is_repeat(tables, record):
             self.decide(record.id)
             return tables.requests[record.id]
         return record
 
     def _admit(self, record: RequestRecord, problem: Problem) -> RequestRecord:
-        question = record.question
-        is_known = not question.offered and self._needs_no_search(question, self._search(problem))
-        if is_known and self._may_close(question):
-            return self._answered(record, "done")
-        self._open(record)
-        if question.prefer == "simplest":  # The scheduler is told of short texts only while a request waits.
-            self._tables.touch("cell", problem.id)
-        problems.note_wanted(self._tables, problem.family)
-        self._resume(problem.id, other_sizes(problem.family), BACKGROUND_AUDIT)
+        tables, fronts, question = self._tables, self._fronts, record.question
+        is_known = not question.offered and size_answers.needs_no_search(tables, fronts, question)
+        if is_known and size_answers.may_close(tables, fronts, question):
+            record = self._answered(record, "done")
+        else:
+            self._open(record)
+            if (
+                question.prefer == "simplest"
+            ):  # The scheduler hears of short texts only while a request waits.
+                tables.touch("cell", problem.id)
+            problems.note_wanted(tables, problem.family)
+            self._resume(problem.id, other_sizes(problem.family), BACKGROUND_AUDIT)
+        tables.asked.put(problem.id, (tables.asked.get(problem.id) or 0) + 1)
         return record
 
     def _resume(self, *subjects: str) -> None:
@@ -173,46 +158,72 @@ class Requests:
 
     def decide(self, request_id: str) -> None:
         """The scheduler sees no reason for this request to wait."""
-        record = load(self._tables, request_id)
-        unchecked = self._tables.format < 5 and record.question.seconds == 0
+        tables, fronts, record = self._tables, self._fronts, load(self._tables, request_id)
         if record.closed or record.offers_job:
             return
-        if not record.origins:
-            if unchecked or self._may_close(record.question):
+        if not record.question.is_on_network:
+            if size_answers.may_close(tables, fronts, record.question):
                 self._close(record, "done")
         elif record.state == "confirming":
             self.conclude(record)
-        elif plan_requests.may_close(self._tables, record.origins):
-            self.conclude(replace(plan_requests.as_it_stands(self._tables, record), state="confirming"))
+        elif plan_answers.may_close(tables, record.origins):
+            self.conclude(replace(as_it_stands(tables, fronts, record), state="confirming"))
 
     def conclude(self, record: RequestRecord) -> None:
         """Move a request on, if its plans are fixed: to their live run, to its end, or back to its search."""
         tables, origins = self._tables, record.origins
-        if not origins or record.state != "confirming":
+        if record.state != "confirming":
             return
-        if plan_runs.standing(tables, record) != [one for one in origins.each if one.plan]:
-            origins = plan_requests.reopened(tables, origins)
+        if plan_answers.standing(tables, record) != [origin for origin in origins.each if origin.plan]:
+            origins = plan_answers.reopened(tables, origins)
             self._change(replace(record, state="searching", outcome=None, origins=origins))
-        elif needs_live_run(record.question) and (run := plan_runs.order(tables, record)):
-            self._resume(run)
-            self._change(replace(record, origins=replace(origins, run=run)))
+        elif record.question.awaits_live_run and (unfinished := self.order_runs(record)):
+            self._resume(*unfinished)
+            self._change(replace(record, origins=replace(origins, run=unfinished[0])))
         else:
             self._close(record, "done")
+
+    def order_runs(self, record: RequestRecord) -> list[str]:
+        """Queue the live runs that an answer lacks. Returns the ids of their jobs."""
+        if record.question.is_on_network:
+            needed = plan_answers.live_jobs(self._tables, record)
+        else:
+            needed = size_answers.live_jobs(self._fronts, record)
+        return [job.id for job in needed if runs.order(self._tables, job)]
+
+    def review_answers(self) -> None:
+        """Queue what the next page of answers lacks. Each dispute, withdrawal or restore starts a review.
+
+        While proofs are being redone, winners keep changing, so it starts again once they are all done.
+        """
+        tables, meta = self._tables, self._tables.meta
+        redoing = meta.reviewing is not None or next(tables.jobs.items("reprove/"), None) is not None
+        if meta.winners_reviewed != (meta.generation, redoing):
+            meta.winners_reviewed, meta.next_winner = (meta.generation, redoing), ""
+        if meta.next_winner is None:
+            return
+        page, meta.next_winner = tables.requests.page(meta.next_winner, REVIEW_PAGE, REVIEW_BYTES)
+        for record in (record for record in page if record.closed):
+            self.order_runs(record)
+            plan_answers.price_again(tables, record)
 
     def _change(self, record: RequestRecord) -> None:
         if record != self._tables.requests[record.id]:
             self._tables.requests.put(record.id, record)
             self._tables.touch("request", record.id)
 
-    def answer_first(self, problem: Problem) -> None:
+    def answer_first(self, problem_id: ProblemId) -> None:
         """Close what waited only for a first protocol, in the write that saves it, and so one write sooner.
 
         A request whose search is not on record yet is left to the scheduler, or it would show no effort.
         """
-        for request_id in list(islice(self._tables.open.values(f"{problem.id}/"), MOST_CLOSED_BY_A_PROOF)):
-            record = load(self._tables, request_id)
-            question, searched = record.question, self._search(problem).effort - record.searched
-            if question.first and searched.verified > 0 and self._admitted(question):
+        for request_id in list(islice(self._tables.open.values(f"{problem_id}/"), MOST_CLOSED_BY_A_PROOF)):
+            record = problems.with_effort(self._tables, load(self._tables, request_id))
+            if (
+                record.question.first
+                and record.effort.verified > 0
+                and size_answers.admitted(self._fronts, record.question)
+            ):
                 self.decide(request_id)
 
     def cancel(self, command: Cancel) -> RequestRecord:
@@ -225,124 +236,42 @@ class Requests:
         return self._close(replace(record, reason="the request was cancelled"), "cancelled")
 
     def waiting_for(self, job: LiveJob | ReproveJob) -> str | None:
-        """An open request without a network that cannot close before this job has ended."""
-        for model in [job.model] if isinstance(job, LiveJob) else job.models:
-            for name, request_id in self._tables.open.items():
-                is_alike = f"/{model.n:02}/" in name and model.fault in name
-                if is_alike and self._waits_for(self._tables.requests[request_id], job):
-                    return request_id
+        """An open request that cannot close before this job has ended."""
+        tables, problem = self._tables, job.problem
+        if not problem.is_threshold:
+            records = (tables.requests[request_id] for request_id in tables.open.values("network/"))
+            first = job.request if isinstance(job, LiveJob) else ""
+            return next((r.id for r in records if r.id == first or r.origins.run == job.id), None)
+        for name, request_id in tables.open.items():
+            is_alike = f"/{problem.n:02}/" in name and problem.faults[0] in name
+            if is_alike and size_answers.waits_for(tables, self._fronts, tables.requests[request_id], job):
+                return request_id
         return None
 
-    def _waits_for(self, record: RequestRecord, job: LiveJob | ReproveJob) -> bool:
-        """One that still has a `--time` to search for may get another winner, and so needs no run yet."""
-        question, problem = record.question, record.question.problem()
-        if isinstance(job, ReproveJob):
-            return job.id in self._proofs_of_simpler(question)
-        entry = self._winner(question)
-        winner = entry and needs_live_run(question) and self._fronts.found(entry.digest, question.models())
-        if not (winner and any(proof.key == job.key for proof in winner.proofs)):
-            return False
-        costs = [(one.messages, one.steps) for one in self._admitted(question)]
-        is_optimal = all(one in costs for one in bounds(problem.thresholds) if question.admits(*one))
-        return is_optimal or (self._search(problem).effort - record.searched).seconds >= (
-            question.seconds or 0
-        )
-
-    def _proofs_of_simpler(self, question: api.Question) -> list[str]:
-        """The jobs that may bring back a text which it prefers. A search redoes only cheaper ones' proofs."""
-        tables, problem = self._tables, question.problem()
-        is_choosy = tables.format >= 7 and question.prefer == "simplest" and not question.first
-        if not (is_choosy and tables.meta.generation and (winner := self._winner(question))):
-            return []
-        simpler = (
-            reproof_id(one.digest, model)
-            for one in self._fronts.indexed(problem)
-            if one.lines < winner.lines and question.admits(one.messages, one.steps)
-            for model in question.models()
-        )
-        return [job_id for job_id in simpler if tables.meta.reviewing or tables.jobs.get(job_id)]
-
-    def _needs_no_search(self, question: api.Question, search: SearchRecord) -> bool:
-        costs = [(entry.messages, entry.steps) for entry in self._admitted(question)]
-        if question.seconds == 0 or (question.first and costs):
-            return True
-        if question.seconds is not None or _awaits_proof(question, search):
-            return False
-        return all(
-            (aim := search.aims.get(aim_of(goal)))
-            and aim.is_over(goal.most_messages, any(starmap(goal.admits, costs)))
-            for goal in goals(question, costs)
-        )
-
-    def _may_close(self, question: api.Question) -> bool:
-        problem, models = question.problem(), question.models()
-        hopeful = [c for c in self._fronts.resizes(problem) if question.admits(c.messages, c.steps)]
-        if hopeful and untried(hopeful, set(self._search(problem).resized)):
-            return False
-        if self._proofs_of_simpler(question):
-            return False
-        entry = self._winner(question)
-        winner = self._fronts.found(entry.digest, models) if entry else None
-        if winner is None:
-            return question.seconds == 0 or not _awaits_proof(question, self._search(problem))
-        unrun = (runs.next_attempt(self._tables, proof.key) for proof in winner.proofs)
-        return not (needs_live_run(question) and any(unrun))
-
     def _close(self, record: RequestRecord, state: api.RequestState) -> RequestRecord:
-        tables = self._tables
-        record = replace(record, format=max(tables.format, record.format))
-        if record.origins:
-            record = plan_requests.answered(tables, record)
-            save_ended(tables, record := replace(record, state=state, finished=tables.now))
-            if state == "done":
-                repeats.note_answer(tables, record)
-            return record
-        problem = record.question.problem()
-        search = self._search(problem)
-        failures = tuple(key for key in search.failures if tables.keys.get(key))
-        effort = record.effort + (search.effort - record.searched)
-        record = replace(record, history=history.of_protocols(self._fronts, record) if effort.seconds else ())
-        record = self._answered(
-            replace(record, effort=effort, searched=search.effort, failures=failures), state
-        )
-        save_ended(tables, record)
+        failures = (problems.failures(self._tables, name) for name in record.origins.by_problem())
+        record = self._answered(replace(record, failures=sum(failures, ())), state)
+        save_ended(self._tables, record)
+        if state == "done" and record.question.is_on_network:
+            repeats.note_answer(self._tables, record)
         return record
 
     def _answered(self, record: RequestRecord, state: api.RequestState) -> RequestRecord:
-        question, models = record.question, record.question.models()
-        record = replace(record, state=state, finished=self._tables.now)
-        if admitted := self._admitted(question):
-            texts, simplest = tuple(entry.digest for entry in admitted), self._fronts.simplest(question)
-            record = replace(record, outcome="found", texts=texts, simplest=simplest and simplest.digest)
+        tables, fronts = self._tables, self._fronts
+        record = as_it_stands(tables, fronts, record)
+        gains = history.so_far(fronts, record) if record.effort.seconds else ()
+        given_up = (
+            why for name in record.origins.by_problem() for why in problems.load(tables, name).given_up
+        )
+        record = replace(record, state=state, finished=tables.now, history=gains, rigour=api.Rigour.FULL)
+        record = replace(record, given_up=tuple(dict.fromkeys(given_up)))
+        if record.question.is_on_network:
+            record = plan_answers.answered(tables, fronts, record)
+            keys = plan_answers.keys(tables, record)
         else:
-            front = self._fronts.front(question.problem())
-            nearest = [entry for entry in front if question.in_time(entry.steps)][:1] or front[-1:]
-            record = replace(
-                record, outcome="none-found", texts=(), nearest=nearest[0].digest if nearest else None
-            )
-            record = replace(record, given_up=self._search(question.problem()).given_up)
-        fewest = admitted[0].messages if admitted else None
-        if fewest is None or question.preference == "cheapest":
-            record = replace(record, checked=checked.better(self._tables, question, fewest))
-        winner = self._winner(question)
-        for text in dict.fromkeys(filter(None, (*record.texts, record.simplest, record.nearest))):
-            if protocol := self._fronts.found(text, models):
-                for proof in protocol.proofs:
-                    self._tables.handed.put(f"{proof.key}/{record.id}", record.id)
-                if winner and text == winner.digest:
-                    runs.order_live_runs(self._tables, protocol, models)
+            record = size_answers.answered(tables, fronts, record)
+            keys = size_answers.keys(fronts, record)
+        for key in dict.fromkeys(keys):
+            tables.handed.put(f"{key}/{record.id}", record.id)
+        self.order_runs(record)
         return record
-
-    def _winner(self, question: api.Question) -> Indexed | None:
-        if question.prefer == "simplest":
-            return self._fronts.simplest(question)
-        return winner_of(question, self._fronts.front(question.problem()))
-
-    def _admitted(self, question: api.Question) -> list[Indexed]:
-        front = self._fronts.front(question.problem())
-        return [entry for entry in front if question.admits(entry.messages, entry.steps)]
-
-    def _search(self, problem: Problem) -> SearchRecord:
-        if problem not in self._searches:
-            self._searches[problem] = problems.load(self._tables, problem.id)
-        return self._searches[problem]

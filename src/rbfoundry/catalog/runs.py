@@ -1,109 +1,85 @@
-"""Live runs: which count, which a key still needs, and that every answer's winner gets its own.
+"""Live runs: which one an answer needs, queueing it, and saving its result.
 
-An answer's winner is the best of its texts that stand, so it changes with a dispute, a withdrawal or a
-restore. Each of those starts a review of all answers, which goes on by one page in each coordinator's report.
+A protocol's run is kept under its key. A run of plans opens only the links that exist and adds their delays,
+so it has a key of its own, made of all its plans with their problems and ranks.
 """
 
-import sys
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
-from rbfoundry import api
-from rbfoundry.catalog import fronts
-from rbfoundry.catalog.commands import SaveLive, SavePlansLive
+from rbfoundry.catalog import proofs
+from rbfoundry.catalog.commands import SaveLive
 from rbfoundry.catalog.jobs import dequeue, enqueue
-from rbfoundry.catalog.preferences import winner_of
-from rbfoundry.catalog.records import AnyLiveJob, LiveJob, Models, RequestRecord
+from rbfoundry.catalog.records import LiveJob, Models, Origin, RunText, text_digest
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.catalog.verdicts.disputes import dispute
 from rbfoundry.catalog.verdicts.standing import live_name
 from rbfoundry.core.errors import InputError
+from rbfoundry.core.problem import Problem
 
-EARLIER_ATTEMPTS = 3
-"""Up to format 4, this many unfinished runs settled a key."""
-REVIEW_PAGE, REVIEW_BYTES = 256, 2 << 20
+LISTED_RUNS = 8
+"""A plan's report lists so many of the first runs that it was in, and any later violation."""
 
 
 def live_job_id(key: str) -> str:
     return f"live/{key}"
 
 
+def of_protocol(digest: str, keys: Sequence[str], models: Models) -> Iterator[LiveJob]:
+    """A protocol is run under each model by itself."""
+    for key, model in zip(keys, models, strict=True):
+        yield LiveJob(live_job_id(key), key, Problem.of_models((model,)), (RunText(digest, key),))
+
+
+def key_of_plans(origins: Sequence[Origin]) -> str:
+    lines = (f"{o.problem_id} {o.plan.digest} {','.join(o.ranks)}" for o in origins if o.plan)
+    return text_digest("\n".join(["live run", *sorted(lines)]))
+
+
 def next_attempt(tables: Tables, key: str) -> int:
     """The number of the live run that a key needs next, or 0 once it has its result."""
-    runs = fronts.live_runs(tables, key)
-    given_up = tables.format < 5 and len(runs) >= EARLIER_ATTEMPTS
-    return 0 if given_up or any(run.outcome != "inconclusive" for run in runs) else len(runs) + 1
+    runs = proofs.live_runs(tables, key)
+    return 0 if any(run.outcome != "inconclusive" for run in runs) else len(runs) + 1
 
 
-def order_live_runs(tables: Tables, winner: api.Found, models: Models) -> None:
-    """Queue a run under each model that has had none."""
-    for proof, model in zip(winner.proofs, models, strict=True):
-        job = LiveJob(
-            live_job_id(proof.key), proof.key, winner.source, model, next_attempt(tables, proof.key)
-        )
-        if job.attempt and tables.jobs.get(job.id) is None:
-            enqueue(tables, job)
+def order(tables: Tables, job: LiveJob) -> bool:
+    """Queue a run unless it has its result. Returns whether that is still to come."""
+    attempt = next_attempt(tables, job.key)
+    if attempt and tables.jobs.get(job.id) is None:
+        enqueue(tables, replace(job, attempt=attempt))
+    return attempt > 0
 
 
-def save_live(
-    tables: Tables, command: SaveLive | SavePlansLive, keys: Sequence[str], blamed: Sequence[str]
-) -> None:
+def save(tables: Tables, command: SaveLive) -> str:
     """Of two runs with one number, the first counts, unless it did not finish. A violation always does.
 
-    `keys` are those of the protocols that ran, and a violation disputes the `blamed` ones.
+    Returns the request on a network for which the run was ordered, if its job was still queued.
     """
-    key, run = command.key, command.run
-    if unknown := [one for one in keys if tables.keys.get(one) is None]:
+    key, run, keys = command.key, command.run, command.keys or (command.key,)
+    if not set(command.broken) <= set(keys):
+        raise InputError("expected the keys of a live run's plans, with any that it broke among them")
+    if unknown := [ran for ran in keys if tables.keys.get(ran) is None]:
         raise InputError(f"a live run of {unknown[0][:64]} has no verdict to stand beside")
-    wanted = next_attempt(tables, key)
-    if run.outcome == "violated" or (wanted and (command.attempt == wanted or run.outcome == "confirmed")):
+    wanted, is_violated = next_attempt(tables, key), run.outcome == "violated"
+    if is_violated or (wanted and (command.attempt == wanted or run.outcome == "confirmed")):
         name = live_name(tables, key)
         tables.live.put(name, [*(tables.live.get(name) or ()), run])
         tables.counts.live_runs += 1
         tables.touch("live", key)
-    for broken in blamed if run.outcome == "violated" else ():
-        message = (
-            f"a live run of a verified protocol broke a promise; its logs are in {run.folder} on {run.worker}"
-        )
-        dispute(tables, broken, "live-violation", message, run.report)
-    if isinstance(job := tables.jobs.get(live_job_id(key)), AnyLiveJob):
-        if attempt := next_attempt(tables, key):
-            enqueue(tables, replace(job, attempt=attempt))
-        else:
-            dequeue(tables, job.id)
-
-
-def next_reviewed(tables: Tables) -> list[RequestRecord]:
-    """The next page of requests whose answers may lack a run.
-
-    While proofs are being redone, winners keep changing, so the review starts again once they are all done.
-    """
-    meta = tables.meta
-    redoing = meta.reviewing is not None or next(tables.jobs.items("reprove/"), None) is not None
-    if meta.winners_reviewed != (meta.generation, redoing):
-        meta.winners_reviewed, meta.next_winner = (meta.generation, redoing), ""
-    if meta.next_winner is None:
-        return []
-    most_bytes = REVIEW_BYTES if tables.format >= 7 else sys.maxsize
-    page, meta.next_winner = tables.requests.page(meta.next_winner, REVIEW_PAGE, most_bytes)
-    return page
-
-
-def contenders(record: RequestRecord) -> tuple[str, ...]:
-    """The texts of an answer that may be its winner."""
-    is_simplest = record.question.prefer == "simplest"
-    return (record.simplest, *record.texts) if is_simplest and record.simplest else record.texts
-
-
-def order_for_winners(tables: Tables, records: Sequence[RequestRecord]) -> None:
-    answers = {
-        (contenders(one), one.question.models(), one.question.prefer): one.question
-        for one in records
-        if one.texts
-    }
-    for (texts, models, _), question in answers.items():
-        if winner := winner_of(
-            question, filter(None, (fronts.found(tables, text, models) for text in texts))
-        ):
-            order_live_runs(tables, winner, models)
+    if is_violated:
+        logs = f"its logs are in {run.folder} on {run.worker}"
+        for broken in command.broken or keys:
+            message = f"a live run of a verified protocol broke a promise; {logs}"
+            dispute(tables, broken, "live-violation", message, run.report)
+    for plan in command.keys:
+        listed = tables.plan_runs.get(plan) or []
+        if key not in (plan, *listed) and (len(listed) < LISTED_RUNS or is_violated):
+            tables.plan_runs.put(plan, [*listed, key])
+    if not isinstance(job := tables.jobs.get(live_job_id(key)), LiveJob):
+        return ""
+    if attempt := next_attempt(tables, key):
+        enqueue(tables, replace(job, attempt=attempt))
+    else:
+        dequeue(tables, job.id)
+    return job.request

@@ -7,7 +7,7 @@ withdrawal costs that request time, and not its answer.
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
-from rbfoundry.catalog import fronts, plans
+from rbfoundry.catalog import fronts, proofs
 from rbfoundry.catalog.commands import GetStarts, PlanStart, Starts
 from rbfoundry.catalog.records import Bearings, Models, Order, Origins, encode, text_digest
 from rbfoundry.catalog.tables import Tables
@@ -22,15 +22,11 @@ _Item = tuple[tuple[str | None, str], PlanStart | tuple[str, Models, bool] | Non
 """The `start` that asks for it, and a plan, a protocol, or nothing at the start of a family."""
 
 
-def note_shown(tables: Tables, origins: Origins, *, is_new: bool) -> None:
-    """Alike origins share one entry of an index, and under another tariff each needs its own ranks.
-
-    An answer that is not new takes no other's place.
-    """
-    for origin in origins.each if tables.format >= 7 else ():
+def note_shown(tables: Tables, origins: Origins) -> None:
+    """Alike origins share one entry of an index, and under another tariff each needs its own ranks."""
+    for origin in origins.each:
         shown = tables.shown_plans.get(name := _name(origin.problem_id, origin.nodes, origin.name)) or []
-        has_room = is_new or len(shown) < SHOWN_PLANS
-        if origin.plan and has_room and (hint := (origin.plan.digest, origin.ranks)) not in shown:
+        if origin.plan and (hint := (origin.plan.digest, origin.ranks)) not in shown:
             tables.shown_plans.put(name, [hint, *shown][:SHOWN_PLANS])
 
 
@@ -63,10 +59,10 @@ def _items(tables: Tables, query: GetStarts) -> Iterator[_Item]:
         # Every protocol of that size counts, since one with more messages may have a lower price.
         if problem := proven.sizes(some.family).get(len(query.nodes)):
             models = problem.thresholds
-            for digest in sorted({one.digest for one in proven.indexed(problem) if one.digest >= first}):
+            for digest in sorted({one.digest for one in proven.indexed(problem.id) if one.digest >= first}):
                 text = tables.texts[digest]
                 if not any(is_ruled_out(tables, one.key) for one in text.proofs if one.model in models):
-                    yield (after, digest), (text.source, models, fronts.teaches(tables, digest))
+                    yield (after, digest), (text.source, models, proofs.teaches(tables, digest))
         after, first = some.family, ""
 
 
@@ -78,11 +74,11 @@ def _plans(tables: Tables, query: GetStarts, first: str) -> Iterator[_Item]:
     for origin in query.origins:
         for digest, ranks in tables.shown_plans.get(_name(query.problem_id, query.nodes, origin)) or ():
             names[digest].append(ranks)
-    for entry in tables.plans.values(f"{query.problem_id}/"):
-        if not plans.stands(tables, entry):
+    for entry in tables.fronts.values(f"{query.problem_id}/"):
+        if not fronts.stands(tables, query.problem_id, entry):
             orders[entry.digest].append(entry.order)
     for digest in sorted(one for one in {*bearings, *names, *orders} if one >= first):
         text = tables.texts[digest]
         if not is_ruled_out(tables, key := text.proofs[0].key):
             hinted = bearings[digest], names[digest], orders[digest]
-            yield (None, digest), PlanStart(text.source, key, *hinted, fronts.teaches(tables, digest))
+            yield (None, digest), PlanStart(text.source, key, *hinted, proofs.teaches(tables, digest))

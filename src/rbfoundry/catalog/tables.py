@@ -12,9 +12,7 @@ from rbfoundry.catalog.records import (
     Bearings,
     CheckNumber,
     CheckRecord,
-    Conversion,
     Indexed,
-    IndexedPlan,
     KeyEntry,
     Lease,
     Meta,
@@ -23,11 +21,12 @@ from rbfoundry.catalog.records import (
     SearchRecord,
     Staff,
     Text,
+    Ties,
     decode,
     encode,
 )
 from rbfoundry.core.problem import FamilyId, ProblemId
-from rbfoundry.ledger.application import FORMAT_VERSION, Reader, Store
+from rbfoundry.ledger.application import Reader, Store
 
 META_KEY = b"meta"
 VERSION_KEY = b"version"
@@ -38,12 +37,16 @@ EVERYONE = "*"
 
 T = TypeVar("T")
 Subject = Literal["request", "job", "audit", "cell", "live", "cluster", "cancelled", "plans"]
-"""These words are stored. "cell" is the one for a problem."""
+"""These words are stored. "cell" is the one for a problem, and only earlier formats wrote "plans"."""
 
 
 def place(number: int) -> str:
     """A number as part of a key that sorts as numbers do."""
     return f"{number:012x}"
+
+
+def keys_in(packed: bytes) -> list[str]:
+    return packed.hex(" ", 32).split()
 
 
 class Table(Generic[T]):
@@ -91,7 +94,7 @@ class Table(Generic[T]):
         cast(Store, self._reader).delete(self.prefix + key.encode())
 
 
-class _Declared(Generic[T]):
+class Declared(Generic[T]):
     """A table of `Tables`. It is made on first use, since a command uses few of them."""
 
     __orig_class__: Any
@@ -109,86 +112,74 @@ class _Declared(Generic[T]):
 
 
 class Tables:
-    """The catalog as one command or query sees it. `now` is the time that the log gave the command.
-
-    `format` is that of the command's entry. An earlier release's entry is applied again after an upgrade, and
-    must do what it did then, so a rule that changes keeps its old branch for the lower formats.
-    """
+    """The catalog as one command or query sees it. `now` is the time that the log gave the command."""
 
     # Only ever added to, like the verdicts themselves, which `sequence` keeps under "v".
-    keys = _Declared[list[KeyEntry]]("k")
-    rechecks = _Declared[list[RecheckRecord]]("recheck")  # by key
-    live = _Declared[list[api.LiveRun]]("live")  # by key, and after a restore by key/era
-    disputes = _Declared[list[int]]("dispute")  # key: its alarms' numbers
-    alarms = _Declared[api.Alarm]("alarm")  # by number
-    texts = _Declared[Text]("text")  # by digest
-    fronts = _Declared[Indexed | str]("front")  # problem/messages/steps/digest; up to format 3, the digest
-    plans = _Declared[IndexedPlan]("plan")  # problem/digest/order
-    latest_plans = _Declared[list[tuple[str, Bearings]]](
-        "latest-plan"
-    )  # family: plans' digests, newest first
-    shown_plans = _Declared[list[tuple[str, tuple[str, ...]]]](
+    keys = Declared[list[KeyEntry]]("k")
+    rechecks = Declared[list[RecheckRecord]]("recheck")  # by key
+    live = Declared[list[api.LiveRun]]("live")  # by key, and after a restore by key/era
+    disputes = Declared[list[int]]("dispute")  # key: its alarms' numbers
+    alarms = Declared[api.Alarm]("alarm")  # by number
+    texts = Declared[Text]("text")  # by digest
+    fronts = Declared[Indexed]("front")  # problem/digest/order
+    latest_plans = Declared[list[tuple[str, Bearings]]]("latest-plan")  # family: plans' digests, newest first
+    shown_plans = Declared[list[tuple[str, tuple[str, ...]]]](
         "shown-plan"
     )  # family/origin/a digest of the nodes' names: the digests and ranks in its answers, newest first
-    planned = _Declared[int]("planned")  # family: how many plans were indexed, from format 7 on
-    falls_with = _Declared[str]("falls-with")  # key/other: a key that is disputed when the first is
-    plan_runs = _Declared[list[str]]("plan-run")  # a plan's key: the keys of its live runs
-    plan_homes = _Declared[tuple[ProblemId, str]]("plan-home")  # a plan's key: its latest problem and origin
-    designs = _Declared[str]("design")  # a digest of a request's problems: the latest such request
-    handed = _Declared[str]("handed")  # key/id: a request or check that got the key
-    numbered = _Declared[str]("numbered")  # engineer or "*"/number: a request
-    searched = _Declared[bool]("searched")  # up to format 3, shapes that had the default effort
+    planned = Declared[int]("planned")  # family: how many plans were indexed
+    ties = Declared[Ties]("ties")  # by a plan's key
+    plan_runs = Declared[list[str]]("plan-run")  # a plan's key: the keys of its live runs
+    plan_homes = Declared[tuple[ProblemId, str]]("plan-home")  # a plan's key: its latest problem and origin
+    designs = Declared[str]("design")  # a digest of a request's problems: the latest such request
+    handed = Declared[str]("handed")  # key/id: a request or check that got the key
+    numbered = Declared[str]("numbered")  # engineer or "*"/number: a request
 
-    searches = _Declared[SearchRecord]("cell")  # by problem
-    waiting_ties = _Declared[list[tuple[str, str]]]("waiting-tie")  # a key with no pass: its disputed ties
-    asked = _Declared[int]("asked")  # problem: its requests
-    recent = _Declared[list[FamilyId]](
+    searches = Declared[SearchRecord]("cell")  # by problem
+    waiting_ties = Declared[list[tuple[str, str]]]("waiting-tie")  # a key with no pass: its disputed ties
+    asked = Declared[int]("asked")  # problem: its requests
+    recent = Declared[list[FamilyId]](
         "recent"
     )  # "": the families that requests have waited for, latest first
-    last_proved = _Declared[int]("last-proved")  # size: the count of requests at its latest protocol
-    last_planned = _Declared[list[tuple[ProblemId, int]]]("last-planned")  # family: the same, by problem
-    repeats = _Declared[str]("repeat")  # a question's digest: one of all that its answer drew on
-    requests = _Declared[RequestRecord]("request")
-    open = _Declared[str]("open")  # problem/id, or network/id: an open request
-    waiting = _Declared[str]("waiting")  # as `numbered`, for the open ones
-    load = _Declared[int]("load")  # engineer: their open requests and checks
-    jobs = _Declared[AnyJob]("job")
-    checks = _Declared[CheckRecord]("check")
-    checked = _Declared[tuple[str, int, int]]("checked")  # model/n/messages/digest: a pass's key and costs
-    check_numbers = _Declared[CheckNumber]("check-number")  # by id, from format 6 on
-    numbered_checks = _Declared[str]("numbered-check")  # as `numbered`
-    check_count = _Declared[tuple[int, bool]](
-        "check-count"
-    )  # "": how many have a number, and if any has none
-    relied = _Declared[dict[str, str]](
+    last_proved = Declared[int]("last-proved")  # size: the count of requests at its latest protocol
+    last_planned = Declared[list[tuple[ProblemId, int]]]("last-planned")  # family: the same, by problem
+    repeats = Declared[str]("repeat")  # a question's digest: one of all that its answer drew on
+    requests = Declared[RequestRecord]("request")
+    open = Declared[str]("open")  # problem/id, or network/id: an open request
+    waiting = Declared[str]("waiting")  # as `numbered`, for the open ones
+    load = Declared[int]("load")  # engineer: their open requests and checks
+    jobs = Declared[AnyJob]("job")
+    checks = Declared[CheckRecord]("check")
+    checked = Declared[tuple[str, int, int]]("checked")  # model/n/messages/digest: a pass's key and costs
+    check_numbers = Declared[CheckNumber]("check-number")  # by id
+    numbered_checks = Declared[str]("numbered-check")  # as `numbered`
+    check_count = Declared[int]("check-count")  # ""
+    relied = Declared[dict[str, str]](
         "relied"
     )  # a check or a plan's entry: the key that each build gave it, before it was redone
-    audits = _Declared[api.Audit]("audit")
-    audited = _Declared[int]("audited")  # audit/start: end, for ranges done early
-    cancelled = _Declared[str]("cancelled")  # the id of background work: its subject
-    leases = _Declared[Lease]("lease")  # by worker
-    staff = _Declared[Staff]("staff")  # "": as last reported
-    roster = _Declared[bool]("roster")  # by worker: whether the cluster is still meant to have it
-    builds = _Declared[api.Build]("build")
-    converted = _Declared[Conversion]("conversion")  # by format
-    recounted = _Declared[int]("recounted")  # problem: its requests, as far as the conversion has got
-    changes = _Declared[list[tuple[Subject, str]]]("change")
+    audits = Declared[api.Audit]("audit")
+    audited = Declared[int]("audited")  # audit/start: end, for ranges done early
+    cancelled = Declared[str]("cancelled")  # the id of background work: its subject
+    leases = Declared[Lease]("lease")  # by worker
+    staff = Declared[Staff]("staff")  # "": as last reported
+    roster = Declared[bool]("roster")  # by worker: whether the cluster is still meant to have it
+    builds = Declared[api.Build]("build")
+    changes = Declared[list[tuple[Subject, str]]]("change")
 
-    def __init__(
-        self,
-        reader: Reader,
-        now: float = 0.0,
-        memory: dict[type, Any] | None = None,
-        format: int = FORMAT_VERSION,
-    ) -> None:
+    def __init__(self, reader: Reader, now: float = 0.0, memory: dict[type, Any] | None = None) -> None:
         self.reader = reader
-        self.format = format
         self.memory = {} if memory is None else memory
         self.now = now
         stored = reader.get(META_KEY)
         self.meta: Meta = Meta(born=now) if stored is None else decode(stored, Meta)
         self.counts = self.meta.counts
         self._touched: dict[tuple[Subject, str], None] = {}
+
+    def tied_to(self, key: str) -> list[str]:
+        """The keys that are disputed when this one is. For a protocol that reads every plan's row."""
+        if ties := self.ties.get(key):
+            return sorted(keys_in(ties.covering))
+        twin = bytes.fromhex(key)
+        return [plan for plan, ties in self.ties.items() if twin in ties.twins and key in keys_in(ties.twins)]
 
     def touch(self, subject: Subject, name: str = "") -> None:
         """Tell the coordinators that something changed."""

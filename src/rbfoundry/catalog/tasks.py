@@ -9,6 +9,7 @@ the ledger alone says what an id means, whatever a coordinator knows or has forg
 """
 
 from collections.abc import Iterator
+from typing import Protocol
 
 from rbfoundry import api
 from rbfoundry.catalog import audits, jobs
@@ -16,12 +17,9 @@ from rbfoundry.catalog.commands import Cancel, CancelCheck, CancelTask, FindTask
 from rbfoundry.catalog.fronts import Fronts
 from rbfoundry.catalog.records import (
     BACKGROUND_AUDIT,
-    AnyLiveJob,
     CheckRecord,
     LiveJob,
-    PlansLiveJob,
     ReproveJob,
-    RequestRecord,
     background_kind,
     other_sizes,
     task_id,
@@ -33,6 +31,14 @@ from rbfoundry.core.model import MAX_NODES
 from rbfoundry.core.problem import Problem
 
 PAGE_SUBJECTS = 256
+
+
+class _Request(Protocol):
+    @property
+    def engineer(self) -> str: ...
+
+    @property
+    def closed(self) -> bool: ...
 
 
 def find(tables: Tables, query: FindTask) -> TaskPage:
@@ -56,12 +62,12 @@ def _subjects(tables: Tables, problem_id: str, job_id: str) -> Iterator[tuple[li
         winners = (
             fronts.found(best.digest, one.thresholds)
             for one in solved.values()
-            for best in fronts.front(one)[:1]
+            for best in fronts.front(one.id)[:1]
         )
         runs = [live_job_id(proof.key) for one in winners if one for proof in one.proofs if not proof.live]
         yield [other_sizes(first.family), *problems, *runs], (problem_id := problems[-1], job_id)
     for job in tables.jobs.values(start=f"{job_id}\0"):
-        yield [job.id] * isinstance(job, AnyLiveJob | ReproveJob), (problem_id, job.id)
+        yield [job.id] * isinstance(job, LiveJob | ReproveJob), (problem_id, job.id)
 
 
 def cancel(tables: Tables, command: CancelTask) -> api.Cancellation:
@@ -74,11 +80,9 @@ def cancel(tables: Tables, command: CancelTask) -> api.Cancellation:
         if audit is None:
             raise api.NotFound(f"no engineer has asked for an audit {name[:80]!r}")
         request = check = subject = None
-    elif tables.format >= 7 and by.operator:
-        _require_one_meaning(name, by.name, request, check, audit)
-    if tables.format >= 7 and any(
-        one and one.engineer == by.name for one in (request, check and check.job, audit)
-    ):
+    elif by.operator:
+        require_one_meaning(name, by.name, request, check, audit)
+    if any(one and one.engineer == by.name for one in (request, check and check.job, audit)):
         request = request if request and request.engineer == by.name else None
         check = check if check and check.job.engineer == by.name else None
         audit = audit if audit and audit.engineer == by.name else None
@@ -97,12 +101,8 @@ def cancel(tables: Tables, command: CancelTask) -> api.Cancellation:
     return api.Cancellation(name, _cancel_background(tables, subject, by), True)
 
 
-def _require_one_meaning(
-    name: str,
-    operator: str,
-    request: RequestRecord | None,
-    check: CheckRecord | None,
-    audit: api.Audit | None,
+def require_one_meaning(
+    name: str, operator: str, request: _Request | None, check: CheckRecord | None, audit: api.Audit | None
 ) -> None:
     """A cancel of the operator's own task may come late or twice, and must then end nobody else's."""
     named = [(request.engineer, "request", not request.closed)] if request else []
@@ -120,12 +120,7 @@ def _cancel_background(tables: Tables, subject: str, by: api.Engineer) -> api.Ta
     if kind != "atlas" and not by.operator:
         raise api.Forbidden(f"{name} guards other engineers' answers: only an operator may cancel it")
     waiting = next(tables.open.values(f"{subject}/"), None)
-    if isinstance(job := tables.jobs.get(subject), PlansLiveJob) and not tables.requests[job.request].closed:
-        waiting = job.request
-    elif isinstance(job, PlansLiveJob) and tables.format >= 7:  # Requests with the same plans share a run.
-        others = (tables.requests[name] for name in tables.open.values("network/"))
-        waiting = next((one.id for one in others if one.origins and one.origins.run == subject), None)
-    elif isinstance(job, LiveJob | ReproveJob) and tables.format >= 7:
+    if isinstance(job := tables.jobs.get(subject), LiveJob | ReproveJob):
         waiting = Requests(tables, Fronts.remembered(tables)).waiting_for(job)
     if waiting:
         raise api.Conflict(f"request {waiting} is waiting for {name}: cancel the request first")

@@ -7,19 +7,23 @@ need a scan of the whole ledger, which is done a page at a time.
 from collections.abc import Iterator
 
 from rbfoundry import api
-from rbfoundry.catalog import audits, checked, jobs, plans
+from rbfoundry.catalog import audits, jobs
 from rbfoundry.catalog.commands import Reliance, Withdraw
-from rbfoundry.catalog.fronts import proof_stands
+from rbfoundry.catalog.fronts import name_of
+from rbfoundry.catalog.proofs import proof_of, proof_stands
 from rbfoundry.catalog.records import CheckRecord, ReproveJob, Text
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.catalog.verdicts.disputes import is_disputed, raise_alarm
 from rbfoundry.core.model import Model
+from rbfoundry.core.problem import Problem
 
 PAGE_KIB = 2048
 """A record counts for its text's size, and at least 1."""
 _START = "text", ""
-_Position = tuple[str, str, str]
-_Read = tuple[_Position, int, str, str]
+Position = tuple[str, str, str]
+FIRST = *_START, ""
+Read = tuple[Position, int, str, str]
+"""For each thing read: where to start at it, its size, and the key and answer that rely on the build."""
 
 
 def withdraw(tables: Tables, command: Withdraw) -> api.Withdrawal:
@@ -27,27 +31,29 @@ def withdraw(tables: Tables, command: Withdraw) -> api.Withdrawal:
         tables.builds.put(command.build, api.Build(command.build))
     reliance = preview(tables, command.build, None, dry_run=False)
     if command.build not in tables.meta.withdrawn:
-        tables.meta.withdrawn.append(command.build)
-        answers = reliance.withdrawal.requests
-        count = f"{'at least ' if reliance.next else ''}{len(answers)}"
-        message = f"{command.by} withdrew build {command.build}; {count} answers relied on it"
-        raise_alarm(tables, "withdrawal", message, None, answers, {"build": command.build})
-        tables.meta.reviewing = _START
+        end_trust(tables, command, reliance)
         review(tables)
-        if tables.format >= 7:
-            audits.begin_again(tables)
+        audits.begin_again(tables)
     return reliance.withdrawal
 
 
-def restored(tables: Tables, origin: str) -> None:
-    """The backup knows of no dispute or withdrawal that came after it, so none of its proofs counts."""
+def end_trust(tables: Tables, command: Withdraw, reliance: Reliance) -> None:
+    tables.meta.withdrawn.append(command.build)
+    answers = reliance.withdrawal.requests
+    count = f"{'at least ' if reliance.next else ''}{len(answers)}"
+    message = f"{command.by} withdrew build {command.build}; {count} answers relied on it"
+    raise_alarm(tables, "withdrawal", message, None, answers, {"build": command.build})
+    tables.meta.reviewing = _START
+
+
+def begin_era(tables: Tables, origin: str) -> None:
+    """A backup knows of no dispute or withdrawal that came after it, so none of its proofs counts."""
     meta = tables.meta
     meta.restored_at, meta.restored_verdicts = max(tables.now, meta.restored_at + 1), meta.counts.verdicts
     meta.restored_as = origin
     meta.generation += 1
     meta.reviewing = _START
     tables.touch("cluster")
-    review(tables)
 
 
 def review(tables: Tables) -> None:
@@ -59,31 +65,33 @@ def review(tables: Tables) -> None:
             return
         size += _size(record)
         if isinstance(record, CheckRecord):
-            checked.note(tables, record)
             if jobs.is_doubted(tables, record):
-                if tables.format >= 5:
-                    tables.relied.put(name, _keys_by_build(tables, record))
+                tables.relied.put(name, _keys_by_build(tables, record))
                 jobs.reopen_check(tables, record)
             continue
         if plan := record.proofs[0].problem:
-            if not (plans.proof_of(tables, name) or is_disputed(tables, record.proofs[0].key)):
+            if not (proof_of(tables, name) or is_disputed(tables, record.proofs[0].key)):
                 jobs.enqueue(
-                    tables, ReproveJob(f"reprove/{name}", record.source, (), plan, record.proofs[0].order)
+                    tables, ReproveJob(f"reprove/{name}", record.source, plan, record.proofs[0].order)
                 )
             continue
         standing = {proof.model for proof in record.proofs if proof_stands(tables, proof)}
         doubted = {proof.model for proof in record.proofs if not is_disputed(tables, proof.key)}
         for model in sorted(model for model in doubted - standing if isinstance(model, Model)):
-            jobs.enqueue(tables, ReproveJob(reproof_id(name, model), record.source, (model,)))
+            jobs.enqueue(
+                tables, ReproveJob(reproof_id(name, model), record.source, Problem.of_models((model,)))
+            )
 
 
 def reproof_id(digest: str, model: Model) -> str:
     return f"reprove/{digest}/{model.n}/{model.fault}"
 
 
-def preview(
-    tables: Tables, build_id: str, start: tuple[str, str, str] | None, dry_run: bool = True
-) -> Reliance:
+def preview(tables: Tables, build_id: str, start: Position | None, dry_run: bool = True) -> Reliance:
+    return first_page(tables, build_id, _relying(tables, build_id, start or FIRST), dry_run)
+
+
+def first_page(tables: Tables, build_id: str, reads: Iterator[Read], dry_run: bool) -> Reliance:
     build = tables.builds.get(build_id)
     if build is None:
         known = ", ".join(build.id for build in tables.builds.values()) or "none"
@@ -91,7 +99,7 @@ def preview(
     keys: dict[str, None] = {}
     answers: dict[str, None] = {}
     size, rest = 0, None
-    for position, weight, key, answer in _relying(tables, build_id, start or (*_START, "")):
+    for position, weight, key, answer in reads:
         if size >= PAGE_KIB:
             rest = position
             break
@@ -101,16 +109,14 @@ def preview(
     return Reliance(api.Withdrawal(build_id, dry_run, build.verdicts, build.rechecks, *listed), rest)
 
 
-def _relying(tables: Tables, build: str, start: _Position) -> Iterator[_Read]:
-    """For each thing read: where to start at it, its size, and the key and answer that rely on the build."""
+def _relying(tables: Tables, build: str, start: Position) -> Iterator[Read]:
     if start[0] != "plan":
-        yield from _proved_by(tables, build, start)
+        yield from proved_by(tables, build, start)
         start = "plan", "", ""
-    if tables.format >= 7:
-        yield from _priced_by(tables, build, start)
+    yield from _priced_by(tables, build, start)
 
 
-def _proved_by(tables: Tables, build: str, start: _Position) -> Iterator[_Read]:
+def proved_by(tables: Tables, build: str, start: Position) -> Iterator[Read]:
     for table, name, record in _records(tables, *start[:2]):
         first = start[2] if (table, name) == start[:2] else ""
         if isinstance(record, CheckRecord):
@@ -124,9 +130,9 @@ def _proved_by(tables: Tables, build: str, start: _Position) -> Iterator[_Read]:
                 yield (table, name, handed), 1, key, answer
 
 
-def _priced_by(tables: Tables, build: str, start: _Position) -> Iterator[_Read]:
+def _priced_by(tables: Tables, build: str, start: Position) -> Iterator[Read]:
     """The answers whose plans it priced on another build's proof. Their keys do not rely on it."""
-    for name, entry in tables.plans.items(start=start[1]):
+    for name, entry in tables.fronts.items("network-", start=start[1] or None):
         first = start[2] if name == start[1] else ""
         yield ("plan", name, first), 1, "", ""
         if build not in (*entry.builds, *(tables.relied.get(name) or ())):
@@ -136,8 +142,8 @@ def _priced_by(tables: Tables, build: str, start: _Position) -> Iterator[_Read]:
             continue
         for handed, answer in tables.handed.items(f"{proofs[0].key}/", start=first):
             record = tables.requests.get(answer)
-            each = record.origins.each if record and record.origins else ()
-            held = (plans.name_of(o.problem_id, o.plan.digest, o.plan.order) for o in each if o.plan)
+            each = record.origins.each if record else ()
+            held = (name_of(o.problem_id, o.plan.digest, o.plan.order) for o in each if o.plan)
             yield ("plan", name, handed), 1 + len(each), "", answer if name in held else ""
 
 

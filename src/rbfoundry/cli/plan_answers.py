@@ -45,4 +45,5 @@ def print_plans(request: Request) -> None:
     click.echo()
     table(("Links", "Bytes for one alarm", "Bytes for an idle day"), plans.bytes_by_link(request))
     click.echo()
+    paragraph(request.assumes)
     paragraph(f"{plans.run_in_words(request)} `rbfoundry fetch {request.id} --out FILE` saves the plans.")

@@ -9,7 +9,7 @@ from rbfoundry.catalog.problems import RECENT_FAMILIES
 from rbfoundry.coordinator.family import Family, Member
 from rbfoundry.coordinator.queues import KeyedQueue
 from rbfoundry.coordinator.search import Moment, Search
-from rbfoundry.core.problem import FamilyId, Problem
+from rbfoundry.core.problem import FamilyId, Problem, is_on_network
 from rbfoundry.net import timing
 
 MOST_IMPROVED = 16
@@ -46,6 +46,8 @@ class Atlas:
         """Yields, step by step, the searches for which there is news."""
         changed = dict.fromkeys(changes.families)
         for problem_id, state in changes.problems.items():
+            if is_on_network(problem_id):
+                continue
             family = self.families.get((problem := Problem.named(problem_id)).family)
             if family and (family.loaded or family.name in changed):
                 search, changed[family.name] = family.search(problem), None

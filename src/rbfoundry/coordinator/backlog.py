@@ -173,7 +173,7 @@ class Backlog:
 
     def is_open(self, job: r.AnyJob) -> bool:
         current = self.get(job.id)
-        if isinstance(job, r.AnyLiveJob) and isinstance(current, r.AnyLiveJob):
+        if isinstance(job, r.LiveJob) and isinstance(current, r.LiveJob):
             return job.attempt == current.attempt  # Several texts may share its key.
         return current == job
 
@@ -213,7 +213,7 @@ class Backlog:
         entry.job = job
         if owner is not None:
             self.owners[job_id] = owner
-        if isinstance(job, r.AnyLiveJob):
+        if isinstance(job, r.LiveJob):
             self.runs[job_id] = None
         if entry.is_running or job_id not in self._resting.ranks:
             kind, name = self._lane_of(job) if owner is None else (Kind.AWAITED, owner)

@@ -8,8 +8,8 @@ from collections import deque
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
+from rbfoundry.catalog.preferences import is_beaten
 from rbfoundry.catalog.records import Indexed, text_digest
-from rbfoundry.catalog.resizing import is_beaten
 from rbfoundry.net.messages import Find
 
 MOST_CANDIDATES = 32
@@ -59,14 +59,14 @@ class Candidate:
 
     def is_beaten_by(self, other: Indexed) -> bool:
         own = self.entry
-        same = (own.messages, own.steps) == (other.messages, other.steps)
+        same = own.costs == other.costs
         briefer = self.checked and (own.lines < other.lines if same else own.lines * BRIEFER <= other.lines)
-        return other.messages <= own.messages and other.steps <= own.steps and not briefer
+        return other.cost <= own.cost and other.time <= own.time and not briefer
 
     def may_overtake(self, better: "Candidate") -> bool:
         """Whether its proof could well end first. Finds of one cost are mostly one protocol, reworded."""
         is_limited = better.checked or better.resized or self.resized
-        return not is_limited and better.entry.messages < self.entry.messages
+        return not is_limited and better.entry.cost < self.entry.cost
 
 
 class Candidates:
@@ -85,7 +85,7 @@ class Candidates:
     def add(self, find: Find, front: Sequence[Indexed], resized: bool = False) -> bool:
         """Returns whether it is news."""
         lines = len(find.source.splitlines())
-        entry = Indexed(text_digest(find.source), find.messages, find.steps, lines, find.grown)
+        entry = Indexed(text_digest(find.source), find.costs, lines, grown=find.grown)
         new = Candidate(entry, find.source, find.checked, resized, owed=resized, note=find.note)
         sure = [*front, *(other.entry for other in self if other.checked and not resized)]
         if known := self._all.get(entry.digest):
@@ -104,7 +104,7 @@ class Candidates:
 
     def owe(self, wanted: Callable[[int, int], bool] = lambda messages, steps: True) -> None:
         for one in self:
-            one.owed |= wanted(one.entry.messages, one.entry.steps)
+            one.owed |= wanted(one.entry.cost, one.entry.time)
 
     def advance(self, digest: str, computed: float, handed: int = 0, on_shards: bool = False) -> None:
         """`handed` names the try. One that proves to need shards goes back in line if several have them."""
@@ -145,7 +145,7 @@ class Candidates:
                 del self._all[digest]
             elif one.saved_at is not None and one.saved_at <= version:
                 del self._all[digest]
-                if not is_beaten(one.entry.messages, one.entry.steps, front):
+                if not is_beaten(one.entry.costs, front):
                     self.rejected.append(digest)
 
     def in_line(self, roomy: bool, sole: Collection[str] = ()) -> list[Candidate]:
@@ -177,4 +177,4 @@ class Candidates:
 
 def _cost(candidate: Candidate) -> tuple[int, int, bool, int]:
     entry = candidate.entry
-    return entry.messages, entry.steps, not candidate.checked, entry.lines
+    return entry.cost, entry.time, not candidate.checked, entry.lines

@@ -39,7 +39,7 @@ from rbfoundry.core.model import MAX_NODES
 from rbfoundry.core.problem import FamilyId, Problem
 from rbfoundry.language.resize import large_enough
 from rbfoundry.net import timing
-from rbfoundry.net.messages import Advice, Find, JobReport, SearchOrder, Work
+from rbfoundry.net.messages import Advice, Find, JobReport, SearchOrder, Seed, Work
 
 QUICK_PLACEMENTS, QUICK_LINES = 2000, 60
 MOST_RESIZED = 16
@@ -94,7 +94,7 @@ class Family:
         coming = [
             one
             for one in (*awaited, *untried(foreseen, tried))
-            if any(question.admits(one.messages, one.steps) for question in questions)
+            if any(question.admits(*one.costs) for question in questions)
         ]
         search.assess(moment, awaited, self._kin_of(search, coming, roomy))
         self._start_resizing(search, coming)
@@ -180,7 +180,19 @@ class Family:
                 (one.checked or one.resized) and _is_quick(search.problem, one.entry.lines)
             )
             grown = one.entry.grown
-            jobs.append(ProveJob(job_id, one.source, search.problem, grown, one.resized, quick, one.note))
+            jobs.append(
+                ProveJob(
+                    job_id,
+                    one.source,
+                    search.problem,
+                    (),
+                    one.resized,
+                    quick,
+                    grown,
+                    note=one.note,
+                    problem_id=search.id,
+                )
+            )
         return [*jobs, *search.needs.live.values()]
 
     def advise(self, search: "Member", now: float) -> Advice:
@@ -189,7 +201,7 @@ class Family:
             return search.advice
         size, best = search.problem.n, search.best()
         others = [
-            (source, n)
+            Seed(source, n)
             for n in sorted(self.searches.keys() - {size}, key=lambda n: (n > size, abs(n - size)))
             for entry, source in self.searches[n].best_texts()
             if not entry.grown
@@ -203,7 +215,7 @@ class Family:
                 targets[aim_of(question)] = target
         advice = Advice(
             tuple(best),
-            (*((source, size) for _, source in search.best_texts()), *others[:MOST_SEEDS]),
+            (*(Seed(source, size) for _, source in search.best_texts()), *others[:MOST_SEEDS]),
             tuple((budget, steps) for _, budget, steps in targets.values()),
             tuple(digest[:16] for digest in search.candidates.rejected),
         )
@@ -230,7 +242,7 @@ class Family:
             return []
         known = {one.name for one in self._hopeful_for(search)}
         own = [entry for entry, _ in search.best_texts()]
-        return untried(resizes(search.problem.thresholds, own, proving, regrow=False), known)
+        return untried(resizes(search.problem.thresholds, own, proving), known)
 
 
 class Member(ThresholdSearch):

@@ -101,13 +101,15 @@ def _of_requests(
     }
     for request in filter(None, map(scheduler.searches.requests.get, list(scheduler.searches.requests))):
         own, is_closing = request.searches, request.phase > Phase.SEARCHING
-        name = f"request/{request.record.id}" if request.record.origins or not own else own[0].id
-        if request.record.origins and (workers := sum(search.workers for search in own)):
+        name = (
+            f"request/{request.record.id}" if request.record.question.is_on_network or not own else own[0].id
+        )
+        if request.record.question.is_on_network and (workers := sum(search.workers for search in own)):
             staff[name] = workers
         if is_closing:
             closing.append(request.record.id)
             if own and isinstance(own[0], Member) and (entry := own[0].long_proof()):
-                held_up[name] = f"a find of {entry.messages:,} messages is being proved, which takes long"
+                held_up[name] = f"a find of {entry.cost:,} messages is being proved, which takes long"
         for source in by_source.keys() & {name, *(search.id for search in own)} if by_source else ():
             held_up[name] = by_source[source]
         if not scheduler.workers.fit:
@@ -163,10 +165,7 @@ def _subject(search: Search[Any]) -> str:
 
 def _doing(worker: WorkerRecord, search: Search[Any] | None, is_host: bool) -> str:
     tasks = [f"search {search.title}"] if search else []
-    tasks += [
-        type(order.job).__name__.removesuffix("Job").removeprefix("Plans").lower()
-        for order in worker.jobs.values()
-    ]
+    tasks += [type(order.job).__name__.removesuffix("Job").lower() for order in worker.jobs.values()]
     tasks += ["shard"] if is_host else []
     if worker.is_draining:
         return ", ".join([*tasks, "draining"]) if tasks else "drained"

@@ -7,7 +7,7 @@ origins. The search ends with its last request: idle workers do not go on with i
 
 import math
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import islice
 
@@ -15,19 +15,22 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from rbfoundry.api import Effort
-from rbfoundry.catalog.commands import PlanState
-from rbfoundry.catalog.plans import LONGEST_SEED, is_beaten, rank
+from rbfoundry.catalog.changes import LONGEST_SEED
+from rbfoundry.catalog.commands import ProblemState
+from rbfoundry.catalog.preferences import beats
 from rbfoundry.catalog.problems import current
 from rbfoundry.catalog.records import (
     Aim,
     AnyJob,
     Order,
     Origin,
-    PlanJob,
     PriceJob,
     ProblemJob,
+    ProveJob,
     RequestRecord,
     aim_of,
+    costs_of,
+    in_order,
     text_digest,
 )
 from rbfoundry.coordinator import time_limits
@@ -37,7 +40,7 @@ from rbfoundry.coordinator.shares import Claim
 from rbfoundry.core.problem import Problem, ProblemId
 from rbfoundry.language.tariff import Charges, Limits
 from rbfoundry.net import timing
-from rbfoundry.net.messages import Find, JobReport, PlanAdvice, SearchOrder, Work
+from rbfoundry.net.messages import Advice, Find, JobReport, SearchOrder, Seed, Work
 
 MOST_CANDIDATES = MOST_AIMS = MOST_REJECTED = 64
 MOST_SEEDS = 24
@@ -63,7 +66,7 @@ class Candidate:
     charges: Charges | None
     checked: bool = False
     found_at: float = -math.inf
-    job: PlanJob | None = None
+    job: ProveJob | None = None
     saved_at: int | None = None
     """The version of the catalog that shows what came of its job."""
     is_on_shards: bool = False
@@ -134,7 +137,7 @@ class PlanSearch(Search[PlanWaiter]):
         self.rejected: list[Spelling] = []
         self._offered: list[tuple[Charges, float]] = []
         """Those of the front that came from engineers' files, each with its arrival."""
-        self._advice = PlanAdvice(problem_id)
+        self._advice = Advice()
         self._candidates: dict[Spelling, Candidate] = {}
         self._prices: dict[int, int] = {}
         """By aim, the price or delay at its last gain."""
@@ -210,9 +213,11 @@ class PlanSearch(Search[PlanWaiter]):
             passed_over,
         )
 
-    def learn(self, state: PlanState, generation: int) -> None:
-        self.front = [(entry.charges, (source, entry.order)) for entry, source in state.front]
-        self._offered = [(one.charges, one.arrival) for one, _ in state.front if one.digest in state.offered]
+    def learn(self, state: ProblemState, generation: int) -> None:
+        self.front = [(Charges(*one.entry.costs), (one.source, one.entry.order)) for one in state.front]
+        self._offered = [
+            (Charges(*one.entry.costs), one.entry.arrival) for one in state.front if one.entry.offered
+        ]
         if self._is_known and generation != self.record.generation:  # Any start may have gone.
             for waiter in self.waiters.values():
                 waiter.owe_installed()
@@ -249,21 +254,23 @@ class PlanSearch(Search[PlanWaiter]):
 
     def heard(self, worker: str, work: Work, clock: float) -> bool:
         self.spend(work.effort)
-        new = [_costs(find.charges) for find in work.finds if self._add(find, clock) and find.charges]
+        new = [find.costs for find in work.finds if self._add(find, clock)]
         if new and self.front is not None and self.waiters:  # The effort may be saved before the next review.
             self._save_unproven([*self.record.unproven, *new], ())
         return bool(new)
 
     def _add(self, find: Find, now: float) -> bool:
         spelling = find.source, find.order
-        if find.charges is None or spelling in self.rejected:
+        if spelling in self.rejected:
             return False
         if known := self._candidates.get(spelling):
             known.found_at = min(known.found_at, now)
             return False
-        if is_beaten(find.charges, (charges for charges, _ in self.front or ())):
+        if is_beaten(Charges(*find.costs), (charges for charges, _ in self.front or ())):
             return False
-        self._candidates[spelling] = Candidate(*spelling, find.charges, find.checked, now, note=find.note)
+        self._candidates[spelling] = Candidate(
+            *spelling, Charges(*find.costs), find.checked, now, note=find.note
+        )
         if len(spare := [one for one in self._candidates.values() if not one.job]) > MOST_CANDIDATES:
             wanted = [one for waiter in self.waiters.values() for one in self._fitting(waiter)[:1]]
             if worst := max(
@@ -285,11 +292,11 @@ class PlanSearch(Search[PlanWaiter]):
                 waiter.start = find.source, find.order
                 if waiter.record.question.prefer == "simplest" and waiter.start not in self.rejected:
                     waiter.installed.append(
-                        Candidate(*waiter.start, find.charges, checked=True, note=find.note)
+                        Candidate(*waiter.start, Charges(*find.costs), checked=True, note=find.note)
                     )
                 else:
                     self._add(find, -math.inf)
-        is_cut_short = report.undecided and not report.why and isinstance(job, PlanJob) and job.local
+        is_cut_short = report.undecided and not report.why and isinstance(job, ProveJob) and job.local
         for one in (one for one in self._all_candidates() if one.job == job):
             if is_cut_short and one.checked and not all(map(self._has_plan, self.waiters.values())):
                 one.job, one.checked = None, False  # It may be somebody's only plan, and so gets shards.
@@ -311,10 +318,10 @@ class PlanSearch(Search[PlanWaiter]):
         self._reviews += 1
         self._has_begun |= self.running
         groups = sum(waiter.share for waiter in self.waiters.values())
-        proven = [_costs(charges) for charges, _ in self.front]
+        proven = [costs_of(charges) for charges, _ in self.front]
         is_patient = self.record.unproven and not all(map(self._has_plan, self.waiters.values()))
         self._forget_lost(
-            [*proven, *(_costs(one.charges) for one in self._candidates.values() if one.charges)],
+            [*proven, *(costs_of(one.charges) for one in self._candidates.values() if one.charges)],
             timing.PATIENCE if is_patient else timing.LONG_TIME_LIMIT,
         )
         for waiter in self._to_review():
@@ -328,7 +335,7 @@ class PlanSearch(Search[PlanWaiter]):
                 is_content = waiter.record.question.first or self._is_optimal(waiter)
                 waiter.finds_until = now + timing.FLUSH * (waiter.searched and not is_content)
             owed = self._prove_for(waiter, moment)
-            waiter.owed = tuple(_costs(one.charges) for one in owed if one.charges)
+            waiter.owed = tuple(costs_of(one.charges) for one in owed if one.charges)
             if waiter.finds_until is not None:
                 waits = owed or waiter.pricing or waiter.installed or now < waiter.finds_until
                 waiter.phase = Phase.PROVING if waits else Phase.READY
@@ -441,10 +448,15 @@ class PlanSearch(Search[PlanWaiter]):
                 *(s for w in waiters[:MOST_SEEDS] for s in self._seeds(w)),
             ]
             self.advised_at = now
-            self._advice = PlanAdvice(
-                self.id,
-                tuple(charges for charges, _ in self.best),
-                tuple(dict.fromkeys(one for one in seeds if 0 < len(one[0]) <= LONGEST_SEED))[:MOST_SEEDS],
+            self._advice = Advice(
+                tuple(costs_of(charges) for charges, _ in self.best),
+                tuple(
+                    dict.fromkeys(
+                        Seed(text, len(order), order)
+                        for text, order in seeds
+                        if 0 < len(text) <= LONGEST_SEED
+                    )
+                )[:MOST_SEEDS],
                 targets,
                 tuple(text_digest(source)[:16] for source, _ in self.rejected),
             )
@@ -539,7 +551,15 @@ class PlanSearch(Search[PlanWaiter]):
     def _start(self, one: Candidate, local: bool) -> None:
         if self.problem:
             name = f"plan/{self.id[-16:]}/{text_digest(f'{one.source}{one.order}{one.charges}{local}')[:32]}"
-            one.job = PlanJob(name, self.id, self.problem, one.source, one.order, local, note=one.note)
+            one.job = ProveJob(
+                name,
+                one.source,
+                in_order(self.problem, one.order),
+                one.order,
+                local,
+                note=one.note,
+                problem_id=self.id,
+            )
 
     def _prune(self, version: int) -> None:
         proven = [charges for charges, _ in self.front or ()]
@@ -571,8 +591,12 @@ class PlanSearch(Search[PlanWaiter]):
         return [*self._candidates.values(), *(one for w in self.waiters.values() for one in w.installed)]
 
 
-def _costs(charges: Charges) -> Costs:
-    return *rank(charges), charges.most_sends
+def rank(charges: Charges) -> tuple[int, int]:
+    return charges.price, charges.delay or 0
+
+
+def is_beaten(charges: Charges, others: Iterable[Charges]) -> bool:
+    return any(beats(costs_of(other), costs_of(charges)) for other in others)
 
 
 def _rank(candidate: Candidate) -> tuple[int, int]:

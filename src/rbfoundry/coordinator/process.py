@@ -42,8 +42,6 @@ LARGE = 500
 _SENDERS = {
     m.Poll: Role.WORKER,
     m.OldPoll: Role.WORKER,
-    m.OldPoll2: Role.WORKER,
-    m.OldPoll3: Role.WORKER,
     m.AwaitLead: Role.WORKER,
     m.BorrowHosts: Role.WORKER,
     m.CountHosts: Role.WORKER,
@@ -173,7 +171,7 @@ class Coordinator:
 
     async def _next_page(self, cursor: Cursor | None, unread: Changes | None = None) -> tuple[Changes, float]:
         """Also returns when it was asked for."""
-        asked, coming = time.monotonic(), {*unread.families, *unread.plans} if unread else ()
+        asked, coming = time.monotonic(), {*unread.families, *unread.problems} if unread else ()
         fresh = asked - self.read_at < REVOCATION_SECONDS / 2 and not self._due.is_set()
         families, on_networks = self.scheduler.searches.wanted(coming) if self.scheduler else ((), ())
         query = GetChanges(cursor, families, self.scheduler is not None, on_networks)

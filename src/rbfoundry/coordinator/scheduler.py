@@ -349,7 +349,6 @@ class Scheduler:
             tuple(self._expired),
             records,
             tuple(decided),
-            all_answers=True,
             staff=staff,
             roster=self.roster.news(),
             generation=self.searches.generation,

@@ -18,7 +18,6 @@ from rbfoundry.api import Effort
 from rbfoundry.catalog.records import (
     Aim,
     AnyJob,
-    PlanJob,
     PriceJob,
     ProblemJob,
     ProveJob,
@@ -33,7 +32,7 @@ from rbfoundry.coordinator.lost_finds import Costs, LostFinds
 from rbfoundry.coordinator.shares import Claim
 from rbfoundry.core.problem import Problem, ProblemId
 from rbfoundry.net import timing
-from rbfoundry.net.messages import Advice, JobReport, PlanAdvice, SearchOrder, Work
+from rbfoundry.net.messages import Advice, JobReport, SearchOrder, Work
 
 SUSPECT_LOSSES = 8
 """A search that has lost this many workers in a row, or failed on them, may be the cause."""
@@ -196,7 +195,7 @@ class Search(ABC, Generic[W]):
                 what = "the pricing of the atlas's plans"
             case ResizeJob():
                 what = "the resizing of the atlas's protocols"
-            case ProveJob() | PlanJob() if why or not job.local:
+            case ProveJob() if why or not job.local:
                 what = "the proof of a find"
             case _:
                 return
@@ -240,7 +239,7 @@ class Search(ABC, Generic[W]):
         tried = own.cpu_seconds >= time_limits.owed_for(seconds, has_answer)
         return max(seconds - own.seconds, 0.0 if tried else timing.PULSE)
 
-    def _order(self, problem: Problem, advice: Advice | PlanAdvice, *name: str) -> SearchOrder:
+    def _order(self, problem: Problem, advice: Advice, *name: str) -> SearchOrder:
         """The id outlasts a coordinator, so workers keep their progress.
 
         It changes with the generation, so that they forget what they built on a doubted protocol.
@@ -248,4 +247,6 @@ class Search(ABC, Generic[W]):
         seeds = (waiter.record.question.seed for waiter in self.searching())
         seed = next((seed for seed in seeds if seed is not None), None)
         identity = encode((self.id, *name, seed, self.record.generation))
-        return SearchOrder(int.from_bytes(hashlib.sha256(identity).digest()[:7]), problem, seed, 0, advice)
+        return SearchOrder(
+            int.from_bytes(hashlib.sha256(identity).digest()[:7]), self.id, problem, seed, 0, advice
+        )

@@ -14,7 +14,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from rbfoundry.catalog.commands import Changes
-from rbfoundry.catalog.records import NetworkJob, ProblemJob, RequestRecord, ResizeJob, SearchRecord
+from rbfoundry.catalog.records import ProblemJob, RequestRecord, ResizeJob, SearchRecord
 from rbfoundry.catalog.runs import live_job_id
 from rbfoundry.coordinator.atlas import Atlas
 from rbfoundry.coordinator.backlog import Backlog, Want
@@ -99,7 +99,7 @@ class Searches:
         for searches in self.atlas.learn(changes):
             self._stir_active(search.id for search in searches)
             yield
-        for problem_id, state in changes.plans.items():
+        for problem_id, state in changes.problems.items():
             if isinstance(known := self.active.get(problem_id), PlanSearch):
                 if ended := self._unsaved.get(problem_id):  # An earlier search of it is ahead of the ledger.
                     known.learn(replace(state, record=ended.record), self.generation)
@@ -122,13 +122,13 @@ class Searches:
             self._confirming.setdefault(run, set()).add(record.id)
             self._await_run(request, run)
             return
-        for problem_id in record.origins.by_problem() if record.origins else [record.question.problem().id]:
+        for problem_id in record.origins.by_problem():
             request.searches.append(search := self._search(problem_id))
             search.settle(self.clock)
             search.join(request)
             self._awaited.add(problem_id)
             self.stir(search)
-        if not record.origins:
+        if not record.question.is_on_network:
             self.atlas.note_asked(record.question.problem().family, self.active)
 
     def _await_run(self, request: Request, job_id: str) -> None:
@@ -200,7 +200,7 @@ class Searches:
         return report.done and not report.undecided and 0 < report.version < self._doubted_at
 
     def reported(self, job: ProblemJob, report: JobReport) -> None:
-        if search := self.active.get(job.problem_id if isinstance(job, NetworkJob) else job.problem.id):
+        if search := self.active.get(job.problem_id):
             search.reported(job, report)
             if report.undecided:
                 search.note_unfinished(job, report.why)
@@ -329,4 +329,4 @@ class Searches:
 
 
 def _run_of(record: RequestRecord) -> str | None:
-    return record.origins.run if record.origins and record.state == "confirming" else record.offers_job
+    return record.origins.run if record.state == "confirming" else record.offers_job

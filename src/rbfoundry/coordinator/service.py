@@ -187,7 +187,7 @@ class Service:
             listed += page.checks
             if page.next is None or len(listed) >= limit:
                 break
-            query = c.ListChecks(engineer, limit - len(listed), page.next, page.among_earlier)
+            query = c.ListChecks(engineer, limit - len(listed), page.next)
         running = self._coordinator.overview().running
         return [
             replace(check, state="running") if check.state == "queued" and check.id in running else check

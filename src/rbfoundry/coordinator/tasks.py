@@ -23,13 +23,11 @@ from rbfoundry.core.problem import Problem, ProblemId
 _ACTIVITIES: dict[type[r.Job], api.Activity] = {
     r.ProveJob: "proving",
     r.ReproveJob: "proving",
-    r.PlanJob: "proving",
     r.OffersJob: "proving",
     r.PriceJob: "pricing",
     r.ResizeJob: "resizing",
     r.PolishJob: "shortening",
     r.LiveJob: "running live",
-    r.PlansLiveJob: "running live",
     r.CheckJob: "checking",
     r.AuditJob: "auditing",
 }
@@ -72,7 +70,7 @@ class Tasks:
             if progress := worker.report(job_id).progress:
                 self._progress[job_id] = {"id": entry.id, **progress}
             if isinstance(job, r.ProveJob) and isinstance(
-                own := self._searches.active.get(job.problem.id), Member
+                own := self._searches.active.get(job.problem_id), Member
             ):
                 self.proving[own.id] = r.task_id(own.subject)
         for owner in self.hosted_by(worker):
@@ -114,27 +112,22 @@ class Tasks:
                 entry = self._background(r.BACKGROUND_AUDIT, "the ledger, while the cluster is idle")
             case r.AuditJob():
                 entry = _Entry(job.audit, "audit", "the ledger", self._backlog.auditor(job.audit))
-            case r.LiveJob() if wanted_by:
+            case r.LiveJob() if wanted_by and job.problem.is_threshold:
                 return self._of_problem(ProblemId(wanted_by[0]))
-            case r.PlansLiveJob() if wanted_by:
+            case r.LiveJob() if wanted_by:
                 entry = _on_network(self._searches.requests[wanted_by[0].removeprefix("request/")].record)
             case r.OffersJob():
                 entry = _Entry(
                     job.request, "request", "its offered protocols", self._backlog.owners.get(job.id)
                 )
-            case r.PlansLiveJob():
-                about = f"n={job.problem.n}, {' or '.join(job.problem.faults)}, the plans of {job.request}"
-                entry = self._background(job.id, about)
             case r.LiveJob():
-                entry = self._background(job.id, f"{_in_words((job.model,))}, key {job.key[:12]}")
+                what = f"the plans of {job.request}" if job.request else f"key {job.key[:12]}"
+                entry = self._background(job.id, f"{_in_words(job.problem)}, {what}")
             case r.ReproveJob():
-                entry = self._background(
-                    job.id, _plan_in_words(job.plan) if job.plan else _in_words(job.models)
-                )
-            case r.PriceJob() | r.PlanJob():
-                return self._of_problem(job.problem_id)
+                origin = f", from {job.problem.ranks[0]}" if job.problem.ranks else ""
+                entry = self._background(job.id, _in_words(job.problem) + origin)
             case _:
-                return self._of_problem(job.problem.id)
+                return self._of_problem(job.problem_id)
         return self._entries.setdefault((entry.kind, entry.id), entry)
 
     def _of_problem(self, problem_id: ProblemId, inactive: Search[Any] | None = None) -> _Entry:
@@ -146,8 +139,8 @@ class Tasks:
             search = self._searches.active.get(problem_id, inactive)
             eldest = next((waiter.record for waiter in search.waiters.values()), None) if search else None
             if isinstance(search, Member):
-                about = _in_words(models := search.problem.thresholds)
-                resized = f"{_faults(models)}, at the sizes that nobody has had searched"
+                about = _in_words(search.problem)
+                resized = f"{' or '.join(search.problem.faults)}, at the sizes that nobody has had searched"
                 entry = self._background(search.subject, about if search.subject == problem_id else resized)
                 if eldest:
                     shared = f", for {len(search.waiters):,} requests" * (len(search.waiters) > 1)
@@ -168,13 +161,5 @@ def _on_network(record: r.RequestRecord) -> _Entry:
     return _Entry(record.id, "request", about, record.engineer)
 
 
-def _plan_in_words(problem: Problem) -> str:
-    return f"n={problem.n}, {' or '.join(problem.faults)}, from {problem.ranks[0]}"
-
-
-def _in_words(models: r.Models) -> str:
-    return f"n={models[0].n}, {_faults(models)}"
-
-
-def _faults(models: r.Models) -> str:
-    return " or ".join(model.fault for model in models)
+def _in_words(problem: Problem) -> str:
+    return f"n={problem.n}, {' or '.join(problem.faults)}"

@@ -21,12 +21,13 @@ from msgspec.structs import replace
 
 from rbfoundry.api import Effort, Question
 from rbfoundry.catalog.commands import Proven
-from rbfoundry.catalog.preferences import goals, winner_of
+from rbfoundry.catalog.preferences import bounds, goals, is_beaten, winner_of
 from rbfoundry.catalog.problems import current
 from rbfoundry.catalog.records import (
     MOST_STEPS,
     Aim,
     AnyJob,
+    Costs,
     Indexed,
     LiveJob,
     PolishJob,
@@ -36,9 +37,8 @@ from rbfoundry.catalog.records import (
     aim_of,
     other_sizes,
 )
-from rbfoundry.catalog.requests import needs_live_run
-from rbfoundry.catalog.resizing import Resize, bounds, is_beaten
-from rbfoundry.catalog.runs import live_job_id
+from rbfoundry.catalog.resizing import Resize
+from rbfoundry.catalog.runs import of_protocol
 from rbfoundry.coordinator import time_limits
 from rbfoundry.coordinator.candidates import SLOW_SECONDS, Candidate, Candidates
 from rbfoundry.coordinator.lost_finds import LostFinds
@@ -123,12 +123,12 @@ class ThresholdSearch(Search[ThresholdWaiter]):
         """The names of resizes whose proofs need shards. They are left untried until a request waits."""
         self.depths: dict[str, float] = {}
         """The CPU time that each worker has given it, while it is active."""
-        self.polished: Counter[tuple[int, int]] = Counter()
+        self.polished: Counter[Costs] = Counter()
         """By cost, the tries that have been made at shortening its text."""
         self.advice, self.flushed_at = Advice(), 0.0
         self.rest_until, self.round_end = -math.inf, timing.FIRST_ROUND
         self.roomy = False
-        self._best: list[tuple[int, int]] = []
+        self._best: list[Costs] = []
 
     @property
     def title(self) -> str:
@@ -160,13 +160,13 @@ class ThresholdSearch(Search[ThresholdWaiter]):
         best: list[tuple[Indexed, str]] = []
         texts = [(proven.entry, proven.source) for proven in self.front]
         texts += [(one.entry, one.source) for one in self.candidates if one.checked]
-        for entry, source in sorted(texts, key=lambda text: (text[0].messages, text[0].steps, text[0].lines)):
-            if not best or entry.steps < best[-1][0].steps:
+        for entry, source in sorted(texts, key=lambda text: (text[0].cost, text[0].time, text[0].lines)):
+            if not best or entry.time < best[-1][0].time:
                 best.append((entry, source))
         return best
 
-    def best(self) -> list[tuple[int, int]]:
-        return [(entry.messages, entry.steps) for entry, _ in self.best_texts()]
+    def best(self) -> list[Costs]:
+        return [entry.costs for entry, _ in self.best_texts()]
 
     def source_of(self, digest: str) -> str | None:
         """None for a text of the reserve."""
@@ -174,12 +174,12 @@ class ThresholdSearch(Search[ThresholdWaiter]):
         return next((text.source for text in texts if text.entry.digest == digest), None)
 
     @cached_property
-    def _bounds(self) -> list[tuple[int, int]]:
+    def _bounds(self) -> Sequence[Costs]:
         return bounds(self.problem.thresholds)
 
     @property
     def is_optimal(self) -> bool:
-        return all(is_beaten(*corner, self.entries) for corner in self._bounds)
+        return all(is_beaten(corner, self.entries) for corner in self._bounds)
 
     @property
     def subject(self) -> str:
@@ -192,7 +192,7 @@ class ThresholdSearch(Search[ThresholdWaiter]):
 
     def gap(self, steps: int, proven: bool = False) -> int | None:
         """How far the cheapest protocol within that many steps is above the lower bound."""
-        front = [(entry.messages, entry.steps) for entry in self.entries] if proven else self.best()
+        front = [entry.costs for entry in self.entries] if proven else self.best()
         least = (best := _cheapest(front, steps)) and _cheapest(self._bounds, steps)
         return best[0] - least[0] if best and least else None
 
@@ -219,7 +219,7 @@ class ThresholdSearch(Search[ThresholdWaiter]):
             lefts = [(self._search_left(waiter, goal), goal) for goal in goals(question, self._best)]
             again = self._left_for_lost(question, winner)
             lefts.append((again, question))
-            resizes = [resize for resize in untried if question.admits(resize.messages, resize.steps)]
+            resizes = [resize for resize in untried if question.admits(*resize.costs)]
             if (left := max(seconds for seconds, _ in lefts)) > 0:
                 wanted = [goal for seconds, goal in lefts if seconds > 0]
                 self._keep_searching(
@@ -230,13 +230,13 @@ class ThresholdSearch(Search[ThresholdWaiter]):
             needs.ending |= left <= timing.HEAD_START
             proofs = [] if left > 0 else self._proofs_awaited(waiter, winner, now)
             self._note_awaited(waiter, winner, proofs, now)
-            runs = list(self.runs(winner, attempts)) if winner and needs_live_run(question) else []
+            runs = list(self.runs(winner, attempts)) if winner and question.awaits_live_run else []
             if winner and runs and left <= roomy * timing.HEAD_START:
-                coming = self._best if left > 0 else [(entry.messages, entry.steps) for entry in proofs]
+                coming = self._best if left > 0 else [entry.costs for entry in proofs]
                 if roomy and waiter.decided_at is not None and now >= waiter.decided_at + timing.SLOW_PROOF:
                     coming = []  # They may not come in time, and then this run is the one that counts.
-                rivals = [*coming, *((resize.messages, resize.steps) for resize in resizes)]
-                own = question.rank(winner.entry.messages, winner.entry.steps)
+                rivals = [*coming, *(resize.costs for resize in resizes)]
+                own = question.rank(winner.entry.cost, winner.entry.time)
                 if not any(question.rank(*rival) < own and question.admits(*rival) for rival in rivals):
                     needs.live |= {job.id: job for job in runs}
             if left <= 0:
@@ -253,8 +253,8 @@ class ThresholdSearch(Search[ThresholdWaiter]):
         return max(fitting, self._lost.seconds_left(question, lambda *costs: not winner, True, searched))
 
     def _note_unproven(self) -> None:
-        proven = [(entry.messages, entry.steps) for entry in self.entries]
-        finds = [(one.entry.messages, one.entry.steps) for one in self.candidates]
+        proven = [entry.costs for entry in self.entries]
+        finds = [one.entry.costs for one in self.candidates]
         self._forget_lost([*proven, *finds], timing.PATIENCE)
         self._save_unproven(finds, proven)
 
@@ -279,9 +279,7 @@ class ThresholdSearch(Search[ThresholdWaiter]):
     ) -> None:
         needs, question = self.needs, waiter.record.question
         since = now if waiter.decided_at is None else waiter.decided_at
-        fitting = (
-            one.entry for one in self.candidates if question.admits(one.entry.messages, one.entry.steps)
-        )
+        fitting = (one.entry for one in self.candidates if question.admits(*one.entry.costs))
         sole = [entry.digest for entry in fitting] if winner is None else []
         needs.sole.update(sole)
         since = -math.inf if question.first or question.seconds is not None else since
@@ -297,13 +295,13 @@ class ThresholdSearch(Search[ThresholdWaiter]):
         needs = self.needs
         for one in self.candidates:
             entry, since = one.entry, needs.awaited.get(one.entry.digest, math.inf)
-            slight = bool(self.entries) and entry.messages >= (1 - SLIGHT_GAIN) * self.entries[0].messages
+            slight = bool(self.entries) and entry.cost >= (1 - SLIGHT_GAIN) * self.entries[0].cost
             goes_on = (
                 closing_since == math.inf
                 or not one.owed
                 or one.resized
                 or one.saved_at is not None
-                or (entry.messages, entry.steps) in self._bounds
+                or entry.costs in self._bounds
                 or since <= closing_since + timing.TOGETHER
                 or (since < math.inf and not slight)
                 or (one.started and entry.digest in needs.sole)
@@ -354,21 +352,20 @@ class ThresholdSearch(Search[ThresholdWaiter]):
         replaced = [
             entry
             for entry in waiter.in_time.keys() - present
-            if entry.digest not in self.candidates.rejected
-            and not is_beaten(entry.messages, entry.steps, self.entries)
+            if entry.digest not in self.candidates.rejected and not is_beaten(entry.costs, self.entries)
         ]
         in_line = {one.entry for one in self.candidates.in_line(self.roomy)}
         waited = now - waiter.decided_at
 
         def is_awaited(one: Candidate) -> bool:
             entry = one.entry
-            fits = question.admits(entry.messages, entry.steps)
+            fits = question.admits(*entry.costs)
             if winner is None and fits:
                 waiter.in_time.setdefault(entry, dict(one.tries))
                 return True
             grace = self._grace(question, entry, winner)
             if entry not in waiter.in_time and not any(
-                is_beaten(old.messages, old.steps, [entry]) for old in replaced
+                is_beaten(old.costs, [entry]) for old in replaced
             ):  # It came after the request's time was up.
                 slight = winner is not None and _gain(question, entry, winner) <= SLIGHT_GAIN
                 return waited < grace and not (slight and grace == timing.SLIGHT_GRACE)
@@ -382,9 +379,9 @@ class ThresholdSearch(Search[ThresholdWaiter]):
         """The computing that a proof is allowed, if the request does not wait for its end."""
         if winner is None:
             return timing.SLIGHT_GRACE
-        if not question.admits(entry.messages, entry.steps):
+        if not question.admits(*entry.costs):
             return 0.0
-        if question.seconds is not None or (entry.messages, entry.steps) in self._bounds:
+        if question.seconds is not None or entry.costs in self._bounds:
             return timing.GAIN_GRACE
         return min(
             timing.SLIGHT_GRACE * max(1.0, _gain(question, entry, winner) / SLIGHT_GAIN), timing.GAIN_GRACE
@@ -418,23 +415,23 @@ class ThresholdSearch(Search[ThresholdWaiter]):
             winners = {winner_of(one, (entry for entry, _ in texts)) for one in questions}
             texts = [text for text in texts if text[0] in winners]
         for entry, source in texts:
-            tries = self.polished[entry.messages, entry.steps]
+            tries = self.polished[entry.cost, entry.time]
             if entry.lines > SHORT_LINES and tries < len(timing.POLISH):
                 job_id = f"polish/{self.id}/{entry.digest}/{tries}"
                 yield PolishJob(job_id, source, self.problem, timing.POLISH[tries])
 
     def finish_polish(self, job: PolishJob, finds: Sequence[Find]) -> None:
         for entry in [entry for entry, source in self.best_texts() if source == job.source]:
-            cost = entry.messages, entry.steps
+            cost = entry.costs
             self.polished[cost] += 1
             for find in finds:
-                grown = entry.grown and (find.messages, find.steps) == cost
+                grown = entry.grown and find.costs == cost
                 self.candidates.add(replace(find, grown=grown), self.entries)
 
     def runs(self, winner: Proven, attempts: Mapping[str, int]) -> Iterator[LiveJob]:
-        for key, model in zip(winner.keys, self.problem.thresholds, strict=True):
-            if attempt := attempts.get(key, 1):
-                yield LiveJob(live_job_id(key), key, winner.source, model, attempt)
+        for job in of_protocol(winner.entry.digest, winner.keys, self.problem.thresholds):
+            if attempt := attempts.get(job.key, 1):
+                yield replace(job, attempt=attempt)
 
     def _mature(self, covered: set[int]) -> None:
         """Note any gain, and which aims have had enough."""
@@ -446,7 +443,7 @@ class ThresholdSearch(Search[ThresholdWaiter]):
         for steps in {*aims, *self.asked_aims()}:
             aim = aims.get(steps, Aim())
             cheapest = _cheapest(self._best, steps)
-            offered = (one for one in self.entries if one.offered and (one.messages, one.steps) == cheapest)
+            offered = (one for one in self.entries if one.offered and one.costs == cheapest)
             if self._predates(aim, (one.arrival for one in offered)):
                 aim = Aim()
             if cheapest in gains:
@@ -454,21 +451,21 @@ class ThresholdSearch(Search[ThresholdWaiter]):
             if cheapest and aim.found_at is None:
                 aim = replace(aim, found_at=aim.seconds)
             corners = (corner for corner in self._bounds if corner[1] <= steps) if self.entries else None
-            optimal = corners is not None and all(is_beaten(*corner, self.entries) for corner in corners)
+            optimal = corners is not None and all(is_beaten(corner, self.entries) for corner in corners)
             improved = steps in covered or not time_limits.left(aim, self._time_limit(steps, aim))
-            aims[steps] = time_limits.matured(aim, cheapest and cheapest[0], optimal, improved)
+            aims[steps] = time_limits.matured(aim, cheapest[0] if cheapest else None, optimal, improved)
         if aims != self.record.aims:
             self.change(aims=aims)
 
 
 def _gain(question: Question, entry: Indexed, winner: Proven) -> float:
-    new, old = (question.rank(one.messages, one.steps, one.lines)[0] for one in (entry, winner.entry))
+    new, old = (question.rank(one.cost, one.time, one.lines)[0] for one in (entry, winner.entry))
     return 1 - new / max(1, old)
 
 
-def _cheapest(front: list[tuple[int, int]], steps: int) -> tuple[int, int] | None:
+def _cheapest(front: Sequence[Costs], steps: int) -> Costs | None:
     return next((point for point in front if steps == MOST_STEPS or point[1] <= steps), None)
 
 
-def _beats(one: tuple[int, int], other: tuple[int, int]) -> bool:
+def _beats(one: Costs, other: Costs) -> bool:
     return one[0] <= other[0] and one[1] <= other[1]

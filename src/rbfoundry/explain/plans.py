@@ -50,11 +50,6 @@ def run_in_words(request: Request) -> str:
     )
 
 
-def links_assumed(question: Question) -> str:
-    """The sentence of `Problem.assumption`. It lists no placements, so an event loop can afford it."""
-    return Problem(question.n, tuple(question.faults), question.network or "").assumption
-
-
 def plans_json(request: Request) -> dict[str, object]:
     """What `search --network --json` prints."""
     answer = request.answer
@@ -69,7 +64,7 @@ def plans_json(request: Request) -> dict[str, object]:
         "plans": [asdict(plan) | {"live": live_outcome(request)} for plan in request.plans],
         "unserved": request.unserved,
         "warnings": request.warnings,
-        "assumes": links_assumed(request.question),
+        "assumes": request.assumes,
         "retracted": answer.retracted if answer else (),
         **request_json(request),
     }

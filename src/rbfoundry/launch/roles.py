@@ -58,12 +58,19 @@ def live_template(data: Path, *, lasting: bool = True) -> Child:
 def run_replica(
     number: int, layout: Layout, folder: Path, listener: socket.socket, metrics: socket.socket | None
 ) -> None:
-    from rbfoundry.catalog.application import Catalog
     from rbfoundry.replica import process
+    from rbfoundry.upgrade import UpgradingCatalog
 
     credentials = Credentials(layout.credentials, Role.REPLICA)
     process.run_replica(
-        number, folder, layout.replicas, credentials, Catalog(), listener, metrics, keeps_places=False
+        number,
+        folder,
+        layout.replicas,
+        credentials,
+        UpgradingCatalog(),
+        listener,
+        metrics,
+        keeps_places=False,
     )
 
 

@@ -1,13 +1,12 @@
 """What workers, the learner and the standby say to the active coordinator. None of it is ever stored."""
 
-from typing import Any, Literal
+from typing import Any, Literal, NamedTuple
 
 from msgspec import Struct
 
 from rbfoundry.api import Effort, LearnerStatus, Task, WorkerStatus
-from rbfoundry.catalog.records import AnyJob, Order, Stamp
+from rbfoundry.catalog.records import AnyJob, Costs, Order, Stamp
 from rbfoundry.core.problem import Problem, ProblemId
-from rbfoundry.language.tariff import Charges, Limits
 from rbfoundry.net.ledger_wire import ShareMoves
 
 AWAIT_LEAD_SECONDS = 10.0
@@ -33,60 +32,52 @@ class Lead(Struct, array_like=True, frozen=True):
 
 
 class Find(Struct, array_like=True, frozen=True):
-    """An unproven protocol. `checked` if the search's own check passed it, `grown` if from a smaller one."""
+    """An unproven text. It is `checked` if the search's own check passed it, and a plan has an `order`."""
 
     source: str
-    messages: int
-    steps: int
+    costs: Costs
     checked: bool = False
     grown: bool = False
     order: Order = ()
-    charges: Charges | None = None
-    """A plan has these two."""
     note: bytes | None = b""
     """For the verdict that proves it. None if it was made from an engineer's file."""
 
 
-class Advice(Struct, array_like=True, frozen=True, tag=True):
+class Seed(NamedTuple):
+    """A text to start from: a protocol for `n` nodes, or a plan in this `order`."""
+
+    source: str
+    n: int
+    order: Order = ()
+
+
+class Advice(Struct, array_like=True, frozen=True):
     """What a problem's workers are told, all of it only a hint.
 
-    `bars` are the costs to beat, as (messages, steps), and `seeds` texts to start from, each with its n.
-    `targets` are the budgets and limits on steps that requests wait for. `rejected` are the starts of the
-    digests of finds whose proofs failed.
+    `bars` are the costs to beat, and `targets` the limits on each cost that requests wait for. `rejected` are
+    the starts of the digests of finds whose proofs failed.
     """
 
-    bars: tuple[tuple[int, int], ...] = ()
-    seeds: tuple[tuple[str, int], ...] = ()
-    targets: tuple[tuple[int, int | None], ...] = ()
-    rejected: tuple[str, ...] = ()
-
-
-class PlanAdvice(Struct, array_like=True, frozen=True, tag=True):
-    """The same on a network. `problem_id` is given, since working it out would hold up a worker's loop."""
-
-    problem_id: ProblemId
-    bars: tuple[Charges, ...] = ()
-    seeds: tuple[tuple[str, Order], ...] = ()
-    targets: tuple[Limits, ...] = ()
+    bars: tuple[Costs, ...] = ()
+    seeds: tuple[Seed, ...] = ()
+    targets: tuple[tuple[int | None, ...], ...] = ()
     rejected: tuple[str, ...] = ()
 
 
 class SearchOrder(Struct, array_like=True, frozen=True):
     """`stream` differs for each of a problem's workers, so that no two draw alike.
 
+    `problem_id` is given, since on a network working it out would hold up a worker's loop.
     Each but the first `has_rival`, and so takes part in the trial of the policy (search/policy/guard.py).
     """
 
     id: int
+    problem_id: ProblemId
     problem: Problem
     seed: int | None
     stream: int
-    advice: Advice | PlanAdvice
+    advice: Advice
     has_rival: bool = False
-
-    @property
-    def problem_id(self) -> ProblemId:
-        return self.advice.problem_id if isinstance(self.advice, PlanAdvice) else self.problem.id
 
 
 class JobOrder(Struct, array_like=True, frozen=True):
@@ -151,21 +142,13 @@ class Work(Struct, array_like=True, frozen=True):
     finds: tuple[Find, ...] = ()
 
 
-class OldPoll(Message, frozen=True, tag="Poll"):
-    """The start of a poll of 0.4.0 or earlier. Such a worker gets no work, and `status` names it."""
+class OldPoll(Message, frozen=True, tag="Poll4"):
+    """The start of a poll of release 0.7.0. Such a worker gets no work, and `status` names it."""
 
     stamp: Stamp
 
 
-class OldPoll2(OldPoll, frozen=True, tag="Poll2"):
-    """The same for 0.5.0, which knows no networks."""
-
-
-class OldPoll3(OldPoll, frozen=True, tag="Poll3"):
-    """The same for 0.6.0."""
-
-
-class Poll(Message, frozen=True, tag="Poll4"):
+class Poll(Message, frozen=True, tag="Poll5"):
     """A worker's heartbeat. It is answered when the worker's orders differ from those numbered `seen`.
 
     `holding` are the searches that it has in memory, `work` is by problem and `jobs` by id. `policy` is
@@ -298,16 +281,5 @@ class AwaitLead(Message, frozen=True):
 
 
 ToCoordinator = (
-    Hello
-    | Alive
-    | AwaitLead
-    | Poll
-    | OldPoll
-    | OldPoll2
-    | OldPoll3
-    | BorrowHosts
-    | CountHosts
-    | Publish
-    | GetOverview
-    | ShareMoves
+    Hello | Alive | AwaitLead | Poll | OldPoll | BorrowHosts | CountHosts | Publish | GetOverview | ShareMoves
 )

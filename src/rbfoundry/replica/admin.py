@@ -7,7 +7,6 @@ import time
 from collections.abc import Collection
 from pathlib import Path
 
-from rbfoundry.catalog.application import Catalog
 from rbfoundry.catalog.commands import Restored
 from rbfoundry.catalog.records import encode
 from rbfoundry.core.errors import InputError
@@ -32,6 +31,7 @@ from rbfoundry.net.ledger_client import LedgerClient, LedgerUnavailable
 from rbfoundry.net.transport import Refused, Unreachable
 from rbfoundry.replica.snapshots import Borrower
 from rbfoundry.system.durable import new_folder
+from rbfoundry.upgrade import UpgradingCatalog
 
 PATIENCE_SECONDS = 30.0
 
@@ -183,5 +183,7 @@ async def _copy(borrower: Borrower, saved: int, folder: Path) -> int:
 def restore(source: Path, data: Path) -> int:
     """Make a new ledger in `data` that knows that it was restored. Returns the source's last op."""
     payload = encode(Restored(origin := layout.new_origin(source)))
-    notice = Command(os.urandom(16), 0, 0, time.time(), Role.OPERATOR, payload, Catalog().vet(payload))
-    return restoring.restore(source, data, notice.body(), origin, Catalog())
+    notice = Command(
+        os.urandom(16), 0, 0, time.time(), Role.OPERATOR, payload, UpgradingCatalog().vet(payload)
+    )
+    return restoring.restore(source, data, notice.body(), origin, UpgradingCatalog())

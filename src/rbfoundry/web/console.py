@@ -14,8 +14,8 @@ from aiohttp.web import HTTPNotFound, Request, Response, RouteDef, get
 from msgspec.structs import replace
 
 from rbfoundry import api
+from rbfoundry.catalog.atlas import NETWORKS
 from rbfoundry.catalog.commands.queries import PlanPlace
-from rbfoundry.catalog.plan_requests import NETWORKS
 from rbfoundry.core.errors import InputError
 from rbfoundry.language.tariff import Charges
 from rbfoundry.web import pages

@@ -208,6 +208,7 @@ def key(shown: KeyPage) -> str:
         front=report.front,
         placed=shown.placed,
         warnings=report.problem.warnings if report.problem else [],
+        assumes=report.problem.assumption if report.problem else "",
     )
 
 
@@ -245,6 +246,7 @@ def check(shown: api.Check) -> str:
         counterexample_of(verdict, protocol, model) if verdict else None,
         title=f"Protocol {protocol.name}" if problem.is_threshold else f"Plan from {problem.ranks[0]}",
         warnings=problem.warnings,
+        assumes="" if problem.is_threshold else problem.assumption,
         source=shown.question.source,
         key=verdict and verdict.key,
         records=[note for note in notes if note],

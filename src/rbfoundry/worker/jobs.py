@@ -22,14 +22,11 @@ from msgspec import structs
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import (
-    AnyLiveJob,
     AuditJob,
     CheckJob,
     Evidence,
     LiveJob,
     OffersJob,
-    PlanJob,
-    PlansLiveJob,
     PolishJob,
     PriceJob,
     ProveJob,
@@ -45,19 +42,19 @@ from rbfoundry.catalog.verdicts import admission
 from rbfoundry.check import build_id
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.model import Model
-from rbfoundry.core.problem import Problem
 from rbfoundry.core.verdict import Reason, Verdict
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
-from rbfoundry.language.resize import resized, savings
+from rbfoundry.language.resize import resized
 from rbfoundry.ledger.application import FORMAT_VERSION
 from rbfoundry.net.messages import Find, JobOrder, JobReport
 from rbfoundry.proof.prove import judge
 from rbfoundry.recheck import Recheck
 from rbfoundry.search.tidy import shortened
 from rbfoundry.worker import offers, plans
+from rbfoundry.worker.indexing import index
 from rbfoundry.worker.offload import Offload, OutOfTime, Refusal, Unable, setback_of
-from rbfoundry.worker.proving import RECHECK_SECONDS, Prover, is_decided, recheck_within
+from rbfoundry.worker.proving import RECHECK_SECONDS, Prover, is_decided, recheck_within, why_open
 from rbfoundry.worker.session import LeaseOver, Session
 
 AUDIT_SECONDS = 60.0
@@ -85,11 +82,8 @@ async def do(order: JobOrder, session: Session, prover: Prover, folder: Path) ->
             case _ if order.give_up:
                 return structs.replace(done, undecided=True, why=order.give_up)
             case ProveJob():
-                version, decided = await _prove(job, nice, session, prover)
-                return structs.replace(done, version=version, undecided=not decided)
-            case PlanJob():
-                version, decided = await plans.index(job, nice, session, prover)
-                return structs.replace(done, version=version, undecided=not decided)
+                saved = await index(job, nice, session, prover)
+                return structs.replace(done, version=saved.receipt.version, undecided=not saved.is_decided)
             case PriceJob():
                 return structs.replace(done, finds=await plans.price(job, nice, session, prover))
             case ResizeJob():
@@ -108,10 +102,10 @@ async def do(order: JobOrder, session: Session, prover: Prover, folder: Path) ->
                         "rewriting", write, tuple[Find, ...], nice, job.seconds + POLISH_SLACK
                     )
                     return structs.replace(done, finds=finds)
-            case LiveJob() | PlansLiveJob():
+            case LiveJob():
                 await _run_live(job, nice, session, prover.offload, folder)
             case ReproveJob():
-                await _reprove(job, session, prover)
+                await index(job, 0, session, prover)
             case AuditJob():
                 await _audit(job, session, prover.offload)
             case _:
@@ -128,50 +122,6 @@ async def do(order: JobOrder, session: Session, prover: Prover, folder: Path) ->
     return done
 
 
-async def _prove(job: ProveJob, nice: int, session: Session, prover: Prover) -> tuple[int, bool]:
-    """Returns the version of the catalog that holds the result, and whether that decides the text."""
-
-    async def prove(model: Model) -> Evidence:
-        quick = await prover.quick_evidence(job.source, model, job.note) if job.quick and not nice else None
-        return quick or await prover.evidence(job.source, model, job.note, nice=nice, local=job.local)
-
-    models = job.problem.thresholds
-    proofs = [asyncio.ensure_future(prove(model)) for model in models]
-    evidence = []
-    try:
-        for proof in asyncio.as_completed(proofs):
-            evidence.append(piece := await proof)
-            if piece.recheck is None or piece.recheck.outcome != "verified":
-                evidence = [piece]  # A failure is kept under its canonical text, and an offer has one text.
-                break
-    finally:
-        for proof in proofs:
-            proof.cancel()
-    offer = c.Offer(session.stamp, tuple(evidence), None, job.grown, savings(parse(job.source, models[0])))
-    return (await session.write(offer)).version, all(map(is_decided, evidence))
-
-
-async def _reprove(job: ReproveJob, session: Session, prover: Prover) -> None:
-    """Answers wait for it, and it was decided once, so it has no limit on time and ends only in a result."""
-    if job.plan:
-        work = partial(plans.relisting, job.source, job.plan, job.order)
-        listed = await prover.offload.in_child("pricing", work, plans.Listing)
-        if await plans.save_if_proven(session, job.source, listed, job.id):
-            return
-    under: tuple[Model | Problem, ...] = (job.plan,) if job.plan else job.models
-    evidence = [await prover.evidence(job.source, one, b"", recheck_seconds=None) for one in under]
-    if open_piece := next((piece for piece in evidence if not is_decided(piece)), None):
-        raise Unable(f"it was not decided: {_why_open(open_piece)}")
-    if job.plan:
-        await session.write(plans.offer_of(session, job.source, listed, evidence[0], job.id))
-    else:
-        await session.write(c.Offer(session.stamp, tuple(evidence), job.id))
-
-
-def _why_open(evidence: Evidence) -> str | None:
-    return (evidence.recheck or evidence.verdict.result()).detail
-
-
 async def _offered(session: Session, texts: list[str]) -> set[str]:
     """Those that come from engineers' files. The learner gets nothing that is made from them."""
     teach = await session.query(c.WhichTeach(tuple(map(text_digest, texts))))
@@ -181,7 +131,7 @@ async def _offered(session: Session, texts: list[str]) -> set[str]:
 def _resize(job: ResizeJob, offered: Collection[str] = ()) -> tuple[Find, ...]:
     size, models = job.problem.n, job.problem.thresholds
     return tuple(
-        Find(way.source, way.messages, way.steps, grown=n < size, note=None if source in offered else b"")
+        Find(way.source, (way.messages, way.steps), grown=n < size, note=None if source in offered else b"")
         for source, n in job.sources
         for way in resized(source, n, models)
     )
@@ -190,21 +140,22 @@ def _resize(job: ResizeJob, offered: Collection[str] = ()) -> tuple[Find, ...]:
 def _polish(job: PolishJob, offered: Collection[str] = ()) -> tuple[Find, ...]:
     text = shortened(job.source, job.problem.thresholds, job.seconds, secrets.randbits(32))
     note = None if job.source in offered else b""
-    return (Find(text.source, text.messages, text.steps, checked=True, note=note),) if text else ()
+    return (Find(text.source, (text.messages, text.steps), checked=True, note=note),) if text else ()
 
 
-async def _run_live(job: AnyLiveJob, nice: int, session: Session, offload: Offload, folder: Path) -> None:
+async def _run_live(job: LiveJob, nice: int, session: Session, offload: Offload, folder: Path) -> None:
     # It takes 75 ms to load, and `--first` does without.
     from rbfoundry.live import OriginPlan, prune_runs, run_live, run_plans
     from rbfoundry.live.run import DEADLINE_SECONDS
 
     seed, seconds = secrets.randbelow(2**31), DEADLINE_SECONDS * 2 ** session.overruns[job.key]
     folder = folder / "live" / f"{job.key[:16]}-{seed}"
-    if isinstance(job, LiveJob):
-        start, name, text = partial(run_live, job.source, job.model), "protocol.rbp", job.source
+    sources = {digest: await session.query(c.GetText(digest)) for digest in {t.digest for t in job.texts}}
+    given = [OriginPlan(text.ranks, sources[text.digest]) for text in job.texts]
+    if job.problem.is_threshold:
+        name, text = "protocol.rbp", given[0].source
+        start = partial(run_live, text, job.problem.thresholds[0])
     else:
-        sources = {one: await session.query(c.GetText(one)) for one in {plan.digest for plan in job.plans}}
-        given = [OriginPlan(plan.ranks, sources[plan.digest]) for plan in job.plans]
         start = partial(run_plans, given, job.problem, slowest=SLOWEST_LINK)
         name, text = "network.toml", job.problem.network_text
 
@@ -225,7 +176,7 @@ async def _run_live(job: AnyLiveJob, nice: int, session: Session, offload: Offlo
         await offload.on_thread(prune)
         raise Unable(f"the run did not finish: {report['reason']}")
     report["ledger_format"] = FORMAT_VERSION  # The catalog counts no confirmation by an earlier release.
-    if not isinstance(job, LiveJob):
+    if not job.problem.is_threshold:
         report["plans"] = [api.LiveRun.plan_name(job.problem.ranked(one.ranks), one.source) for one in given]
     result = api.LiveRun(report["outcome"], session.stamp.worker, str(folder), time.time(), report)
     # Once it has a result, which may be a violation, that is saved even if the job is taken away.
@@ -234,13 +185,13 @@ async def _run_live(job: AnyLiveJob, nice: int, session: Session, offload: Offlo
     await asyncio.gather(asyncio.shield(saving), offload.on_thread(prune))
 
 
-def _saving(job: AnyLiveJob, session: Session, run: api.LiveRun) -> c.SaveLive | c.SavePlansLive:
-    if isinstance(job, LiveJob):
-        return c.SaveLive(session.stamp, job.key, job.attempt, run)
-    blamed = {finding["origin"] for finding in run.report["findings"]}
-    keys = sorted({plan.key for plan in job.plans})
-    broken = sorted({plan.key for plan in job.plans if plan.ranks[0] in blamed})
-    return c.SavePlansLive(session.stamp, job.key, job.attempt, run, tuple(keys), tuple(broken))
+def _saving(job: LiveJob, session: Session, run: api.LiveRun) -> c.SaveLive:
+    plans = [text for text in job.texts if text.ranks]
+    broken = {
+        plan.key for plan in plans for finding in run.report["findings"] if finding["origin"] == plan.ranks[0]
+    }
+    keys = tuple(sorted({plan.key for plan in plans}))
+    return c.SaveLive(session.stamp, job.key, job.attempt, run, keys, tuple(sorted(broken)))
 
 
 async def _check(job: CheckJob, give_up: str, session: Session, prover: Prover) -> None:
@@ -259,7 +210,7 @@ async def _check(job: CheckJob, give_up: str, session: Session, prover: Prover) 
     under = model if isinstance(model, Model) else problem
     evidence = await prover.evidence(source, under, None, *limits, recheck_seconds=seconds)
     if job.redone and not is_decided(evidence):
-        raise Unable(f"it was decided once, but not this time: {_why_open(evidence)}")
+        raise Unable(f"it was decided once, but not this time: {why_open(evidence)}")
     body = await prover.offload.in_child("replay", partial(_for_caller, source, evidence), bytes)
     await session.write(c.SaveCheck(session.stamp, job.id, body, evidence))
 

@@ -11,12 +11,10 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.origins import origins_of
-from rbfoundry.catalog.records import Evidence, OffersJob, PlanJob
+from rbfoundry.catalog.records import OffersJob, Proving
 from rbfoundry.core.errors import InputError
 from rbfoundry.language.offered import UselessError, Way, plans_from, protocols_from
-from rbfoundry.language.parse import parse
-from rbfoundry.language.resize import savings
-from rbfoundry.worker import plans
+from rbfoundry.worker.indexing import Saved, index
 from rbfoundry.worker.offload import ChildFailed, Refusal, Unable
 from rbfoundry.worker.proving import Prover, is_decided
 from rbfoundry.worker.session import Session
@@ -25,8 +23,8 @@ MOST_UNDECIDED = 3
 """Each may take minutes, while the request's search waits."""
 LONGEST_DETAIL = 400
 
-_Try = tuple[int, Way, PlanJob | None]
-"""The number of an offered protocol, one way to use it, and for a plan the job that indexes it."""
+_Try = tuple[int, Way, Proving]
+"""The number of an offered protocol, one way to use it, and the job that indexes it."""
 _Prepared = tuple[list[_Try], dict[int, api.OfferResult]]
 
 
@@ -52,16 +50,14 @@ _UNTRIED = api.OfferResult(
 async def _results(question: api.Question, session: Session, prover: Prover) -> dict[int, api.OfferResult]:
     tries, results = await prover.offload.in_child("rewriting", partial(prepare, question), _Prepared)
     proven, undecided, crashes = list[Way](), 0, dict[int, ChildFailed]()
-    for number, way, plan in (one for one in tries if one[0] not in crashes):
+    for number, way, job in (one for one in tries if one[0] not in crashes):
         try:
             if any(_beats(other, way, question) for other in proven):
                 result = _BEATEN
             elif undecided >= MOST_UNDECIDED:
                 result = _UNTRIED
-            elif plan:
-                result = _result(way, question, *await plans.save(plan, 0, session, prover))
             else:
-                result = _result(way, question, *await _save(way, question, session, prover))
+                result = _result(way, question, await index(job, 0, session, prover))
         except Refusal as error:
             result = api.OfferResult("", "unfit", str(error)[:LONGEST_DETAIL])
         except ChildFailed as error:  # The other files' proofs are saved all the same.
@@ -84,20 +80,18 @@ def prepare(question: api.Question) -> _Prepared:
     problem, tries, results = question.problem(), list[_Try](), dict[int, api.OfferResult]()
     origins = origins_of(question, problem) if question.is_on_network else []
 
-    def job_for(way: Way) -> PlanJob:
-        ranked = problem.ranked(way.ranks)
-        nodes = ranked.identity.ranks
-        order = tuple(map(nodes.index, way.ranks))
-        return PlanJob(
-            "", ranked.id, problem.ranked(nodes), way.source, order, local=True, offered=True, note=None
-        )
+    def job_for(way: Way) -> Proving:
+        own = problem.ranked(way.ranks) if way.ranks else problem
+        return Proving("", way.source, own, local=True, offered=True, note=None)
 
     for number, one in enumerate(question.offered or ()):
         try:
-            if origins:
-                tries += [(number, way, job_for(way)) for way in plans_from(one.source, origins)]
-            else:
-                tries += [(number, way, None) for way in protocols_from(one.source, one.n, question.models())]
+            ways = (
+                plans_from(one.source, origins)
+                if origins
+                else protocols_from(one.source, one.n, question.models())
+            )
+            tries += [(number, way, job_for(way)) for way in ways]
         except (UselessError, InputError) as error:
             outcome = error.outcome if isinstance(error, UselessError) else "unfit"
             results[number] = api.OfferResult("", outcome, str(error)[:LONGEST_DETAIL])
@@ -110,24 +104,8 @@ def _beats(one: Way, other: Way, question: api.Question) -> bool:
     return one.ranks[:1] == other.ranks[:1] and is_as_short and all(map(le, one.costs, other.costs))
 
 
-async def _save(
-    way: Way, question: api.Question, session: Session, prover: Prover
-) -> tuple[c.Receipt, str, Evidence]:
-    """Returns the evidence under the first model, or under one that it did not pass."""
-    evidence, models = list[Evidence](), question.models()
-    for model in models:
-        evidence.append(piece := await prover.evidence(way.source, model, None, local=True))
-        if piece.recheck is None or piece.recheck.outcome != "verified":
-            evidence = [piece]
-            break
-    saved = savings(parse(way.source, models[0]))
-    offer = c.Offer(session.stamp, tuple(evidence), savings=saved, offered=True)
-    return await session.write(offer), evidence[0].verdict.key, evidence[0]
-
-
-def _result(
-    way: Way, question: api.Question, receipt: c.Receipt, key: str, evidence: Evidence | None
-) -> api.OfferResult:
+def _result(way: Way, question: api.Question, saved: Saved) -> api.OfferResult:
+    receipt, key, evidence = saved.receipt, saved.key, next(iter(saved.evidence), None)
     cost, time, *_ = way.costs
     place = f"from {way.ranks[0]}" if way.ranks else f"at n={way.n}"
     place = place if way.n == question.n else f"resized from n={way.n}"

@@ -1,24 +1,22 @@
-"""A worker's jobs for problems on networks: pricing what is proven, and putting a plan in an index."""
+"""What only a plan needs of a worker: pricing what is proven, and listing a plan for its index."""
 
 from collections.abc import Iterator
 from contextlib import suppress
-from dataclasses import replace
 from functools import partial
 from itertools import product
 from operator import ge
 
-from msgspec import Struct, structs
+from msgspec import structs
 
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.preferences import rank_of
 from rbfoundry.catalog.records import (
     Bearings,
-    Evidence,
     Order,
-    PlanJob,
     PriceJob,
     Twin,
-    plan_digest,
+    costs_of,
+    in_order,
     text_digest,
 )
 from rbfoundry.check import build_id
@@ -26,18 +24,18 @@ from rbfoundry.core.adversary import Adversary
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.network import Link
-from rbfoundry.core.problem import Problem, ProblemId
+from rbfoundry.core.problem import Problem
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.shapes import canonical_order
 from rbfoundry.language.canonical import KeyTooHard, canonical, key_of
-from rbfoundry.language.cost import cost, floodable
+from rbfoundry.language.cost import floodable
 from rbfoundry.language.parse import parse
 from rbfoundry.language.printer import render
 from rbfoundry.language.tariff import Charges, charges, undelayed
 from rbfoundry.net.messages import Find
 from rbfoundry.proof.agreement import charges_in
 from rbfoundry.recheck import recheck_plan
-from rbfoundry.worker.proving import Prover, is_decided
+from rbfoundry.worker.proving import Prover
 from rbfoundry.worker.session import Session
 
 
@@ -62,13 +60,12 @@ def best_start(job: PriceJob, pages: list[c.Starts]) -> tuple[Find, ...]:
     question, limits, priced = job.question, job.question.limits, []
 
     def rank(charged: Charges, source: str) -> tuple[int, ...]:
-        costs = charged.price, charged.delay or 0, len(source.splitlines())
-        return rank_of(question, limits.admit(charged), *costs)
+        return rank_of(question, costs_of(charged), len(source.splitlines()))
 
     notes = {start: b"" if teaches else None for start, teaches in _starts(job, pages)}
     for source, order, key in notes:
         with suppress(InputError):  # It needs a link that this network lacks.
-            ranked = _ranked(job.problem, order)
+            ranked = in_order(job.problem, order)
             protocol = parse(source, ranked.adversary)
             at_best = Charges(undelayed(protocol, ranked.network).price, 0, 0)
             if text_digest(source) not in job.rejected:
@@ -84,10 +81,7 @@ def best_start(job: PriceJob, pages: list[c.Starts]) -> tuple[Find, ...]:
             if key in (key_of(protocol, ranked.adversary), None) and not floodable(
                 protocol, ranked.adversary
             ):
-                messages, steps = cost(protocol, ranked.adversary)
-                find = Find(
-                    source, messages, steps or 0, True, False, order, charged, notes[source, order, key]
-                )
+                find = Find(source, costs_of(charged), True, False, order, notes[source, order, key])
                 best = rank(charged, source), find
     return (best[1],) if best else ()
 
@@ -133,36 +127,22 @@ def _orders(problem: Problem) -> tuple[tuple[str, ...], tuple[str, ...]]:
     return own.proof_identity.ranks, tuple(own.ranks[rank] for rank in order)
 
 
-def _ranked(problem: Problem, order: Order) -> Problem:
-    """Unlike `Problem.ranked` it lists no placements, so a worker's loop can afford it."""
-    return replace(problem, ranks=tuple(problem.ranks[place] for place in order))
+def listing(source: str, ranked: Problem, order: Order = ()) -> tuple[c.PlanListing, bool]:
+    """Also returns whether the re-checker gives the plan the same charges.
 
-
-class Listing(Struct, array_like=True, frozen=True):
-    """How a plan is indexed. `agreed` if the re-checker gives it the same charges."""
-
-    problem_id: ProblemId
-    problem: Problem
-    order: Order
-    bearings: Bearings
-    key: str
-    charges: Charges
-    agreed: bool
-    builds: tuple[str, ...]
-    twins: tuple[Twin, ...]
-
-
-def listing(source: str, problem: Problem, order: Order) -> Listing:
-    """`problem` has its nodes in canonical order."""
-    ranked = _ranked(problem, order)
+    Where nodes are alike, only its `order` says which entry of the index the plan has.
+    """
+    order = order or tuple(map(ranked.identity.ranks.index, ranked.ranks))
+    problem = ranked.ranked([node for _, node in sorted(zip(order, ranked.ranks, strict=True))])
     protocol = parse(source, ranked.adversary)
     charged = charges(protocol, ranked.adversary, ranked.network)
     second = recheck_plan(source, ranked.network_text, ranked.faults, ranked.ranks, None, costs_only=True)
     bearings = Bearings(ranked.ranks, *(tuple(map(nodes.index, ranked.ranks)) for nodes in _orders(problem)))
-    key = key_of(protocol, ranked.adversary)
-    agreed, builds = charges_in(second) == charged, (build_id(), second.build)
-    twins = _twins(protocol, ranked.adversary)
-    return Listing(problem.id, problem, order, bearings, key, charged, agreed, builds, twins)
+    key, twins = key_of(protocol, ranked.adversary), _twins(protocol, ranked.adversary)
+    listed = c.PlanListing(
+        problem.id, problem, source, order, bearings, key, charged, (build_id(), second.build), twins
+    )
+    return listed, charges_in(second) == charged
 
 
 def _twins(protocol: Protocol, adversary: Adversary) -> tuple[Twin, ...]:
@@ -181,53 +161,3 @@ def _twins(protocol: Protocol, adversary: Adversary) -> tuple[Twin, ...]:
         if counts[0] + counts[1] <= n and any(allowed := [allows(counts, one) for one in worst]):
             twins.append(Twin(form.key(Model(n, *counts)), all(allowed) and not adversary.cuts_links))
     return tuple(twins)
-
-
-def offer_of(
-    session: Session,
-    source: str,
-    listed: Listing,
-    evidence: Evidence | None,
-    job: str | None = None,
-    offered: bool = False,
-) -> c.OfferPlan:
-    place = listed.problem_id, listed.problem, source, listed.order, listed.bearings
-    return c.OfferPlan(
-        session.stamp, *place, listed.key, listed.charges, evidence, job, offered, listed.builds, listed.twins
-    )
-
-
-async def index(job: PlanJob, nice: int, session: Session, prover: Prover) -> tuple[int, bool]:
-    """Returns the version of the catalog that holds the result, and whether that decides the plan."""
-    receipt, _, evidence = await save(job, nice, session, prover)
-    return receipt.version, evidence is None or is_decided(evidence)
-
-
-async def save(
-    job: PlanJob, nice: int, session: Session, prover: Prover
-) -> tuple[c.Receipt, str, Evidence | None]:
-    """Also returns the plan's key. There is no new evidence if the ledger has a proof that stands."""
-    work = partial(listing, job.source, job.problem, job.order)
-    listed = await prover.offload.in_child("pricing", work, Listing, nice)
-    if receipt := await save_if_proven(session, job.source, listed):
-        return receipt, listed.key, None
-    ranked = _ranked(job.problem, job.order)
-    evidence = await prover.evidence(job.source, ranked, job.note, nice=nice, local=job.local)
-    offer = offer_of(session, job.source, listed, evidence, offered=job.offered)
-    return await session.write(offer), listed.key, evidence
-
-
-async def save_if_proven(
-    session: Session, source: str, listed: Listing, job: str | None = None
-) -> c.Receipt | None:
-    if listed.agreed and await session.query(c.IsProven(plan_digest(listed.key, source))):
-        receipt = await session.write(offer_of(session, source, listed, None, job))
-        return receipt if receipt.proven else None
-    return None
-
-
-def relisting(source: str, ranked: Problem, order: Order = ()) -> Listing:
-    """Of a plan in these ranks. Where nodes are alike, only its `order` says which entry it had."""
-    order = order or tuple(map(ranked.identity.ranks.index, ranked.ranks))
-    nodes = [node for _, node in sorted(zip(order, ranked.ranks, strict=True))]
-    return listing(source, ranked.ranked(nodes), order)

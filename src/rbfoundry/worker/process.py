@@ -36,7 +36,7 @@ from rbfoundry.worker import jobs, pace
 from rbfoundry.worker.offload import Offload, setback_of
 from rbfoundry.worker.placement import NodeHost
 from rbfoundry.worker.proving import Prover
-from rbfoundry.worker.searching import Searching, WorkerPlanSearch, WorkerSearch
+from rbfoundry.worker.searching import WorkerSearch
 from rbfoundry.worker.session import LeaseOver, Session
 from rbfoundry.worker.shards.host import ShardHost
 
@@ -168,7 +168,7 @@ class _Shift:
         self._replica: int | None = None
         self._lead, self._epoch = lead, 0
         """The newest epoch that it knows of, and that of the coordinator that has heard of its finds."""
-        self._searches: dict[ProblemId, Searching[Any]] = {}
+        self._searches: dict[ProblemId, WorkerSearch] = {}
         self._errors: dict[ProblemId, str] = {}
         self._jobs: dict[str, _Job] = {}
         self._failed_at, self._answered_at = -math.inf, time.monotonic()
@@ -290,13 +290,12 @@ class _Shift:
             if current is None or current.id != order.id:
                 if current is not None:
                     current.end()
-                kind: type[Searching[Any]] = WorkerSearch if order.problem.is_threshold else WorkerPlanSearch
-                current = kind(order, self._session, self._prover.offload, self._news.set)
+                current = WorkerSearch(order, self._session, self._prover.offload, self._news.set)
                 self._tasks.create_task(self._search(order.problem_id, current))
             current.resume(order.advice, self.policy)
             self._searches[order.problem_id] = current
 
-    async def _search(self, problem_id: ProblemId, search: Searching[Any]) -> None:
+    async def _search(self, problem_id: ProblemId, search: WorkerSearch) -> None:
         """The search is not trusted: a bug in it costs this attempt, and a later order starts another."""
         try:
             await search.run()

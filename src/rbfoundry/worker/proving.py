@@ -105,6 +105,10 @@ def is_decided(evidence: Evidence) -> bool:
     return (evidence.recheck or evidence.verdict).outcome != "inconclusive"
 
 
+def why_open(evidence: Evidence) -> str | None:
+    return (evidence.recheck or evidence.verdict.result()).detail
+
+
 def evidence_of(
     source: str,
     verdict: Verdict,

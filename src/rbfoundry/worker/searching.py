@@ -8,15 +8,16 @@ import asyncio
 import hashlib
 import secrets
 import time
-from abc import ABC, abstractmethod
 from collections.abc import Callable
-from operator import le
-from typing import TYPE_CHECKING, Any, Generic, TypeVar
+from typing import TYPE_CHECKING
 
 from rbfoundry.api import Effort
-from rbfoundry.catalog.records import VerdictRecord, text_digest
+from rbfoundry.catalog.preferences import beats
+from rbfoundry.catalog.records import VerdictRecord, costs_of, in_order, text_digest
+from rbfoundry.core.problem import Problem
+from rbfoundry.language.tariff import Charges, Limits
 from rbfoundry.net import timing
-from rbfoundry.net.messages import Advice, Find, PlanAdvice, Policy, SearchOrder, Work
+from rbfoundry.net.messages import Advice, Find, Policy, SearchOrder, Work
 from rbfoundry.search.goal import Found, Goal
 from rbfoundry.search.searcher import Searcher
 from rbfoundry.worker.offload import Offload
@@ -26,15 +27,15 @@ from rbfoundry.worker.training import Trainee
 if TYPE_CHECKING:
     from rbfoundry.search.plans.searcher import PlanSearcher
 
+    AnySearcher = Searcher | PlanSearcher
+
+
 SLICE_SECONDS = 0.025
 """Of CPU time."""
 MOST_FINDS = 32
 
 
-A = TypeVar("A", Advice, PlanAdvice)
-
-
-class Searching(ABC, Generic[A]):
+class WorkerSearch:
     """Lives from its first order until the worker needs its memory, and is paused for other work."""
 
     def __init__(
@@ -44,18 +45,16 @@ class Searching(ABC, Generic[A]):
         self._problem, self._seed = order.problem, _seed(order)
         self._proofs_each = len(order.problem.faults) if order.problem.is_threshold else 1
         self._session, self._offload, self._on_news = session, offload, on_news
-        self._searcher: Searcher | PlanSearcher | None = None
+        self._searcher: AnySearcher | None = None
         self._trainee = Trainee(order, self._seed, session)
-        nothing: Any = Advice() if order.problem.is_threshold else PlanAdvice(order.problem_id)
-        self._told: tuple[A, Policy] = nothing, Policy()
-        self._heeded: tuple[A, Policy] = self._told
+        self._told = self._heeded = Advice(), Policy()
         self._effort, self._last_failure = Effort(), ""
         self._finds: list[Find] = []
         self._unheard: list[Find] = []
         self._running = self._holds_back = self._ended = self._begun = False
         self._stirred = asyncio.Event()
 
-    def resume(self, advice: A, policy: Policy) -> None:
+    def resume(self, advice: Advice, policy: Policy) -> None:
         """Go on, with what the cluster has found and learned meanwhile."""
         if advice.rejected != self._told[0].rejected:  # The rejected one may have pushed out one of these.
             self.repeat_finds()
@@ -120,27 +119,35 @@ class Searching(ABC, Generic[A]):
             records += self._trainee.records(harvest)
             if self._is_settled():
                 break
-        for find in finds:  # The coordinator will not hear of it again, so it must bar no other.
-            if self._searcher and text_digest(find.source).startswith(self._heeded[0].rejected):
-                self._searcher.reject(find.source)
+        self._reject(finds)  # The coordinator will not hear of these again, so they must bar no other.
         passes = self._proofs_each * sum(find.checked for find in finds)
         return Effort(0, time.thread_time() - began, proposed, len(records) + passes, passes), finds, records
 
-    @abstractmethod
-    def _advised(self) -> "Searcher | PlanSearcher":
+    def _advised(self) -> "AnySearcher":
         """The searcher, once it has heard all that this worker was told."""
+        (advice, policy), (earlier, old_policy) = self._told, self._heeded
+        self._heeded = self._told
+        if (searcher := self._searcher) is None:
+            searcher = self._searcher = _searcher_for(self._problem, self._seed, policy.weights)
+        elif isinstance(searcher, Searcher) and policy.weights not in (b"", old_policy.weights):
+            searcher.set_weights(policy.weights)
+        if advice is not earlier:
+            _tell(searcher, self._problem, advice, earlier)
+            if advice.rejected != earlier.rejected:
+                self._reject(self._finds)
+        return searcher
 
     def _find(self, found: Found, *, checked: bool) -> Find:
+        costs = costs_of(found.charges) if found.charges else (found.messages, found.steps)
         order = tuple(map(self._problem.ranks.index, found.ranks))
-        note = self._trainee.finder
-        return Find(found.source, found.messages, found.steps, checked, False, order, found.charges, note)
+        return Find(found.source, costs, checked, False, order, self._trainee.finder)
 
     def _is_settled(self) -> bool:
-        """Whether nothing is left to find, until it is told something new."""
-        return False
+        """Whether nothing is left to find, until it is told something new. A size's search is never so."""
+        return not self._problem.is_threshold and self._searcher is not None and self._searcher.settled
 
-    def _reject_again(self) -> None:
-        for find in self._finds:
+    def _reject(self, finds: list[Find]) -> None:
+        for find in finds:
             if self._searcher and text_digest(find.source).startswith(self._heeded[0].rejected):
                 self._searcher.reject(find.source)
 
@@ -158,74 +165,50 @@ class Searching(ABC, Generic[A]):
             self._on_news()
 
 
-class WorkerSearch(Searching[Advice]):
-    _searcher: Searcher | None
-
-    def _advised(self) -> Searcher:
-        (advice, policy), (earlier, old_policy) = self._told, self._heeded
-        self._heeded = advice, policy
-        if self._searcher is None:
-            self._searcher = Searcher(
-                Goal(self._problem.n, self._problem.thresholds), self._seed, policy.weights or None
-            )
-        elif policy.weights != old_policy.weights and policy.weights:
-            self._searcher.set_weights(policy.weights)
-        if advice is not earlier:
-            if advice.targets != earlier.targets:
-                self._searcher.aim(advice.targets)
-            for point in set(advice.bars).difference(earlier.bars):
-                self._searcher.raise_bar(*point)
-            for point in set(earlier.bars).difference(advice.bars):
-                self._searcher.lower_bar(*point)
-            for seed in (seed for seed in advice.seeds if seed not in earlier.seeds):
-                self._searcher.add_seed(*seed)
-            if advice.rejected != earlier.rejected:
-                self._reject_again()
-        return self._searcher
-
-
-class WorkerPlanSearch(Searching[PlanAdvice]):
-    _searcher: "PlanSearcher | None"
-
-    def _advised(self) -> "PlanSearcher":
-        from rbfoundry.search.plans.searcher import PlanSearcher  # A threshold request is spared its 15 ms.
-
-        told, (earlier, _) = self._told, self._heeded
-        advice, self._heeded = told[0], told
-        if self._searcher is None:
-            self._searcher = PlanSearcher(self._problem, self._seed)
-        if advice is not earlier:
-            if advice.targets != earlier.targets:
-                self._searcher.aim(advice.targets)
-            for charges in set(advice.bars).difference(earlier.bars):
-                self._searcher.raise_bar(charges)
-            for charges in set(earlier.bars).difference(advice.bars):
-                self._searcher.lower_bar(charges)
-            for source, order in (seed for seed in advice.seeds if seed not in earlier.seeds):
-                self._searcher.add_seed(source, [self._problem.ranks[place] for place in order])
-            if advice.rejected != earlier.rejected:
-                self._reject_again()
-        return self._searcher
-
-    def _is_settled(self) -> bool:
-        return self._searcher is not None and self._searcher.settled
-
-
 def _to_repeat(earlier: list[Find], new: list[Find]) -> list[Find]:
     """The latest, and any older one that they do not make up for, since it is never found again."""
     if not new:
         return earlier
     finds = [*earlier, *new]
     older = enumerate(finds[:-MOST_FINDS], 1)
-    kept = [one for after, one in older if not any(_replaces(other, one) for other in finds[after:])]
+    kept = [one for after, one in older if not any(_replaces(later, one) for later in finds[after:])]
     return [*kept, *finds[-MOST_FINDS:]]
 
 
 def _replaces(later: Find, find: Find) -> bool:
-    def costs(one: Find) -> list[int]:
-        return [cost or 0 for cost in one.charges or (one.messages, one.steps)]
+    return later.checked >= find.checked and beats(later.costs, find.costs)
 
-    return later.checked >= find.checked and all(map(le, costs(later), costs(find)))
+
+def _searcher_for(problem: Problem, seed: int, weights: bytes) -> "AnySearcher":
+    if problem.is_threshold:
+        return Searcher(Goal(problem.n, problem.thresholds), seed, weights or None)
+    from rbfoundry.search.plans.searcher import PlanSearcher  # A threshold request is spared its 15 ms.
+
+    return PlanSearcher(problem, seed)
+
+
+def _tell(searcher: "AnySearcher", problem: Problem, advice: Advice, earlier: Advice) -> None:
+    """Pass on what is new in the advice, in the terms of that kind of searcher."""
+    raised, lowered = set(advice.bars).difference(earlier.bars), set(earlier.bars).difference(advice.bars)
+    seeds = [seed for seed in advice.seeds if seed not in earlier.seeds]
+    if isinstance(searcher, Searcher):
+        if advice.targets != earlier.targets:
+            searcher.aim((budget or 0, steps) for budget, steps in advice.targets)
+        for costs in raised:
+            searcher.raise_bar(*costs)
+        for costs in lowered:
+            searcher.lower_bar(*costs)
+        for seed in seeds:
+            searcher.add_seed(seed.source, seed.n)
+    else:
+        if advice.targets != earlier.targets:
+            searcher.aim(Limits(*target) for target in advice.targets)
+        for costs in raised:
+            searcher.raise_bar(Charges(*costs))
+        for costs in lowered:
+            searcher.lower_bar(Charges(*costs))
+        for seed in seeds:
+            searcher.add_seed(seed.source, in_order(problem, seed.order).ranks)
 
 
 def _seed(order: SearchOrder) -> int:

@@ -31,15 +31,13 @@ class TakeLead(Command[Leader], frozen=True):
 class Report(Command[int], frozen=True):
     """The active coordinator's news: silent workers, its searches' progress, and requests that can close.
 
-    Returns the version of the catalog that holds it. In the first logs of format 5, no report has
-    `all_answers`, and those that format 3 cancelled were then left out of the review of live runs.
+    Returns the version of the catalog that holds it.
     """
 
     epoch: int
     expired: tuple[Stamp, ...] = ()
     searches: dict[ProblemId, SearchRecord] = field(default_factory=dict)
     decided: tuple[str, ...] = ()
-    all_answers: bool = False
     staff: Staff | None = None
     generation: int | None = None
     """The one in which it decided. A later dispute may have taken the answers, so then nothing closes."""
@@ -49,7 +47,7 @@ class Report(Command[int], frozen=True):
 
 
 class Submit(Command[api.Request], frozen=True):
-    """`impossible` is the theorem that answers the question at once, if there is one."""
+    """`impossible` is the theorem that answers it at once, if any. Only a network needs `origins`."""
 
     id: str
     engineer: str

@@ -10,7 +10,6 @@ from rbfoundry.catalog.records import (
     AnyJob,
     Bearings,
     Indexed,
-    IndexedPlan,
     Leader,
     Order,
     Record,
@@ -115,18 +114,16 @@ class GetCheck(Query[api.Check], frozen=True):
 
 
 class CheckListing(Record, frozen=True):
-    """If there may be more, `next` and `among_earlier` go into the query that asks for them."""
+    """If there may be more, `next` is the `before` that asks for them."""
 
     checks: list[api.ListedCheck]
     next: str | None
-    among_earlier: bool
 
 
 class ListChecks(Query[CheckListing], frozen=True):
     engineer: str | None
     limit: int
     before: str | None
-    among_earlier: bool = False
 
 
 class GetAudit(Query[api.Audit], frozen=True):
@@ -207,7 +204,10 @@ class ReadVerdicts(Query[Page], frozen=True):
 
 
 class Proven(Record, frozen=True):
-    """A protocol on a problem's front, with its key under each of the models, in the order of their names."""
+    """A text on a problem's front, with its key under each of the models, in the order of their names.
+
+    A plan's `source` is only a start for the search, and is empty if there was no room for it.
+    """
 
     entry: Indexed
     source: str
@@ -215,8 +215,9 @@ class Proven(Record, frozen=True):
 
 
 class ProblemState(Record, frozen=True):
-    """`reserve` are its other undisputed texts, which are beaten or await new proofs.
+    """A problem's search and front. Only a size has the rest.
 
+    `reserve` are its other undisputed texts, which are beaten or await new proofs.
     While a request is open, `brief` are those of them that are the simplest within some limits.
     """
 
@@ -224,18 +225,6 @@ class ProblemState(Record, frozen=True):
     front: tuple[Proven, ...]
     reserve: tuple[Indexed, ...] = ()
     brief: tuple[Proven, ...] = ()
-
-
-class PlanState(Record, frozen=True):
-    """A problem on a network, with the plans that stand and that no other beats.
-
-    Each has its text, as a start for the search, or "" if there was no room for it.
-    """
-
-    record: SearchRecord
-    front: tuple[tuple[IndexedPlan, str], ...]
-    offered: tuple[str, ...] = ()
-    """The digests of those that came from engineers' files."""
 
 
 class Cursor(Record, frozen=True):
@@ -279,7 +268,6 @@ class Changes(Struct):
     staff: Staff = Staff()
     expired: list[Stamp] = []
     cancelled: dict[str, bool] = {}
-    plans: dict[ProblemId, PlanState] = {}
     lineage: str = ""
     is_reading: bool = False
     roster: dict[str, bool] = {}

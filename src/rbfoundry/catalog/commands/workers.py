@@ -54,20 +54,9 @@ class SaveVerdicts(Write, frozen=True):
     verdicts: tuple[VerdictRecord, ...]
 
 
-class Offer(Write, frozen=True):
-    """Save the evidence on one discovered text, a piece for each model. `Indexed` explains the rest."""
+class PlanListing(Record, frozen=True):
+    """How a plan enters the index of `problem`, whose nodes are in canonical order, and what it costs there.
 
-    evidence: tuple[Evidence, ...]
-    job: str | None = None
-    grown: bool = False
-    savings: tuple[int, ...] | None = None
-    offered: bool = False
-
-
-class OfferPlan(Write, frozen=True):
-    """Put a plan in the index of `problem`, whose nodes are in canonical order, with what it costs there.
-
-    Without `evidence` it rests on a proof that the ledger has, as it does under a new tariff.
     `builds` are those that worked out its charges.
     """
 
@@ -78,11 +67,22 @@ class OfferPlan(Write, frozen=True):
     bearings: Bearings
     key: str
     charges: Charges
-    evidence: Evidence | None
+    builds: tuple[str, ...]
+    twins: tuple[Twin, ...]
+
+
+class Offer(Write, frozen=True):
+    """Save the evidence on one text for the atlas, a piece for each model. `Indexed` explains the rest.
+
+    A `plan` needs no evidence if the ledger has its proof, as it does under a new tariff.
+    """
+
+    evidence: tuple[Evidence, ...]
     job: str | None = None
+    grown: bool = False
+    savings: tuple[int, ...] | None = None
     offered: bool = False
-    builds: tuple[str, ...] = ()
-    twins: tuple[Twin, ...] = ()
+    plan: PlanListing | None = None
 
 
 class SaveOffers(Write, frozen=True):
@@ -93,18 +93,15 @@ class SaveOffers(Write, frozen=True):
 
 
 class SaveLive(Write, frozen=True):
-    key: str
-    attempt: int
-    run: api.LiveRun
+    """`key` names the run, and `keys` what ran, if that is another. A violation disputes the `broken` ones.
 
-
-class SavePlansLive(Write, frozen=True):
-    """`key` names the run. A violation disputes the `broken` keys of its `plans`, or else all of them."""
+    If it names none of those, it disputes all.
+    """
 
     key: str
     attempt: int
     run: api.LiveRun
-    plans: tuple[str, ...]
+    keys: tuple[str, ...] = ()
     broken: tuple[str, ...] = ()
 
 
@@ -131,5 +128,5 @@ class SaveAudit(Write, frozen=True):
     findings: tuple[Finding, ...]
 
 
-AnyWrite = SaveVerdicts | Offer | OfferPlan | SaveOffers | SaveLive | SavePlansLive | SaveCheck | SaveAudit
+AnyWrite = SaveVerdicts | Offer | SaveOffers | SaveLive | SaveCheck | SaveAudit
 WorkerCommand = Join | AnyWrite

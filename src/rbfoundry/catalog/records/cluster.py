@@ -28,13 +28,6 @@ class Leader(Record, frozen=True):
     pulse: int = 0
 
 
-class Conversion(Record, frozen=True):
-    """The `revision` with which a format began, and the number of the next request to bring up to it."""
-
-    revision: int
-    next_request: int | None
-
-
 class Staff(Struct, array_like=True, frozen=True):
     """How many `hosts` a sharded check may hope for, and how many workers are `fit` for the coordinator."""
 
@@ -47,10 +40,10 @@ class Meta(Struct):
 
     `revision` grows with every change to what is proven or run. `restored_at` names the era in which a proof
     must have been made to count, which began at position `restored_verdicts`. `reviewing` is how far the scan
-    for doubted proofs has got. `upgraded` is set by the first command of format 4. `restored_as` is the
-    origin that a token must name, if the ledger was restored. `winners_reviewed` names the latest review of
-    the answers' live runs, and `next_winner` is the request at which it goes on.
-    While the active coordinator `is_reading` the open work, it listens to no worker.
+    for doubted proofs has got. `restored_as` is the origin that a token must name, if the ledger was
+    restored. `winners_reviewed` names the latest review of the answers' live runs, and `next_winner` is the
+    request at which it goes on. While the active coordinator `is_reading` the open work, it listens to no
+    worker.
     """
 
     counts: Counts = msgspec.field(default_factory=Counts)
@@ -66,7 +59,6 @@ class Meta(Struct):
     revision: int = 0
     reviewing: tuple[str, str] | None = None
     auditing: list[str] = []
-    upgraded: bool = False
     restored_as: str = ""
     winners_reviewed: tuple[int, bool] | None = None
     next_winner: str | None = None

@@ -6,7 +6,6 @@ from typing import Literal, assert_never
 from rbfoundry.api import CheckQuestion, Question, TaskKind
 from rbfoundry.catalog.records.encoding import Record, text_digest
 from rbfoundry.catalog.records.proofs import Order
-from rbfoundry.core.model import Model
 from rbfoundry.core.problem import FamilyId, Problem, ProblemId
 from rbfoundry.language.tariff import Charges
 
@@ -20,29 +19,26 @@ class Job(Record, frozen=True, tag=True):
     id: str
 
 
-class LiveJob(Job, frozen=True):
-    """Run a request's winner on real nodes."""
+class RunText(Record, frozen=True):
+    """A proven text that a live run tries. A plan has `ranks`."""
 
-    key: str
-    source: str
-    model: Model
-    attempt: int = 1
-
-
-class RunPlan(Record, frozen=True):
     digest: str
     key: str
-    ranks: tuple[str, ...]
+    ranks: tuple[str, ...] = ()
 
 
-class PlansLiveJob(Job, frozen=True):
-    """Run an answer's plans on real nodes. `key` names the run, and `request` was first to need it."""
+class LiveJob(Job, frozen=True):
+    """Run an answer on real nodes: a protocol under one model, or all the plans for a network.
+
+    `key` names the run. A protocol's run has that protocol's key.
+    """
 
     key: str
-    request: str
     problem: Problem
-    plans: tuple[RunPlan, ...]
+    texts: tuple[RunText, ...]
     attempt: int = 1
+    request: str = ""
+    """On a network, the first request that needed it."""
 
 
 class CheckJob(Job, frozen=True):
@@ -58,14 +54,31 @@ class CheckJob(Job, frozen=True):
         return len(self.question.source) + len(self.question.network or "")
 
 
-class ReproveJob(Job, frozen=True):
-    """Prove a text again, because a build that vouched for it was withdrawn, or the ledger was restored."""
+class Proving(Job, frozen=True):
+    """Prove a text, and put it in its problem's index. A plan whose proof stands is only priced.
+
+    A plan's `problem` has its ranks, and `order` has them as its index does. A `local` proof takes no shards,
+    and a `quick` one is first tried without a fork. The `note` is None if the text is an engineer's.
+    """
 
     source: str
-    models: tuple[Model, ...]
-    plan: Problem | None = None
+    problem: Problem
     order: Order = ()
-    """A plan has its network and ranks, and no models. If its proof stands, it is only priced again."""
+    local: bool = False
+    quick: bool = False
+    grown: bool = False
+    offered: bool = False
+    note: bytes | None = b""
+
+
+class ReproveJob(Proving, frozen=True):
+    """Prove a text again, because a build that vouched for it was withdrawn, or the ledger was restored."""
+
+
+class ProveJob(Proving, frozen=True, kw_only=True):
+    """Prove a candidate of a search. None is stored."""
+
+    problem_id: ProblemId
 
 
 class OffersJob(Job, frozen=True):
@@ -82,17 +95,6 @@ class AuditJob(Job, frozen=True):
     end: int
 
 
-class ProveJob(Job, frozen=True):
-    """Prove a candidate for a problem's front, without shards if it is `local`. None is stored."""
-
-    source: str
-    problem: Problem
-    grown: bool
-    local: bool
-    quick: bool = False
-    note: bytes | None = b""
-
-
 class ResizeJob(Job, frozen=True):
     """Make candidates for a problem out of proven texts for other sizes, each with its n. None is stored.
 
@@ -104,6 +106,10 @@ class ResizeJob(Job, frozen=True):
     stored: tuple[tuple[str, int], ...] = ()
     quick: bool = False
 
+    @property
+    def problem_id(self) -> ProblemId:
+        return self.problem.id
+
 
 class PolishJob(Job, frozen=True):
     """Spend `seconds` of CPU time on finding a text with fewer lines for a protocol. None is stored."""
@@ -111,6 +117,10 @@ class PolishJob(Job, frozen=True):
     source: str
     problem: Problem
     seconds: float
+
+    @property
+    def problem_id(self) -> ProblemId:
+        return self.problem.id
 
 
 class PriceJob(Job, frozen=True):
@@ -128,26 +138,8 @@ class PriceJob(Job, frozen=True):
     rejected: tuple[str, ...] = ()
 
 
-class PlanJob(Job, frozen=True):
-    """Put a plan in a problem's index, with a new proof unless one stands, and without shards if `local`.
-
-    The `note` is None unless the search made the plan. One that is installed was not `offered`.
-    """
-
-    problem_id: ProblemId
-    problem: Problem
-    source: str
-    order: Order
-    local: bool = False
-    offered: bool = False
-    note: bytes | None = b""
-
-
-ThresholdJob = ProveJob | ResizeJob | PolishJob
-NetworkJob = PriceJob | PlanJob
-ProblemJob = ThresholdJob | NetworkJob
-AnyLiveJob = LiveJob | PlansLiveJob
-AnyJob = AnyLiveJob | CheckJob | ReproveJob | OffersJob | AuditJob | ProblemJob
+ProblemJob = ProveJob | ResizeJob | PolishJob | PriceJob
+AnyJob = LiveJob | CheckJob | ReproveJob | OffersJob | AuditJob | ProblemJob
 
 
 def may_be_given_up(job: AnyJob) -> bool:
@@ -155,9 +147,9 @@ def may_be_given_up(job: AnyJob) -> bool:
     match job:
         case CheckJob():
             return not job.redone
-        case OffersJob() | ProveJob() | ResizeJob() | PolishJob() | PriceJob() | PlanJob():
+        case OffersJob() | ProveJob() | ResizeJob() | PolishJob() | PriceJob():
             return True
-        case LiveJob() | PlansLiveJob() | ReproveJob() | AuditJob():
+        case LiveJob() | ReproveJob() | AuditJob():
             return False
         case _:
             assert_never(job)
@@ -198,7 +190,7 @@ class CheckRecord(Record, frozen=True):
 
 
 class CheckNumber(Record, frozen=True):
-    """A check's place in the order of submission, and when it was submitted."""
+    """A check's place in the order of submission, and when it was submitted, if that is known."""
 
     number: int
-    at: float
+    at: float | None

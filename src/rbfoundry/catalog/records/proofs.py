@@ -1,5 +1,6 @@
 """Verdicts, re-checks, the proofs that they make, and the indexes of what is proven."""
 
+from dataclasses import replace
 from typing import Literal
 
 from rbfoundry.catalog.records.encoding import Record, unpack_verdict
@@ -12,6 +13,8 @@ from rbfoundry.language.tariff import Charges
 Models = tuple[Model, ...]
 Order = tuple[int, ...]
 """A plan's ranks, as places in the canonical order of its problem's nodes. No name is in it."""
+Costs = tuple[int, ...]
+"""A protocol's messages and steps, or a plan's price, delay and most sends."""
 
 
 class Placed(Record, frozen=True):
@@ -78,7 +81,7 @@ class Evidence(Record, frozen=True):
 
 
 class ProofRecord(Record, frozen=True):
-    """Both agreed on a text. Up to format 3, `body` held a copy of the verdict."""
+    """Both checkers agreed on a text. Nothing reads `body`, which is empty in all but the oldest rows."""
 
     key: str
     model: Faults
@@ -92,7 +95,7 @@ class ProofRecord(Record, frozen=True):
     problem: Problem | None = None
     """For a plan, the network and the ranks in which it was proved."""
     order: Order = ()
-    """Those ranks as its index has them, from format 7 on."""
+    """Those ranks as its index has them, if the proof says."""
 
 
 class Text(Record, frozen=True):
@@ -104,37 +107,47 @@ class Text(Record, frozen=True):
 
 
 class Indexed(Record, frozen=True):
-    """A proven text in a problem's index. It was `grown` if it was made from one for a smaller group.
+    """A text in a problem's index, with what it costs there. A plan also has an `order`, and a protocol none.
 
-    Of two with the same cost and lines, the one with the lower `number` came first, and stays on the front.
-    `savings` are the messages that each of its listeners is sent, most first, if that is how it shrinks.
+    Of two that are otherwise equal, the one with the lower `number` came first, and stays on the front.
     """
 
     digest: str
-    messages: int
-    steps: int
+    """Its `text_digest`, or for a plan its `plan_digest`."""
+    costs: Costs
     lines: int
-    grown: bool = False
+    order: Order = ()
     number: int = 0
-    savings: tuple[int, ...] | None = None
+    arrival: float = 0.0
+    """The seconds for which its problem had been searched by then."""
     offered: bool = False
-    arrival: float = 0.0
-    """The seconds for which its problem had been searched by then."""
-
-
-class IndexedPlan(Record, frozen=True):
-    """A proven plan in a problem's index, with what it costs there. `digest` is its `plan_digest`."""
-
-    digest: str
-    order: Order
-    charges: Charges
-    number: int = 0
-    lines: int = 0
-    arrival: float = 0.0
-    """The seconds for which its problem had been searched by then."""
+    grown: bool = False
+    """Whether a protocol was made from one for a smaller group."""
+    savings: tuple[int, ...] | None = None
+    """The messages that each of a protocol's listeners is sent, most first, if that is how it shrinks."""
     builds: tuple[str, ...] = ()
     era: float = 0.0
-    """Who worked its charges out, and when, from format 7 on."""
+    """The builds that worked out a plan's costs, and when. A protocol's costs come with its proofs."""
+
+    @property
+    def cost(self) -> int:
+        """Its messages, or its price."""
+        return self.costs[0]
+
+    @property
+    def time(self) -> int:
+        """Its steps, or its delay."""
+        return self.costs[1]
+
+
+def in_order(problem: Problem, order: Order) -> Problem:
+    """With a plan's ranks. Unlike `Problem.ranked` it lists no placements, so an event loop can afford it."""
+    return replace(problem, ranks=tuple(problem.ranks[place] for place in order))
+
+
+def costs_of(charges: Charges) -> Costs:
+    """Those of a plan that is proven, and so has a delay."""
+    return charges.price, charges.delay or 0, charges.most_sends
 
 
 class Twin(Record, frozen=True):
@@ -145,6 +158,13 @@ class Twin(Record, frozen=True):
 
     key: str
     covers: bool
+
+
+class Ties(Record, frozen=True):
+    """All of a plan's twins in one row. Each field holds keys of 32 bytes, one after the other."""
+
+    twins: bytes = b""
+    covering: bytes = b""
 
 
 class Bearings(Record, frozen=True):

@@ -2,9 +2,9 @@
 
 from msgspec import field
 
-from rbfoundry.api import MAX_BUDGET, Effort, Gain, OfferResult, Outcome, Question, RequestState
+from rbfoundry.api import MAX_BUDGET, Effort, Gain, OfferResult, Outcome, Question, RequestState, Rigour
 from rbfoundry.catalog.records.encoding import Record, text_digest
-from rbfoundry.catalog.records.proofs import IndexedPlan, Order
+from rbfoundry.catalog.records.proofs import Costs, Indexed, Order
 from rbfoundry.core.problem import ProblemId
 
 MOST_STEPS = 12
@@ -12,18 +12,19 @@ MOST_STEPS = 12
 
 
 class Origin(Record, frozen=True):
-    """One origin of a request on a network. Alike origins have one `problem_id`, and so one search.
+    """One origin of a request. Alike origins have one `problem_id`, and so one search.
 
-    `nodes` are the request's own names, in that problem's canonical order. `installed` is the digest and the
-    order of the plan to keep, and `began` the problem's effort when the request was submitted.
+    Without a network all nodes are alike, so a request has one origin, and that names no `nodes`. On a
+    network they are the request's own names, in the problem's canonical order. `installed` is the digest and
+    the order of the plan to keep, and `began` the problem's effort when the request's search began.
     """
 
     problem_id: ProblemId
-    nodes: tuple[str, ...]
-    lower_bound: int | None
+    nodes: tuple[str, ...] = ()
+    lower_bound: int | None = None
     installed: tuple[str, Order] | None = None
     began: Effort = Effort()
-    plan: IndexedPlan | None = None
+    plan: Indexed | None = None
     least_delay: int = 0
     """What the theorems allow. It is worked out only if the fastest plan is preferred."""
 
@@ -38,10 +39,10 @@ class Origin(Record, frozen=True):
 
 
 class Origins(Record, frozen=True):
-    """What was worked out for a request on a network before it was saved. No replica could afford to."""
+    """A request's problems. Those on a network are worked out before it is saved, since that takes long."""
 
     each: tuple[Origin, ...]
-    nodes: tuple[str, ...]
+    nodes: tuple[str, ...] = ()
     """In the order of the file."""
     warnings: tuple[str, ...] = ()
     ruled_out: str | None = None
@@ -50,7 +51,8 @@ class Origins(Record, frozen=True):
     generation: int = 0
     """The catalog's, when the request's search began."""
     unasked: tuple[Origin, ...] = ()
-    """The network's other origins, from format 7 on. Only the atlas reads them."""
+    """The network's other origins. Only the atlas reads them."""
+    assumes: str = ""
 
     def of_whole_network(self) -> "Origins":
         each = sorted((*self.each, *self.unasked), key=lambda one: self.nodes.index(one.name))
@@ -89,8 +91,8 @@ class SearchRecord(Record, frozen=True):
 
     `aims` are by `aim_of`, and `resized` names the protocols of other sizes that have been tried here. Both
     hold only in their `generation`. `gained_at` is `effort.seconds` when the front last improved.
-    `unproven` are the costs of finds that await their proofs: messages and steps, or a plan's charges.
-    `format` is the ledger's when it was saved. `given_up` tells of jobs that ended without a result.
+    `unproven` are the costs of finds that await their proofs. `given_up` tells of jobs that ended without a
+    result.
     """
 
     effort: Effort = Effort()
@@ -99,44 +101,44 @@ class SearchRecord(Record, frozen=True):
     generation: int = 0
     aims: dict[int, Aim] = field(default_factory=dict)
     resized: tuple[str, ...] = ()
-    unproven: tuple[tuple[int, ...], ...] = ()
-    format: int = 4
+    unproven: tuple[Costs, ...] = ()
     given_up: tuple[str, ...] = ()
 
 
 class RequestRecord(Record, frozen=True):
-    """`texts`, `nearest` and `simplest` are the digests of the answer's protocols.
+    """A request. The fields from `finished` on are fixed as it closes, but for `offers`.
 
-    `searched` is its problem's effort: while it is open, as it was submitted, and then as it closed.
+    `effort` is what its own search took, and `searched` all that its problems had had by then. An answer
+    without a network has the digests `texts`, `nearest` and `simplest`. One on a network has the plans of its
+    `origins`, and the `fronts` of their problems.
     """
 
     id: str
     number: int
     engineer: str
     question: Question
+    origins: Origins
     state: RequestState
     submitted: float
     finished: float | None = None
-    effort: Effort = Effort()
     outcome: Outcome | None = None
     reason: str | None = None
+    effort: Effort = Effort()
+    searched: Effort = Effort()
     texts: tuple[str, ...] = ()
     nearest: str | None = None
     simplest: str | None = None
-    searched: Effort = Effort()
-    failures: tuple[str, ...] = ()
-    origins: Origins | None = None
-    offers: tuple[OfferResult, ...] = ()
-    has_history: bool = False
-    """Up to format 5, nothing said when a protocol arrived."""
-    history: tuple[Gain, ...] = ()
-    fronts: dict[ProblemId, list[IndexedPlan]] = field(default_factory=dict)
-    given_up: tuple[str, ...] = ()
-    """These three are fixed as it closes. Only a request on a network has `fronts`."""
-    format: int = 6
-    """The ledger's when it was submitted, and then as it closed. It shows the live runs that counted then."""
     checked: str | None = None
     """The key of a file that was only checked, and beat the answer."""
+    fronts: dict[ProblemId, list[Indexed]] = field(default_factory=dict)
+    failures: tuple[str, ...] = ()
+    given_up: tuple[str, ...] = ()
+    offers: tuple[OfferResult, ...] = ()
+    history: tuple[Gain, ...] = ()
+    has_history: bool = True
+    """False if it is older than the index's record of when each text arrived."""
+    rigour: Rigour = Rigour.FULL
+    """It shows the live runs that have this much, which are those that counted when it closed."""
 
     @property
     def offers_job(self) -> str | None:

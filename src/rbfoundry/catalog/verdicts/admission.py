@@ -10,7 +10,7 @@ from contextlib import suppress
 from math import comb, prod
 
 from rbfoundry.api import MAX_MODELS
-from rbfoundry.catalog.commands import OfferPlan
+from rbfoundry.catalog.commands import PlanListing
 from rbfoundry.catalog.records import Evidence, Placed, VerdictRecord, is_hex
 from rbfoundry.core.adversary import Adversary, Kind, Term, parse_models
 from rbfoundry.core.errors import InputError
@@ -113,29 +113,27 @@ def require_sound(evidence: Evidence) -> None:
         raise InputError(f"the verdict for {evidence.verdict.key[:64]} is refused: {flaw}")
 
 
-def require_fit_to_index(offer: OfferPlan) -> None:
-    """The test of a plan for the atlas: its problem, key and costs must be what the offer says."""
-    problem = offer.problem
-    if problem.is_threshold or sorted(offer.order) != list(range(problem.n)) or offer.order[0]:
+def require_fit_to_index(plan: PlanListing, evidence: Sequence[Evidence]) -> None:
+    """The test of a plan for the atlas: its problem, key and costs must be what its listing says."""
+    problem = plan.problem
+    if problem.is_threshold or sorted(plan.order) != list(range(problem.n)) or plan.order[0]:
         raise InputError("expected a network, and an order of all its nodes that starts with the origin")
     canonical = problem.ranked(problem.identity.ranks)
     shape, expected = ((one.network.links, one.adversary.placements) for one in (problem, canonical))
-    if shape != expected or problem.id != offer.problem_id:
+    if shape != expected or problem.id != plan.problem_id:
         raise InputError("the plan's problem has another id, or its nodes are not in canonical order")
-    ranked = problem.ranked([problem.ranks[place] for place in offer.order])
-    protocol = parse(offer.source, ranked.adversary)
-    if offer.evidence:
-        require_sound(offer.evidence)
-        record = offer.evidence.verdict
-        if (record.source, record.key, record.plan) != (
-            offer.source,
-            offer.key,
-            Placed(ranked, offer.charges),
-        ):
+    if len(evidence) > 1 or not all(is_hex(twin.key, 64) for twin in plan.twins):
+        raise InputError("expected one piece of evidence at most, and a key for each twin")
+    ranked = problem.ranked([problem.ranks[place] for place in plan.order])
+    protocol = parse(plan.source, ranked.adversary)
+    if evidence:
+        require_sound(evidence[0])
+        record = evidence[0].verdict
+        if (record.source, record.key, record.plan) != (plan.source, plan.key, Placed(ranked, plan.charges)):
             raise InputError("the evidence is for another plan")
-    elif key_of(protocol, ranked.adversary) != offer.key:
+    elif key_of(protocol, ranked.adversary) != plan.key:
         raise InputError("the key is not that of the plan")
-    elif charges(protocol, ranked.adversary, ranked.network) != offer.charges:
+    elif charges(protocol, ranked.adversary, ranked.network) != plan.charges:
         raise InputError("the plan does not cost what the offer says")
     if floodable(protocol, ranked.adversary):
         raise InputError("the plan is floodable")

@@ -1,10 +1,12 @@
 """Alarms, and disputes: the appended records that take a key out of answers and out of the learner."""
 
+from collections.abc import Sequence
 from itertools import islice
 from typing import Any
 
 from rbfoundry import api
-from rbfoundry.catalog.tables import Tables, place
+from rbfoundry.catalog.records import Ties, Twin
+from rbfoundry.catalog.tables import Tables, keys_in, place
 
 MAX_LISTED = 1000
 """The requests that an alarm's record holds, and that a page of the rest does."""
@@ -49,15 +51,23 @@ def dispute(tables: Tables, key: str, kind: api.AlarmKind, message: str, evidenc
     handed = tuple(handed_after(tables, key))
     tables.counts.disputes += not numbers
     tables.disputes.put(key, [*numbers, raise_alarm(tables, kind, message, key, handed, evidence)])
-    for other in list(tables.falls_with.values(f"{key}/")):
-        _pass_on(tables, key, other)
+    for other in tables.tied_to(key):
+        pass_on(tables, key, other)
 
 
-def tie(tables: Tables, key: str, other: str) -> None:
-    """Let any dispute of `key`, past or future, be one of `other` too, as soon as each has a pass."""
-    if tables.falls_with.get(name := f"{key}/{other}") is None:
-        tables.falls_with.put(name, other)
-        _pass_on(tables, key, other)
+def tie(tables: Tables, plan: str, twins: Sequence[Twin]) -> None:
+    """Let any dispute of a twin, past or future, be one of the plan too, and the reverse if it covers it."""
+    earlier = tables.ties.get(plan) or Ties()
+    known, covering = set(keys_in(earlier.twins)), set(keys_in(earlier.covering))
+    new = [twin.key for twin in twins if twin.key not in known]
+    new_covering = [twin.key for twin in twins if twin.covers and twin.key not in covering]
+    if new or new_covering:
+        added = bytes.fromhex("".join(new)), bytes.fromhex("".join(new_covering))
+        tables.ties.put(plan, Ties(earlier.twins + added[0], earlier.covering + added[1]))
+    for twin in new:
+        pass_on(tables, twin, plan)
+    for twin in new_covering:
+        pass_on(tables, plan, twin)
 
 
 def note_pass(tables: Tables, key: str) -> None:
@@ -65,10 +75,11 @@ def note_pass(tables: Tables, key: str) -> None:
     if tables.counts.disputes and (ties := tables.waiting_ties.get(key)):
         tables.waiting_ties.delete(key)
         for disputed, other in ties:
-            _pass_on(tables, disputed, other)
+            pass_on(tables, disputed, other)
 
 
-def _pass_on(tables: Tables, key: str, other: str) -> None:
+def pass_on(tables: Tables, key: str, other: str) -> None:
+    """Let a dispute of `key` be one of `other` too, as soon as each has a pass."""
     if is_disputed(tables, key) and not is_disputed(tables, other):
         for one in key, other:
             if not any(entry.outcome == "verified" for entry in tables.keys.get(one) or ()):

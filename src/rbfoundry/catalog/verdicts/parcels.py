@@ -60,7 +60,7 @@ def wrap(verdicts: Sequence[VerdictRecord], flaws: Sequence[str | None], *, comp
 
 
 def _fields(verdict: VerdictRecord) -> tuple[object, ...]:
-    """Without a plan it lacks that last field, so an earlier release's entry writes the same row again."""
+    """Without a plan it lacks that last field, as the rows from before there were plans do."""
     fields = msgspec.structs.astuple(verdict)
     return fields if verdict.plan else fields[:-1]
 

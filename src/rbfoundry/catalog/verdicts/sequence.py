@@ -59,7 +59,7 @@ def rows(tables: Tables, start: int) -> Iterator[Row]:
 
 
 def _earlier_row(last: int, data: bytes) -> Row:
-    """A row held one verdict in format 1, and a list of them in format 2."""
+    """Saved verdicts are never rewritten, so the oldest rows still hold one verdict, or a plain list."""
     if data[0] == 1:
         verdict, worker, is_later = decode(data, tuple[msgspec.Raw, str, bool])
         first, verdicts, later = last, [verdict], [last] * is_later

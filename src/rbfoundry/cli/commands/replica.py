@@ -5,7 +5,6 @@ from pathlib import Path
 
 import click
 
-from rbfoundry.catalog.application import Catalog
 from rbfoundry.cli.options import folder_option
 from rbfoundry.cli.replicas import credentials_option, parse_addresses, replicas_option
 from rbfoundry.cli.roles import listen_at, metrics_option
@@ -13,6 +12,7 @@ from rbfoundry.ledger.storage.folder import require_no_unfinished_restore
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.telemetry import start_logging
 from rbfoundry.replica.process import run_replica
+from rbfoundry.upgrade import UpgradingCatalog
 
 
 @click.command()
@@ -36,4 +36,4 @@ def command(
     start_logging(f"replica-{number}")
     sockets = [listen_at(address) if address else None for address in (bind, metrics)]
     identity = Credentials(credentials, Role.REPLICA)
-    run_replica(number, folder, parse_addresses(replicas), identity, Catalog(), *sockets)
+    run_replica(number, folder, parse_addresses(replicas), identity, UpgradingCatalog(), *sockets)

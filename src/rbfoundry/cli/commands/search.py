@@ -83,6 +83,7 @@ def _refused(question: api.Question) -> api.Request | None:
         answer=answer,
         unserved=tuple(bounds),
         lower_bounds=bounds,
+        assumes=origins.assumes,
         warnings=origins.warnings,
     )
 

@@ -1,41 +1,39 @@
-"""The rules by which requests closed up to format 3, for the entries that such a release left in a log.
-
-A replica that was killed applies its last entries again. Their answers were acknowledged, so they must come
-out as they did. Nothing here runs once the log has an entry of format 4.
-"""
+"""A request's life up to format 3."""
 
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import jobs, leases, runs, withdrawals
-from rbfoundry.catalog.commands import Cancel, Command, Submit
-from rbfoundry.catalog.fronts import Fronts
-from rbfoundry.catalog.records import RequestRecord, Stamp
-from rbfoundry.catalog.requests import load, needs_live_run
-from rbfoundry.catalog.tables import EVERYONE, Tables, place
+from rbfoundry.catalog import commands as c
+from rbfoundry.catalog import leases
+from rbfoundry.catalog.jobs import (
+    free_slot,
+    require_owner,
+    take_slot,
+)
+from rbfoundry.catalog.tables import EVERYONE, place
 from rbfoundry.core.problem import Problem
-
-
-class Supervise(Command[None], frozen=True):
-    epoch: int
-    efforts: dict[str, api.Effort]
-    time_up: tuple[str, ...]
-    expired: tuple[Stamp, ...]
-    near_end: tuple[str, ...] = ()
+from rbfoundry.upgrade.earlier import jobs, requests, runs
+from rbfoundry.upgrade.earlier.protocols import Fronts
+from rbfoundry.upgrade.earlier.rows import (
+    RequestRecord,
+    Submit,
+    Supervise,
+    Tables,
+)
 
 
 class Earlier:
     def __init__(self, tables: Tables) -> None:
         self._tables, self._fronts = tables, Fronts(tables)
 
-    def apply(self, command: Submit | Cancel | Supervise) -> RequestRecord | None:
+    def apply(self, command: Submit | c.Cancel | Supervise) -> RequestRecord | None:
         if isinstance(command, Submit):
             return self._submit(command)
         if isinstance(command, Supervise):
             self._supervise(command)
             return None
-        record = load(self._tables, command.id)
-        jobs.require_owner(command.by, record.engineer, f"request {record.id}")
+        record = requests.load(self._tables, command.id)
+        require_owner(command.by, record.engineer, f"request {record.id}")
         if not record.closed:
             self._store(record := replace(record, state="cancelled", finished=self._tables.now))
         return record
@@ -43,14 +41,14 @@ class Earlier:
     def reconsider(self, problem: Problem | None = None, only: api.RequestState | None = None) -> None:
         """Move on the open requests of a problem, or all of them, after a change to what is proven."""
         while self._tables.meta.reviewing:
-            withdrawals.review(self._tables)
+            jobs.review(self._tables)
         for request_id in list(self._tables.open.values(f"{problem.id}/" if problem else "")):
-            if only in (None, (record := load(self._tables, request_id)).state):
+            if only in (None, (record := requests.load(self._tables, request_id)).state):
                 self._store(self._advance(record, time_up=False))
 
     def _submit(self, command: Submit) -> RequestRecord:
         tables, question = self._tables, command.question
-        if earlier := tables.requests.get(command.id):
+        if earlier := tables.old_requests.get(command.id):
             return earlier
         tables.counts.requests += 1
         number = tables.counts.requests
@@ -63,9 +61,9 @@ class Earlier:
             )
             record = self._advance(record, time_up=question.seconds == 0 or bool(spent))
         if not record.closed:
-            jobs.take_slot(tables, record.engineer)
+            take_slot(tables, record.engineer)
             tables.open.put(f"{question.problem().id}/{record.id}", record.id)
-        tables.requests.put(record.id, record)
+        tables.old_requests.put(record.id, record)
         for owner in (EVERYONE, record.engineer):
             tables.numbered.put(f"{owner}/{place(number)}", record.id)
         return record
@@ -74,24 +72,24 @@ class Earlier:
         tables = self._tables
         leases.renew_lead(tables, command.epoch)
         for request_id, effort in command.efforts.items():
-            tables.requests.put(request_id, replace(load(tables, request_id), effort=effort))
+            tables.old_requests.put(request_id, replace(requests.load(tables, request_id), effort=effort))
         for request_id in command.time_up:
-            if (record := load(tables, request_id)).state == "searching":
+            if (record := requests.load(tables, request_id)).state == "searching":
                 if _is_default(record.question) and self._admitted(record.question):
                     tables.searched.put(_shape(record.question), True)
                 self._store(self._advance(record, time_up=True))
         for request_id in command.near_end:
-            record = load(tables, request_id)
+            record = requests.load(tables, request_id)
             if record.state == "searching" and (chosen := self._admitted(record.question)):
                 self._run(record.question, chosen[0])
         for stamp in command.expired:
             leases.expire(tables, stamp)
 
     def _store(self, record: RequestRecord) -> None:
-        self._tables.requests.put(record.id, record)
+        self._tables.old_requests.put(record.id, record)
         if record.closed:
             self._tables.open.delete(f"{record.question.problem().id}/{record.id}")
-            jobs.free_slot(self._tables, record.engineer)
+            free_slot(self._tables, record.engineer)
 
     def _advance(self, record: RequestRecord, time_up: bool) -> RequestRecord:
         question, models = record.question, record.question.models()
@@ -103,7 +101,7 @@ class Earlier:
                 return replace(record, state="searching", texts=())
         elif not (time_up or (chosen and question.first)):
             return record
-        if chosen and self._run(question, chosen[0]) and needs_live_run(question):
+        if chosen and self._run(question, chosen[0]) and requests.needs_live_run(question):
             return replace(record, state="confirming", texts=chosen)
         front = self._fronts.front(question.problem())
         nearest = (
@@ -127,7 +125,7 @@ class Earlier:
         if (winner := self._fronts.found(text, question.models())) is None:
             return False
         runs.order_live_runs(self._tables, winner, question.models())
-        return any(self._tables.jobs.get(runs.live_job_id(proof.key)) for proof in winner.proofs)
+        return any(self._tables.old_jobs.get(runs.live_job_id(proof.key)) for proof in winner.proofs)
 
     def _closed(self, record: RequestRecord, outcome: api.Outcome, reason: str | None) -> RequestRecord:
         return replace(record, state="done", finished=self._tables.now, outcome=outcome, reason=reason)

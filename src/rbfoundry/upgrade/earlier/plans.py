@@ -1,30 +1,33 @@
-"""Proven plans, and each problem's index of them with their prices. Nothing here reads a network.
+"""The index of plans up to format 7."""
 
-A proof is kept under its text and key, so it holds for every tariff. An index entry adds the order of the
-nodes and what the plan costs in one problem. Whether its proof and its price still stand is asked at
-every read.
-"""
-
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import fronts, problems, repeats
-from rbfoundry.catalog.commands import OfferPlan, PlanState
-from rbfoundry.catalog.records import IndexedPlan, Order, Origin, ProofRecord, Text, plan_digest
-from rbfoundry.catalog.tables import Tables
+from rbfoundry.catalog.proofs import as_first_saved, proof_of, save_evidence
+from rbfoundry.catalog.records import (
+    Order,
+    Text,
+    plan_digest,
+    text_digest,
+)
 from rbfoundry.catalog.verdicts.batches import credit
-from rbfoundry.catalog.verdicts.disputes import tie
+from rbfoundry.catalog.verdicts.disputes import pass_on
+from rbfoundry.catalog.withdrawals import Read
+from rbfoundry.core.network import MAX_NETWORK_NODES
 from rbfoundry.core.problem import ProblemId, family_of
 from rbfoundry.language.tariff import Charges
+from rbfoundry.upgrade.earlier import protocols
+from rbfoundry.upgrade.earlier.rows import (
+    IndexedPlan,
+    OfferPlan,
+    Origin,
+    Origins,
+    Tables,
+)
 
-WORTH_A_CHANGE = 5
-"""The percent by which a plan must beat an installed one in what the question prefers, to take its place."""
-LATEST_PLANS = 128
-"""Of a family, that are tried under a new tariff."""
-LONGEST_SEED, SEED_BYTES = 32 << 10, 1 << 20
-"""The characters of a plan from which a search may start, and the bytes of all that a coordinator is sent."""
+LATEST_PLANS, SHOWN_PLANS, WORTH_A_CHANGE = 128, 16, 5
 
 
 def offer(tables: Tables, command: OfferPlan) -> bool:
@@ -32,8 +35,10 @@ def offer(tables: Tables, command: OfferPlan) -> bool:
     digest, builds = plan_digest(command.key, command.source), set(command.builds)
     if command.evidence:
         earlier = tables.texts.get(digest)
-        evidence = fronts.as_first_saved(tables, command.evidence) if earlier else command.evidence
-        if (proof := fronts.save_evidence(tables, command.stamp.worker, evidence)) is None:
+        evidence = (
+            as_first_saved(tables, command.evidence) if earlier and tables.format >= 7 else command.evidence
+        )
+        if (proof := save_evidence(tables, command.stamp.worker, evidence)) is None:
             return False
         tables.counts.proven += earlier is None
         if tables.format >= 7:
@@ -63,12 +68,12 @@ def _index(tables: Tables, command: OfferPlan, digest: str, builds: tuple[str, .
     """An entry that no longer stands, or names no builds, keeps its age, and gets the new charges."""
     entry = tables.plans.get(name := name_of(command.problem_id, digest, command.order))
     if entry is None:
-        lines, came = len(command.source.splitlines()), fronts.arrival(tables, command.problem_id)
+        lines, came = len(command.source.splitlines()), protocols.arrival(tables, command.problem_id)
         entry = IndexedPlan(digest, command.order, command.charges, tables.meta.version, lines, came)
         family, latest = family_of(command.problem_id), (digest, command.bearings)
         others = (other for other in tables.latest_plans.get(family) or () if other != latest)
         tables.latest_plans.put(family, [latest, *others][:LATEST_PLANS])
-        repeats.note_plan(tables, command.problem_id)
+        note_plan(tables, command.problem_id)
     elif stands(tables, entry) and (entry.builds or not builds):
         return
     elif entry.builds:
@@ -78,13 +83,6 @@ def _index(tables: Tables, command: OfferPlan, digest: str, builds: tuple[str, .
     for build in builds:  # One that has only priced can be withdrawn too.
         credit(tables, build)
     tables.plans.put(name, entry)
-
-
-def proof_of(tables: Tables, digest: str) -> ProofRecord | None:
-    text = tables.texts.get(digest)
-    return (
-        next((proof for proof in text.proofs if fronts.proof_stands(tables, proof)), None) if text else None
-    )
 
 
 def stands(tables: Tables, entry: IndexedPlan) -> bool:
@@ -149,25 +147,49 @@ def front_of(tables: Tables, problem_id: ProblemId) -> list[IndexedPlan]:
     return front
 
 
-def shown_front(
-    tables: Tables, problem_id: ProblemId, entries: list[IndexedPlan], *origins: str
-) -> api.PlanFront:
-    points = (
-        api.PlanPoint(
-            tables.texts[entry.digest].proofs[0].key, *rank(entry.charges), entry.charges.most_sends
-        )
-        for entry in entries
-        if still_stands(tables, problem_id, entry)
-    )
-    return api.PlanFront(origins, tuple(points))
+def note_plan(tables: Tables, problem_id: ProblemId) -> None:
+    """It keeps more problems than one request has, so the latest that is not a request's own is there."""
+    family = family_of(problem_id)
+    others = [one for one in tables.last_planned.get(family) or () if one[0] != problem_id]
+    tables.last_planned.put(family, [(problem_id, tables.counts.requests), *others[:MAX_NETWORK_NODES]])
+    if tables.format >= 7:
+        tables.planned.put(family, (tables.planned.get(family) or 0) + 1)
 
 
-def state(tables: Tables, problem_id: ProblemId) -> PlanState:
-    texts, offered, size = [], [], 0
-    for entry in front_of(tables, problem_id):
-        text = tables.texts[entry.digest]
-        source = text.source if len(text.source) <= LONGEST_SEED and size < SEED_BYTES else ""
-        size += len(source.encode())
-        texts.append((entry, source))
-        offered += [entry.digest] * text.offered
-    return PlanState(problems.load(tables, problem_id), tuple(texts), tuple(offered))
+def tie(tables: Tables, key: str, other: str) -> None:
+    """Let any dispute of `key`, past or future, be one of `other` too, as soon as each has a pass."""
+    if tables.falls_with.get(name := f"{key}/{other}") is None:
+        tables.falls_with.put(name, other)
+        pass_on(tables, key, other)
+
+
+def note_shown(tables: Tables, origins: Origins, *, is_new: bool) -> None:
+    """Alike origins share one entry of an index, and under another tariff each needs its own ranks.
+
+    An answer that is not new takes no other's place.
+    """
+    for origin in origins.each if tables.format >= 7 else ():
+        shown = tables.shown_plans.get(name := _name(origin.problem_id, origin.nodes, origin.name)) or []
+        has_room = is_new or len(shown) < SHOWN_PLANS
+        if origin.plan and has_room and (hint := (origin.plan.digest, origin.ranks)) not in shown:
+            tables.shown_plans.put(name, [hint, *shown][:SHOWN_PLANS])
+
+
+def _name(problem_id: ProblemId, nodes: Iterable[str], origin: str) -> str:
+    return f"{family_of(problem_id)}/{origin}/{text_digest(' '.join(sorted(nodes)))}"
+
+
+def priced_by(tables: Tables, build: str) -> Iterator[Read]:
+    """The answers whose plans it priced on another build's proof. Their keys do not rely on it."""
+    for name, entry in tables.plans.items():
+        yield ("plan", name, ""), 1, "", ""
+        if build not in (*entry.builds, *(tables.relied.get(name) or ())):
+            continue
+        proofs = tables.texts[entry.digest].proofs
+        if any(build in (proof.checker_build, proof.rechecker_build) for proof in proofs):
+            continue
+        for handed, answer in tables.handed.items(f"{proofs[0].key}/"):
+            record = tables.old_requests.get(answer)
+            each = record.origins.each if record and record.origins else ()
+            held = (name_of(o.problem_id, o.plan.digest, o.plan.order) for o in each if o.plan)
+            yield ("plan", name, handed), 1 + len(each), "", answer if name in held else ""

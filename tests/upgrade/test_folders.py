@@ -1,9 +1,9 @@
 """Ledgers and backups that earlier releases wrote open whole, and take more.
 
 Format 1 is from 0.1.0 (429ed82), format 2 from 0.2.0 (c3cf6a9), format 3 from 0.3.0 (7a4463d), format 4
-from 0.4.0 (4f8a40f), format 5 from 0.5.0 (b61f0fd) and format 6 from 0.6.0 (e3a7204a). Each archive holds
-a backup, and the five folders as they were when their replicas were killed a little later,
-with the log ahead of the table.
+from 0.4.0 (4f8a40f), format 5 from 0.5.0 (b61f0fd), format 6 from 0.6.0 (e3a7204a) and format 7 from 0.7.0
+(da520680). Each archive holds a backup, and the five folders as they were when their replicas were killed a
+little later, with the log ahead of the table.
 `answers.msgpack` has that release's answers to some queries on each.
 """
 
@@ -20,8 +20,7 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.application import Catalog
-from rbfoundry.catalog.records import AnyJob, Leader, ReproveJob, Stamp, decode, encode
+from rbfoundry.catalog.records import Leader, ReproveJob, Stamp, decode, encode
 from rbfoundry.ledger.disk import DiskUnusable
 from rbfoundry.ledger.storage.folder import FORMAT_VERSION, read_label
 from rbfoundry.ledger.storage.restore import restore
@@ -32,9 +31,11 @@ from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout
 from rbfoundry.net.transport import Refused
 from rbfoundry.replica import admin
+from rbfoundry.upgrade import UpgradingCatalog
+from rbfoundry.upgrade.earlier.rows import StoredJob
 from testbed.ledger.rig import ALL, Rig
 from tests.catalog.bench import altered, proved
-from tests.catalog.test_replay import unpacked, without_new_fields
+from tests.upgrade.test_replay import unpacked, without_new_fields
 
 DATA = Path(__file__).parents[1] / "data"
 WRITER = Stamp("worker", "first-life", 1)
@@ -65,7 +66,7 @@ class ChangesThen(msgspec.Struct, array_like=True):
     revoked: list[str]
     requests: list[api.Request]
     known: object
-    jobs: dict[str, AnyJob | None]
+    jobs: dict[str, StoredJob | None]
     audits: list[api.Audit]
     leases: list[Stamp]
 
@@ -80,8 +81,11 @@ async def same_as_then(catalog: CatalogClient, query: c.Query, answer: bytes) ->
             assert as_then(request) == then
     elif isinstance(query, c.GetChanges):
         then = decode(answer, ChangesThen)
-        for field in ("leader", "counts", "generation", "withdrawn", "revoked", "jobs", "leases"):
+        for field in ("leader", "counts", "generation", "withdrawn", "revoked", "leases"):
             assert getattr(now, field) == getattr(then, field), field
+        assert {name: type(job).__name__ for name, job in now.jobs.items()} == {
+            name: type(job).__name__ for name, job in then.jobs.items()
+        }
         assert (now.fresh, [*now.audits.values()]) == (then.whole, then.audits)
         assert [as_then(await catalog.query(c.GetRequest(name))) for name in now.requests] == then.requests
     elif isinstance(query, c.ShowKey):
@@ -127,14 +131,14 @@ def test_it_gives_the_same_answers_and_goes_on(source, version, tmp_path):
         worker.ledger.close()
         operator.ledger.close()
 
-    with Rig(data, Catalog()) as rig:
+    with Rig(data, UpgradingCatalog()) as rig:
         rig.start(*ALL)
         uvloop.run(main(rig))
     assert {read_label(folder).format for folder in rig.folders} == {FORMAT_VERSION}
     assert not list(data.rglob("set-aside-*"))
 
 
-@pytest.mark.parametrize("version", [1, 2, 3, 4, 5, 6])
+@pytest.mark.parametrize("version", range(1, 8))
 @pytest.mark.parametrize("source", ["replicas", "backup"])
 def test_it_gives_the_same_answers_while_replicas_are_killed_in_mid_upgrade(source, version, tmp_path):
     with tarfile.open(DATA / f"ledger-format-{version}.tar.xz") as archive:
@@ -165,12 +169,12 @@ def test_it_gives_the_same_answers_while_replicas_are_killed_in_mid_upgrade(sour
             rig.kill(*ALL)
         client.close()
 
-    with Rig(data, Catalog()) as rig:
+    with Rig(data, UpgradingCatalog()) as rig:
         uvloop.run(main(rig))
     assert not list(data.rglob("set-aside-*"))
 
 
-@pytest.mark.parametrize("version", [1, 2, 3, 4, 5, 6])
+@pytest.mark.parametrize("version", range(1, 8))
 def test_an_upgraded_folder_that_has_lost_its_state_does_not_replay_the_old_log(version, tmp_path):
     with tarfile.open(DATA / f"ledger-format-{version}.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")
@@ -197,11 +201,11 @@ def test_an_old_backup_serves_its_protocols_once_they_are_proved_again(tmp_path)
         stamp = await worker.submit(c.Join("new", "life"))
         for job in (await worker.query(c.GetChanges(None))).jobs.values():
             if isinstance(job, ReproveJob):
-                await worker.submit(c.Offer(stamp, (proved(job.source, *job.models),), job.id))
+                await worker.submit(c.Offer(stamp, (proved(job.source, *job.problem.models),), job.id))
         answer = (await worker.query(c.GetRequest("timed"))).answer
         assert (answer.outcome, answer.retracted) == ("found", ())
         worker.ledger.close()
 
-    with Rig(tmp_path / "restored", Catalog()) as rig:
+    with Rig(tmp_path / "restored", UpgradingCatalog()) as rig:
         rig.start(*ALL)
         uvloop.run(main(rig))

@@ -1,0 +1,204 @@
+"""The answer to a request on a network: a plan for each origin, and one live run of them all."""
+
+from functools import cache, partial
+
+from msgspec.structs import replace
+
+from rbfoundry import api
+from rbfoundry.catalog import problems, proofs, runs, starts
+from rbfoundry.catalog.fronts import Fronts, name_of, stands, still_stands
+from rbfoundry.catalog.jobs import enqueue
+from rbfoundry.catalog.preferences import chosen
+from rbfoundry.catalog.records import (
+    Indexed,
+    LiveJob,
+    Origin,
+    Origins,
+    ReproveJob,
+    RequestRecord,
+    RunText,
+    task_id,
+    text_digest,
+)
+from rbfoundry.catalog.tables import Tables
+from rbfoundry.catalog.verdicts.standing import is_ruled_out
+from rbfoundry.core.problem import Problem, ProblemId
+
+RETRACTED = "a plan of this answer has since been disputed or withdrawn, or awaits a new proof: ask again"
+UNSAFE = "The installed plan from {} has no proof under these faults, and may be unsafe."
+
+
+def may_close(tables: Tables, origins: Origins) -> bool:
+    """Not on the word of a scheduler that has yet to hear of a dispute, which may have taken its plans."""
+    records = map(tables.searches.get, origins.by_problem())
+    return all(record and record.generation == tables.meta.generation for record in records)
+
+
+def with_plans(fronts: Fronts, record: RequestRecord) -> RequestRecord:
+    """With the plans that the atlas gives now."""
+    each = tuple(
+        replace(origin, plan=chosen(record.question, fronts.standing(origin.problem_id), origin))
+        for origin in record.origins.each
+    )
+    outcome: api.Outcome = "found" if all(origin.plan for origin in each) else "none-found"
+    return replace(record, origins=replace(record.origins, each=each), outcome=outcome)
+
+
+def with_fronts(fronts: Fronts, record: RequestRecord) -> RequestRecord:
+    """A request that closes keeps what the atlas then holds."""
+    return replace(record, fronts={name: fronts.front(name) for name in record.origins.by_problem()})
+
+
+def answered(tables: Tables, fronts: Fronts, record: RequestRecord) -> RequestRecord:
+    """A key has a price under each tariff. Its report shows those of the latest answer that holds it."""
+    starts.note_shown(tables, record.origins)
+    homes = dict[str, dict[str, ProblemId]]()
+    for origin in record.origins.each:
+        if origin.plan:
+            homes.setdefault(proofs.key_of_plan(tables, origin.plan.digest), {})[origin.name] = (
+                origin.problem_id
+            )
+    for key, by_origin in homes.items():
+        earlier = tables.plan_homes.get(key)
+        name = earlier[1] if earlier and earlier[1] in by_origin else next(iter(by_origin))
+        if earlier != (home := (by_origin[name], name)):
+            tables.plan_homes.put(key, home)
+    return with_fronts(fronts, record)
+
+
+def keys(tables: Tables, record: RequestRecord) -> list[str]:
+    """Those that an answer hands out."""
+    digests = dict.fromkeys(origin.plan.digest for origin in record.origins.each if origin.plan)
+    return [proofs.key_of_plan(tables, digest) for digest in digests]
+
+
+def standing(tables: Tables, record: RequestRecord) -> list[Origin]:
+    """The origins of an answer that have a plan that stands."""
+    return [o for o in record.origins.each if o.plan and still_stands(tables, o.problem_id, o.plan)]
+
+
+def live_jobs(tables: Tables, record: RequestRecord) -> list[LiveJob]:
+    """One run, in which every origin that has a plan broadcasts. A repeated answer has the same."""
+    origins, key_of = standing(tables, record), cache(partial(proofs.key_of_plan, tables))
+    texts = tuple(RunText(o.plan.digest, key_of(o.plan.digest), o.ranks) for o in origins if o.plan)
+    key, problem = runs.key_of_plans(origins), ranked(record, record.origins.nodes)
+    return [LiveJob(runs.live_job_id(key), key, problem, texts, request=record.id)] if texts else []
+
+
+def ranked(record: RequestRecord, ranks: tuple[str, ...]) -> Problem:
+    question = record.question
+    return Problem(question.n, question.faults, question.network or "", ranks)
+
+
+def reopened(tables: Tables, origins: Origins) -> Origins:
+    """Without the plans that were fixed. If one is gone for good, the search gets all its time again."""
+    if any(is_ruled_out(tables, proofs.key_of_plan(tables, o.plan.digest)) for o in origins.each if o.plan):
+        origins = problems.begun(tables, origins)
+    return replace(origins, each=tuple(replace(origin, plan=None) for origin in origins.each), run=None)
+
+
+def repricings(record: RequestRecord) -> dict[str, tuple[Origin, Indexed]]:
+    """Each entry that an answer shows, by its name in the index, with an origin that can name its ranks."""
+    return {
+        name_of(problem_id, copy.digest, copy.order): (alike[0], copy)
+        for problem_id, alike in record.origins.by_problem().items()
+        for copy in (*(origin.plan for origin in alike if origin.plan), *record.fronts.get(problem_id, ()))
+    }
+
+
+def price_again(tables: Tables, record: RequestRecord) -> None:
+    """Queue new prices for the plans whose proofs are back. Only a request holds the network for that."""
+    for name, (origin, copy) in repricings(record).items():
+        if not stands(tables, origin.problem_id, tables.fronts[name]):
+            order_pricing(tables, record, origin, copy)
+
+
+def order_pricing(tables: Tables, record: RequestRecord, origin: Origin, copy: Indexed) -> None:
+    job_id = f"reprove/{name_of(origin.problem_id, copy.digest, copy.order)}"
+    is_settled = tables.jobs.get(job_id) or tables.cancelled.get(task_id(job_id))
+    if proofs.proof_of(tables, copy.digest) and not is_settled:
+        problem = ranked(record, replace(origin, plan=copy).ranks)
+        enqueue(tables, ReproveJob(job_id, tables.texts[copy.digest].source, problem, copy.order))
+        tables.meta.winners_reviewed = tables.meta.generation, True  # Its end starts another review.
+
+
+def note_design(tables: Tables, record: RequestRecord) -> None:
+    """A network goes by its first request that has a label, and until then by its latest."""
+    name = text_digest(
+        " ".join(sorted(origin.problem_id for origin in record.origins.of_whole_network().each))
+    )
+    earlier = tables.designs.get(name)
+    if not (earlier and tables.requests[earlier].question.label):
+        tables.designs.put(name, record.id)
+
+
+def view(tables: Tables, fronts: Fronts, record: RequestRecord, request: api.Request) -> api.Request:
+    """Adds the plans to the `request`'s view."""
+    origins, proven = record.origins, standing(tables, record)
+    live = proofs.latest_run(tables, runs.key_of_plans(proven), record.rigour)
+    text_of, proof_of = cache(tables.texts.__getitem__), cache(partial(proofs.proof_of, tables))
+    shown, retracted = list[api.Plan](), dict[str, None]()
+    for origin, entry in ((origin, origin.plan) for origin in origins.each if origin.plan):
+        text = text_of(entry.digest)
+        if origin not in proven or (proof := proof_of(entry.digest)) is None:
+            retracted[text.proofs[0].key] = None
+            continue
+        costs = entry.cost, entry.time, entry.costs[2], proof.messages, proof.steps
+        marks = entry.cost == origin.lower_bound, (entry.digest, entry.order) == origin.installed
+        evidence = replace(proofs.shown(tables, proof), fault=" or ".join(record.question.faults), live=live)
+        shown.append(
+            api.Plan(
+                origin.name, origin.ranks, text.source, proof.key, *costs, *marks, evidence, text.offered
+            )
+        )
+    served = {plan.origin for plan in shown}
+    unserved = tuple(origin.name for origin in origins.each if origin.name not in served)
+    outcome, reason = record.outcome or "none-found", record.reason
+    if retracted:
+        outcome, reason = "none-found", RETRACTED
+    elif outcome == "none-found" and reason is None:
+        reason = _why_none(record, unserved)
+    answer = api.Answer(
+        outcome, (), reason, None, tuple(retracted), None, None, record.searched, origins.ruled_out
+    )
+    installed = (o for o in origins.each if o.installed and not proof_of(o.installed[0]))
+    unsafe = [UNSAFE.format(o.name) for o in installed] if record.closed and outcome != "impossible" else []
+    return replace(
+        request,
+        answer=answer if record.closed else None,
+        plans=tuple(shown),
+        unserved=unserved,
+        lower_bounds={origin.name: origin.lower_bound for origin in origins.each},
+        warnings=(*origins.warnings, *unsafe),
+        fronts=shown_fronts(
+            tables, origins, (record if record.closed else with_fronts(fronts, record)).fronts
+        ),
+        assumes=origins.assumes,
+    )
+
+
+def shown_fronts(
+    tables: Tables, origins: Origins, held: dict[ProblemId, list[Indexed]]
+) -> tuple[api.PlanFront, ...]:
+    return tuple(
+        shown_front(tables, name, held.get(name, []), *(origin.name for origin in alike))
+        for name, alike in origins.by_problem().items()
+    )
+
+
+def shown_front(
+    tables: Tables, problem_id: ProblemId, entries: list[Indexed], *origins: str
+) -> api.PlanFront:
+    points = (
+        api.PlanPoint(proofs.key_of_plan(tables, entry.digest), *entry.costs)
+        for entry in entries
+        if still_stands(tables, problem_id, entry)
+    )
+    return api.PlanFront(origins, tuple(points))
+
+
+def _why_none(record: RequestRecord, unserved: tuple[str, ...]) -> str:
+    lacking = f"no proven plan within these limits from {', '.join(unserved)}"
+    if record.question.seconds == 0:
+        return f"the atlas held {lacking}, and no search was asked for"
+    return f"{record.searched.cpu_seconds:,.0f} CPU-seconds of search gave {lacking}, but one may exist"

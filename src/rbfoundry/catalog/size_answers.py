@@ -1,0 +1,229 @@
+"""The answer to a request without a network: a front of protocols, whose winner has been run live.
+
+Whatever the scheduler says, no such request is closed while a protocol of another size might yet do better,
+or while its only protocol awaits a proof, or before a live run has confirmed the protocol that it prefers, of
+all that the atlas then holds.
+"""
+
+import math
+from itertools import starmap
+
+from msgspec.structs import replace
+
+from rbfoundry import api
+from rbfoundry.catalog import checked, problems, runs
+from rbfoundry.catalog.fronts import Fronts
+from rbfoundry.catalog.preferences import bounds, goals, winner_of
+from rbfoundry.catalog.proofs import latest_run
+from rbfoundry.catalog.records import (
+    Indexed,
+    LiveJob,
+    ReproveJob,
+    RequestRecord,
+    SearchRecord,
+    aim_of,
+    text_digest,
+)
+from rbfoundry.catalog.resizing import untried
+from rbfoundry.catalog.tables import Tables
+from rbfoundry.catalog.withdrawals import reproof_id
+from rbfoundry.language.theorems import lower_bound
+
+_RETRACTED = "what was found has since been disputed or withdrawn, or awaits a new proof: ask again"
+
+
+def admitted(fronts: Fronts, question: api.Question) -> list[Indexed]:
+    return [entry for entry in fronts.front(question.problem().id) if question.admits(*entry.costs)]
+
+
+def needs_no_search(tables: Tables, fronts: Fronts, question: api.Question) -> bool:
+    costs = [entry.costs for entry in admitted(fronts, question)]
+    if question.seconds == 0 or (question.first and costs):
+        return True
+    search = problems.load(tables, question.problem().id)
+    if question.seconds is not None or _awaits_proof(question, search):
+        return False
+    return all(
+        (aim := search.aims.get(aim_of(goal)))
+        and aim.is_over(goal.most_messages, any(starmap(goal.admits, costs)))
+        for goal in goals(question, costs)
+    )
+
+
+def may_close(tables: Tables, fronts: Fronts, question: api.Question) -> bool:
+    search = problems.load(tables, question.problem().id)
+    hopeful = [resize for resize in fronts.resizes(question.problem()) if question.admits(*resize.costs)]
+    if untried(hopeful, set(search.resized)) or _proofs_of_simpler(tables, fronts, question):
+        return False
+    if (winner := _winner(fronts, question)) is None:
+        return question.seconds == 0 or not _awaits_proof(question, search)
+    unrun = (runs.next_attempt(tables, job.key) for job in _runs_of(fronts, question, winner.digest))
+    return not (question.awaits_live_run and any(unrun))
+
+
+def _awaits_proof(question: api.Question, search: SearchRecord) -> bool:
+    return any(starmap(question.admits, search.unproven))
+
+
+def _winner(fronts: Fronts, question: api.Question) -> Indexed | None:
+    return winner_of(question, fronts.standing(question.problem().id))
+
+
+def _proofs_of_simpler(tables: Tables, fronts: Fronts, question: api.Question) -> list[str]:
+    """The jobs that may bring back a text which it prefers. A search redoes only cheaper ones' proofs."""
+    is_choosy = question.prefer == "simplest" and not question.first
+    if not (is_choosy and tables.meta.generation and (winner := _winner(fronts, question))):
+        return []
+    simpler = (
+        reproof_id(entry.digest, model)
+        for entry in fronts.indexed(question.problem().id)
+        if entry.lines < winner.lines and question.admits(*entry.costs)
+        for model in question.models()
+    )
+    return [job_id for job_id in simpler if tables.meta.reviewing or tables.jobs.get(job_id)]
+
+
+def waits_for(tables: Tables, fronts: Fronts, record: RequestRecord, job: LiveJob | ReproveJob) -> bool:
+    """A request that still has a `--time` to search for may get another winner, and so needs no run yet."""
+    question = record.question
+    if isinstance(job, ReproveJob):
+        return job.id in _proofs_of_simpler(tables, fronts, question)
+    winner = question.awaits_live_run and _winner(fronts, question)
+    if not (winner and any(run.id == job.id for run in _runs_of(fronts, question, winner.digest))):
+        return False
+    costs = [entry.costs for entry in admitted(fronts, question)]
+    is_optimal = all(corner in costs for corner in bounds(question.models()) if question.admits(*corner))
+    return is_optimal or problems.with_effort(tables, record).effort.seconds >= (question.seconds or 0)
+
+
+def answered(tables: Tables, fronts: Fronts, record: RequestRecord) -> RequestRecord:
+    """With the answer that the atlas gives now."""
+    question, problem_id = record.question, record.question.problem().id
+    if fitting := admitted(fronts, question):
+        texts = tuple(entry.digest for entry in fitting)
+        simplest = _winner(fronts, replace(question, prefer="simplest"))
+        record = replace(
+            record, outcome="found", texts=texts, simplest=simplest and simplest.digest, given_up=()
+        )
+    else:
+        front = fronts.front(problem_id)
+        nearest = [entry for entry in front if question.in_time(entry.time)][:1] or front[-1:]
+        record = replace(record, outcome="none-found", nearest=nearest[0].digest if nearest else None)
+    if not fitting or question.preference == "cheapest":
+        record = replace(
+            record, checked=checked.better(tables, question, fitting[0].cost if fitting else None)
+        )
+    return record
+
+
+def keys(fronts: Fronts, record: RequestRecord) -> list[str]:
+    """Those that an answer hands out."""
+    texts = filter(None, (*record.texts, record.simplest, record.nearest))
+    protocols = filter(None, (fronts.found(text, record.question.models()) for text in texts))
+    return [proof.key for protocol in protocols for proof in protocol.proofs]
+
+
+def live_jobs(fronts: Fronts, record: RequestRecord) -> list[LiveJob]:
+    """Those of an answer's winner, which is the best of its texts that stand."""
+    question = record.question
+    winner = winner_of(
+        question, filter(None, (fronts.found(t, question.models()) for t in _contenders(record)))
+    )
+    return _runs_of(fronts, question, text_digest(winner.source)) if winner else []
+
+
+def _contenders(record: RequestRecord) -> tuple[str, ...]:
+    is_simplest = record.question.prefer == "simplest"
+    return (record.simplest, *record.texts) if is_simplest and record.simplest else record.texts
+
+
+def _runs_of(fronts: Fronts, question: api.Question, digest: str) -> list[LiveJob]:
+    protocol = fronts.found(digest, models := question.models())
+    return (
+        list(runs.of_protocol(digest, [proof.key for proof in protocol.proofs], models)) if protocol else []
+    )
+
+
+def fits(fronts: Fronts, record: RequestRecord, text: str) -> bool:
+    """A new proof may give a text other costs than the withdrawn one by which it was chosen."""
+    found = fronts.found(text, record.question.models())
+    return found is not None and record.question.admits(*found.costs)
+
+
+def view(tables: Tables, fronts: Fronts, record: RequestRecord, request: api.Request) -> api.Request:
+    """Adds the protocols to the `request`'s view."""
+    question, models, problem_id = record.question, record.question.models(), record.question.problem().id
+    least, search = lower_bound(models, question.max_steps), problems.load(tables, problem_id)
+
+    def shown(text: str) -> api.Found | None:
+        found = fronts.found(text, models)
+        if found and record.rigour < api.Rigour.FULL:
+            proofs = (
+                replace(proof, live=latest_run(tables, proof.key, record.rigour)) for proof in found.proofs
+            )
+            found = replace(found, proofs=tuple(proofs))
+        if found and found.messages == least and question.in_time(found.steps):
+            return replace(found, optimal=True)
+        return found
+
+    request = replace(request, lower_bound=least)
+    if not record.closed:
+        front = filter(None, (shown(entry.digest) for entry in admitted(fronts, question)))
+        return replace(request, front=tuple(front), failures=problems.failures(tables, problem_id))
+
+    named = {
+        text: shown(text) if text == record.nearest or fits(fronts, record, text) else None
+        for text in (*record.texts, record.simplest, record.nearest)
+        if text
+    }
+    retracted = tuple(
+        next(proof.key for proof in tables.texts[text].proofs if proof.model == models[0])
+        for text, protocol in named.items()
+        if protocol is None
+    )
+    protocols = tuple(filter(None, (named[text] for text in record.texts)))
+    nearest, outcome, reason = named.get(record.nearest or ""), record.outcome, record.reason
+    if record.texts and not protocols:
+        outcome, reason = None, _RETRACTED
+    elif outcome in (None, "none-found") and reason is None:
+        reason = _why_none(record, least, nearest)
+    simplest = named.get(record.simplest or "") or min(protocols, key=lambda one: one.lines, default=None)
+    winner = winner_of(question, filter(None, map(named.get, _contenders(record))))
+    answer = api.Answer(
+        outcome or "none-found",
+        protocols,
+        reason,
+        nearest,
+        retracted,
+        least,
+        simplest if protocols else None,
+        record.searched,
+        winner_key=winner.key if winner and protocols else None,
+    )
+    best = protocols[0] if protocols else nearest if nearest and question.in_time(nearest.steps) else None
+    request = replace(request, front=protocols, answer=answer)
+    if outcome == "impossible":
+        return request
+    in_time = [entry for entry in fronts.front(problem_id) if question.in_time(entry.time)]
+    improved = in_time and (best is None or in_time[0].cost < best.messages)
+    to_beat = in_time[0].cost if in_time else math.inf
+    finds = (cost for cost in sorted(search.unproven) if cost[0] < to_beat and question.in_time(cost[1]))
+    return replace(
+        request,
+        cheaper=shown(in_time[0].digest) if improved else None,
+        unproven=next(starmap(api.Unproven, finds), None),
+    )
+
+
+def _why_none(record: RequestRecord, least: int | None, nearest: api.Found | None) -> str:
+    if record.state == "cancelled":
+        return "the request was cancelled"
+    if record.question.seconds == 0:
+        return "the atlas held no protocol within these limits, and no search was asked for"
+    steps = nearest and f"{nearest.steps} step{'s' * (nearest.steps != 1)}"
+    known = nearest and f", and the atlas's nearest takes {nearest.messages:,} in {steps}"
+    return (
+        f"{record.searched.proposed:,} candidates in {record.searched.cpu_seconds:,.0f} CPU-seconds gave no "
+        f"protocol within these limits, but one may exist: "
+        f"the lower bound is {least or 0:,} messages{known or ''}"
+    )

@@ -1,0 +1,76 @@
+"""Every verdict and answer of a ledger of formats 1 to 7 reads as it did under release 0.7.0.
+
+The ledgers are the real folders and backups in tests/data, and the final rows of the recorded logs.
+testbed/upgrade/record_answers.py asked that release.
+"""
+
+import lzma
+from functools import cache
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from rbfoundry import api
+from rbfoundry.catalog import commands as c
+from rbfoundry.catalog.records import decode, encode
+from rbfoundry.language.theorems import impossible_together
+from rbfoundry.ledger.disk import Entry
+from rbfoundry.ledger.state import Command, State
+from rbfoundry.upgrade import UpgradingCatalog
+from testbed.upgrade.record_answers import DATA, answer, ledgers
+
+NEVER_REWRITTEN = b"v/", b"k/", b"recheck/", b"text/", b"live/", b"alarm/", b"dispute/", b"check/"
+
+
+@cache
+def recorded() -> dict[str, list[tuple[bytes, bytes]]]:
+    return msgspec.msgpack.decode(lzma.decompress((DATA / "answers-0.7.0.xz").read_bytes()))
+
+
+def is_settled_by_the_upgrade(then: api.Request) -> bool:
+    """An open request that a theorem or a refusal answers. Release 0.7.0 closed it at its first command."""
+    question = then.question
+    if then.closed or question.is_on_network:
+        return bool(question.refusal) and not then.closed
+    return bool(
+        question.refusal or impossible_together(question.models(), question.budget, question.max_steps)
+    )
+
+
+def same_request(now: api.Request, then: api.Request) -> bool:
+    if is_settled_by_the_upgrade(then):
+        return now.closed and not (now.front or now.plans)
+    assert bool(now.assumes) == now.question.is_on_network
+    return replace(now, assumes="") == then
+
+
+def compare(name: str, query: c.Query, now: object, then: object, are_settled: bool) -> None:
+    if isinstance(query, c.GetRequest):
+        assert same_request(now, then), (name, now, then)
+    elif isinstance(query, c.ListRequests):
+        listed = [old for old in then.requests if not (query.open_only and is_settled_by_the_upgrade(old))]
+        assert [new.id for new in now.requests] == [old.id for old in listed], name
+        assert all(map(same_request, now.requests, listed)), name
+    elif not (isinstance(query, c.GetTotals) and are_settled):
+        assert now == then, (name, query)
+
+
+@pytest.mark.parametrize("format", range(1, 8))
+def test_it_answers_as_before_both_before_and_after_its_first_command(format):
+    count = 0
+    for name, table in ledgers(format, UpgradingCatalog()):
+        state, count = State(table, UpgradingCatalog()), count + 1
+        kept = {key: row for key, row in table.pairs.items() if key.startswith(NEVER_REWRITTEN)}
+        asked = [(decode(query, c.AnyQuery), said) for query, said in recorded()[name]]
+        then = [decode(said, c.result_type(query)) for query, said in asked]
+        before = [answer(state, encode(query)) for query, _ in asked]
+        are_settled = any(map(is_settled_by_the_upgrade, then[0].requests))
+        for (query, _), now, old in zip(asked, before, then, strict=True):
+            compare(name, query, decode(now, c.result_type(query)), old, are_settled)
+
+        first = Command(b"upgrade", 0, 0, 2e9, "operator", encode(c.Revoke("token")))
+        assert state.apply(Entry(1, first.body()))[0][0].rejection is None
+        assert [answer(state, encode(query)) for query, _ in asked] == before, name
+        assert {key: row for key, row in table.pairs.items() if key.startswith(NEVER_REWRITTEN)} == kept
+    assert count >= 6
