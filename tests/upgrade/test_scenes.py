@@ -1,6 +1,6 @@
 """What earlier releases left undone or got wrong is put right after an upgrade.
 
-testbed/upgrade/record_scenes.py shows how each scene came about.
+record_scenes.py shows how each scene came about.
 """
 
 import lzma
