@@ -44,6 +44,7 @@ class Context:
         self.busy_links: dict[Link, None] = {}
         self.agenda: dict[Row, None] = {}  # the rows whose rules must run
         self.untold: dict[Row, None] = {}  # the rows whose counts some peer has yet to be told
+        self.uneven: dict[Row, None] = {}  # the rows in which members may differ, for health
         self.must_review = True  # the rules about epochs, peers and this member's own stream must run
         self._timers: dict[Row, float] = {}
         self._unsaved: dict[Row, None] = {}
@@ -158,10 +159,13 @@ class Context:
         self.agenda[row] = None
 
     def recount_all(self) -> None:
+        """A row at rest costs next to nothing, so a connection does not hold up an alarm."""
         self.must_review = True
         for stream in self.streams.values():
             for row in stream.rows:
-                self.recount(row)
+                row.stale, self.uneven[row] = True, None
+                if not row.is_at_rest:
+                    self.agenda[row] = None
 
     def stir_at(self, row: Row, at: float) -> None:
         self._timers[row] = min(at, self._timers.get(row, at))

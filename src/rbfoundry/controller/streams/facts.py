@@ -51,12 +51,12 @@ def _uneven_rows(rules: Rules) -> dict[Row, int]:
     """Each with its ceiling. One in which all members in reach agree is left out until it is stirred."""
     context = rules.context
     peers = [peer for peer in context.entered.bits if peer.link]
-    rules.stirred = {
+    context.uneven = {
         row: None
-        for row in rules.stirred
+        for row in context.uneven
         if row.stream.listed and any(row.count_of(peer) != row.at.count for peer in peers)
     }
-    return {row: context.ceiling(row) for row in rules.stirred}
+    return {row: context.ceiling(row) for row in context.uneven}
 
 
 def _standing(rules: Rules, peer: Peer, rows: dict[Row, int]) -> Standing:

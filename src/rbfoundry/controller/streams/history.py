@@ -115,7 +115,8 @@ class Cache:
         context, lane, slot = self._context, row.lane, batch.header.slot
         if not 0 <= slot - row.at.count < max(MAX_PULL, context.limits.slots):
             return
-        if batch.digest in self.at(row, slot):
+        held = row.records.get(slot)
+        if batch.digest in self.at(row, slot) or (held and held.digest == batch.digest):
             return
         check_body(batch.header, batch.body, row.stream.origin)
         self._slots.setdefault((row, slot), {})[batch.digest] = batch

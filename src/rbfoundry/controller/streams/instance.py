@@ -12,6 +12,7 @@ from rbfoundry.controller.streams.wire import Header
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.step import Node, Program
 
+Dropped = dict[Peer, tuple[int, int]]  # the range of slots in which each peer's votes had no room
 _Tests = list[list[list[tuple[int, int]]]]
 
 
@@ -41,7 +42,7 @@ class Slots:
         self.most_batches = self.program.types * len(self.plan.ranks) + 2
         self.instances: dict[int, Instance] = {}
         self.waiting: dict[Instance, None] = {}  # those that have not begun
-        self.dropped: dict[Peer, tuple[int, int]] = {}  # the slots in which its votes had no room
+        self.dropped: Dropped = {}
         self.proposed = 0  # the own batches that have their instances
         self.swept = 0  # the instances below this slot have ended
 

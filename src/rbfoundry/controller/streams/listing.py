@@ -98,10 +98,6 @@ class Listing:
         for link in context.links:
             if link.peer not in stream.listers:
                 link.unlisted[stream] = None
-        self.announce(stream)
-
-    def announce(self, stream: StreamState) -> None:
-        for link in self._context.links:
             link.listings[stream] = None
             link.wake()
 
@@ -127,7 +123,7 @@ class Listing:
         del stream.listers[peer]
         for row in stream.rows:
             row.said.pop(peer, None)
-            self._context.recount(row)
+            row.stale = True
         if not stream.listed:
             del self._hearsay[peer, stream.name][stream]
             if not stream.listers:

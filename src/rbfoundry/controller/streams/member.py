@@ -142,8 +142,7 @@ class Machine(Rules):
     def take_certificate(self, data: bytes) -> None:
         """From anyone. One that does not follow the chain is ignored."""
         self._begin_input()
-        self.changing.take_certificate(data)
-        self.changing.seat()
+        self.learn_certificate(data)
 
     def attest(self) -> None:
         """End this run's wait for absent peers, on the operator's word that they know no more of its past."""

@@ -12,7 +12,7 @@ from msgspec import Raw
 from rbfoundry.controller.closing import Drained
 from rbfoundry.controller.machine.effects import Traffic
 from rbfoundry.controller.streams.state import Lane, Row, StreamState
-from rbfoundry.controller.streams.wire import MAX_MESSAGES, Message, Running, Standing, pack
+from rbfoundry.controller.streams.wire import MAX_MESSAGES, Message, Running, Standing, Summary, pack
 
 if TYPE_CHECKING:
     from rbfoundry.controller.streams.instance import Instance
@@ -60,6 +60,7 @@ class Link:
         self.standing: Standing | None = None  # the last that was sent
         self.drained: deque[Drained] = deque()
         self.marks: dict[Lane, None] = {}
+        self.summaries: deque[Summary] = deque()
         self.listings: dict[StreamState, None] = {}
         self.running: Running | None = None
         self.recalls: deque[Instance] = deque()
@@ -70,6 +71,8 @@ class Link:
         self.votes: tuple[dict[Instance, None], dict[Instance, None]] = {}, {}  # ordinary and urgent
         self.queue: deque[bytes] = deque()
         self.queued_bytes = 0
+        self.folded: dict[str, list[StreamState]] = {}  # what each summary stands for, until it is asked for
+        self.unmatched: dict[str, None] = {}  # the names in which the peer's summaries differ
         self.unlisted: dict[StreamState, None] = {}  # those that this member lists, and the peer does not
 
     def say(self, message: Message) -> None:

@@ -28,6 +28,7 @@ from rbfoundry.controller.streams.serving import Serving
 from rbfoundry.controller.streams.signing import Signing
 from rbfoundry.controller.streams.state import Row, StreamState
 from rbfoundry.controller.streams.statuses import Statuses
+from rbfoundry.controller.streams.summaries import take_summary
 from rbfoundry.controller.streams.voting import Voting
 from rbfoundry.controller.streams.vouching import Vouching
 from rbfoundry.controller.streams.wire import Malformed, Message
@@ -73,7 +74,6 @@ class Rules:
         )
         self.has_heard = False  # a quorum has answered since the start
         self.started = False  # and the member has since been level with an honest set
-        self.stirred: dict[Row, None] = {}  # since health last looked
         self._catching_up: dict[Row, int] = {}
         self._seated_for: Chain | None = None
 
@@ -84,6 +84,13 @@ class Rules:
         for signature in drained:
             self.changing.take_drained(signature)
         self.review_epochs()
+
+    def learn_certificate(self, data: bytes) -> int:
+        """Returns its number, or 0 if it does not follow. Seats change at once, before the next vote."""
+        number = self.changing.take_certificate(data)
+        if self._seated_for is not self.context.chain:
+            self.review_epochs()
+        return number
 
     def _forget(self, stream: StreamState) -> None:
         self.voting.forget(stream)
@@ -103,7 +110,7 @@ class Rules:
             for lane in lanes:
                 lane.marks.pop(peer, None)
         link.drained += self.changing.signed.values()
-        for part in self.statuses, self.voting, self.serving:
+        for part in self.voting, self.statuses, self.serving:
             part.on_connect(link)
         self.meetings.tell(link, self.opening.stream)
 
@@ -125,7 +132,7 @@ class Rules:
 
     def dispatch(self, link: Link, message: Message) -> None:
         context, peer = self.context, link.peer
-        if type(message) is wire.Vote:
+        if type(message) is wire.Vote and peer.is_seated:
             return self.voting.on_vote(peer, message)
         match message:
             case wire.Certified(certificate):
@@ -163,11 +170,13 @@ class Rules:
                 self.meetings.on_running(peer, message)
             case wire.Recalled() if self.voting.is_own(message):
                 self._on_recalled(message)
-            case wire.Complete() if peer.standing and not peer.answered:
-                peer.answered, self.opening.heard[peer] = True, None
-                self.pulling.on_answered()
-                self.meetings.on_answered(peer, peer.standing.process)
-                context.recount_all()
+            case wire.Summary(name) if name in context.lanes and not peer.answered:
+                if not take_summary(context, link, message):
+                    link.unmatched[name] = None
+            case wire.Unfold(names):
+                self.statuses.on_unfold(link, names)
+            case wire.Complete():
+                self._on_complete(link)
             case wire.FetchBundle():
                 self.bundles.on_fetch(link, message)
             case wire.BundlePiece():
@@ -188,14 +197,24 @@ class Rules:
 
     def _on_certified(self, link: Link, certificate: bytes) -> None:
         """Under a rival certificate, a correct member's signatures would seem false."""
-        if number := self.changing.take_certificate(certificate):
+        if number := self.learn_certificate(certificate):
             link.known = max(link.known, number)
-            self.changing.seat()
         else:
             link.has_rival = True
             self.context.alarm_once(
                 f"the certificates of {link.peer.name} differ: an epoch may have been signed twice"
             )
+
+    def _on_complete(self, link: Link) -> None:
+        peer = link.peer
+        if link.unmatched:
+            link.say(wire.Unfold(list(link.unmatched)))
+            link.unmatched = {}
+        elif peer.standing and not peer.answered:
+            peer.answered, self.opening.heard[peer] = True, None
+            self.pulling.on_answered()
+            self.meetings.on_answered(peer, peer.standing.process)
+            self.context.recount_all()
 
     def _on_counts(self, peer: Peer, row: Row, counts: wire.Counts) -> None:
         context = self.context
@@ -247,7 +266,7 @@ class Rules:
         context = self.context
         while context.agenda:
             agenda, context.agenda = context.agenda, {}
-            self.stirred |= agenda
+            context.uneven |= agenda
             for row in agenda:
                 if row.stream.listed and row.stream.epoch <= context.entered.number:
                     self.vouching.advance(row)

@@ -26,11 +26,6 @@ class Lane:
 class StreamState:
     """A signed stream that this member or some peer lists."""
 
-    __slots__ = (
-        *("epoch", "first_hand", "id", "listed", "listers", "mine", "name", "order", "origin", "ranked"),
-        *("rows", "signed"),
-    )
-
     def __init__(self, signed: Stream, order: Order, origin: Entry, lanes: tuple[Lane, Lane]) -> None:
         self.signed, self.order, self.origin = signed, order, origin
         self.id, self.epoch, self.name = order.id, order.epoch, origin.name
@@ -45,16 +40,12 @@ class StreamState:
 class Row:
     """One lane of one stream."""
 
-    __slots__ = (
-        *("ahead", "at", "key", "lane", "open_from", "records", "said", "stale", "stream", "tip", "told"),
-        "urgent",
-    )
-
     def __init__(self, stream: StreamState, lane: Lane) -> None:
         self.stream, self.lane, self.urgent = stream, lane, lane.urgent
         self.key = row_key(stream.id, lane.urgent)
         self.at = Progress()
         self.records: dict[int, Record] = {}  # of the slots that are held, and not yet delivered
+        self.instances = 0  # that are open
         self.tip = b""  # how the digest of the last batch that this process has vouched for begins
         self.told = 0, 0  # the count and the weight when all peers were last told
         self.said: dict[Peer, Counts] = {}
@@ -69,6 +60,13 @@ class Row:
     def base(self) -> int:
         """The first slot that is not both stable and vouched for."""
         return min(self.at.count, self.at.stable)
+
+    @property
+    def is_at_rest(self) -> bool:
+        """Whether all that anyone has of it is stable and delivered."""
+        at = self.at
+        is_done = not self.instances and at.held == at.done <= at.stable
+        return is_done and all(said.count <= at.done for said in self.said.values())
 
     def count_of(self, peer: "Peer") -> int:
         return said.count if (said := self.said.get(peer)) else 0

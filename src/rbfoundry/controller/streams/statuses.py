@@ -9,6 +9,7 @@ from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.listing import Listing
 from rbfoundry.controller.streams.peers import Frame, Link, Peer
 from rbfoundry.controller.streams.state import Row, StreamState
+from rbfoundry.controller.streams.summaries import UNFOLDED, streams_of, summary_of
 from rbfoundry.controller.streams.voting import Voting
 from rbfoundry.controller.streams.wire import (
     MAX_LISTED,
@@ -54,20 +55,29 @@ class Statuses:
     def on_connect(self, link: Link) -> None:
         context = self._context
         link.marks = {lane: None for both in context.lanes.values() for lane in both if lane.mark.order.epoch}
-        listed = [stream for stream in context.streams.values() if stream.listed]
-        for stream in sorted(listed, key=lambda stream: stream.order, reverse=True):
-            link.unlisted[stream] = None
-            self._show(link, stream)
+        for name in context.lanes:
+            streams = streams_of(context, name)
+            link.unlisted |= dict.fromkeys(streams)
+            for stream in streams[:UNFOLDED]:
+                self._show(link, stream)
+            if folded := streams[UNFOLDED:]:
+                link.folded[name] = folded
+                link.summaries.append(summary_of(name, streams[UNFOLDED - 1].order, folded))
+        link.wake()
+
+    def on_unfold(self, link: Link, names: list[str]) -> None:
+        for name in names:
+            for stream in link.folded.pop(name, ()):
+                if stream.listed:
+                    self._show(link, stream)
+        link.is_complete = False
         link.wake()
 
     def _show(self, link: Link, stream: StreamState) -> None:
         link.listings[stream] = None
         link.counts |= {row: None for row in stream.rows if row.at.count or row.at.stable}
-
-    def before_change(self, row: Row) -> None:
-        """A peer may have deleted a stream that was empty when its epoch closed."""
-        if not row.at.count and row.stream.epoch < self._context.entered.number:
-            self._listing.announce(row.stream)
+        for row in stream.rows:
+            self._voting.repeat(link, row)
 
     def on_vouched(self, row: Row, asks: bool) -> None:
         context, at, stream = self._context, row.at, row.stream
@@ -75,7 +85,6 @@ class Statuses:
             2 * (at.count - row.told[0]) >= context.limits.slots
             or _TELLINGS * (at.weight - row.told[1]) >= context.share
             or stream.epoch < context.entered.number
-            or stream.epoch < context.chain.latest.number
             or (context.entered.uniform and context.entered.has_liars)
         ):
             self.tell_all()
@@ -104,9 +113,12 @@ class Statuses:
         context = self._context
         if context.untold and (beats or self._tells_all):
             untold = {row: None for row in context.untold if row.at.count or row.at.stable}
+            # A peer may have deleted a stream that was empty when its epoch closed.
+            begun = {row.stream: None for row in untold if row.at.count and not row.told[0]}
             for row in untold:
                 row.told = row.at.count, row.at.weight
             for link in context.links:
+                link.listings |= begun
                 link.counts |= untold
                 link.wake()
             context.untold.clear()
@@ -114,8 +126,6 @@ class Statuses:
         for link in context.links if beats else ():
             for stream in self._listing.overlooked(link):
                 self._show(link, stream)
-                for row in stream.rows:
-                    self._voting.repeat(link, row)
             link.beats = True
             link.wake()
 
@@ -144,6 +154,8 @@ class Statuses:
         while link.marks and frame.room > 0:
             lane, _ = link.marks.popitem()
             frame.add(Mark(lane.name, lane.urgent, lane.mark))
+        while link.summaries and frame.room > 0:
+            frame.add(link.summaries.popleft())
         while link.listings and frame.room > 0:
             del link.listings[stream := next(iter(link.listings))]
             frame.add(Listed(stream.signed))

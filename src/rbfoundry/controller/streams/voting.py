@@ -19,7 +19,7 @@ from rbfoundry.controller.streams import rows
 from rbfoundry.controller.streams.batches import Batch, digest_of
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.history import Cache, History
-from rbfoundry.controller.streams.instance import Candidate, Instance, Slots
+from rbfoundry.controller.streams.instance import Candidate, Dropped, Instance, Slots
 from rbfoundry.controller.streams.pacing import Pacing
 from rbfoundry.controller.streams.peers import Frame, Link, Peer
 from rbfoundry.controller.streams.serving import Serving
@@ -32,6 +32,11 @@ _TAG_BYTES = 12
 _DIGEST, _HEADER, _WHOLE = range(3)  # how much of its batch a vote carries
 
 
+def _note(dropped: Dropped, peer: Peer, slot: int) -> None:
+    start, stop = dropped.get(peer, (slot, slot))
+    dropped[peer] = min(start, slot), max(stop, min(slot + 1, MAX_COUNT))
+
+
 class Voting:
     def __init__(self, context: Context, history: History, cache: Cache, serving: Serving) -> None:
         self.context, self.history, self.cache, self._serving = context, history, cache, serving
@@ -39,7 +44,8 @@ class Voting:
         self._pacing = Pacing(context)
         self._candidates: dict[bytes, Candidate] = {}  # of all open instances, by digest
         self._open: Counter[tuple[bytes, bool]] = Counter()  # instances, by key and lane
-        self._early: dict[Row, dict[Peer, None]] = {}  # whose votes came before the member could take part
+        self._early: dict[Row, Dropped] = {}  # the votes that came before the member could take part
+        self._on_disk = {key[:-8] for key, _ in context.store.scan(rows.INSTANCE)}  # the rows not yet loaded
         self._unsaved: dict[Instance, None] = {}
         self._sweeps: dict[Slots, None] = {}
         self._secret = context.keys.derive(b"vote tag")
@@ -49,13 +55,15 @@ class Voting:
     def slots(self, row: Row) -> Slots | None:
         if (slots := self.rows.get(row)) is None and self._takes_part(row.stream):
             slots = self.rows[row] = Slots(row, self.context.epochs[row.stream.epoch], self.context.me)
-            for key, data in self.context.store.scan(rows.INSTANCE + row.key):
+            saved = self.context.store.scan(rows.INSTANCE + row.key) if row.key in self._on_disk else []
+            self._on_disk.discard(row.key)
+            for key, data in saved:
                 instance = self._instance(slots, int.from_bytes(key))
                 instance.restore(msgspec.msgpack.decode(data, type=rows.SavedInstance))
                 self._candidates |= instance.candidates
                 for link in self.context.links:
                     self._owe(link, instance)
-            slots.dropped = dict.fromkeys(self._early.pop(row, ()), (0, MAX_COUNT))
+            slots.dropped = self._early.pop(row, {})
             self.context.recount(row)
         return slots
 
@@ -68,20 +76,26 @@ class Voting:
     def _takes_part(self, stream: StreamState) -> bool:
         context, epoch = self.context, self.context.epochs[stream.epoch]
         is_seated = context.me in epoch.bits and stream.epoch >= context.folder.since
-        return is_seated and stream.signed.bundle == epoch.bundle and not self._has_ended(stream)
+        is_same = stream.listed and stream.signed.bundle == epoch.bundle
+        return is_seated and is_same and not self._has_ended(stream)
 
     def review(self) -> None:
         """The epochs, their seats or their bundles have changed, or the member has just started."""
         context = self.context
         for slots in list(self.rows.values()):
             if self._takes_part(slots.row.stream):
+                before = slots.rank_of
                 slots.seat(context.me)
+                for link in context.links:
+                    if link.peer not in before:
+                        self.repeat(link, slots.row)
             else:
                 self._leave(slots.row)
         for key, _ in context.store.scan(rows.INSTANCE):
             row = context.row(key[:-9], bool(key[-9]))
             if row is None or self._has_ended(row.stream):
                 context.store.put(rows.INSTANCE + key, None)
+                self._on_disk.discard(key[:-8])
             else:
                 self.slots(row)
         for row in list(self._early):
@@ -96,7 +110,8 @@ class Voting:
     def _leave(self, row: Row) -> None:
         if slots := self.rows.pop(row, None):
             for instance in list(slots.instances.values()):
-                self._end(instance)
+                self._close(instance)
+                self._on_disk.add(row.key)
 
     # Taking votes.
 
@@ -124,14 +139,13 @@ class Voting:
             if (row := context.row(header.stream, header.urgent)) is None or header.slot < row.base:
                 return None
             if (slots := self.slots(row)) is None:
-                self._early.setdefault(row, {})[peer] = None
+                _note(self._early.setdefault(row, {}), peer, header.slot)
                 return None
             if (rank := slots.rank_of.get(peer)) is None:
                 return None
             instance = slots.instances.get(header.slot)
             if instance is None and header.slot >= self._room(slots):
-                start, stop = slots.dropped.get(peer, (header.slot, header.slot))
-                slots.dropped[peer] = min(start, header.slot), max(stop, min(header.slot + 1, MAX_COUNT))
+                _note(slots.dropped, peer, header.slot)
                 return None
             if instance and instance.batches_of(rank) >= slots.most_batches:
                 context.alarm_once(f"{peer.name} votes for too many rival broadcasts of {row.lane.name}")
@@ -154,6 +168,7 @@ class Voting:
             instance = slots.instances[slot] = Instance(slots, slot)
             slots.waiting[instance], slots.swept = None, min(slots.swept, slot)
             self._open[row.stream.origin.key, row.urgent] += 1
+            row.instances += 1
             self.context.stir(row)
         return instance
 
@@ -186,7 +201,8 @@ class Voting:
 
     def advance(self, row: Row) -> None:
         at = row.at
-        if (slots := self.slots(row) if at.signed > row.base else self.rows.get(row)) is None:
+        is_needed = at.signed > row.base or row in self._early
+        if (slots := self.slots(row) if is_needed else self.rows.get(row)) is None:
             return
         room = self._room(slots)
         for slot in range(max(slots.proposed, row.base), min(at.signed, room)):
@@ -283,7 +299,9 @@ class Voting:
             row = slots.row
             for instance in list(slots.instances.values()):
                 if instance.slot < (row.base if instance.begun else row.at.stable):
-                    self._end(instance)
+                    self._close(instance)
+                    if instance.cast or instance.recalled:
+                        self.context.store.put(instance.key, None)
             slots.swept = row.base
             if not slots.instances and not slots.dropped and row.at.signed <= row.base:
                 self._retire(slots)
@@ -294,14 +312,13 @@ class Voting:
         if slots.row.stream.order != next(reversed(slots.row.lane.rows), None):
             self.rows.pop(slots.row, None)
 
-    def _end(self, instance: Instance) -> None:
+    def _close(self, instance: Instance) -> None:
         slots, row = instance.slots, instance.slots.row
         del slots.instances[instance.slot]
         slots.waiting.pop(instance, None)
         self._open[row.stream.origin.key, row.urgent] -= 1
         self._unsaved.pop(instance, None)
-        if instance.cast or instance.recalled:
-            self.context.store.put(instance.key, None)
+        row.instances -= 1
         for digest in instance.candidates:
             del self._candidates[digest]
         for link in self.context.busy_links:

@@ -61,7 +61,6 @@ class Vouching:
         row.stale, counts = False, context.counts(row)
         row.ahead = context.believed(stream.epoch, counts, at.count)
         if (stable := context.entered.reach(QUORUM, counts, at.stable)) > at.stable:
-            self._statuses.before_change(row)
             at.stable = stable
             context.changed(row)
             if stream.epoch < context.entered.number:
@@ -133,7 +132,6 @@ class Vouching:
     def _vouch(self, row: Row) -> None:
         context, at, before = self._context, row.at, row.at.count
         while at.count < at.stable + context.limits.slots and (record := self._next(row)):
-            self._statuses.before_change(row)
             self._forgetting.on_vouched(row, weight_of(record.header))
             self._cache.drop(row, at.count)
             self._pulling.on_passed(row, at.count)
@@ -161,7 +159,6 @@ class Vouching:
 
     def _skip(self, row: Row, count: int) -> None:
         at = row.at
-        self._statuses.before_change(row)
         at.count, at.low, at.held, row.tip = count, count, max(at.held, count), b""
         row.records = {slot: record for slot, record in row.records.items() if slot >= count}
         self._forgetting.on_skipped(row)

@@ -31,6 +31,7 @@ Key = Annotated[bytes, Meta(min_length=KEY_BYTES, max_length=KEY_BYTES)]
 Signature = Annotated[bytes, Meta(max_length=SIGNATURE_BYTES)]
 StreamId = Annotated[bytes, Meta(max_length=STREAM_ID_BYTES)]
 Nonce = Annotated[bytes, Meta(max_length=NONCE_BYTES)]
+Name = Annotated[str, Meta(max_length=MAX_NAME)]
 Tag = Annotated[bytes, Meta(max_length=20)]
 
 
@@ -142,9 +143,17 @@ class HasDrained(_Message, frozen=True, tag=4):
 class Mark(_Message, frozen=True, tag=5):
     """Below this place, the sender holds the name's lane to be old."""
 
-    name: Annotated[str, Meta(max_length=MAX_NAME)]
+    name: Name
     urgent: bool
     place: Place
+
+
+class Summary(_Message, frozen=True, tag=19):
+    """A hash of the name's streams below this one that the sender lists, with their counts."""
+
+    name: Name
+    below: Order
+    digest: Hash
 
 
 class Listed(_Message, frozen=True, tag=6):
@@ -181,7 +190,13 @@ class Counts(_Message, frozen=True, tag=9):
 
 
 class Complete(_Message, frozen=True, tag=10):
-    """Ends the first status on a connection. The sender counts in no set of listers until then."""
+    """Ends the first status on a connection. The sender counts in no set for a stream until then."""
+
+
+class Unfold(_Message, frozen=True, tag=20):
+    """Asks for the streams of the summaries that did not match, and then for another `Complete`."""
+
+    names: list[Name]
 
 
 class Ask(_Message, frozen=True, tag=11):
@@ -254,11 +269,13 @@ Message = (
     | Standing
     | HasDrained
     | Mark
+    | Summary
     | Listed
     | Running
     | Recalled
     | Counts
     | Complete
+    | Unfold
     | Ask
     | Pull
     | Offers
