@@ -160,12 +160,22 @@ class Changing:
         context, folder, now = self._context, self._context.folder, self._context.entered
         if not folder.drained < folder.entered > folder.closed:
             return
+        if not (context.trusted and now.is_quorum(now.mask(context.answered()))):
+            return
         if context.me not in now.bits and self._confirming.expects_verdicts():
             return  # No peer answers a removed member after the closing.
         while self._owed_counts:
             row, count = next(iter(self._owed_counts.items()))
             if row.stream.epoch < folder.closed or context.me not in context.epochs[row.stream.epoch].bits:
                 count = min(count, row.at.stable)
+            if context.may_be_split(row.stream):  # It owes only what it can pass on.
+                counts = context.counts(row).items()
+                alike = {
+                    peer: each
+                    for peer, each in counts
+                    if not (peer in row.said and row.contradicts(row.said[peer]))
+                }
+                count = min(count, context.believed(row.stream.epoch, alike, 0))
             if now.reach(LASTING, context.backed(row), 0) < count:
                 return
             del self._owed_counts[row]

@@ -147,6 +147,7 @@ class Listing:
         del context.streams[stream.id]
         for row in stream.rows:
             row.lane.rows.pop(stream.order, None)
+            row.lane.unfinished.pop(row, None)
         for link in context.links:
             link.unlisted.pop(stream, None)
             link.listings.pop(stream, None)

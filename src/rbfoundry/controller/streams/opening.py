@@ -3,6 +3,7 @@
 This module also decides when a folder that began empty has been told enough of its past.
 """
 
+import math
 from collections import Counter
 from collections.abc import Callable
 
@@ -14,6 +15,7 @@ from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.streams import rows
 from rbfoundry.controller.streams.batches import order_of, sign_stream
 from rbfoundry.controller.streams.context import Context
+from rbfoundry.controller.streams.epochs import Epoch
 from rbfoundry.controller.streams.listing import Listing
 from rbfoundry.controller.streams.peers import Peer
 from rbfoundry.controller.streams.rows import Folder
@@ -21,6 +23,7 @@ from rbfoundry.controller.streams.state import StreamState
 from rbfoundry.controller.streams.wire import MAX_COUNT, NONCE_BYTES, NOWHERE, Stream
 from rbfoundry.core.errors import InputError
 
+_FIRST_PAUSE = 0.05  # seconds
 MOST_REOPENINGS = 8  # for the blank folders of one peer, so that a liar cannot keep an origin at it
 
 
@@ -66,6 +69,8 @@ class Opening:
         self.is_wanted = True  # though nothing waits to be sent. Two copies of a key would race for ever.
         self.is_attested = False  # the next stream needs no strong set
         self.heard: dict[Peer, None] = {}  # the peers that have answered this process
+        self._open_at = -math.inf  # Two copies of a key outrank each other ever more slowly.
+        self._opened_at = self._pause = 0.0
         self._reopenings: Counter[Peer] = Counter()
 
     def on_shown(self, stream: StreamState) -> None:
@@ -80,40 +85,53 @@ class Opening:
         folder = self._context.folder
         folder.blank, folder.knows_past, self.is_attested = b"", True, True
 
+    def advance(self) -> None:
+        context, folder = self._context, self._context.folder
+        if folder.blank or not folder.knows_past:
+            self._learn_past()
+        if context.now < self._open_at:
+            context.wake(self._open_at)
+        elif self._open_at > -math.inf:
+            self._open_at, context.must_review = -math.inf, True
+
     def review(self, has_waiting: bool) -> bool:
         """Returns whether the running stream has changed."""
-        context, folder, now = self._context, self._context.folder, self._context.entered
-        before = self.stream
-        if self.stream and self._has_ended(self.stream):
+        context, folder, before = self._context, self._context.folder, self.stream
+        is_member = context.me.key in context.entered.certificate.index
+        if self.stream and (self._has_ended(self.stream) if is_member else folder.is_known):
             self.stream, self.is_listed = None, False
-        if (
-            self.stream is None
-            and (self.is_wanted or has_waiting)
-            and context.me.key in now.certificate.index
-            and folder.rival.epoch <= now.number <= folder.agreed
-            and now.plans
-            and now.is_quorum(now.mask(context.answered()))
-        ):
-            self._open()
-        if self.stream and now.is_quorum(now.mask(context.listers(self.stream))):
+        if is_member:
+            home = context.entered
+            is_needed = (self.is_wanted or has_waiting) and folder.rival.epoch <= home.number
+        else:  # It sends nothing, but may not vote in its open epochs until a quorum knows it.
+            home = context.epochs[context.chain.last_with(context.me.key).number]
+            is_needed = not folder.is_known and home.number >= folder.closed
+        if self.stream and self.stream.epoch != home.number:
+            self.stream = None
+        is_ready = (
+            home.bundle and home.number <= folder.agreed and home.is_quorum(home.mask(context.answered()))
+        )
+        if self.stream is None and is_needed and is_ready and context.now >= self._open_at:
+            self._open(home)
+        if self.stream and home.is_quorum(home.mask(context.listers(self.stream))):
             self.is_listed, self.is_wanted = True, False
             if not folder.is_known:
                 folder.is_known = True
                 context.recount_all()
         return self.stream is not before
 
-    def learn_past(self) -> None:
+    def _learn_past(self) -> None:
         """A quorum of the others has met each earlier stream, but only all have seen each earlier vote."""
         context, folder, now = self._context, self._context.folder, self._context.entered
-        others, me = now.mask(self.heard), now.bits.get(context.me, 0)
-        is_enough = now.is_strong if now.has_liars else now.is_lasting
-        is_new = folder.rival == NOWHERE.order and is_enough(others | me)
-        has_heard_enough = is_new or not self.unheard()
-        if folder.blank and has_heard_enough:
+        me, is_enough = now.bits.get(context.me, 0), now.is_strong if now.has_liars else now.is_lasting
+        is_new = folder.rival == NOWHERE.order and is_enough(now.mask(self.heard) | me)
+        if folder.blank and (is_new or not self.unheard()):
             folder.blank = b""
             context.recount_all()
-        if not folder.knows_past and (has_heard_enough or now.is_quorum(others)) and self._has_past():
-            folder.knows_past = context.must_review = True
+        if not folder.knows_past:
+            others = now.mask(peer for peer in context.answered() if peer.link)
+            if (is_new or now.is_quorum(others) or others | me == now.everyone) and self._has_past():
+                folder.knows_past = context.must_review = True
 
     def _has_past(self) -> bool:
         """Whether it has delivered the ordinary broadcasts of its name that an honest set in reach has."""
@@ -141,6 +159,9 @@ class Opening:
         if stream.epoch < now.number or unnamed:
             self.is_wanted = True
             return True
+        if stream.order < folder.rival:
+            self._open_at = self._opened_at + self._pause
+            self._pause = min(2 * self._pause + _FIRST_PAUSE, self._context.timing.heartbeat)
         return stream.order < folder.rival
 
     def _blanks(self) -> dict[Peer, bytes]:
@@ -149,8 +170,9 @@ class Opening:
         seated = context.entered.bits if context.entered.has_liars else ()
         return {peer: peer.standing.blank for peer in seated if peer.standing and peer.standing.blank}
 
-    def _open(self) -> None:
-        context, folder, now = self._context, self._context.folder, self._context.entered
+    def _open(self, now: Epoch) -> None:
+        context, folder = self._context, self._context.folder
+        self._opened_at = context.now
         known = [folder.rival, *context.lanes[context.me.name][0].rows]
         rank = 1 + max((order.rank for order in known if order.epoch == now.number), default=0)
         if rank > MAX_COUNT:

@@ -49,7 +49,7 @@ class SavedStream(NamedTuple):
 
 
 class Progress(msgspec.Struct, array_like=True):
-    """How far a member is in one lane of one stream. All but the last four fields count slots."""
+    """How far a member is in one lane of one stream. The first seven fields count slots."""
 
     count: int = 0  # vouched for or skipped
     stable: int = 0
@@ -58,6 +58,7 @@ class Progress(msgspec.Struct, array_like=True):
     low: int = 0  # the batches from here up to `held` are on disk
     signed: int = 0  # by this folder
     judged: int = 0  # of those, the ones that are confirmed or never will be
+    tip: bytes = b""  # how the digest of the last vouched batch begins
     counter: int = 0  # one above that of the last delivered broadcast
     weight: int = 0  # of all that it has vouched for
     steps: list[tuple[int, int]] = []  # some recent slots, each with the weight before it

@@ -222,7 +222,7 @@ class Rules:
         context.recount(row)
         if not row.stream.listed:
             self.listing.consider(row.stream)
-        if counts.count == row.at.count and counts.tip and row.tip and counts.tip != row.tip:
+        if row.contradicts(counts):
             context.alarm_once(f"{peer.name} has vouched for another broadcast of {row.lane.name}")
 
     def _on_recalled(self, recalled: wire.Recalled) -> None:
@@ -248,8 +248,7 @@ class Rules:
             if context.must_review:
                 self._review()
             self._advance_rows()
-            if context.folder.blank or not context.folder.knows_past:
-                self.opening.learn_past()
+            self.opening.advance()
             self.changing.drain()
             self.signing.advance()
             if not context.agenda and not context.must_review:
@@ -267,11 +266,14 @@ class Rules:
         while context.agenda:
             agenda, context.agenda = context.agenda, {}
             context.uneven |= agenda
-            for row in agenda:
-                if row.stream.listed and row.stream.epoch <= context.entered.number:
-                    self.vouching.advance(row)
-                    if row in self.confirming.pending:
-                        self.confirming.advance(row)
+            rows = [row for row in agenda if row.stream.listed and row.stream.epoch <= context.entered.number]
+            for row in rows:
+                if row.stale:
+                    self.vouching.recount(row)
+            for row in rows:
+                self.vouching.advance(row)
+                if row in self.confirming.pending:
+                    self.confirming.advance(row)
 
     def review_epochs(self) -> None:
         context, changing = self.context, self.changing

@@ -81,7 +81,9 @@ class Signing:
 
     @property
     def has_waiting(self) -> bool:
-        return any(queue.waiting for queue in self._queues)
+        """Whether a broadcast waits only for a stream."""
+        ordinary, urgent = self._queues
+        return bool(urgent.waiting or (ordinary.waiting and self._context.folder.knows_past))
 
     def check(self, payload: bytes) -> None:
         """A member that has just started may be about to enter an epoch that allows the payload."""

@@ -17,6 +17,7 @@ class Lane:
     def __init__(self, name: str, urgent: bool) -> None:
         self.name, self.urgent = name, urgent
         self.rows: dict[Order, Row] = {}  # of the streams that are listed
+        self.unfinished: dict[Row, int] = {}  # the rows with a safe count that it has not delivered
         self.mark = NOWHERE
         self.marks: dict[Peer, Place] = {}  # what the peers have said
         self.unmarked = 0  # the weight that it has vouched for since it last worked out its mark
@@ -46,7 +47,6 @@ class Row:
         self.at = Progress()
         self.records: dict[int, Record] = {}  # of the slots that are held, and not yet delivered
         self.instances = 0  # that are open
-        self.tip = b""  # how the digest of the last batch that this process has vouched for begins
         self.told = 0, 0  # the count and the weight when all peers were last told
         self.said: dict[Peer, Counts] = {}
         self.stale = True  # the next two, and the stable count, must be worked out again
@@ -66,7 +66,14 @@ class Row:
         """Whether all that anyone has of it is stable and delivered."""
         at = self.at
         is_done = not self.instances and at.held == at.done <= at.stable
-        return is_done and all(said.count <= at.done for said in self.said.values())
+        return (
+            is_done
+            and self not in self.lane.unfinished
+            and all(said.count <= at.done for said in self.said.values())
+        )
+
+    def contradicts(self, said: Counts) -> bool:
+        return said.count == self.at.count and bool(said.tip and self.at.tip) and said.tip != self.at.tip
 
     def count_of(self, peer: "Peer") -> int:
         return said.count if (said := self.said.get(peer)) else 0

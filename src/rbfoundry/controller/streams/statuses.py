@@ -169,7 +169,7 @@ class Statuses:
     def fill_counts(self, link: Link, frame: Frame) -> None:
         while link.counts and frame.room > 0:
             del link.counts[row := next(iter(link.counts))]
-            frame.add(Counts(row.stream.id, row.urgent, row.at.count, row.at.stable, row.at.low, row.tip))
+            frame.add(Counts(row.stream.id, row.urgent, row.at.count, row.at.stable, row.at.low, row.at.tip))
         if not link.is_complete and not link.counts:
             link.is_complete = True
             frame.add(Complete())

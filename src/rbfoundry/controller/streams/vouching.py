@@ -40,10 +40,7 @@ class Vouching:
     def advance(self, row: Row) -> None:
         """For a row that is listed, and whose epoch the member has entered."""
         context, at = self._context, row.at
-        if row.stale:
-            self._recount(row)
-        has_work = row.ahead > at.count or at.held > at.count or row in self._voting.rows
-        is_due = bool(at.count) or (has_work and self._is_due(row))
+        is_due = self._is_due(row)
         if is_due and not context.epochs[row.stream.epoch].has_liars:
             self._hold(row)
         self._voting.advance(row)
@@ -56,7 +53,8 @@ class Vouching:
         if self._blocked:
             context.agenda |= self._blocked.pop((row.lane, row.stream.order), {})
 
-    def _recount(self, row: Row) -> None:
+    def recount(self, row: Row) -> None:
+        """Work out what follows from the peers' counts. It comes before any row of the lane advances."""
         context, at, stream = self._context, row.at, row.stream
         row.stale, counts = False, context.counts(row)
         row.ahead = context.believed(stream.epoch, counts, at.count)
@@ -65,6 +63,10 @@ class Vouching:
             context.changed(row)
             if stream.epoch < context.entered.number:
                 self._statuses.tell_all()
+        row.lane.unfinished.pop(row, None)
+        is_behind = any(said.count > at.done for said in row.said.values())
+        if is_behind and (safe := self._safe_count(row)) > at.done:
+            row.lane.unfinished[row] = safe
         if row in self._voting.rows:
             said = row.said
             lows = {peer: -said[peer].stable if peer in said else 0 for peer in context.listers(stream)}
@@ -74,8 +76,13 @@ class Vouching:
     # Rule 5.
 
     def _is_due(self, row: Row) -> bool:
-        """Whether the stream may begin in this lane, as far as that depends on what the peers have."""
-        return self._context.takes_in(row.stream) and not self._waits_for(row, self._unfinished(row))
+        """Whether all that is known to be safe of the lane's lower streams is delivered."""
+        if not row.at.count and not self._context.takes_in(row.stream):
+            return False
+        for lower, safe in row.lane.unfinished.items():
+            if lower.at.done < safe and lower.stream.order < row.stream.order:
+                return not self._waits_for(row, lower.stream.order)
+        return True
 
     def _follows(self, row: Row, header: Header) -> bool:
         """Whether the place that the batch comes after is delivered or missed."""
@@ -97,14 +104,6 @@ class Vouching:
             self._blocked.setdefault((row.lane, lower), {})[row] = None
         return bool(lower)
 
-    def _unfinished(self, row: Row) -> Order | None:
-        """A lower stream in which more is known to be safe than this member has delivered."""
-        for order, lower in row.lane.rows.items():
-            is_known = any(said.count > lower.at.done for said in lower.said.values())
-            if is_known and order < row.stream.order and self._safe_count(lower) > lower.at.done:
-                return order
-        return None
-
     def _safe_count(self, row: Row) -> int:
         """How far the member is sure to get. Among liars, an honest set's bare counts promise nothing."""
         context, epoch = self._context, self._context.epochs[row.stream.epoch]
@@ -116,8 +115,9 @@ class Vouching:
 
     def on_disconnect(self) -> None:
         """The peer may have been the reason to wait."""
-        while self._blocked:
-            self._context.agenda |= self._blocked.popitem()[1]
+        for lanes in self._context.lanes.values():
+            for row in [*lanes[0].unfinished, *lanes[1].unfinished]:
+                self._context.recount(row)
 
     def _hold(self, row: Row) -> None:
         """Without liars a slot has one batch, and a member writes it down before it votes for it."""
@@ -135,7 +135,7 @@ class Vouching:
             self._forgetting.on_vouched(row, weight_of(record.header))
             self._cache.drop(row, at.count)
             self._pulling.on_passed(row, at.count)
-            at.count, row.tip = at.count + 1, record.digest[:TIP_BYTES]
+            at.count, at.tip = at.count + 1, record.digest[:TIP_BYTES]
             self._statuses.on_vouched(row, record.header.asks)
         if at.count > before:
             context.changed(row)
@@ -159,7 +159,7 @@ class Vouching:
 
     def _skip(self, row: Row, count: int) -> None:
         at = row.at
-        at.count, at.low, at.held, row.tip = count, count, max(at.held, count), b""
+        at.count, at.low, at.held, at.tip = count, count, max(at.held, count), b""
         row.records = {slot: record for slot, record in row.records.items() if slot >= count}
         self._forgetting.on_skipped(row)
         self._context.changed(row)
@@ -194,6 +194,8 @@ class Vouching:
             at.done, at.counter = at.done + 1, record.header.last + 1
         if at.done > before:
             context.changed(row)
+            if row.lane.unfinished.get(row, MAX_COUNT) <= at.done:
+                del row.lane.unfinished[row]
         if at.done < at.count and context.untold:
             self._statuses.tell_all()
 
