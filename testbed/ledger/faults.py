@@ -22,7 +22,9 @@ EVERYONE = range(REPLICAS)
 
 
 class Storm:
-    def __init__(self, world: World, slow_appliers: bool, twins: bool, second_chances: bool) -> None:
+    def __init__(
+        self, world: World, slow_appliers: bool, twins: bool, second_chances: bool, attests: bool = True
+    ) -> None:
         """With `second_chances`, many incarnations end in a disk error, and `attest` invites more disks."""
         self._world, self._second_chances = world, second_chances
         chance = self._chance = world.chance
@@ -48,6 +50,8 @@ class Storm:
             self._faults, self._gap, self._amnesia = [self._isolate_leader], 15, chance.choice([0.2, 0.6])
         if twins:
             self._faults = [self._twin, *(fault for fault in self._faults if fault != self._attest)]
+        if not attests:
+            self._faults = [fault for fault in self._faults if fault != self._attest]
         world.on_send = self._strike_at_promise
         world.after(chance.uniform(0, 10), self._strike)
         if slow_appliers:
@@ -189,7 +193,7 @@ class Storm:
         current = [process for process in current if process.paused_until <= world.now]
         if len(current) >= QUORUM and self._chance.random() < 0.3:
             chosen = self._chance.sample(current, QUORUM)
-            world.identity = Identity(world.identity.origin, world.identity.era + 1)
+            world.identity = Identity(world.identity.origin, world.identity.era + 1, next(world._serial))
             world.bad = set(EVERYONE) - {process.machine.index for process in chosen}
             world.counts["attestations"] += 1
             latest = max(process.machine.log.last for process in chosen)

@@ -18,6 +18,7 @@ from rbfoundry.ledger.disk import REPLICAS, DiskUnusable, Identity, Meta
 from rbfoundry.ledger.eras import Readmitted
 from rbfoundry.ledger.machine import Lag, Machine
 from rbfoundry.ledger.messages import Message, Status
+from rbfoundry.ledger.runs import OtherRun
 from rbfoundry.ledger.service import READ_INDEX, Read, ReadIndex, Service
 from rbfoundry.ledger.state import Command, Outcome, State, applied_position, basis, note_upgrade
 from testbed.ledger.memory import MemoryDisk, MemoryTable
@@ -156,10 +157,14 @@ class World(Events):
             self.crash(machine.index)
             self.restart(machine.index)
             return
-        except DiskUnusable:
-            if machine.disk.meta.identity == self.identity:
+        except DiskUnusable as error:
+            is_of_other_run = isinstance(error, OtherRun) and machine.index in self.bad
+            if process is not self.processes[machine.index] and isinstance(error, OtherRun):
+                process.alive = False
+                return
+            if machine.disk.meta.identity == self.identity and not is_of_other_run:
                 raise
-            self.counts["fenced disks"] += 1
+            self.counts["disks of other runs" if is_of_other_run else "fenced disks"] += 1
             self.crash(machine.index)
             self.disks[machine.index] = MemoryDisk(Meta())
             self.restart(machine.index)

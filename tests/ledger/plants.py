@@ -1,6 +1,6 @@
 """Rule errors to plant in the production machine, which the simulator must then catch."""
 
-from rbfoundry.ledger import election, leadership, machine, places, service, state
+from rbfoundry.ledger import election, leadership, machine, places, runs, service, state
 from rbfoundry.ledger.messages import Header, Status
 from rbfoundry.net.address_book import AddressBook
 from rbfoundry.net.ledger_wire import Testimony
@@ -95,6 +95,10 @@ def discard_whatever_it_holds(patch):
 
 def any_incarnation_is_an_elector(patch):
     patch.setattr(Header, "is_elector", True)
+
+
+def begin_no_run(patch):
+    patch.setattr(runs, "with_run", lambda history, *_: history)
 
 
 def moves_name_no_ledger(patch):

@@ -3,18 +3,30 @@
 import asyncio
 import shutil
 import signal
+from collections import Counter
 from contextlib import closing
-from types import SimpleNamespace
 
 import pytest
 
-from rbfoundry.ledger.disk import DiskDiffers, Entry, Identity, Meta, Position
-from rbfoundry.ledger.forks import require_saved_entries
-from rbfoundry.ledger.machine import Machine
-from testbed.ledger.memory import MemoryDisk
+from rbfoundry.ledger import runs
+from rbfoundry.ledger.application import Rejected
+from rbfoundry.ledger.disk import DiskUnusable, History, Position, Run
+from testbed.ledger.copies import simulate_copies
+from testbed.ledger.promises import Violation
 from testbed.ledger.rig import ALL, read
+from tests.ledger import plants
+from tests.ledger.test_moves import until_running
 from tests.ledger.test_new_lists import copy_elsewhere, run_and_stop
-from tests.ledger.test_processes import fill, rig, start_settled, trial, until
+from tests.ledger.test_processes import (
+    PATIENCE,
+    assert_silent,
+    command,
+    fill,
+    rig,
+    start_settled,
+    trial,
+    until,
+)
 
 __all__ = ["rig"]
 
@@ -62,25 +74,58 @@ async def test_folders_of_a_copy_that_was_started_more_often_win_no_cold_start(r
     await assert_only_the_copies_go(rig, client, saved, 4, 5)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="entries are compared by view and number alone")
-def test_a_copy_writes_no_entries_that_pass_for_its_originals():
-    original, copy = (Machine(0, name, MemoryDisk(Meta(Identity("a"), blank=False)), 0) for name in (1, 2))
-    original._stand([], cold=True), copy._stand([], cold=True)
-    assert copy.view != original.view
+@trial
+async def test_nor_does_one_whose_entries_have_the_originals_views_and_numbers(rig, client):
+    await run_and_stop(rig, {})
+    saved = await fork(rig, 5)
+    rig.start(*ALL)
+    await assert_only_the_copies_go(rig, client, saved, 5)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="two could be the copy's instead")
-def test_a_later_log_wins_no_cold_start_if_only_two_disks_hold_what_it_lacks():
-    (log := MemoryDisk(Meta()).log).append([Entry(5, b""), Entry(20, b"")])
-    with pytest.raises(DiskDiffers):
-        require_saved_entries(log, [Position(10, 2), Position(10, 2), Position(5, 1), Position(5, 1)])
+@trial
+async def test_a_running_ledger_sets_such_a_folder_aside_too(rig, client):
+    await run_and_stop(rig, {})
+    saved = await fork(rig, 5, starts=3)
+    theirs = rig.folders[4].rename(rig.data / "theirs")
+    await start_settled(rig, client, *ALL)
+    rig.kill(5), rig.wipe(5), theirs.rename(rig.folders[4]), rig.start(5)
+    await assert_only_the_copies_go(rig, client, saved, 5)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="dropped entries cannot be compared")
-def test_nor_if_it_has_dropped_the_entries_that_differ():
-    log = SimpleNamespace(base=Position(20, 50), last=Position(20, 60), view_at=lambda op: None)
-    with pytest.raises(DiskDiffers):
-        require_saved_entries(log, [Position(10, 30)] * 4)
+@trial
+async def test_beside_an_idle_original_it_is_the_operator_who_decides(rig, client):
+    saved, original = await run_and_stop(rig, {}), (rig.addresses, rig.folders)
+    copy_elsewhere(rig, *ALL)
+    await run(rig, "only in the copy", 3)
+    copies, (rig.addresses, rig.folders) = rig.folders, original
+    rig.wipe(5), shutil.copytree(copies[4], rig.folders[4]), rig.start(*ALL)
+    health = await until_running(client, *ALL)
+    await assert_silent(client)
+    assert "The folder at replica 5 has run since" in health.summary and not set_aside(rig)
+    assert (await command("attest", "--current", "1,2,3,5", *rig.options)).exit_code == 2
+    rig.kill(5), rig.wipe(5), rig.start(5)
+    assert await client.settle(PATIENCE) and await read(client, saved) == saved
+
+
+def test_seeds_pass_with_folders_of_a_started_copy():
+    counts = sum(map(simulate_copies, range(150)), Counter())
+    assert counts["disks of other runs"] > 80 and counts["waits for the operator"]
+
+
+def test_they_fail_if_every_cold_start_goes_on_with_the_same_run(monkeypatch):
+    plants.begin_no_run(monkeypatch)
+    with pytest.raises((Violation, DiskUnusable, Rejected)) as caught:
+        for seed in range(150):
+            simulate_copies(seed)
+    assert "had not recovered" not in str(caught.value)
+
+
+def test_a_long_history_forgets_only_runs_in_which_no_voters_log_ends():
+    history, behind = History(), Position(3, 3)
+    for number in range(1, 2 * runs.KEPT_RUNS):
+        history = runs.with_run(history, Run(number, Position(number, number)), [behind, Position(0, 0)])
+    assert runs.continues(history.runs, History(history.runs[:1]), behind) and history.runs[0].id == 2
+    assert len(runs.with_run(history, Run(-1, Position(999, 999)), []).runs) == runs.KEPT_RUNS
 
 
 @trial

@@ -69,6 +69,27 @@ class Place(NamedTuple):
     """The addresses at which the disk has known it before, or has been told that it was."""
 
 
+class Run(NamedTuple):
+    """What a ledger does from one cold start to the next (`runs.py`)."""
+
+    id: int
+    began: Position
+    """Where the winner's log ended. The entries after this one belong to the run."""
+
+
+class History(NamedTuple):
+    """The runs that a disk knows. A ledger is in run 0 once it is formatted, restored or upgraded."""
+
+    runs: tuple[Run, ...] = (Run(0, START),)
+    """Oldest first, as the disk's latest leader listed them."""
+    votes: tuple[int, ...] = ()
+    """The ids of the latest runs for which the disk has voted, whether or not they began."""
+
+    def run_at(self, last: Position) -> Run:
+        """The run that wrote a log's last entry."""
+        return next((run for run in reversed(self.runs) if run.began < last), self.runs[0])
+
+
 class Meta(msgspec.Struct, frozen=True):
     identity: Identity | None = None
     view: int = 0
@@ -83,6 +104,7 @@ class Meta(msgspec.Struct, frozen=True):
     """The view in which the disk was formatted or restored. Those up to format 6 did not say."""
     places: tuple[Place, ...] = ()
     """The five with which the disk last took part (`places.py`), if it has done so in format 7."""
+    history: History = History()
 
     @property
     def is_unused(self) -> bool:

@@ -9,6 +9,7 @@ from collections.abc import Collection, Iterable, Mapping
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, Identity, Position
 from rbfoundry.ledger.messages import Elect, Header, Report, Status, Vote
 from rbfoundry.ledger.places import Account, relisted_in, returned_in
+from rbfoundry.ledger.runs import strangers_to
 
 
 def leader_of(view: int) -> int:
@@ -117,6 +118,7 @@ def cold_start_turn(own: Report, reports: Collection[Report], *, is_first: bool 
         and all(report.leaderless for report in everyone)
         and all(report.header.identity in (own.header.identity, None) for report in everyone)
         and len(recovered_witnesses(own, everyone)) < QUORUM
+        and len(strangers_to(own, reports)) <= REPLICAS - QUORUM
         and disks_in_place(everyone) >= disks_needed(is_first=is_first)
         and all(map(stands_in_for, better))
     )
@@ -136,8 +138,8 @@ class Campaign:
     whole quorum held the promise, and from then on no replica can recover without learning it.
     """
 
-    def __init__(self, own: Report, *, cold: bool) -> None:
-        self.cold = cold
+    def __init__(self, own: Report, *, cold: bool, run: int) -> None:
+        self.cold, self.run = cold, run
         self.round = 0
         self.votes: dict[int, Vote] = {}
         self._own = own

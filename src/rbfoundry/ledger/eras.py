@@ -5,8 +5,8 @@ Owns when a disk takes an identity, moves to the era of an attestation, or is fe
 
 from msgspec.structs import replace
 
-from rbfoundry.ledger import election
-from rbfoundry.ledger.disk import Disk, DiskUnusable, Identity
+from rbfoundry.ledger import election, runs
+from rbfoundry.ledger.disk import Disk, DiskDiffers, DiskUnusable, Identity
 from rbfoundry.ledger.messages import Report
 from rbfoundry.ledger.timing import LEFT_TICKS
 
@@ -30,7 +30,8 @@ class Membership:
 
     def move_to(self, era: Identity) -> None:
         meta, last = self._disk.meta, self._disk.log.last
-        self._disk.save(replace(meta, identity=era, attested_at=last, oldest_era=meta.oldest_era_at(last)))
+        oldest, history = meta.oldest_era_at(last), runs.with_vote(meta.history, era.draw)
+        self._disk.save(replace(meta, identity=era, attested_at=last, oldest_era=oldest, history=history))
 
     def consider(self, reports: list[Report], now: int) -> None:
         """Raises Readmitted, or DiskUnusable if the others show that the disk is not one of theirs."""
@@ -48,18 +49,19 @@ class Membership:
         elif agreed == self._invited and _supersedes(agreed, own):
             self.move_to(agreed)
             raise Readmitted
-        elif agreed.era >= own.era:
+        elif self._disk.meta.blank or agreed.era >= own.era:
             raise DiskUnusable(f"it was fenced when an operator attested the others (era {agreed.era})")
 
     def _notice_being_left(self, reports: list[Report], now: int) -> None:
-        """An attestation that reached too few disks leaves them in an era that nobody else will enter."""
+        """An attestation of too few disks, or of a copy, leaves them in an era that nobody else enters."""
         meta = self._disk.meta
-        if meta.attested_at != self._disk.log.last or not election.runs_without(meta.identity, reports):
+        if not election.runs_without(meta.identity, reports):
             self._left_at = None
         elif self._left_at is None:
             self._left_at = now
         elif now - self._left_at > LEFT_TICKS:
-            raise DiskUnusable("its attestation was cut short, and the ledger went on without it")
+            kind = DiskUnusable if meta.attested_at == self._disk.log.last else DiskDiffers
+            raise kind("its attestation was cut short or was a copy's, and the ledger went on without it")
 
 
 def _supersedes(later: Identity, earlier: Identity) -> bool:

@@ -11,8 +11,9 @@ from collections.abc import Iterable, Iterator, Sequence
 import msgspec
 from msgspec.structs import replace
 
+from rbfoundry.ledger import runs
 from rbfoundry.ledger.application import FORMAT_VERSION
-from rbfoundry.ledger.disk import QUORUM, REPLICAS, Identity, Place, Position, youth_of
+from rbfoundry.ledger.disk import QUORUM, REPLICAS, History, Identity, Place, Position, youth_of
 from rbfoundry.ledger.election import disks_needed, leader_of
 from rbfoundry.ledger.places import Account, relisted_in, returned_in
 from rbfoundry.ledger.space import Room
@@ -103,6 +104,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True, tag=True):
     """The numbers of those that it now looks for elsewhere, with no move."""
     returned: tuple[int, ...] = ()
     """Those of them that it looks for at an address which they had left."""
+    history: History = History()
 
     @property
     def last(self) -> Position:
@@ -333,6 +335,12 @@ def _without_quorum(
     ):
         advice = f"move the other ledger's folder at {named(foreign)} away, and start on an empty one there"
         return f"{why} All are running. If this lasts, {advice}.", None, False
+    if not down and (odd := [r for r in holders if len(runs.strangers_to(r, replicas)) >= QUORUM]):
+        advice = (
+            f"The folder at {named(odd)} has run since the others last did. If it comes from a copy that was "
+            "started, move it away and start on an empty one. If the others are old images, restore from it."
+        )
+        return f"{why} {advice}", None, False
     needed = disks_needed(is_first=all(r.unused for r in holders))
     if not down and len(holders) < needed:
         advice = (

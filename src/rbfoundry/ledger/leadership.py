@@ -8,7 +8,7 @@ from collections.abc import Iterator, Mapping
 
 import msgspec
 
-from rbfoundry.ledger.disk import QUORUM, REPLICAS, Log, Place, Position
+from rbfoundry.ledger.disk import QUORUM, REPLICAS, Log, Place, Position, Run
 from rbfoundry.ledger.messages import Ack, Append, Header, Status
 from rbfoundry.ledger.space import Room
 from rbfoundry.ledger.timing import GIVE_UP_TICKS, STALLED_TICKS
@@ -144,7 +144,7 @@ class Leadership:
         return min((op for op in waiting if op >= self._log.base.op), default=self._log.last.op)
 
     def appends(
-        self, header: Header, commit: int, basis: bytes, places: tuple[Place, ...] = ()
+        self, header: Header, commit: int, basis: bytes, places: tuple[Place, ...], runs: tuple[Run, ...]
     ) -> Iterator[tuple[int, Append]]:
         log = self._log
         head = log.last.op
@@ -169,4 +169,9 @@ class Leadership:
                 follower.due = False
                 self.beat += 1
                 content = previous, entries, commit, head, trimmed, basis, follower.is_useless, places
-                yield index, Append(header, follower.incarnation, self.beat, *content)
+                yield (
+                    index,
+                    Append(
+                        header, follower.incarnation, self.beat, *content, None if follower.synced else runs
+                    ),
+                )

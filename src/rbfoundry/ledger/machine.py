@@ -32,6 +32,7 @@ Only RECOVERED incarnations vote, count toward a commit, or confirm a read. Two 
   A voter that confirms its vote in a cold start is DOUBTFUL again, so no status outlasts one (`claims.py`).
   The five incarnations that win it are its *electors*. One that hears so, from anyone, is CATCHING_UP, and
   may already vote for a log that ends in the winner's view or later (`election.may_vote`).
+  Each cold start begins a *run*, by which the disks of a started copy are known and set aside (`runs.py`).
   A moved replica leaves a folder behind, so nobody votes for a candidate that has missed a move. Three others
   hear of each move (`replica/moves.py`), so of any three such folders one knows that another was left.
   Before the first start two are enough, since that start needs four disks with data. A disk whose
@@ -62,10 +63,10 @@ import random
 
 from msgspec.structs import replace
 
-from rbfoundry.ledger import election, forks
+from rbfoundry.ledger import election, runs
 from rbfoundry.ledger.claims import NO_ELECTORS, UNCLAIMED, Register
 from rbfoundry.ledger.detours import Detours
-from rbfoundry.ledger.disk import QUORUM, REPLICAS, START, Disk, Entry, Identity, Place, Position
+from rbfoundry.ledger.disk import QUORUM, REPLICAS, START, Disk, Entry, Identity, Place, Position, Run
 from rbfoundry.ledger.eras import Membership
 from rbfoundry.ledger.following import Following
 from rbfoundry.ledger.leadership import Leadership
@@ -144,6 +145,8 @@ class Machine:
         self._cold_since: int | None = None
         """Since this tick it could have stood in a cold start."""
         self._campaign: election.Campaign | None = None
+        self._found = self.log.last
+        """Where the log ended at the start. Every report to this incarnation is younger than that entry."""
         self._durable = self.log.base
         """What the log had synced when messages last left, less any entries that a leader has replaced."""
         # These belong to the current view.
@@ -197,6 +200,8 @@ class Machine:
             and self.disk.meta.identity == meta.identity
             and (meta.blank or not self.disk.meta.blank)
             and self.view >= meta.view
+            and meta.history.runs[-1] in self.disk.meta.history.runs
+            and runs.continues(meta.history.runs, self.disk.meta.history, self.log.last)
             and (synced.op < self.log.base.op or self.log.view_at(synced.op) == synced.view)
         ):
             self.incarnation, self._register, self.status = (
@@ -342,7 +347,7 @@ class Machine:
             self.places.save()
         if self.leadership is not None:
             self.commit = max(self.commit, self.leadership.committed())
-            known = self.commit, self.basis, self.disk.meta.places
+            known = self.commit, self.basis, self.disk.meta.places, self.disk.meta.history.runs
             self._outbox.extend(self.leadership.appends(self._header(), *known))
         elif self._following.beat and synced > self._following.acknowledged:
             self._acknowledge(self._following.beat)
@@ -354,12 +359,12 @@ class Machine:
     # Finding out where the others stand
 
     def _note_cold_start(self, header: Header) -> bool:
-        """Returns False if the sender has missed one."""
+        """Returns False if the sender has missed one, or runs in a copy that had its own in that view."""
         if header.identity != self.disk.meta.identity:
             return True
         is_doubtful = self.status is Status.DOUBTFUL
         self._register.hear_of_cold_start(header.cold_start, header.electors, is_doubtful=is_doubtful)
-        return header.cold_start == self._register.cold_start
+        return (header.cold_start, header.electors) == (self._register.cold_start, self._register.electors)
 
     def _has_just_elected(self, heard: Header) -> bool:
         """Whether its vote won a cold start, and it has neither voted again nor been outranked since."""
@@ -440,6 +445,9 @@ class Machine:
             self._ask_again_once_identified()
             return
         own = self._report(self.incarnation)
+        holders = [r for r in reports if not (r.blank or self.is_foreign(r.header))]
+        if self.status is Status.DOUBTFUL and own.last == self._found and runs.is_outvoted(own, holders):
+            raise runs.OtherRun
         witnesses = election.recovered_witnesses(own, reports)
         if len(witnesses) + (self.status is Status.RECOVERED) >= QUORUM:
             self._detours.end()
@@ -462,7 +470,6 @@ class Machine:
             else:
                 self._cold_since = now if self._cold_since is None else self._cold_since
                 if now - self._cold_since >= turn * PATIENCE_TICKS:
-                    forks.require_saved_entries(self.log, (report.saved for report in reports))
                     self._stand(reports, cold=True)
 
     def _ask_again_once_identified(self) -> None:
@@ -483,16 +490,18 @@ class Machine:
 
     def _stand(self, reports: list[Report], *, cold: bool) -> None:
         views = [r.header.view for r in reports if r.header.identity == self.disk.meta.identity]
-        self._enter(election.next_view(self.index, max([self.view, *views])))
+        view = election.next_view(self.index, max([self.view, *views]))
+        run = random.Random(f"{self.incarnation} {view}").getrandbits(63)
+        self._enter(view, run if cold else None)
         if cold:
             self.places.save(is_cold=True)
-        self._campaign = election.Campaign(self._report(self.incarnation), cold=cold)
+        self._campaign = election.Campaign(self._report(self.incarnation), cold=cold, run=run)
         self._patience.wait(GIVE_UP_TICKS)
         self._reports.clear()
         self._canvass(self._campaign)
 
     def _canvass(self, campaign: election.Campaign) -> None:
-        known = self.moves, self.disk.meta.places
+        known = self.moves, self.disk.meta.places, campaign.run
         self._broadcast(Elect(self._header(), self.log.last, campaign.cold, campaign.round, *known))
 
     def _on_elect(self, elect: Elect) -> None:
@@ -508,8 +517,9 @@ class Machine:
         if elect.cold and election.has_missed_a_move(elect, self.moves):
             return
         if candidate.view > self.view:
-            self._enter(candidate.view)
-            self._voted_for = candidate.incarnation if elect.last >= self.log.last else None
+            is_late_enough = elect.last >= self.log.last
+            self._enter(candidate.view, elect.run if elect.cold and is_late_enough else None)
+            self._voted_for = candidate.incarnation if is_late_enough else None
             self._patience.wait(DEFER_TICKS if self._voted_for is None else PATIENCE_TICKS)
         granted = candidate.view == self.view and self._voted_for == candidate.incarnation
         if granted and elect.cold and elect.round and self.status is not Status.DOUBTFUL:
@@ -539,6 +549,11 @@ class Machine:
 
     def _lead(self, campaign: election.Campaign) -> None:
         self._campaign = None
+        meta, last = self.disk.meta, self.log.last
+        if meta.identity and (campaign.cold or meta.attested_at == last):
+            run = Run(campaign.run if campaign.cold else meta.identity.draw, last)
+            history = runs.with_run(meta.history, run, [vote.last for vote in campaign.votes.values()])
+            self.disk.save(replace(meta, history=history))
         self.log.append([Entry(self.view, b"")])
         voters = {voter: vote.header.incarnation for voter, vote in campaign.votes.items()}
         if campaign.cold and self.view > self._register.cold_start:
@@ -566,9 +581,11 @@ class Machine:
             self._give_up()
             self._patience.wait(DEFER_TICKS)
 
-    def _enter(self, view: int) -> None:
+    def _enter(self, view: int, run: int | None = None) -> None:
+        """`run` is the one that it is about to vote for."""
         if view > self.view:
-            self.disk.save(replace(self.disk.meta, view=view))
+            history = self.disk.meta.history if run is None else runs.with_vote(self.disk.meta.history, run)
+            self.disk.save(replace(self.disk.meta, view=view, history=history))
             # The save may have taken long, and a report that still says "leaderless" would start a campaign.
             self._outbox = [sent for sent in self._outbox if not isinstance(sent[1], Report)]
         if self.leadership is not None or self._campaign is not None:
@@ -591,9 +608,11 @@ class Machine:
         self.leader, following.basis, following.is_useless = leader.sender, append.basis, append.useless
         self._patience.leader_heard()
         self.places.hear(append.places, leader.sender)
-        if self.status is Status.DOUBTFUL:
+        if self.status is Status.DOUBTFUL or not (append.runs or append.to_incarnation == self.incarnation):
             self._outbox.append((leader.sender, Ack(self._header(), append.beat, 0, None)))
             return
+        if append.runs:
+            self._join(append.runs)
         if append.to_incarnation == self.incarnation and self._target is None:
             # The leader had heard of this incarnation, so its log held all that an earlier one acknowledged.
             self._target = append.head
@@ -610,6 +629,14 @@ class Machine:
             self.commit = max(self.commit, min(append.commit, following.matched))
             if not grew:  # Otherwise `flush` acknowledges once the entries are synced.
                 self._acknowledge(append.beat)
+
+    def _join(self, leaders: tuple[Run, ...]) -> None:
+        """Entries are matched by view and number, which is sound only if the leader's runs wrote them."""
+        history = self.disk.meta.history
+        if history.runs != leaders:
+            if not runs.continues(leaders, history, self.log.last):
+                raise runs.OtherRun
+            self.disk.save(replace(self.disk.meta, history=history._replace(runs=leaders)))
 
     def _release_from(self, op: int) -> None:
         """The entry at `op` is not the leader's, so `resume` must miss neither it nor those after it."""
@@ -634,8 +661,13 @@ class Machine:
 
     def _report(self, to_incarnation: int) -> Report:
         blank, leaderless, fit = self.disk.meta.blank, self._leaderless(), self.lag is Lag.LITTLE
-        saved = START if (view := self.log.view_at(self.commit)) is None else Position(view, self.commit)
-        known = self._answered_by(), self.basis, *self._whereabouts(), saved, self.places.own_address
+        known = (
+            self._answered_by(),
+            self.basis,
+            *self._whereabouts(),
+            self.disk.meta.history,
+            self.places.own_address,
+        )
         return Report(self._header(), to_incarnation, self.log.last, blank, leaderless, fit, *known)
 
     def _whereabouts(self) -> tuple[frozenset[int], frozenset[int], tuple[Place, ...]]:

@@ -7,7 +7,7 @@ import msgspec
 
 from rbfoundry.ledger.application import FORMAT_VERSION
 from rbfoundry.ledger.claims import NO_CLAIMS, NO_ELECTORS, Claims, Electors
-from rbfoundry.ledger.disk import REPLICAS, START, Entry, Identity, Place, Position
+from rbfoundry.ledger.disk import REPLICAS, START, Entry, History, Identity, Place, Position, Run
 from rbfoundry.ledger.space import Room
 
 
@@ -66,8 +66,7 @@ class Report(_Message, frozen=True):
     """The replicas that the sender's disk last knew at other addresses (`places.py`)."""
     returned: frozenset[int] = frozenset()
     places: tuple[Place, ...] = ()
-    saved: Position = START
-    """The last entry that the sender knows to be saved."""
+    history: History = History()
     address: str = ""
     """The sender's own, by its list."""
 
@@ -81,6 +80,8 @@ class Elect(_Message, frozen=True):
     moves: dict[int, int] = {}
     """The version of each replica's latest move that the candidate knows."""
     places: tuple[Place, ...] = ()
+    run: int = 0
+    """The id of the run that a cold start would begin."""
 
 
 class Vote(_Message, frozen=True):
@@ -112,6 +113,8 @@ class Append(_Message, frozen=True):
     """The leader has long heard nothing from this follower, or nothing of its saving what it lacks."""
     places: tuple[Place, ...] = ()
     """Those on the leader's disk."""
+    runs: tuple[Run, ...] | None = None
+    """The leader's. They are left out once `to_incarnation` has acknowledged an entry."""
 
 
 class Ack(_Message, frozen=True):

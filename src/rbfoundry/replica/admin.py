@@ -10,6 +10,7 @@ from pathlib import Path
 from rbfoundry.catalog.commands import Restored
 from rbfoundry.catalog.records import encode
 from rbfoundry.core.errors import InputError
+from rbfoundry.ledger import runs
 from rbfoundry.ledger.application import FORMAT_VERSION
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, DiskUnusable, Identity, Meta
 from rbfoundry.ledger.health import (
@@ -50,6 +51,7 @@ async def attest(client: LedgerClient, numbers: Collection[int]) -> list[int]:
     current = _require_attestable(chosen, replicas)
     _require_nothing_later(chosen, replicas, current.origin)
     _require_three_originals(chosen, replicas)
+    _require_one_history(chosen)
     ranked = sorted(chosen, key=lambda replica: replica.last, reverse=True)
     identity = Identity(current.origin, current.era + 1, secrets.randbits(32))
     try:
@@ -91,6 +93,17 @@ def _require_attestable(chosen: list[ReplicaStatus], replicas: list[ReplicaStatu
     if current is None:
         raise InputError("no replica holds a ledger")
     return current
+
+
+def _require_one_history(chosen: list[ReplicaStatus]) -> None:
+    """Every sound disk has voted for the run of the latest log, and holds nothing that this run lacks."""
+    latest = max(chosen, key=lambda replica: replica.last)
+    kin = [r for r in chosen if runs.continues(latest.history.runs, r.history, r.last)]
+    if len(kin) < len(chosen) or len(kin) - len(runs.strangers_to(latest, kin)) < QUORUM:
+        raise InputError(
+            f"those disks may not be current: the folder at replica {latest.number} has run without the "
+            "others. It comes from a copy that was started, or another is an old copy"
+        )
 
 
 def _require_nothing_later(chosen: list[ReplicaStatus], replicas: list[ReplicaStatus], origin: str) -> None:

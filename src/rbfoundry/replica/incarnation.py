@@ -179,6 +179,10 @@ class Incarnation:
     async def lend(self, borrow: wire.Borrow) -> wire.Loan:
         if borrow.format < FORMAT_VERSION:
             raise Refused(f"the ledger has format {FORMAT_VERSION}: upgrade whatever asked for a copy of it")
+        if self.machine.status is not Status.RECOVERED and self.machine.leadership is None:
+            raise Refused(
+                f"replica {self.machine.index + 1} has yet to recover, so its state may be a copy's"
+            )
         until = time.monotonic() + INSPECT_SECONDS
         while self._service.state.applied.op < borrow.through and time.monotonic() < until:
             await asyncio.sleep(TICK_SECONDS / 5)
@@ -233,6 +237,7 @@ class Incarnation:
             relisted=tuple(sorted(index + 1 for index in machine.places.relisted)),
             returned=tuple(sorted(index + 1 for index in machine.places.returned)),
             places=meta.places,
+            history=meta.history,
             unused=self.volume.meta.is_unused,
             hears=tuple(index + 1 for index in leading.in_touch(IN_TOUCH_TICKS)) if leading else (),
         )
