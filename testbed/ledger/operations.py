@@ -1,308 +1,283 @@
-"""An operator who moves, replaces and restores replicas and tries out backups, while old machines come back.
+"""An operator who moves, copies, replaces and restores replicas, while the machines that were left come back.
 
-Only `relist` brings a list up to date, and no folder that was left behind is deleted.
+The ledger must run on all five after every step. No folder that was left behind is deleted, lists are often
+out of date, and empty, old and foreign disks never total more than two.
 """
 
+import copy
 import itertools
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
-from rbfoundry.core.errors import InputError
+from rbfoundry.ledger.addresses import AddressBook
 from rbfoundry.ledger.disk import QUORUM, Identity, Meta
-from rbfoundry.ledger.health import ReplicaStatus
-from rbfoundry.net.layout import Address
-from rbfoundry.replica import moves
 from testbed.ledger.faults import CALM_TICKS, EVERYONE, MAX_BAD_DISKS
-from testbed.ledger.promises import Violation
-from testbed.ledger.sites import Folder, Party, Sites
+from testbed.ledger.promises import Promises, Violation
+from testbed.ledger.sites import Folder, Sites
 
-STEPS = 10
+STEPS = 6
 
 
-class Left(NamedTuple):
-    """A machine that is no longer meant to run."""
+class Machine(NamedTuple):
+    """What `Sites.start` takes."""
 
     index: int
-    address: Address
-    listed: list[Address]
+    address: str
+    ledger: str
+    listed: list[str]
     folder: Folder
 
 
 class Operator:
     def __init__(self, sites: Sites) -> None:
-        self._sites, self._chance = sites, sites.chance
-        self._numbers = itertools.count(1)
-        self._home = [self._new_address() for _ in EVERYONE]
-        self._listed = self._home
-        self._staying = self._chance.sample(EVERYONE, MAX_BAD_DISKS)
-        """These never move, so the first list always leads to the ledger."""
-        self._movable = sorted(set(EVERYONE) - set(self._staying))
-        self._left: list[Left] = []
-        self._clients: list[Party] = []
-        self._found(Folder())
+        self.sites, self._chance, self._numbers = sites, sites.chance, itertools.count(1)
+        self.places = [self.new_address() for _ in EVERYONE]
+        self.lists = [list(self.places) for _ in EVERYONE]
+        """Each replica's own."""
+        self.folders = [Folder() for _ in EVERYONE]
+        self._left: list[Machine] = []
+        self._strays: list[list[Folder]] = [[] for _ in EVERYONE]
+        """For each replica, the old images and foreign folders that could be put in place of its own."""
+        self._client = sites.start_client(self.places)
+        self._found(Folder(), ())
 
-    def _new_address(self) -> Address:
-        return Address("machine", next(self._numbers))
+    def new_address(self) -> str:
+        return f"machine:{next(self._numbers)}"
 
-    def _restored(self, source: Folder) -> list[Folder]:
-        meta = Meta(Identity(f"{next(self._numbers)}-ledger"), source.disk.meta.view, blank=False)
-        folders = [Folder(source.copy(self._chance).disk) for _ in EVERYONE]
-        for folder in folders:
-            folder.disk.save(meta)
-        return folders
+    def _machine(self, index: int) -> Machine:
+        listed = [*self.lists[index][:index], self.places[index], *self.lists[index][index + 1 :]]
+        return Machine(index, self.places[index], self.sites.ledger, listed, self.folders[index])
 
-    def _found(self, source: Folder, elsewhere: Sequence[int] = ()) -> None:
-        sites = self._sites
-        sites.folders, self._places = self._restored(source), list(self._home)
-        sites.ledger = sites.folders[0].disk.meta.origin
-        for index in elsewhere:
-            self._places[index] = self._new_address()
-        self._start(*EVERYONE)
-        for index in elsewhere:
-            self._announce(index, list(EVERYONE))
-        self.settle()
-        self._clients = [sites.start_client(self._home) for _ in range(2)]
-
-    def _list_of(self, index: int) -> list[Address]:
-        return [*self._listed[:index], self._places[index], *self._listed[index + 1 :]]
-
-    def _start(self, *indexes: int) -> None:
+    def start(self, indexes: Iterable[int] = EVERYONE) -> None:
+        self.sites.current = self.places
         for index in indexes:
-            self._sites.start(index, self._places[index], self._list_of(index), self._sites.folders[index])
+            self.sites.start(*self._machine(index))
 
-    def _leave(self, index: int) -> Left:
-        self._sites.stop(self._places[index])
-        return Left(index, self._places[index], self._list_of(index), self._sites.folders[index])
+    def stop(self, indexes: Iterable[int] = EVERYONE) -> None:
+        for index in indexes:
+            self.sites.stop(self.places[index])
 
-    def _is_at_rest(self) -> bool:
-        replicas = [self._sites.running[place] for place in self._places]
-        known = replicas[0].book.known
-        are_agreed = all(replica.machine.is_current and replica.book.known == known for replica in replicas)
-        return are_agreed and known.ledger == self._sites.ledger
+    def _some(self, most: int = MAX_BAD_DISKS, least: int = 1) -> list[int]:
+        return self._chance.sample(EVERYONE, self._chance.randint(least, most))
+
+    def _until(self, condition: Callable[[], bool], complaint: str) -> None:
+        deadline = self.sites.now + CALM_TICKS
+        while not condition():
+            if self.sites.now > deadline:
+                raise Violation(complaint)
+            self.sites.run(1)
+
+    def _is_current(self, index: int, saved: int = 0) -> bool:
+        process = self.sites.running[self.places[index]].process
+        return process is not None and process.machine.is_current and process.machine.held >= saved
 
     def settle(self) -> None:
-        deadline = self._sites.now + CALM_TICKS
-        while not self._is_at_rest():
-            if self._sites.now > deadline:
-                raise Violation(f"the ledger had not recovered {CALM_TICKS} ticks after the last fault")
-            self._sites.run(2)
+        """All five hold a write that began after this call."""
+        self.require_service()
+        saved = len(self.sites.promises.saved)
+        self._until(lambda: all(self._is_current(i, saved) for i in EVERYONE), "the ledger had not recovered")
 
-    def _require_service(self) -> None:
-        before, deadline = self._sites.counts["answers"], self._sites.now + CALM_TICKS
-        while self._sites.counts["answers"] < before + 4:
-            if self._sites.now > deadline:
-                raise Violation("the ledger has stopped")
-            self._sites.run(2)
+    def require_service(self) -> None:
+        before = len(self.sites.promises.tickets)
+        self._until(lambda: len(self.sites.promises.tickets) > before, "the ledger had not recovered")
 
-    def _status(self, index: int) -> ReplicaStatus:
-        machine = self._sites.running[self._places[index]].machine
-        return ReplicaStatus(
-            index + 1,
-            "recovering",
-            identity=machine.disk.meta.identity,
-            head_view=machine.log.last.view,
-            blank=machine.disk.meta.blank,
-            view=machine.view,
-            places=machine.disk.meta.places,
-            relisted=tuple(other + 1 for other in machine.places.relisted),
-            returned=tuple(other + 1 for other in machine.places.returned),
+    def _new_client(self) -> None:
+        """Its list is one of the replicas', if that still has a present address."""
+        listed = self._chance.choice(self.lists)
+        self._client.alive = False
+        self._client = self.sites.start_client(listed if set(listed) & set(self.places) else self.places)
+
+    def _relist(self, indexes: Iterable[int] = EVERYONE) -> None:
+        for index in indexes:
+            self.lists[index] = list(self.places)
+
+    def send(self, index: int, address: str, folder: Folder | None = None) -> None:
+        """Its folder stays behind, and it gets a copy of that or an empty one."""
+        self.stop([index])
+        self._left = [*(left for left in self._left if left.address != address), self._machine(index)]
+        self.folders[index] = folder or self._chance.choice(
+            [Folder(), self.folders[index].copy(self._chance)]
         )
+        self.places[index] = address
 
-    def _announce(self, index: int, witnesses: list[int]) -> bool:
+    def announce(self, index: int) -> None:
         """What `ledger move` does."""
-        sites = self._sites
-        *others, _ = statuses = [self._status(other) for other in (*witnesses, index)]
-        try:
-            moves.require_witnesses([other for other in others if other not in moves.relisted(statuses)])
-        except InputError:
-            sites.counts["refused moves"] += 1
-            return False
-        operator, told = Party(self._home), [self._places[other] for other in (*witnesses, index)]
-        operator.book.begin_with(sites.folders[self._staying[0]].moves)
-        operator.book.learn([operator.book.draft(index, self._places[index])])
-        for address in told:
-            sites.share(operator, address, is_trusted=True)
-        sites.counts["moves"] += 1
-        return True
+        replicas = [self.sites.running[place] for place in self.places if place in self.sites.running]
+        seats = [r.process.machine.seating.roster.seats[index] for r in replicas if r.process]
+        book = AddressBook(self.sites.ledger, self._chance.choice(self.lists))
+        for replica in replicas:
+            book.learn(replica.book.seats)
+        former = [*(r.book.route(index) for r in replicas), *(seat.address for seat in seats if seat.address)]
+        moved = book.announcement(index, self.places[index], former, max(seat.version for seat in seats))
+        for replica in replicas:
+            replica.book.learn(moved)
+
+    def _found(self, source: Folder, elsewhere: Iterable[int]) -> None:
+        """Some of the new folders are copied to other machines before the first start."""
+        sites, disk = self.sites, source.copy(self._chance).disk
+        disk.save(Meta(Identity(name := f"ledger-{next(self._numbers)}"), disk.meta.view, blank=False))
+        sites.ledger, sites.promises = name, Promises()
+        sites.promises.saved = [disk.log.read(op, op, 0)[0] for op in range(1, disk.log.last.op + 1)]
+        self.folders = [Folder(disk).copy(self._chance, is_bad=False) for _ in EVERYONE]
+        self._relist()
+        for index in elsewhere:
+            self.send(index, self.new_address(), self.folders[index].copy(self._chance))
+        self.start()
+        for index in elsewhere:
+            self.announce(index)
+        self._new_client(), self.settle()
+
+    # Steps
 
     def move(self) -> None:
-        """Some are stopped at once, and the rest after the first move. One that is refused goes back."""
-        sites, chance = self._sites, self._chance
-        moving = chance.sample(self._movable, chance.choice([1, QUORUM, QUORUM]))
-        wiped = chance.sample(moving, min(chance.randint(0, MAX_BAD_DISKS), len(moving)))
-        if chance.random() < 0.5:
-            self._start(*EVERYONE)
-        stopped = {index: self._leave(index) for index in moving[: chance.randint(1, QUORUM)]}
+        """With `ledger move`, perhaps back to an earlier address, and perhaps just before a power cut."""
+        chance, moving, is_cut = self._chance, self._some(), self._chance.random() < 0.3
         for index in moving:
-            left = stopped.pop(index)
-            self._places[index] = self._new_address()
-            sites.folders[index] = Folder() if index in wiped else left.folder.copy(chance)
-            self._start(index)
-            if self._announce(index, [other for other in EVERYONE if other not in (index, *stopped)]):
-                self._left.append(left)
+            earlier = [m for m in self._left if (m.index, m.ledger) == (index, self.sites.ledger)]
+            if (back := chance.choice([None, *earlier[-1:]])) and back.address not in self.places:
+                self.sites.counts["moves back"] += 1
+                self.send(index, back.address, None if is_cut else Folder(back.folder.disk))
             else:
-                self._leave(index)
-                self._places[index], sites.folders[index] = left.address, left.folder
-                self._start(index)
-            later = moving[moving.index(index) + 1 :]
-            stopped |= {other: self._leave(other) for other in later if other not in stopped}
+                self.send(index, self.new_address())
+            self.start([index]), self.announce(index)
+        if is_cut:
+            self.sites.run(chance.random() * 4), self.start()
+            for index in moving:
+                self.announce(index)
 
-    def relist(self, *, keeps_images: bool) -> None:
-        """Three go elsewhere in one or more stops, each ended by a start on the new list. Moves may follow.
+    def move_by_the_list(self) -> None:
+        """During a stop, and one list may be left as it was."""
+        for index in (moving := self._some()):
+            self.send(index, self.new_address())
+        self._relist(), self.start()
+        if self._chance.random() < 0.5:
+            self.settle()
+            misled = self._chance.choice([index for index in EVERYONE if index not in moving])
+            self.lists[misled] = list(self._left[-len(moving)].listed)
+            self.stop(moving)
+            for index in moving:
+                self.folders[index] = self._chance.choice([Folder(), self.folders[index]])
+            self.start()
 
-        Then the old machines start beside two empty or old disks, on the first list.
-        """
-        sites, chance = self._sites, self._chance
-        waiting, images = chance.sample(self._movable, QUORUM), {index: [Folder()] for index in self._staying}
-        while waiting and self._is_at_rest():
-            if keeps_images:
-                for index, earlier in images.items():
-                    earlier.append(sites.folders[index].copy(chance))
-            going = [waiting.pop() for _ in range(chance.randint(1, len(waiting)))]
-            wiped = going[: chance.randint(0, MAX_BAD_DISKS)]
-            for index in going:
-                self._left.append(left := self._leave(index))
-                self._places[index] = self._new_address()
-                sites.folders[index] = Folder() if index in wiped else left.folder.copy(chance)
-            self._listed = list(self._places)
-            self._start(*EVERYONE)
-            self._clients.append(sites.start_client(self._listed))
-            sites.run(chance.choice([0, 1, 2, 40]))
-            for index in going[: chance.randint(0, QUORUM)]:
-                self._announce(index, [other for other in EVERYONE if other != index])
-            sites.run(60)
-            if len(going) < QUORUM:
-                self.settle()
-                sites.counts["starts on a new list"] += 1
-        sites.is_strict, self._listed = False, self._home
-        self._leave_to_old_machines({index: chance.choice(earlier) for index, earlier in images.items()})
+    def move_by_restarts_in_turn(self) -> None:
+        self.send(moving := self._chance.choice(EVERYONE), self.new_address())
+        for index in self._chance.sample(EVERYONE, len(EVERYONE)):
+            self._relist([index]), self.start([index])
+            if index != moving:
+                self._until(
+                    lambda index=index: self._is_current(index), "a restarted replica had not recovered"
+                )
+
+    def move_together(self) -> None:
+        """The five folders that are left are a whole ledger, so only two of them may come back."""
+        self.stop()
+        for index in EVERYONE:
+            self._strays[index].append(self.folders[index].copy(self._chance))
+            self.places[index] = self.new_address()
+        self._relist(), self.start(), self._new_client()
+
+    def start_a_copy(self) -> None:
+        """On other machines, or with `up`. It runs beside the original, which goes on saving."""
+        sites, chance = self.sites, self._chance
+        listed, is_local = [self.new_address() for _ in EVERYONE], chance.random() < 0.5
+        folders = [folder.copy(chance) for folder in self.folders]
+        sites.of_copies.update(listed)
+        client = sites.start_client(listed)
+        for _ in range(chance.randint(1, 3)):
+            for index, folder in enumerate(folders):
+                sites.start(index, listed[index], sites.ledger, listed, folder, is_local=is_local)
+            sites.run(chance.choice([2, 8]))
+        client.alive = False
+        for index, folder in enumerate(folders):
+            sites.stop(listed[index]), self._strays[index].append(folder)
+
+    def _bad_folder(self, index: int) -> Folder:
+        strays = self._strays[index]
+        return self._chance.choice([Folder(), *strays[-2:], *self._chance.choices(strays, k=1)]).copy(
+            self._chance
+        )
+
+    def _leave_some_behind_in_the_log(self) -> None:
+        self.stop(self._some(least=0)), self.require_service(), self.require_service()
+
+    def lose_disks(self) -> None:
+        """While the others run, or during a stop."""
+        if is_stop := self._chance.random() < 0.6:
+            self._leave_some_behind_in_the_log()
+        self.stop(lost := self._some())
+        for index in lost:
+            self.folders[index] = self._bad_folder(index)
+        self.start(EVERYONE if is_stop else lost)
 
     def restore(self) -> None:
-        """At the first addresses, or with three moved at once. Those that had moved may run on."""
-        sites, do_they_stop = self._sites, self._chance.random() < 0.5
-        for index, place in enumerate(self._places):
-            self._left.append(Left(index, place, self._list_of(index), sites.folders[index]))
-            if do_they_stop or place in self._home:
-                sites.stop(place)
-        for party in self._clients:
-            party.alive = False
-        self._found(self._chance.choice(sites.folders), self._chance.choice([(), self._movable]))
+        """At the same addresses, or with three moved. The old machines at other addresses run on."""
+        old = [self._machine(index) for index in EVERYONE]
+        for index in EVERYONE if self._chance.random() < 0.5 else self._some(QUORUM, 0):
+            self.places[index] = self.new_address()
+        for place in self.places:
+            self.sites.stop(place)
+        self._left += [machine for machine in old if machine.address not in self.places]
+        self._client.alive = False
+        self._found(self._chance.choice(self.folders), self._some(QUORUM, 0))
+        self._left += [m for m in old if m.address not in self.places and m not in self._left]
         self._stop_the_others()
-
-    def replace(self) -> None:
-        for index in self._chance.sample(EVERYONE, self._chance.randint(1, MAX_BAD_DISKS)):
-            self._leave(index)
-            self._sites.folders[index] = Folder()
-            self._start(index)
-
-    def restart_a_client(self) -> None:
-        self._clients.pop(0).alive = False
-        self._clients.append(self._sites.start_client(self._home))
-
-    def _wake(self, machines: list[Left]) -> None:
-        for left in machines:
-            if left.address not in self._sites.running and left.address not in self._places:
-                self._sites.start(*left._replace(folder=left.folder.copy(self._chance)))
-                self._sites.counts["returning machines"] += 1
 
     def _stop_the_others(self) -> None:
-        for address in list(self._sites.running):
-            if address not in self._places:
-                self._sites.stop(address)
+        for address in sorted(set(self.sites.running) - set(self.places)):
+            self.sites.stop(address)
 
     def meet_old_machines(self) -> None:
-        """They start and restart, while up to two replicas are down or lose their disks."""
-        down = self._chance.sample(self._movable, self._chance.randint(0, MAX_BAD_DISKS))
+        """They start on their last lists, while up to two replicas are down or get empty disks."""
+        self.stop(down := self._some(least=0))
+        for left in self._chance.sample(self._left, min(len(self._left), 6)):
+            if left.address not in self.places and left.address not in self.sites.running:
+                self.sites.start(*left._replace(folder=left.folder.copy(self._chance)))
+                self.sites.counts["returning machines"] += 1
+        self.sites.run(self._chance.choice([3, 10]))
+        self.require_service()
         for index in down:
-            self._leave(index)
-        for _ in range(3):
-            self._wake(self._chance.sample(self._left, len(self._left)))
-            self._sites.run(self._chance.choice([5, 40]))
-            self.restart_a_client()
-            self._require_service()
-            if not down:
-                self.replace()
-                self.settle()
-            self._stop_the_others()
-        self._start(*down)
+            self.folders[index] = self._chance.choice([Folder(), self.folders[index]])
+        self.start(down), self.settle(), self._stop_the_others()
 
     def leave_it_to_old_machines(self) -> None:
-        """Those that moved are down, and the two that stayed lose their disks."""
-        self._sites.is_strict = False
-        self._leave_to_old_machines({index: Folder() for index in self._staying})
-        self._start(*self._movable)
-        self.settle()
-        self._stop_the_others()
-        self._sites.is_strict = True
+        """Five folders start on one list: present ones, left ones and up to two bad. Then that is undone."""
+        sites, chance = self.sites, self._chance
+        self._leave_some_behind_in_the_log(), self.stop()
+        self._client.alive, kept, sites.current = False, sites.promises, ()
+        for _ in range(2):
+            sites.promises = copy.copy(kept)
+            sites.promises.saved, sites.promises.tickets = list(kept.saved), dict(kept.tickets)
+            sites.promises.leaders = {}
+            lefts = [[m for m in self._left if m.index == index] for index in EVERYONE]
+            five = [chance.choice([self._machine(index), *lefts[index] * 4]) for index in EVERYONE]
+            for index in sorted(EVERYONE, key=lambda i: (bool(lefts[i]), chance.random()))[:MAX_BAD_DISKS]:
+                five[index] = self._machine(index)._replace(folder=self._bad_folder(index))
+            listed = [machine.address for machine in five]
+            for machine in five:
+                sites.start(*machine._replace(listed=listed, folder=machine.folder.copy(chance)))
+            client = sites.start_client(listed)
+            sites.run(6)
+            sites.counts["meetings of left folders"] += len(set(listed) - set(self.places)) >= QUORUM
+            client.alive = False
+            for address in listed:
+                sites.stop(address)
+        sites.promises = kept
+        self.start(), self._new_client()
 
-    def _leave_to_old_machines(self, bad: dict[int, Folder]) -> None:
-        sites = self._sites
-        for index in EVERYONE:
-            self._leave(index)
-        for index, folder in bad.items():
-            sites.folders[index] = folder
-        self._start(*self._staying)
-        for left in self._left:
-            if left.folder.disk.meta.origin == sites.ledger:
-                sites.run(self._chance.choice([0, 20]))
-                self._wake([left])
-        self.restart_a_client()
-        sites.run(80)
-
-    def use_earlier_folders(self) -> None:
-        """One or two replicas are started on their folders of a ledger before a restore."""
-        sites = self._sites
-        earlier = [left for left in self._left if left.folder.disk.meta.origin != sites.ledger]
-        most = MAX_BAD_DISKS if self._places == self._home else 1
-        for left in self._chance.sample(earlier, min(len(earlier), most)):
-            self._leave(left.index)
-            sites.folders[left.index] = left.folder.copy(self._chance)
-            self._start(left.index)
-        if self._chance.random() < 0.5:
-            self._start(*EVERYONE)
-
-    def try_out_a_backup(self) -> None:
-        """On the machines that were left, and on new ones for the rest, or else with the first list."""
-        sites, is_careful = self._sites, self._chance.random() < 0.7
-        listed = [self._new_address() if is_careful and home in self._places else home for home in self._home]
-        for index, folder in enumerate(self._restored(sites.folders[0])):
-            if listed[index] not in self._places:
-                sites.start(index, listed[index], listed, folder)
-        sites.run(50)
-        self.restart_a_client()
-        self._require_service()
-        if is_careful:  # An empty disk that is on the lists of two ledgers may join either.
-            self.replace()
-            self.settle()
-        self._stop_the_others()
+    def take_images(self) -> None:
+        for strays, folder in zip(self._strays, self.folders, strict=True):
+            strays.append(folder.copy(self._chance))
 
 
 def simulate_operations(seed: int) -> Counter[str]:
     operator = Operator(sites := Sites(seed))
-    steps = [operator.move, operator.move, operator.restore, operator.replace, operator.meet_old_machines]
-    steps += [operator.leave_it_to_old_machines, operator.use_earlier_folders, operator.try_out_a_backup]
-    for _ in range(STEPS):
-        sites.run(sites.chance.choice([2, 15]))
-        (step := sites.chance.choice(steps))()
+    steps = [operator.move, operator.move, operator.move_by_the_list, operator.move_by_restarts_in_turn]
+    steps += [operator.move_together, operator.start_a_copy, operator.start_a_copy, operator.restore]
+    steps += [operator.lose_disks, operator.lose_disks, operator.meet_old_machines]
+    for step in *sites.chance.choices(steps, k=STEPS), operator.leave_it_to_old_machines:
+        operator.take_images(), step(), operator.settle()
         sites.counts[step.__name__.replace("_", " ")] += 1
-        operator.settle()
-    sites.accepting = False
-    sites.run(10)
-    for replica in sites.running.values():
-        sites.promises[sites.ledger].ends_with(replica.process.table)
-    return sites.counts
-
-
-def simulate_new_lists(seed: int, *, keeps_images: bool = True) -> Counter[str]:
-    operator = Operator(sites := Sites(seed))
-    sites.run(15), operator.relist(keeps_images=keeps_images)
-    return sites.counts
-
-
-def simulate_rivals(seed: int) -> Counter[str]:
-    """The folders that one round of moves has left meet two empty disks."""
-    operator = Operator(sites := Sites(seed))
-    operator.move(), operator.settle(), sites.run(15)
-    operator.leave_it_to_old_machines()
+    leader = next(r.process for r in sites.running.values() if r.process.machine.serving)
+    sites.promises.ends_with(leader.table)
     return sites.counts

@@ -14,7 +14,7 @@ from pathlib import Path
 import msgspec
 
 from rbfoundry.ledger.application import Application, Context, Reader, Rejected, Store, Wait
-from rbfoundry.ledger.storage.folder import prepare_ledger
+from rbfoundry.ledger.storage.folder import prepare_ledger, replica_folders, tell_name
 from rbfoundry.net.credentials import Credentials, Role, ensure_credentials
 from rbfoundry.net.layout import Address
 from rbfoundry.net.ledger_client import LedgerClient
@@ -96,6 +96,7 @@ class Rig:
         self.folders = prepare_ledger(data)
         self.credentials = data / "credentials"
         ensure_credentials(self.credentials)
+        tell_name(data, self.credentials)
         self.application = application or WriteOnce()
         # A socket that is bound but not listening keeps a stopped replica's port, and refuses connections.
         self._reserved: list[socket.socket] = []
@@ -115,6 +116,12 @@ class Rig:
     @property
     def options(self) -> list[str]:
         return ["--replicas", ",".join(map(str, self.addresses)), "--credentials", str(self.credentials)]
+
+    def change_ledger(self, data: Path) -> None:
+        """Go on with the ledger in `data`. The earlier credentials folder stays told the earlier ledger."""
+        self.folders = replica_folders(data)
+        self.credentials = shutil.copytree(self.credentials, data / "credentials")
+        tell_name(data, self.credentials)
 
     def new_address(self) -> Address:
         self._reserved.append(reservation := socket.socket())

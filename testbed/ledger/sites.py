@@ -1,207 +1,198 @@
 """Machines at addresses, with the folders of several ledgers, and clients that must find the right one.
 
-It runs the production machine, address book and lineage. Every message goes to the address that its sender
-knows, and so to whatever runs there. `operations.py` decides what happens.
+It runs the production machine and address book. Every message goes to the address that its sender knows, and
+so to whatever runs there. `operations.py` decides what happens.
 """
 
 import itertools
 import random
-from collections import Counter, defaultdict
+from collections import Counter
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
+from rbfoundry.ledger.addresses import AddressBook
 from rbfoundry.ledger.claims import Superseded
-from rbfoundry.ledger.disk import REPLICAS, DiskUnusable, Meta
+from rbfoundry.ledger.disk import QUORUM, REPLICAS, DiskUnusable, Meta
 from rbfoundry.ledger.messages import Message, Status
 from rbfoundry.ledger.service import Read
 from rbfoundry.ledger.state import Command, Outcome
-from rbfoundry.ledger.timing import TICK_SECONDS
-from rbfoundry.net.address_book import AddressBook
-from rbfoundry.net.layout import Address
-from rbfoundry.net.ledger_wire import Testimony, Whereabouts
-from rbfoundry.net.lineage import Lineage
 from testbed.ledger.memory import MemoryDisk
 from testbed.ledger.promises import Promises, Violation
-from testbed.ledger.world import RETRY_TICKS, Events, Process
+from testbed.ledger.world import Events, Process
 
 
 @dataclass(eq=False)
 class Folder:
     disk: MemoryDisk = field(default_factory=lambda: MemoryDisk(Meta()))
-    moves: Whereabouts = field(default_factory=Whereabouts)
-    has_run: bool = False
+    is_bad: bool = True
+    """It is empty, old, a copy's or another ledger's, and has not recovered since."""
 
-    def copy(self, chance: random.Random) -> "Folder":
-        return Folder(self.disk.after_power_loss(chance), self.moves, self.has_run)
+    def copy(self, chance: random.Random, *, is_bad: bool = True) -> "Folder":
+        return Folder(self.disk.after_power_loss(chance), is_bad)
 
 
+@dataclass(eq=False)
 class Party:
-    """A process with a list of addresses."""
-
-    def __init__(self, listed: list[Address], index: int | None = None) -> None:
-        self.book = AddressBook(listed, self.note_moves)
-        self.lineage = Lineage(self.book, index)
-        self.alive = True
-        self.gossip = 5
-        """The longest pause between two of its exchanges of moves with one replica."""
-
-    def note_moves(self) -> None:
-        pass
+    book: AddressBook
+    alive: bool = field(default=True, kw_only=True)
 
 
+@dataclass(eq=False)
 class Replica(Party):
-    def __init__(
-        self, index: int, address: Address, listed: list[Address], folder: Folder, name: int
-    ) -> None:
-        super().__init__(listed, index)
-        self.index, self.address, self.folder = index, address, folder
-        self.process = Process(index, name, folder.disk)
-        self.machine, self.born = self.process.machine, 0.0
-        self.book.begin_with(folder.moves)
-        self.keep_to_disk()
-
-    def note_moves(self) -> None:
-        self.machine.moves, self.folder.moves = self.book.versions, self.book.known
-        self.machine.places.use(self.book.places)
-
-    def keep_to_disk(self) -> None:
-        self.folder.has_run |= self.machine.status is Status.RECOVERED
-        self.lineage.keep_to(self.folder.disk.meta.origin, has_run=self.folder.has_run)
+    index: int
+    address: str
+    folder: Folder
+    process: Process | None
+    """None while its folder holds another ledger than it is told."""
 
 
 class Sites(Events):
     def __init__(self, seed: int) -> None:
         super().__init__(seed)
         self.counts: Counter[str] = Counter()
-        self.running: dict[Address, Replica] = {}
-        self.promises: defaultdict[str, Promises] = defaultdict(Promises)
-        self.ledger = ""
-        """The origin of the one that is meant."""
-        self.folders: list[Folder] = []
-        """Its replicas' present folders."""
-        self.is_strict = True
-        """Whether no old machine could be heard by the replicas, so that none may displace one."""
-        self.accepting = True
-        self._disks: list[MemoryDisk] = []
+        self.running: dict[str, Replica] = {}
+        self.ledger, self.promises = "", Promises()
+        """The one that is meant. Only its promises are checked."""
+        self.of_copies: set[str] = set()
+        """The addresses at which copies of it were started."""
+        self.current: Sequence[str] = ()
+        """Those at which no process may be ended, unless its folder is bad."""
+        self._loss = self.chance.choice([0, 0, 0.05])
 
-    def start(self, index: int, address: Address, listed: list[Address], folder: Folder) -> Replica:
+    def start(
+        self,
+        index: int,
+        address: str,
+        ledger: str,
+        listed: Sequence[str],
+        folder: Folder,
+        *,
+        is_local: bool = False,
+    ) -> None:
         self.stop(address)
-        replica = self.running[address] = Replica(index, address, listed, folder, next(self._serial))
-        replica.born, replica.gossip = self.now, self.chance.choice([2, 20, 150])
-        self._disks.append(folder.disk)
+        book, name = AddressBook(ledger, listed, is_local=is_local), next(self._serial)
+        process = (
+            Process(index, name, folder.disk, book) if folder.disk.meta.origin in (None, ledger) else None
+        )
+        replica = self.running[address] = Replica(book, index, address, folder, process)
         self.after(self.chance.random(), self._tick, replica)
-        for other in set(range(REPLICAS)) - {index}:
-            self.after(self.chance.random() * replica.gossip, self._follow, replica, other)
-        return replica
+        self._follow(replica, self.chance.choice([4, 40]))
 
-    def stop(self, address: Address) -> None:
+    def stop(self, address: str) -> None:
         if replica := self.running.pop(address, None):
             replica.alive = False
             replica.folder.disk = replica.folder.disk.after_power_loss(self.chance)
 
+    def _restart(self, replica: Replica) -> None:
+        book = replica.book
+        self.start(
+            replica.index, replica.address, book.ledger, book.listed, replica.folder, is_local=book.is_local
+        )
+
+    def _set_aside(self, replica: Replica) -> None:
+        self.stop(replica.address)
+        replica.folder.disk = MemoryDisk(Meta())
+        self._restart(replica)
+
     def _tick(self, replica: Replica) -> None:
-        if replica.alive:
-            self.after(1, self._tick, replica)
-            self._give(replica, replica.machine.tick)
+        if not replica.alive:
+            return
+        self.after(1, self._tick, replica)
+        if replica.process is not None:
+            self._give(replica, replica.process.machine.tick)
+            return
+        metas = (other.folder.disk.meta for other in self._reached_by(replica))  # as `replica/admission.py`
+        if sum(meta.origin == replica.book.ledger and not meta.blank for meta in metas) >= QUORUM:
+            self.counts["other ledgers' disks"] += 1
+            self._set_aside(replica)
+
+    def _reached_by(self, party: Party) -> list[Replica]:
+        found = (self.running.get(party.book.route(index)) for index in range(REPLICAS))
+        return [one for one in found if one and one.book.ledger == party.book.ledger]
 
     def _give(self, replica: Replica, action, *arguments) -> None:
-        process, machine, folder = replica.process, replica.machine, replica.folder
+        process = replica.process
+        if not replica.alive or process is None:
+            return
+        machine, log = process.machine, process.disk.log
         try:
             action(*arguments)
         except (Superseded, DiskUnusable) as error:
-            is_current = folder in self.folders and folder.disk.meta.origin == self.ledger
-            if is_current and (self.is_strict or isinstance(error, DiskUnusable)):
+            if replica.address in self.current and not replica.folder.is_bad:
                 raise Violation(f"the current replica {replica.index} was ended: {error}") from error
             if isinstance(error, DiskUnusable):
-                self.counts["foreign disks"] += 1
-                folder.disk, folder.has_run = MemoryDisk(Meta()), False
-                replica.lineage.keep_to(None)
-            self.start(replica.index, replica.address, list(replica.book.listed), folder)
+                self.counts["disks of other runs"] += 1
+                self._set_aside(replica)
+            else:
+                self._restart(replica)
             return
-        folder.disk.log.synced = machine.log.last.op
         for receiver, message in machine.flush():
-            self.after(self.chance.random() / 4, self._deliver, replica.book.address(receiver), message)
-        replica.keep_to_disk()
-        if (
-            folder in self.folders
-            and folder.disk.meta.blank
-            and folder.disk.meta.origin not in (None, self.ledger)
-        ):
-            self._require_no_witness(replica)
-        promises = self.promises[folder.disk.meta.origin]
-        if machine.leadership is not None:
-            promises.leads(machine)
-        promises.commits(machine, process.checked, self._disks, ())
-        process.checked = machine.commit
+            if self.chance.random() >= self._loss:
+                self.after(self.chance.random() / 4, self._deliver, replica.book.route(receiver), message)
+        if not process.syncing and log.synced < log.last.op:
+            process.syncing = True
+            self.after(
+                self.chance.random() / 2, self._give, replica, process.synced, log.last.op, log.generation
+            )
+        process.disk.floor = max(process.disk.floor, min(machine.commit, log.synced))
+        self._observe(replica, process)
         while process.service.advance():
             pass
 
-    def _require_no_witness(self, misled: Replica) -> None:
-        for other in filter(None, map(self.running.get, misled.book.listed)):
-            if (
-                other.folder.disk.meta.origin == self.ledger
-                and other.folder.has_run
-                and other.born < misled.born
-            ):
-                raise Violation(f"the empty replica {misled.index} joined another ledger")
+    def _observe(self, replica: Replica, process: Process) -> None:
+        machine = process.machine
+        if process.disk.meta.origin not in (None, replica.book.ledger):
+            raise Violation(f"the empty replica {replica.index} joined another ledger")
+        if machine.status is Status.RECOVERED:
+            replica.folder.is_bad = False
+        elif not machine.leadership:
+            return  # It applies its own saved entries as it starts, and serves nobody from those.
+        if replica.book.ledger == self.ledger and replica.address not in self.of_copies:
+            if machine.leadership is not None:
+                self.promises.leads(machine)
+            if machine.commit > process.checked:
+                self.promises.commits(machine, process.checked, [process.disk] * QUORUM, range(QUORUM))
+                process.checked = machine.commit
 
-    def _deliver(self, address: Address, message: Message) -> None:
-        replica, identity = self.running.get(address), message.header.identity
-        if replica and (identity is None or replica.lineage.admits(identity.origin)):
-            self._give(replica, replica.machine.receive, message)
+    def _deliver(self, address: str, message: Message) -> None:
+        if (replica := self.running.get(address)) and replica.process:
+            self._give(replica, replica.process.machine.receive, message)
 
-    # What `net/directory.py` does
-
-    def identify(self, party: Party) -> None:
-        asked = map(self.running.get, party.book.listed)
-        party.lineage.decide(
-            [one.lineage.testimony if one else Testimony() for one in asked], self.now * TICK_SECONDS
-        )
-
-    def share(self, party: Party, address: Address, *, is_trusted: bool) -> None:
-        known, told = party.lineage.testimony, Testimony()
-        if peer := self.running.get(address):
-            if is_trusted:
-                peer.lineage.note_call(known, self.now * TICK_SECONDS)
-                if peer.lineage.is_foreign(known):
-                    self.identify(peer)
-                peer.book.hear(known)
-            told = peer.lineage.testimony
-        if party.lineage.is_foreign(told) or party.book.borrowed:
-            self.identify(party)
-        party.book.hear(told)
-
-    def _follow(self, party: Party, index: int) -> None:
+    def _follow(self, party: Party, pause: float) -> None:
+        """What `net/directory.py` does."""
         if party.alive:
-            self.after(self.chance.random() * party.gossip, self._follow, party, index)
-            self.share(party, party.book.address(index), is_trusted=isinstance(party, Replica))
+            self.after(self.chance.random() * pause, self._follow, party, pause)
+            for peer in self._reached_by(party):
+                if peer.book.seats != party.book.seats:
+                    party.book.learn(peer.book.seats)
+                    if isinstance(party, Replica):
+                        peer.book.learn(party.book.seats)
 
     # Clients
 
-    def start_client(self, listed: list[Address]) -> Party:
-        self.identify(client := Party(listed))
-        for index in range(REPLICAS):
-            self._follow(client, index)
+    def start_client(self, listed: Sequence[str]) -> Party:
+        """It is one of a copy's clients if it is given that copy's list."""
+        self._follow(client := Party(AddressBook(self.ledger, listed)), 4)
         self._call(client, b"client %d" % next(self._serial), itertools.count())
         return client
 
     def _call(self, client: Party, name: bytes, numbers: itertools.count) -> None:
-        if not (client.alive and self.accepting):
+        if not client.alive:
             return
-        self.after(RETRY_TICKS * self.chance.random(), self._call, client, name, numbers)
-        ledger, number = client.book.ledger, next(numbers)
-        payload = b"%s, %d" % (name, number) if self.chance.random() < 0.5 else None
-        seen = self.promises[ledger].highest_seen
+        self.after(8 * self.chance.random(), self._call, client, name, numbers)
+        number, seen = next(numbers), self.promises.highest_seen
+        payload = b"%s, %d" % (name, number) if self.chance.random() < 0.7 else None
+        is_of_copy = client.book.listed[0] in self.of_copies
 
         def respond(outcome: Outcome | None) -> None:
-            if outcome is not None and client.alive:
-                if ledger != self.ledger:
-                    raise Violation(f"a client of ledger {self.ledger} was served by ledger {ledger}")
-                client.lineage.note_service(ledger)
+            if outcome is not None and client.alive and not is_of_copy:
                 self.counts["answers"] += 1
-                self.promises[ledger].answers(payload, int(outcome.unwrap()), seen)
+                self.promises.answers(payload, int(outcome.unwrap()), seen)
 
-        for replica in map(self.running.get, map(client.book.address, range(REPLICAS))):
-            if replica and replica.machine.leadership and replica.folder.disk.meta.origin == ledger:
+        for replica in self._reached_by(client):
+            if replica.process and replica.process.machine.leadership:
+                if is_of_copy != (replica.address in self.of_copies):
+                    raise Violation("a ledger and its copy shared a client")
                 service = replica.process.service
                 if payload is None:
                     self._give(replica, service.query, Read(b"count", "worker", respond, may_wait=False))

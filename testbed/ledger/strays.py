@@ -8,7 +8,7 @@ from rbfoundry.ledger.machine import Machine
 from testbed.ledger.faults import EVERYONE, recover
 from testbed.ledger.memory import MemoryDisk
 from testbed.ledger.promises import Violation
-from testbed.ledger.world import World
+from testbed.ledger.world import World, fixed_book
 
 TICKS = 150
 
@@ -30,7 +30,7 @@ def simulate_strays(seed: int, *, restored: bool) -> None:
         if chance.random() < 0.2:
             disk, born = MemoryDisk(Meta(identity, blank=False)), 10**9 + tick
             index = chance.choice(indexes)
-            strays[index] = Machine(index, born, disk, 0, born)
+            strays[index] = Machine(index, born, disk, 0, fixed_book(identity.origin), born)
             strays[index]._register.cold_start = cold_start  # as the old processes beside it tell it
         for stray in strays.values():
             stray.tick()

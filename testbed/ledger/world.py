@@ -13,6 +13,7 @@ from typing import Any
 
 import msgspec
 
+from rbfoundry.ledger.addresses import AddressBook
 from rbfoundry.ledger.claims import Superseded
 from rbfoundry.ledger.disk import REPLICAS, DiskUnusable, Identity, Meta
 from rbfoundry.ledger.eras import Readmitted
@@ -39,17 +40,22 @@ class Weather:
     sync_delay: float = 0.1
 
 
+def fixed_book(ledger: str) -> AddressBook:
+    """For replicas that never move."""
+    return AddressBook(ledger, [f"machine:{index}" for index in range(REPLICAS)])
+
+
 class Process:
     """One incarnation of a replica."""
 
-    def __init__(self, index: int, incarnation: int, disk: MemoryDisk) -> None:
+    def __init__(self, index: int, incarnation: int, disk: MemoryDisk, book: AddressBook) -> None:
         self.disk = disk
         self.table = MemoryTable(disk.checkpoint.pairs)
         state = State(self.table, Tickets())
         born = incarnation if incarnation % 8 else 0  # Some clocks are far behind.
         floor = disk.floor if incarnation % 3 else 0  # It is not synced.
-        self.machine = Machine(index, incarnation, disk, max(state.applied.op, floor), born)
-        self.machine.basis = basis(self.table)
+        self.machine = Machine(index, incarnation, disk, max(state.applied.op, floor), book, born)
+        self.machine.load(self.table)
         self.service = Service(self.machine, state)
         self.checked = state.applied.op
         self.alive = True
@@ -57,6 +63,11 @@ class Process:
         self.applies_from = 0.0
         """Until this time it logs entries and applies none, unless it serves."""
         self.syncing = self.fetching = False
+
+    def synced(self, op: int, generation: int) -> None:
+        self.syncing = False
+        if generation == self.disk.log.generation:
+            self.disk.log.synced = max(self.disk.log.synced, op)
 
 
 class Events:
@@ -184,9 +195,9 @@ class World(Events):
         machine.lag = _lag(machine.commit - process.service.state.applied.op)
         if not process.syncing and machine.log.synced < machine.log.last.op:
             process.syncing = True
-            job = process, machine.log.last.op, process.disk.log.generation
+            job = machine.log.last.op, process.disk.log.generation
             delay = blocked + slowness + self.chance.expovariate(1 / self.weather.sync_delay)
-            self.after(delay, self.give, process, _synced, *job)
+            self.after(delay, self.give, process, process.synced, *job)
         if not process.fetching and machine.snapshot_source is not None:
             self._fetch_snapshot(process, self.processes[machine.snapshot_source])
         if blocked:
@@ -195,7 +206,7 @@ class World(Events):
             self._send_all(process, messages)
 
     def _boot(self, index: int) -> Process:
-        process = Process(index, next(self._serial), self.disks[index])
+        process = Process(index, next(self._serial), self.disks[index], fixed_book(self.identity.origin))
         if (stopped := self.stopped.pop(index, None)) is not None:
             process.machine.resume(stopped)
             self.counts["resumed incarnations"] += process.machine.incarnation == stopped.incarnation
@@ -265,7 +276,7 @@ class World(Events):
                 process.disk.checkpoint, process.table = table, MemoryTable(table.pairs)
                 process.disk.log.fit(position)
                 process.service.state = State(process.table, Tickets())
-                process.machine.restored(position.op, basis(table))
+                process.machine.load(table)
                 process.checked = max(process.checked, position.op)
 
         process.fetching = True
@@ -351,10 +362,3 @@ class _Call:
 
 def _lag(entries: int) -> Lag:
     return Lag.LITTLE if entries < SOME_ENTRIES else Lag.SOME if entries < HOPELESS_ENTRIES else Lag.HOPELESS
-
-
-def _synced(process: Process, op: int, generation: int) -> None:
-    process.syncing = False
-    log = process.disk.log
-    if generation == log.generation:
-        log.synced = max(log.synced, op)

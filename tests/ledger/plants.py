@@ -1,11 +1,7 @@
 """Rule errors to plant in the production machine, which the simulator must then catch."""
 
-from rbfoundry.ledger import election, leadership, machine, places, runs, service, state
+from rbfoundry.ledger import election, leadership, machine, runs, seats, service, state
 from rbfoundry.ledger.messages import Header, Status
-from rbfoundry.net.address_book import AddressBook
-from rbfoundry.net.ledger_wire import Testimony
-from rbfoundry.net.lineage import Lineage
-from rbfoundry.replica import moves
 
 
 def acknowledge_at_two(patch):
@@ -101,93 +97,44 @@ def begin_no_run(patch):
     patch.setattr(runs, "with_run", lambda history, *_: history)
 
 
-def moves_name_no_ledger(patch):
-    patch.setattr(AddressBook, "hear", lambda self, told: self.learn(told.moves))
-
-
-def claims_name_no_ledger(patch):
-    receive = machine.Machine.receive
-
-    def merging(self, message):
-        if self.is_foreign(message.header) and message.header.sender != self.index:
-            self._note_claims(message)
-        receive(self, message)
-
-    patch.setattr(machine.Machine, "receive", merging)
+def take_any_ledger(patch):
+    """An empty disk joins the first three that it meets, and claims pass between ledgers."""
+    patch.setattr(machine.Machine, "is_foreign", lambda *_: False)
 
 
 def claim_after_one_answer(patch):
     patch.setattr(machine.Machine, "_answered_by", lambda self: frozenset(range(5)))
 
 
-def move_without_witnesses(patch):
-    patch.setattr(moves, "require_witnesses", lambda witnesses: None)
+def write_no_seats(patch):
+    patch.setattr(seats, "seat_for", lambda tenant, incarnation, seat, *_: seat)
+    patch.setattr(seats.Tenant, "holds", lambda *_: True)
 
 
-def vote_for_one_that_missed_a_move(patch):
-    patch.setattr(election, "has_missed_a_move", lambda *_: False)
+def let_left_folders_vote(patch):
+    patch.setattr(seats, "left_behind", lambda voters: set())
 
 
-def count_a_disk_at_any_address(patch):
-    patch.setattr(election, "disks_in_place", lambda everyone: sum(not one.blank for one in everyone))
+def let_a_copy_redirect_the_original(patch):
+    start = seats.at_cold_start
+
+    def redirecting(roster, voters):
+        return (
+            roster
+            if start(roster, voters) is roster
+            else seats.Roster(
+                roster.ledger,
+                tuple(
+                    seat._replace(address="", left=(seat.address,), redirects=True) for seat in roster.seats
+                ),
+            )
+        )
+
+    patch.setattr(seats, "at_cold_start", redirecting)
 
 
-def relay_to_any_address(patch):
-    """A voter that takes no old machine for its replica's return would hide this, so that rule goes too."""
-    note_answer = machine.Places.note_answer
-
-    def trustingly(self, report):
-        note_answer(self, report)
-        self._joined.add(report.header.sender)
-
-    patch.setattr(machine.Places, "note_answer", trustingly)
-    patch.setattr(machine.Places, "would_misdirect", lambda *_, **__: False)
-
-
-def learn_of_no_left_address(patch):
-    patch.setattr(machine.Places, "hear", lambda *_: None)
-    patch.setattr(machine.Places, "note_left", lambda *_: None)
-
-
-def heed_an_old_disk_about_a_return(patch):
-    patch.setattr(places.Account, "overrules", lambda *_: False)
-
-
-def leave_an_address_before_the_next_answers(patch):
-    save = machine.Places.save
-
-    def hastily(self, **more):
-        self._answered, self._joined = dict.fromkeys(range(5), ""), set(range(5))
-        save(self, **more)
-
-    patch.setattr(machine.Places, "save", hastily)
-
-
-def let_copies_witness_each_other(patch):
-    patch.setattr(moves, "relisted", lambda replicas: [])
-
-
-def follow_any_younger_ledger(patch):
-    patch.setattr(Testimony, "names", lambda *_: True)
-
-
-def join_the_first_three(patch):
-    patch.setattr(Lineage, "admits", lambda *_: True)
-
-
-def borrow_no_moves(patch):
-    borrow = AddressBook.borrow
-    patch.setattr(AddressBook, "borrow", lambda self, others: borrow(self, others and Testimony()))
-
-
-AROUND_OLD_MACHINES = [
-    join_the_first_three,
-    borrow_no_moves,
-    moves_name_no_ledger,
-    claims_name_no_ledger,
-    claim_after_one_answer,
-    follow_any_younger_ledger,
-]
+THE_THREE_RULES = [take_any_ledger, begin_no_run, write_no_seats]
+AROUND_OLD_MACHINES = [claim_after_one_answer, let_left_folders_vote, let_a_copy_redirect_the_original]
 PLANTS = [
     acknowledge_at_two,
     skip_fsync,

@@ -5,7 +5,7 @@ import time
 from functools import partial
 
 from testbed.ledger.rig import ALL, obey_cuts, read
-from tests.ledger.test_moves import move, move_unasked, start_elsewhere
+from tests.ledger.test_moves import move, start_elsewhere
 from tests.ledger.test_processes import (
     PATIENCE,
     assert_silent,
@@ -59,7 +59,7 @@ async def test_nor_can_a_process_that_slept_through_a_cold_start_and_is_moved_ba
     await until(client, lambda health: not any(replica.follows for replica in health.replicas[3:]))
     cuts[0].unlink(), cuts[1].unlink()
 
-    await move_unasked(rig, 3, rig.addresses[2], heard_by=(4, 5))
+    assert (await command("move", 3, rig.addresses[2], *rig.options)).exit_code == 0
     await assert_silent(client)
     rig.start(1, 2)
     assert await read(client, saved) == saved

@@ -1,11 +1,11 @@
 """Replicas that move to other addresses, on real processes."""
 
 import asyncio
-import errno
 import itertools
 import random
 import shutil
 import signal
+import socket
 from contextlib import asynccontextmanager, closing, suppress
 from unittest.mock import patch
 
@@ -15,17 +15,16 @@ from rbfoundry.catalog.application import Catalog
 from rbfoundry.coordinator.process import Coordinator
 from rbfoundry.coordinator.service import Service
 from rbfoundry.core.errors import InputError
+from rbfoundry.ledger.addresses import AddressBook
 from rbfoundry.ledger.health import ReplicaStatus
-from rbfoundry.ledger.storage.folder import format_ledger
+from rbfoundry.ledger.storage.folder import format_ledger, tell_name
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Credentials, Role, ensure_credentials
 from rbfoundry.net.directory import Directory
 from rbfoundry.net.layout import Address, Layout, listen
-from rbfoundry.net.ledger_client import LedgerClient, LedgerUnavailable
-from rbfoundry.net.ledger_wire import ShareMoves, Whereabouts
+from rbfoundry.net.ledger_client import LedgerClient
 from rbfoundry.net.transport import Channel, Unreachable
-from rbfoundry.replica.moves import MOVES_FILE, load_moves, require_reachable, save_moves
-from rbfoundry.system.durable import write_file
+from rbfoundry.replica.moves import require_reachable
 from rbfoundry.system.tasks import beside
 from rbfoundry.worker.process import Worker
 from testbed.ledger.rig import ALL, read, write
@@ -57,17 +56,6 @@ async def move(rig, number: int, address: Address, *options: str):
     with closing(LedgerClient([address] * 5, Credentials(rig.credentials, Role.OPERATOR))) as direct:
         await until(direct, lambda health: any(replica.running for replica in health.replicas))
     return await command("move", number, address, *rig.options, *options)
-
-
-async def move_unasked(rig, number: int, address: Address, heard_by) -> None:
-    """The command refuses it, since too few would hear."""
-    assert "must hear of a move" in (await command("move", number, address, *rig.options)).output
-    with closing(rig.client(Role.OPERATOR)) as operator:
-        await operator.directory.identify(operator.credentials)
-        operator.directory.learn([operator.directory.draft(number - 1, address)])
-        await until(
-            operator, lambda health: all(str(address) in health.replicas[n - 1].peers for n in heard_by)
-        )
 
 
 async def replace_machine(rig, number: int, *options: str) -> Address:
@@ -110,7 +98,7 @@ async def test_all_five_are_replaced_under_load_and_keep_their_addresses_through
                 operators_list = ",".join(str(moved.get(one, rig.addresses[one - 1])) for one in ALL)
                 moved[number] = await replace_machine(rig, number, "--replicas", operators_list)
                 assert await client.settle(PATIENCE)
-                await until(client, lambda _: idle.directory.moves == client.directory.moves)
+                await until(client, lambda _: idle.directory.seats == client.directory.seats)
         assert await read(idle, early) == early
     rig.kill(*ALL)
     for number in ALL:
@@ -215,8 +203,7 @@ async def test_an_old_disk_at_a_new_address_cannot_outvote_saved_writes(rig, cli
     rig.kill(1, 2, 3), rig.put_back_old_disk(3), rig.start(4, 5)
     await until(client, lambda health: health.replicas[3].running and health.replicas[4].running)
     address = start_elsewhere(rig, 3)
-    assert (await move(rig, 3, address)).exit_code == 2
-    await move_unasked(rig, 3, address, heard_by=(4, 5))
+    assert (await move(rig, 3, address)).exit_code == 0
     await assert_silent(client)
     rig.start(1, 2)
     assert await read(client, saved) == saved
@@ -237,41 +224,32 @@ async def test_a_move_that_is_a_slip_is_refused_and_changes_nothing(rig, client)
     await assert_refused(1, rig.addresses[1], "is replica 2")
     rig.processes[0], rig.folders[0] = rig.processes.pop(1), rig.data / "twin"
     await assert_refused(1, start_elsewhere(rig, 1), "stop it there first")
-    rig.kill(0, 1)
+    rig.kill(0, 1, 4, 5)  # With three others, the foreign folder would be set aside and refilled.
     rig.folders[0] = format_ledger(rig.data / "other")[0]
     await assert_refused(1, start_elsewhere(rig, 1), "another ledger")
 
-    client.directory.learn([client.directory.draft(0, rig.new_address())])  # It has a worker's certificate.
+    client.directory.learn(client.directory.announcement(0, "nowhere:1"))  # It has a worker's certificate.
     assert await client.directory.share(client.channels[1], PATIENCE)
-    assert not list(rig.data.rglob(MOVES_FILE))
+    assert (await client.health()).replicas[1].peers == tuple(map(str, rig.addresses))
 
 
 def test_moves_give_the_same_addresses_in_any_order_and_yield_to_another_list():
-    listed, chance = [Address("old", port) for port in ALL], random.Random(1)
-    operator, moves = Directory(listed), []
+    listed, chance = [f"old:{port}" for port in ALL], random.Random(1)
+    operator, moves = AddressBook("ledger", listed), []
     for _ in range(30):
         index = chance.randrange(5)
-        moves.append(
-            operator.draft(index, chance.choice([listed[index], Address("new", chance.randrange(9))]))
-        )
-        operator.learn(moves[-1:])
-        assert operator.address(index) == moves[-1].address
+        address = chance.choice([listed[index], f"new:{chance.randrange(9)}"])
+        moves.append(operator.announcement(index, address))
+        operator.learn(moves[-1])
+        assert operator.route(index) == address
     for _ in range(50):
-        hearer = Directory([chance.choice(move.former) for move in operator.moves])
-        for one in chance.sample(moves * 2, 60):
-            hearer.learn([one])
-        assert [hearer.address(index) for index in range(5)] == [move.address for move in operator.moves]
-    copy = Directory([Address("elsewhere", port) for port in ALL])
-    copy.learn(moves)
-    assert {copy.address(index).host for index in range(5)} == {"elsewhere"}
-
-
-def test_a_damaged_file_of_moves_is_ignored(tmp_path):
-    moves = Whereabouts("origin", [Directory([Address("old", 1)]).draft(0, Address("new", 1))])
-    save_moves(tmp_path, moves)
-    assert load_moves(tmp_path) == moves
-    (tmp_path / MOVES_FILE).write_bytes((tmp_path / MOVES_FILE).read_bytes().replace(b"new", b"now"))
-    assert load_moves(tmp_path) == Whereabouts()
+        hearer = AddressBook("ledger", [chance.choice(seat.left) for seat in operator.seats])
+        for seats in chance.sample(moves * 2, 60):
+            hearer.learn(seats)
+        assert list(map(hearer.route, range(5))) == list(map(operator.route, range(5)))
+    copy = AddressBook("ledger", [f"elsewhere:{port}" for port in ALL])
+    copy.learn(operator.seats)
+    assert tuple(map(copy.route, range(5))) == copy.listed
 
 
 @trial
@@ -284,17 +262,8 @@ async def test_a_moved_replica_that_is_started_with_the_old_list_rejoins(rig, cl
     assert await client.settle(PATIENCE)
 
 
-@trial
-async def test_moves_that_could_not_be_saved_are_saved_once_the_disk_works(rig, client):
-    await start_settled(rig, client, *ALL)
-    (obstacle := rig.folders[0] / MOVES_FILE).mkdir()
-    await replace_machine(rig, 5)
-    obstacle.rmdir()
-    await until(client, lambda _: load_moves(rig.folders[0]).moves)
-
-
 @pytest.mark.parametrize("is_list_new", [False, True])
-def test_three_replicas_are_not_moved_at_once(rig, is_list_new):
+def test_three_replicas_that_are_moved_at_once_start_nothing(rig, is_list_new):
     """Their old folders would know of no move."""
 
     async def body(rig, client):
@@ -308,44 +277,15 @@ def test_three_replicas_are_not_moved_at_once(rig, is_list_new):
         rig.addresses = new if is_list_new else listed
         for number in 1, 2, 3:
             result = await move(rig, number, new[number - 1])
-            assert result.exit_code == 2 and "only replicas 4, 5 would" in result.output, result.output
-        assert not list(rig.data.rglob(MOVES_FILE))
+            assert "saves the move as soon as" in result.output, result.output
         await assert_silent(client)
+        assert "replicas 1, 2, 3 has no seat" in (await client.health()).summary
 
     trial(body)(rig)
 
 
 async def until_running(client, *numbers: int):
     return await until(client, lambda health: all(health.replicas[n - 1].running for n in numbers))
-
-
-@trial
-async def test_a_replica_that_can_save_no_move_is_no_witness(rig, client):
-    await start_settled(rig, client, *ALL)
-    for folder in rig.folders[1:3]:
-        (folder / MOVES_FILE).mkdir()
-    rig.kill(1)
-    result = await move(rig, 1, address := start_elsewhere(rig, 1))
-    assert result.exit_code == 2 and "only replicas 4, 5 would" in result.output, result.output
-    assert not any(str(address) in replica.peers for replica in (await client.health()).replicas)
-
-
-def fail_to_save_any_move() -> None:
-    def write_unless_moved(path, content):
-        if b"former" in content:
-            raise OSError(errno.EIO, "Input/output error")
-        write_file(path, content)
-
-    patch("rbfoundry.replica.moves.write_file", write_unless_moved).start()
-
-
-@trial
-async def test_a_move_does_not_succeed_if_its_witnesses_disks_fail_meanwhile(rig, client):
-    rig.start(2, 3, prepare=fail_to_save_any_move)
-    await start_settled(rig, client, 1, 4, 5)
-    rig.kill(1)
-    result = await move(rig, 1, start_elsewhere(rig, 1))
-    assert result.exit_code and "only 2 other replicas have saved it" in result.output, result.output
 
 
 @trial
@@ -372,7 +312,7 @@ async def test_three_go_back_at_once_on_the_operators_word_that_no_folder_is_lef
         return await command("move", number, address, *rig.options, *options)
 
     result = await move_back(1)
-    assert result.exit_code == 2 and "--old-folder-is-gone" in result.output, result.output
+    assert "saves the move as soon as" in result.output, result.output
     for number in 1, 2, 3:
         result = await move_back(number, "--old-folder-is-gone")
         assert result.exit_code == 0, result.output
@@ -406,62 +346,35 @@ async def test_a_ledger_that_loses_two_disks_before_its_first_start_can_be_attes
     assert await client.settle(PATIENCE)
 
 
-@trial
-async def test_four_replicas_are_not_moved_at_once_even_before_the_first_start(rig, client):
-    rig.start(5)
-    await until_running(client, 5)
-    result = await move(rig, 1, start_elsewhere(rig, 1))
-    assert result.exit_code == 2 and "only replica 5 would" in result.output, result.output
-
-
 def tell_no_moves() -> None:
-    """Moves travel on connections of their own, which may be the slower ones."""
-
-    async def never(*_, **__):
-        await asyncio.Event().wait()
-
-    Directory.tell = Directory.follow = never
+    """So only the rule of a cold start stands in the way, and no address book."""
+    Directory.learn = lambda *_: None
 
 
 @trial
 async def test_the_old_folders_of_three_moved_replicas_start_no_ledger_with_two_empty_ones(rig, client):
     await start_settled(rig, client, *ALL)
-    rig.kill(*ALL), rig.copy_disk(1), rig.copy_disk(2), rig.start(3, 4, 5)
-    await until(client, lambda health: all(replica.running for replica in health.replicas[2:]))
     moved = {}
     for number in 1, 2, 3:
-        if number == 2:  # So one folder knows of one move, and all three have the same log.
-            rig.kill(3), rig.copy_disk(3)
+        rig.kill(number), rig.copy_disk(number)
         moved[number] = start_elsewhere(rig, number)
         assert (result := await move(rig, number, moved[number])).exit_code == 0, result.output
+        assert await client.settle(PATIENCE)
     saved = await fill(client, "saved", 20)
     assert await client.settle(PATIENCE)
 
     rig.kill(*ALL), rig.wipe(4, 5)
     current, rig.folders[:3] = rig.folders[:3], [rig.data / f"old-{number}" for number in moved]
-    rig.start(3, prepare=tell_no_moves), rig.start(1, 2, 4, 5)
+    rig.start(*ALL, prepare=tell_no_moves)
     with closing(rig.client()) as with_the_old_list:
-        await until(with_the_old_list, lambda health: all(replica.identity for replica in health.replicas))
+        await until(with_the_old_list, lambda health: "left behind by a move" in health.summary)
         await assert_silent(with_the_old_list)
-        rig.kill(1, 2, 3)
+        rig.kill(*ALL), rig.start(4, 5)
         rig.folders[:3] = current
         for number, address in moved.items():
             start_elsewhere(rig, number, address)
         assert await read(with_the_old_list, saved) == saved
     assert not list(rig.data.glob("replica-*/set-aside-*"))
-
-
-async def test_a_blank_disk_takes_the_moves_that_it_was_offered_as_soon_as_it_knows_its_ledger():
-    blank = Directory([Address("old", port) for port in ALL])
-    offer = Whereabouts("ledger", [blank.draft(0, Address("new", 1))])
-    telling = asyncio.create_task(
-        blank.tell(ShareMoves(wire.Testimony(offer.ledger, offer.moves), 3600), is_trusted=True)
-    )
-    await asyncio.sleep(0)
-    blank.lineage.keep_to("ledger")
-    await asyncio.sleep(0)
-    assert blank.known == offer
-    telling.cancel()
 
 
 @pytest.mark.parametrize("host", ["localhost", "127.0.0.1", "::1", "0.0.0.0"])
@@ -476,9 +389,8 @@ async def test_a_move_to_the_address_of_another_replica_is_corrected_by_the_next
     await start_settled(rig, client, *ALL)
     rig.kill(4)
     with closing(rig.client(Role.OPERATOR)) as operator:
-        await operator.directory.identify(operator.credentials)
-        operator.directory.learn([operator.directory.draft(3, rig.addresses[0])])
-        await until(operator, lambda _: all(load_moves(rig.folders[n - 1]).moves for n in (1, 2, 3, 5)))
+        operator.directory.learn(operator.directory.announcement(3, wrong := str(rig.addresses[0])))
+        await until(operator, lambda health: all(health.replicas[n].peers[3] == wrong for n in (0, 1, 2, 4)))
     saved = await fill(client, "saved", 5)
     assert (result := await move(rig, 4, start_elsewhere(rig, 4))).exit_code == 0, result.output
     assert await client.settle(PATIENCE) and await read(client, saved) == saved
@@ -499,6 +411,7 @@ async def test_only_an_operator_moves_a_replica(rig, client):
 async def test_status_takes_no_replica_with_other_credentials_for_a_stopped_one(rig, client):
     await start_settled(rig, client, *ALL)
     ensure_credentials(renewed := rig.data / "renewed")
+    tell_name(rig.data, renewed)
     rig.credentials = renewed
     rig.kill(1), rig.start(1)
     with closing(rig.client()) as asking:
@@ -526,30 +439,24 @@ async def test_a_worker_and_a_coordinator_that_missed_all_five_moves_hear_from_a
 
 
 @trial
-async def test_a_coordinator_that_was_cut_off_from_all_five_moves_asks_where_a_worker_points(rig, client):
+async def test_a_coordinator_that_was_stopped_through_all_five_moves_is_called_by_the_leader(rig, client):
     rig.application = Catalog()
     await start_settled(rig, client, *ALL)
-    listener = listen(Address("127.0.0.1", 0))
-    absent = Coordinator(1, Layout(rig.credentials, tuple(rig.addresses), (Address.of(listener),)))
-    await (directory := absent.catalog.ledger.directory).identify(absent.credentials)
+    address = rig.new_address()
+    layout = Layout(rig.credentials, tuple(rig.addresses), (address,))
+    known = until(
+        client, lambda health: any(r.is_roster_saved and r.roster.coordinators for r in health.replicas)
+    )
+    await beside(known, Coordinator(1, layout).run(socket.create_server(address)))
     await replace_all(rig, client)
-    (worker := Directory(rig.addresses)).begin_with(known := load_moves(rig.folders[0]))
-    worker.learn([worker.draft(0, rig.new_address())])  # No replica has heard of this one.
-    with closing(Channel(Address.of(listener), client.credentials, Role.COORDINATOR)) as channel:
-        found = until(client, lambda _: absent.read_at > 0)
-        await beside(found, absent.run(listener), worker.follow([channel]))
-    assert directory.known == known
+    restarted = Coordinator(1, layout)
+    await beside(until(client, lambda _: restarted.read_at > 0), restarted.run(socket.create_server(address)))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=LedgerUnavailable, reason="none of the addresses that it knows answers"
-)
 @trial
-async def test_a_client_that_missed_the_moves_of_all_five_finds_them(rig, client):
+async def test_a_move_that_was_reported_saved_outlasts_a_power_cut_with_the_old_list(rig, client):
     await start_settled(rig, client, *ALL)
-    listed, saved = list(rig.addresses), await fill(client, "saved", 5)
-    for number in ALL:
-        listed[number - 1] = await replace_machine(rig, number, "--replicas", ",".join(map(str, listed)))
-        assert await client.settle(PATIENCE)
-    with closing(rig.client()) as absent:
-        assert await read(absent, saved, timeout=3) == saved
+    saved, address = await fill(client, "saved", 5), await replace_machine(rig, 5)
+    rig.kill(*ALL), rig.start(1, 2, 3, 4), start_elsewhere(rig, 5, address)
+    with closing(rig.client()) as with_the_old_list:
+        assert await read(with_the_old_list, saved) == saved

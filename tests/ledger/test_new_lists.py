@@ -1,8 +1,11 @@
 """Replicas that get other addresses by a change of the list, before any move or with none."""
 
+import asyncio
 import shutil
 from contextlib import closing
 
+from rbfoundry.net.credentials import Credentials, Role
+from rbfoundry.net.ledger_client import LedgerClient
 from testbed.ledger.rig import ALL, read
 from tests.ledger.test_moves import move, replace_machine, start_elsewhere, until_running
 from tests.ledger.test_processes import (
@@ -37,22 +40,31 @@ async def run_and_stop(rig, saved: dict[bytes, bytes]) -> dict[bytes, bytes]:
     return saved
 
 
-async def assert_no_start(rig, words: str) -> None:
+async def until_listening(rig, number: int) -> None:
+    """A client with the whole list would be led away from a folder that was left."""
+    with closing(
+        LedgerClient([rig.addresses[number - 1]] * 5, Credentials(rig.credentials, Role.WORKER))
+    ) as one:
+        await until_running(one, number)
+
+
+async def assert_no_start(rig, words: str = "") -> None:
     rig.start(*ALL)
     with closing(rig.client()) as told:
-        await until_running(told, *ALL)
+        await asyncio.gather(*(until_listening(rig, number) for number in ALL))
         await assert_silent(told)
         assert words in (await told.health()).summary
 
 
 @trial
-async def test_three_copies_on_the_new_list_neither_start_nor_witness_each_other(rig, client):
+async def test_three_copies_on_the_new_list_do_not_start_even_if_they_are_moved(rig, client):
     saved, first = await run_and_stop(rig, {}), (rig.addresses, rig.folders)
     copy_elsewhere(rig, *THREE)
-    await assert_no_start(rig, "replicas 1, 2, 3 has changed with no move")
+    await assert_no_start(rig, "replicas 1, 2, 3 has no seat")
     for number in THREE:
         result = await move(rig, number, rig.addresses[number - 1])
-        assert result.exit_code == 2 and "only replicas 4, 5 would" in result.output, result.output
+        assert "saves the move as soon as" in result.output, result.output
+    await assert_silent(client)
     rig.kill(*ALL)
     rig.addresses, rig.folders = first
     await run_and_stop(rig, saved)
@@ -62,7 +74,7 @@ async def test_three_copies_on_the_new_list_neither_start_nor_witness_each_other
 async def test_they_start_on_the_word_that_one_old_folder_is_gone_and_the_old_list_follows(rig, client):
     saved = await run_and_stop(rig, {})
     copy_elsewhere(rig, *THREE)
-    await assert_no_start(rig, "with no move")
+    await assert_no_start(rig, "has no seat")
     assert (await move(rig, 1, rig.addresses[0], "--old-folder-is-gone")).exit_code == 0
     for number in 2, 3:
         assert (result := await move(rig, number, rig.addresses[number - 1])).exit_code == 0, result.output
@@ -77,7 +89,7 @@ async def test_three_folders_that_were_left_one_by_one_with_no_move_start_no_led
         saved = await run_and_stop(rig, saved)
     last, (rig.addresses, rig.folders) = (rig.addresses, rig.folders), first
     rig.wipe(4, 5)
-    await assert_no_start(rig, "an earlier address for replicas 1, 2")
+    await assert_no_start(rig)
     rig.kill(*ALL)
     rig.addresses, rig.folders = last
     await run_and_stop(rig, saved)
@@ -92,7 +104,7 @@ async def test_a_list_that_was_changed_by_restarts_in_turn_outlasts_two_lost_dis
         for number in reversed(ALL):
             rig.kill(*{number} - {1}), rig.start(number)
             await until(told, lambda health, number=number: health.replicas[number - 1].recovered)
-        await until(told, lambda health: all(r.recovered and not r.relisted for r in health.replicas))
+        await until(told, lambda health: all(r.recovered for r in health.replicas))
     rig.kill(*ALL), rig.wipe(4, 5)
     await run_and_stop(rig, saved)
 
@@ -124,7 +136,7 @@ async def test_two_moves_and_then_three_copies_are_no_copy_of_the_whole_ledger(r
     rig.kill(*ALL)
     rig.addresses = listed
     copy_elsewhere(rig, *THREE)
-    await assert_no_start(rig, "replicas 1, 2, 3 has changed with no move")
+    await assert_no_start(rig, "replicas 1, 2, 3 has no seat")
 
 
 @trial
@@ -136,7 +148,7 @@ async def test_an_old_disk_neither_helps_left_folders_to_start_nor_holds_up_the_
         saved = await run_and_stop(rig, saved)
     last, (rig.addresses, rig.folders) = (rig.addresses, rig.folders), first
     rig.put_back_old_disk(4), rig.wipe(5)
-    await assert_no_start(rig, "an earlier address for replica 1")
+    await assert_no_start(rig)
     rig.kill(*ALL)
     rig.addresses, rig.folders = last
     await run_and_stop(rig, saved)
@@ -149,10 +161,7 @@ async def test_a_mistyped_address_at_which_nothing_answered_holds_up_no_later_st
     wrong, misled = [number for number in ALL if number != await leader_of(client)][:2]
     rig.addresses = [*listed[: wrong - 1], rig.new_address(), *listed[wrong:]]
     rig.kill(misled), rig.start(misled)
-    await until(client, lambda health: any(r.recovered and r.relisted for r in health.replicas))
+    await until(client, lambda health: f"the list of replica {misled} has" in health.explanation)
     rig.kill(*ALL)
     rig.addresses = listed
-    rig.start(misled)
-    assert not (await until_running(client, misled)).replicas[misled - 1].returned
-    rig.kill(misled)
     await run_and_stop(rig, saved)

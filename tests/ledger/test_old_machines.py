@@ -4,65 +4,84 @@ import asyncio
 import itertools
 import math
 import signal
-from contextlib import closing, suppress
+import time
+from contextlib import closing
+from pathlib import Path
+from typing import NamedTuple
 from unittest.mock import patch
 
-import msgspec
 import pytest
 from msgspec.structs import replace
 
-from rbfoundry.ledger.disk import REPLICAS, Entry, Identity, Meta, birth_of
+from rbfoundry.ledger.disk import REPLICAS, Entry, Identity
 from rbfoundry.ledger.health import ReplicaStatus, assess
 from rbfoundry.ledger.messages import Status
 from rbfoundry.ledger.storage import folder as layout
 from rbfoundry.ledger.storage.restore import restore
 from rbfoundry.ledger.timing import INSPECT_SECONDS
 from rbfoundry.net import ledger_wire as wire
-from rbfoundry.net.credentials import Role
-from rbfoundry.net.directory import Directory
+from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Address
-from rbfoundry.net.ledger_client import LedgerClient, LedgerUnavailable
-from rbfoundry.net.ledger_wire import Whereabouts
-from rbfoundry.net.lineage import choose
+from rbfoundry.net.ledger_client import LedgerClient
 from rbfoundry.net.transport import Channel, Refused
-from rbfoundry.replica.moves import MOVES_FILE, load_moves
 from testbed.ledger.rig import ALL, read
 from testbed.ledger.strays import simulate_strays
 from testbed.ledger.world import World
 from tests.ledger.test_attesting import statuses
-from tests.ledger.test_moves import move, replace_machine, start_elsewhere
+from tests.ledger.test_moves import move, replace_machine, start_elsewhere, until_running
 from tests.ledger.test_open_limits import goes_on
-from tests.ledger.test_processes import PATIENCE, fill, rig, start_settled, trial, until
+from tests.ledger.test_processes import (
+    PATIENCE,
+    assert_silent,
+    command,
+    fill,
+    rig,
+    start_settled,
+    trial,
+    until,
+)
 
 __all__ = ["rig"]
 
 AWAY = 3, 4, 5
 
 
-def restore_at_home(rig) -> list:
-    """Returns the old folders."""
-    rig.kill(*ALL)
-    restore(rig.folders[0], rig.data / "new", b"", layout.new_origin(rig.folders[0]))
-    old, rig.folders = rig.folders, layout.replica_folders(rig.data / "new")
+class Old(NamedTuple):
+    folders: list[Path]
+    credentials: Path
+
+
+def restore_into(rig, name: str) -> Old:
+    """Returns what the machines of the earlier ledger have."""
+    restore(rig.folders[0], rig.data / name, b"")
+    old = Old(rig.folders, rig.credentials)
+    rig.change_ledger(rig.data / name)
     return old
 
 
-def start_old(rig, folders, addresses, *numbers: int) -> None:
-    now, running = (rig.folders, rig.addresses), rig.processes
-    rig.folders, rig.addresses, rig.processes = folders, addresses, {}
+def restore_at_home(rig, client) -> Old:
+    rig.kill(*rig.processes)
+    old = restore_into(rig, "new")
+    client.directory.ledger = layout.origin_of(rig.data / "new")
+    return old
+
+
+def start_old(rig, old: Old, addresses, *numbers: int) -> None:
+    now, running = (rig.folders, rig.credentials, rig.addresses), rig.processes
+    rig.folders, rig.credentials, rig.addresses, rig.processes = *old, addresses, {}
     rig.start(*numbers)
-    rig.folders, rig.addresses = now
+    rig.folders, rig.credentials, rig.addresses = now
     rig.processes = running | {-number: process for number, process in rig.processes.items()}
 
 
-async def spread_and_restore(rig) -> tuple[list, list[Address]]:
+async def spread_and_restore(rig, client) -> tuple[Old, list[Address]]:
     spread = list(rig.addresses)
     with closing(rig.client()) as earlier:
         await start_settled(rig, earlier, *ALL)
         for number in AWAY:
             spread[number - 1] = await replace_machine(rig, number)
             assert await earlier.settle(PATIENCE)
-    return restore_at_home(rig), spread
+    return restore_at_home(rig, client), spread
 
 
 async def assert_whole(rig, client, saved) -> None:
@@ -72,23 +91,23 @@ async def assert_whole(rig, client, saved) -> None:
 
 @trial
 async def test_an_earlier_ledgers_moves_do_not_redirect_a_restored_one(rig, client):
-    old, spread = await spread_and_restore(rig)
+    old, spread = await spread_and_restore(rig, client)
     await start_settled(rig, client, *ALL)
     saved = await fill(client, "saved")
     start_old(rig, old, spread, *AWAY)
     await until(client, lambda health: sum("of another ledger" in line for line in health.warnings) == 3)
     await assert_whole(rig, client, saved)
     assert await client.settle(PATIENCE)
-    assert not [*rig.data.glob(f"new/*/{MOVES_FILE}"), *rig.data.rglob("set-aside-*")]
+    assert not list(rig.data.rglob("set-aside-*"))
 
 
 @trial
 async def test_a_replica_on_its_earlier_folder_is_refilled_whatever_moves_that_holds(rig, client):
-    old, _ = await spread_and_restore(rig)
+    old, _ = await spread_and_restore(rig, client)
     await start_settled(rig, client, *ALL)
     saved = await fill(client, "saved")
     rig.kill(2)
-    rig.folders[1] = old[1]
+    rig.folders[1] = old.folders[1]
     await start_settled(rig, client, 2)
     await assert_whole(rig, client, saved)
     assert "may hold records that this ledger lacks" in (said := (await client.health()).explanation)
@@ -97,20 +116,19 @@ async def test_a_replica_on_its_earlier_folder_is_refilled_whatever_moves_that_h
 
 @trial
 async def test_two_earlier_folders_keep_neither_themselves_nor_a_client_in_the_earlier_ledger(rig, client):
-    old, spread = await spread_and_restore(rig)
+    old, spread = await spread_and_restore(rig, client)
     await start_settled(rig, client, *ALL)
     saved = await fill(client, "saved")
     rig.kill(1, 2)
     for number in AWAY:
         rig.send_signal(number, signal.SIGSTOP)
-    rig.folders[:2] = old[:2]
+    rig.folders[:2] = old.folders[:2]
     rig.start(1, 2), start_old(rig, old, spread, *AWAY)
     with closing(rig.client()) as misled:
-        await read(misled, saved)  # Nothing in reach knows of the restore.
+        await assert_silent(misled)
         for number in AWAY:
             rig.send_signal(number, signal.SIGCONT)
         assert await client.settle(PATIENCE)
-        await until(client, lambda _: misled.directory.ledger == client.directory.ledger)
         await assert_whole(rig, misled, saved)
 
 
@@ -119,7 +137,8 @@ def test_a_backup_that_is_tried_out_on_machines_that_were_left_captures_nobody(r
     async def body(rig, client):
         await start_settled(rig, client, *ALL)
         rig.kill(1)
-        restore(rig.folders[0], rig.data / "drill", b"", origin := layout.new_origin(rig.folders[0]))
+        own = restore_into(rig, "drill")
+        drill, (rig.folders, rig.credentials) = Old(rig.folders, rig.credentials), own
         await start_settled(rig, client, 1)
         with patch("rbfoundry.net.directory.MOVES_RETRY_SECONDS", 0.01), closing(rig.client()) as late:
             for number in reversed(moved):
@@ -131,15 +150,13 @@ def test_a_backup_that_is_tried_out_on_machines_that_were_left_captures_nobody(r
             its_list = list(rig.addresses)
             for number in set(ALL) - set(moved) if is_list_its_own else ():
                 its_list[number - 1] = rig.new_address()
-            folders = layout.replica_folders(rig.data / "drill")
-            start_old(rig, folders, its_list, *(ALL if is_list_its_own else moved))
+            start_old(rig, drill, its_list, *(ALL if is_list_its_own else moved))
             for number in moved:
                 with closing(LedgerClient([its_list[number - 1]] * 5, client.credentials)) as direct:
                     await until(direct, lambda health: any(replica.running for replica in health.replicas))
             if is_list_its_own:
-                with closing(LedgerClient(its_list, client.credentials)) as trying:
+                with closing(LedgerClient(its_list, Credentials(drill.credentials, Role.WORKER))) as trying:
                     await fill(trying, "drill", 5)
-                    assert trying.directory.ledger == origin
             await asyncio.sleep(2)
             assert await read(late, saved) == saved
         if moved != ALL:
@@ -154,7 +171,7 @@ def test_empty_disks_end_up_in_the_restored_ledger_though_three_lost_machines_ar
     async def body(rig, client):
         with closing(rig.client()) as earlier:
             await start_settled(rig, earlier, *ALL)
-        old = restore_at_home(rig)
+        old = restore_at_home(rig, client)
         rig.start(1, 2)
         await until(client, lambda health: all(replica.running for replica in health.replicas[:2]))
         for number in AWAY:
@@ -172,29 +189,27 @@ def test_empty_disks_end_up_in_the_restored_ledger_though_three_lost_machines_ar
     trial(body)(rig)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing in reach knows of the restore")
 @trial
 async def test_two_empty_disks_start_no_earlier_ledger_while_the_moved_replicas_are_silent(rig, client):
     with closing(rig.client()) as earlier:
         await start_settled(rig, earlier, *ALL)
-    old = restore_at_home(rig)
+    old = restore_at_home(rig, client)
     await start_settled(rig, client, *ALL)
     for number in AWAY:
         await replace_machine(rig, number)
         assert await client.settle(PATIENCE)
-    saved = await fill(client, "saved", 5)
     rig.kill(*ALL), rig.wipe(1, 2)
     rig.start(1, 2), start_old(rig, old, rig.addresses, *AWAY)
-    with closing(rig.client()) as fresh, suppress(LedgerUnavailable):
-        if await read(fresh, saved, timeout=PATIENCE) != saved:
-            pytest.fail("the ledger from before the restore answered")
+    with closing(rig.client()) as fresh:
+        health = await until_running(fresh, *ALL)
+        await assert_silent(fresh)
+        assert "another ledger is at replicas 3, 4, 5" in health.summary
+        assert not any(replica.identity for replica in (await fresh.health()).replicas)
 
 
 @trial
 async def test_an_earlier_folder_does_not_stop_a_cold_start_after_two_moves(rig, client):
-    old = layout.replica_folders(rig.data)
-    restore(old[0], rig.data / "new", b"", layout.new_origin(old[0]))
-    rig.folders = layout.replica_folders(rig.data / "new")
+    old = restore_at_home(rig, client).folders
     await start_settled(rig, client, *ALL)
     saved, moved = await fill(client, "saved", 5), {}
     for number in 1, 2:
@@ -232,21 +247,16 @@ async def test_old_machines_with_a_quorum_at_listed_addresses_serve_no_client_of
     with closing(rig.client()) as earlier:
         await start_settled(rig, earlier, *ALL)
     running = {-number: rig.processes.pop(number) for number in AWAY}
-    rig.kill(1, 2)
+    restore_at_home(rig, client)
     rig.processes |= running
-    restore(rig.folders[0], rig.data / "new", b"", origin := layout.new_origin(rig.folders[0]))
-    rig.folders = layout.replica_folders(rig.data / "new")
-    moves = [Directory(rig.addresses).draft(number - 1, rig.new_address()) for number in AWAY]
-    for folder in rig.folders:  # In the form of format 6, which names no ledger.
-        (folder / MOVES_FILE).write_bytes(layout.with_checksum(msgspec.json.encode(moves)))
     rig.start(1, 2)
-    for one in moves:
-        start_elsewhere(rig, one.index + 1, one.address)
-    with closing(LedgerClient([*rig.addresses[:2], *(m.address for m in moves)], client.credentials)) as told:
-        saved = await fill(told, "saved")
-    client.aim(2)
-    await assert_whole(rig, client, saved)
-    assert load_moves(rig.folders[0]) == Whereabouts(origin, moves)
+    await until_running(client, 1, 2)
+    for number in AWAY:
+        assert (result := await move(rig, number, start_elsewhere(rig, number))).exit_code == 0, result.output
+    saved = await fill(client, "saved")
+    with closing(rig.client()) as with_the_old_list:
+        with_the_old_list.aim(2)
+        await assert_whole(rig, with_the_old_list, saved)
 
 
 @trial
@@ -295,67 +305,53 @@ def test_so_does_one_whose_latest_log_is_on_one_disk_alone(seed):
     assert goes_on(world)
 
 
-@pytest.mark.parametrize(
-    ("said", "moved", "used", "chosen"),
-    [
-        ("NONNN", "O", "", "N"),
-        ("NNOOO", "N", "", "N"),
-        ("NNOOO", "N", "O", "N"),
-        ("NNOOO", "", "N", "O"),
-        ("NO---", "O", "", "N"),
-        ("-O---", "O", "N", "N"),
-        ("NO---", "O", "O", "O"),
-        ("-----", "", "", ""),
-    ],
-)
-def test_a_list_stands_for_the_youngest_ledger_that_three_do_not_outvote(said, moved, used, chosen):
-    listed = [Address("home", number) for number in ALL]
-    moves = [Directory(listed).draft(number - 1, Address("away", number)) for number in AWAY]
-    known = {
-        name: wire.Testimony(origin, moves * (name == moved), True, tuple(listed))
-        for name, origin in [("O", "1-b"), ("N", "2-a")]
-    }
-    answers = {index: known[name] for index, name in enumerate(said) if name in known}
-    assert choose(listed, answers, known.get(used)) == known.get(chosen, Whereabouts()).ledger
+@trial
+async def test_of_two_formatted_ledgers_the_later_is_chosen_though_the_earlier_had_a_fast_clock(rig, client):
+    with patch("time.time_ns", return_value=time.time_ns() + 10**15):
+        layout.format_ledger(rig.data / "fast")
+    rig.change_ledger(rig.data / "fast")
+    old = Old(rig.folders, rig.credentials)
+    with closing(rig.client()) as earlier:
+        await start_settled(rig, earlier, *ALL)
+    rig.kill(*ALL), layout.format_ledger(rig.data / "later"), rig.change_ledger(rig.data / "later")
+    with closing(rig.client()) as later:
+        await start_settled(rig, later, *ALL)
+        for number in AWAY:
+            await replace_machine(rig, number)
+            assert await later.settle(PATIENCE)
+        saved = await fill(later, "saved", 5)
+        start_old(rig, old, rig.addresses, *AWAY)
+        rig.kill(1), rig.wipe(1)
+        await start_settled(rig, later, 1)
+        await assert_whole(rig, later, saved)
 
 
-def test_a_restored_ledger_is_younger_than_its_source_whatever_the_clock_says(tmp_path):
-    layout.write_label(tmp_path, layout.Label(meta=Meta(Identity(ahead := f"{10**15}-ab"))))
-    assert birth_of(layout.new_origin(tmp_path)) > birth_of(ahead) > birth_of("1234567890123456")
+@trial
+async def test_three_folders_of_another_ledger_outvote_nobody(rig, client):
+    await start_settled(rig, client, *ALL)
+    saved, own = await fill(client, "saved", 5), list(rig.folders)
+    rig.kill(*ALL)
+    rig.folders[:3] = layout.format_ledger(rig.data / "other")[:3]
+    rig.start(*ALL)
+    assert "another ledger is at replicas 1, 2, 3" in (await until_running(client, *ALL)).summary
+    await assert_silent(client)
+    rig.kill(1, 2, 3)
+    rig.folders = own
+    await start_settled(rig, client, 1, 2, 3)
+    assert await read(client, saved) == saved and not list(rig.data.rglob("set-aside-*"))
 
 
-def chosen_beside_three_old_machines(earlier: str, later: str) -> str:
-    listed = tuple(Address("home", number) for number in ALL)
-    moves = [Directory(listed).draft(number - 1, Address("away", number)) for number in AWAY]
-    old, new = wire.Testimony(earlier, [], True, listed), wire.Testimony(later, moves, True, listed)
-    return choose(listed, {number - 1: old if number in AWAY else new for number in ALL}, None)
-
-
-def made_at(second: int, source=None) -> str:
-    with patch("time.time_ns", return_value=second * 10**9):
-        return layout.new_origin(source)
-
-
-def test_of_two_restores_the_later_is_chosen_though_their_source_was_made_on_a_fast_clock(tmp_path):
-    layout.write_label(tmp_path, layout.Label(meta=Meta(Identity(made_at(1000)))))
-    earlier, later = made_at(1, tmp_path), made_at(2, tmp_path)
-    assert chosen_beside_three_old_machines(earlier, later) == later
-
-
-def test_a_restore_of_such_a_restore_comes_after_it_and_before_a_later_one(tmp_path):
-    def restored(source: str, second: int) -> str:
-        layout.write_label(tmp_path, layout.Label(meta=Meta(Identity(source))))
-        return made_at(second, tmp_path)
-
-    first = restored(source := made_at(1000), 2)
-    for earlier, later in itertools.pairwise([source, first, restored(first, 1), restored(source, 3)]):
-        assert chosen_beside_three_old_machines(earlier, later) == later
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only their clocks order unrelated ledgers")
-def test_of_two_formatted_ledgers_the_later_is_chosen_though_the_earlier_had_a_fast_clock():
-    earlier, later = made_at(1000), made_at(2)
-    assert chosen_beside_three_old_machines(earlier, later) == later
+@trial
+async def test_a_replica_with_data_writes_its_ledgers_name_down_and_others_wait_for_it(rig, client):
+    name = (file := rig.credentials / layout.NAME_FILE).read_text()
+    file.unlink(), rig.wipe(5), rig.start(5)
+    with closing(rig.client()) as untold:
+        assert "ledger.name is missing" in (await until_running(untold, 5)).replicas[4].problem
+        assert "ledger.name is missing" in (await command("backup", rig.data / "backup", *rig.options)).output
+        writing = asyncio.create_task(fill(untold, "saved", 1))
+        rig.start(1, 2, 3, 4)
+        await writing
+    assert file.read_text() == name and await client.settle(PATIENCE)
 
 
 @pytest.mark.parametrize("state", ["unreachable", "disk fault"])
@@ -371,18 +367,19 @@ def test_status_advises_no_restore_while_a_disk_that_may_hold_more_is_unread(sta
     assert "Replica 2 has the latest log" in health.summary and "restore" in health.recovery_command
 
 
-@pytest.mark.parametrize(
-    ("old", "new", "said"), [("1-b", "2-a", "of the youngest"), ("b", "a", "may not be")]
-)
-def test_status_does_not_advise_restoring_from_a_ledger_that_was_restored_from(old, new, said):
-    disks = [(old, 9), (old, 9), (new, 5), (new, 6), (None, 0)]
+def test_status_does_not_advise_restoring_from_a_ledger_that_was_restored_from():
+    disks = [("old", 9), ("old", 9), ("new", 5), ("new", 6), (None, 0)]
     replicas = [
-        replace(status, identity=origin and Identity(origin), blank=not origin, head=head)
+        replace(
+            status, ledger=origin or "new", identity=origin and Identity(origin), blank=not origin, head=head
+        )
         for status, (origin, head) in zip(statuses(*["recovering"] * 5), disks, strict=True)
     ]
-    summary = assess(replicas).summary
-    assert said in summary and "Keep every folder" in summary
-    assert not birth_of(new) or "replica 4 has the latest log" in summary
+    health = assess(replicas, ledger="new")
+    assert (
+        "another ledger is at replicas 1, 2" in health.summary
+        and "replica 4 has the latest log" in health.summary.lower()
+    )
 
 
 @trial

@@ -6,6 +6,7 @@ from rbfoundry.ledger.machine import Machine
 from rbfoundry.ledger.messages import Append, Header, Report, Status
 from rbfoundry.ledger.timing import HEARTBEAT_TICKS, PATIENCE_TICKS, TICK_SECONDS
 from testbed.ledger.memory import MemoryDisk
+from testbed.ledger.world import fixed_book
 
 LEDGER = Identity("test")
 
@@ -31,7 +32,7 @@ def patience_after(*silences: int, follower: Machine | None = None, view: int = 
 
 
 def new_follower() -> Machine:
-    return Machine(0, 1, MemoryDisk(Meta(LEDGER, blank=False)), 0)
+    return Machine(0, 1, MemoryDisk(Meta(LEDGER, blank=False)), 0, fixed_book(LEDGER.origin))
 
 
 def test_a_steady_leader_is_soon_missed_and_a_halting_one_is_given_longer():
@@ -51,7 +52,7 @@ def test_it_grows_while_one_leader_after_another_falls_silent():
 
 def test_what_the_others_said_before_the_last_leader_starts_no_campaign():
     """It would be a cold start, which waits in vain for the silent leader's vote."""
-    follower = Machine(4, 1, MemoryDisk(Meta(LEDGER, blank=False)), 0)
+    follower = Machine(4, 1, MemoryDisk(Meta(LEDGER, blank=False)), 0, fixed_book(LEDGER.origin))
     claimed = (*NO_CLAIMS[:4], Claim(1, 1))  # It makes that claim on the first answer.
     for other, heard in ((0, NO_CLAIMS), *((other, claimed) for other in range(4))):
         follower.receive(Report(Header(other, 7, LEDGER, 0, Status.DOUBTFUL, heard), 1, START, False, True))

@@ -44,14 +44,16 @@ def test_no_token_from_before_a_restore_opens_the_ledger(tmp_path, monkeypatch):
             admin.restore(tmp_path / "backup", new)
         run("ledger", "restore", tmp_path / "backup", "--data", twin := tmp_path / "twin")
         of_a_twin = run("token", "ada", "--data", twin, "--credentials", old / "credentials")
-        of_no_ledger = run("token", "ada", "--credentials", old / "credentials")
+        of_the_old_name = run("token", "ada", "--credentials", old / "credentials")
         shutil.copytree(old / "credentials", new / "credentials")
         addresses = up(new)
-        for token in (revoked, kept, of_a_twin, of_no_ledger):
-            with Client(addresses, token) as client, pytest.raises(api.Unauthorized, match="restored"):
+        for token in (revoked, kept, of_a_twin, of_the_old_name):
+            with (
+                Client(addresses, token) as client,
+                pytest.raises(api.Unauthorized, match=r"restored|another ledger"),
+            ):
                 client.requests()
-        replicas = ",".join(json.loads((new / "run" / "cluster.json").read_text())["replicas"])
-        afar = run("token", "ada", "--credentials", old / "credentials", "--replicas", replicas)
+        afar = run("token", "ada", "--credentials", new / "credentials")
         for token in (run("token", "ada", "--data", new), afar):
             with Client(addresses, token) as client:
                 assert [request.id for request in client.requests()] == ["asked"]

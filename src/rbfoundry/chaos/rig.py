@@ -7,12 +7,11 @@ from functools import partial
 from pathlib import Path
 
 from rbfoundry.api import Engineer
-from rbfoundry.catalog.commands import GetChanges
 from rbfoundry.chaos.logs import bugs_in
 from rbfoundry.chaos.processes import Processes
 from rbfoundry.chaos.writers import connect
 from rbfoundry.client import Client
-from rbfoundry.ledger.storage.folder import format_ledger
+from rbfoundry.ledger.storage.folder import format_ledger, tell_name
 from rbfoundry.net.credentials import Credentials, Role, ensure_credentials
 from rbfoundry.net.layout import Layout
 from rbfoundry.net.ledger_client import LedgerClient
@@ -39,21 +38,24 @@ class Rig(Processes):
         """Each with when it was asked for, and when it was whole."""
         self._credentials = folder / "credentials"
         ensure_credentials(self._credentials)
+        tell_name(folder / "data", self._credentials)
         self.layout = Layout(self._credentials, tuple(self._addresses[name] for name in REPLICAS), ())
         self.ledger = LedgerClient(self.layout.replicas, Credentials(self._credentials, Role.OPERATOR))
         self.catalog = connect(self.layout)
         self.client = self._log_in()
 
-    def _log_in(self, origin: str = "") -> Client:
-        token = Tokens(self._credentials).issue(Engineer("rig", operator=True), origin)
+    def _log_in(self) -> Client:
+        token = Tokens(self._credentials).issue(Engineer("rig", operator=True))
         return self._cleanup.enter_context(
             Client([f"http://{site}" for site in self._sites.values()], token, patience=1)
         )
 
-    async def log_in_again(self) -> None:
-        """A restored ledger takes no earlier token."""
-        with contextlib.closing((catalog := connect(self.layout)).ledger):
-            self.client = self._log_in((await catalog.query(GetChanges(None, leading=False))).restored_as)
+    def change_ledger(self, data: Path) -> None:
+        """Tell every role the ledger that was restored into `data`, which takes no earlier token."""
+        tell_name(data, self._credentials)
+        for client in self.ledger, self.catalog.ledger:
+            client.directory.ledger = client.credentials.read_ledger()
+        self.client = self._log_in()
 
     async def logged_bugs(self) -> list[str]:
         """Ends every role first."""

@@ -9,6 +9,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from rbfoundry import api
+from rbfoundry.catalog.commands import GetChanges
 from rbfoundry.catalog.records import BACKGROUND_AUDIT, task_id
 from rbfoundry.chaos import rig as rigs
 from rbfoundry.chaos.defects import FAULTY_BUILDS, Defect, death_note
@@ -107,11 +108,12 @@ class _Setbacks(Steps):
         rig = self._rig
         await rig.kill(rig.everyone)
         restore(rig.backups[-1][0], restored := rig.folder / "restored")
+        rig.change_ledger(restored)
         for name in REPLICAS:
             rig.disks[name].swap_for(restored / name)
         rig.start((*REPLICAS, *COORDINATORS))
         async with self._owed("the restored ledger had not answered"):
-            await rig.log_in_again()
+            await rig.catalog.query(GetChanges(None, leading=False))
 
 
 def _lies_in(run: api.LiveRun) -> dict[int, list[str]]:

@@ -57,6 +57,8 @@ class Coordinator:
         self.number, self.layout = number, layout
         self.credentials = Credentials(layout.credentials, Role.COORDINATOR)
         self.catalog = CatalogClient(layout, self.credentials)
+        for own in layout.coordinators[number - 1 : number]:
+            self.catalog.ledger.directory.coordinator = number, str(own)
         self.peers = [Channel(address, self.credentials, Role.COORDINATOR) for address in layout.coordinators]
         self.leader, self.counts = Leader(), api.Counts()
         self.revoked: frozenset[str] = frozenset()
@@ -276,8 +278,7 @@ class Coordinator:
         if isinstance(message, m.Hello):
             return None
         if isinstance(message, ShareMoves):
-            await self.catalog.ledger.directory.check_hearsay(message.known, self.credentials)
-            return await self.catalog.ledger.directory.tell(message)
+            return await self.catalog.ledger.directory.tell(message, peer.role)
         if peer.role is not _SENDERS[type(message)]:
             raise Refused(f"a {peer.role} may not send {type(message).__name__}")
         if isinstance(message, m.Alive):

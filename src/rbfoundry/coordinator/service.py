@@ -63,7 +63,7 @@ class Service:
 
     def authenticate(self, token: str) -> api.Engineer:
         coordinator = self._coordinator
-        ledger = self._catalog.ledger.directory.ledger if coordinator.read_at > -math.inf else ""
+        ledger = self._catalog.ledger.directory.ledger
         return self._tokens.holder(token, coordinator.revoked, coordinator.restored_as, ledger)
 
     async def catch_up(self) -> None:

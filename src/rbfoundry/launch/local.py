@@ -237,7 +237,8 @@ def _access(data: Path, running: Running, shared: bool) -> Access:
             f"the cluster in {data} runs release 0.3.0 or earlier, which cannot read this one's tokens. Use "
             'that release\'s command, or follow "Upgrading" in docs/recovery.md: `rbfoundry down` stops it'
         )
-    token = Tokens(data / "credentials").issue(Engineer(_user_name(), operator=True), origin_of(data))
+    ledger = origin_of(data) or "lost"  # With all five folders empty, its coordinators say what to do.
+    token = Tokens(data / "credentials").issue(Engineer(_user_name(), operator=True), ledger)
     return Access(running.addresses, token, running.ca_file, shared, running)
 
 

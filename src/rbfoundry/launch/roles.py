@@ -70,7 +70,7 @@ def run_replica(
         UpgradingCatalog(),
         listener,
         metrics,
-        keeps_places=False,
+        is_local=True,
     )
 
 

@@ -22,9 +22,9 @@ import uvloop
 from rbfoundry.core.errors import InputError
 from rbfoundry.launch import roles
 from rbfoundry.launch.family import Family
-from rbfoundry.launch.plan import Lasting, Plan, Running, describe, make_plan, publish
+from rbfoundry.launch.plan import Lasting, Plan, Running, describe, make_plan, publish, using
 from rbfoundry.launch.workers import WorkerCount, worker_name
-from rbfoundry.ledger.storage.folder import prepare_ledger, replica_folders
+from rbfoundry.ledger.storage.folder import prepare_ledger, replica_folders, tell_name
 from rbfoundry.net.credentials import AUTHORITY_FILE, Credentials, Role, ensure_credentials
 from rbfoundry.net.layout import Address, listen
 from rbfoundry.net.ledger_client import LedgerClient
@@ -61,7 +61,9 @@ def launch(data: Path, workers: int | None, lasting: Lasting | None, locks: Lock
         pid = fork(Child("supervisor", run, keep), outlives_parent=True)
         hosts = [plan.advertise, *filter(str.isascii, [socket.gethostname()])]
         ensure_credentials(plan.layout.credentials, hosts)
-        prepare_ledger(data)  # A token that is issued before this would not open it.
+        prepare_ledger(data)
+        with using(data):
+            tell_name(data, plan.layout.credentials)
         running = describe(plan, pid)
         os.write(describing, b"!")
         return running

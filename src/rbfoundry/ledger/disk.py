@@ -10,6 +10,8 @@ import msgspec
 
 REPLICAS = 5
 QUORUM = 3
+ROSTER_MARK = b"\0"
+"""The first byte of an entry that holds the seats. No command begins with it."""
 
 
 class DiskUnusable(Exception):
@@ -31,7 +33,7 @@ START = Position(0, 0)
 
 
 class Identity(NamedTuple):
-    """Which ledger a disk belongs to. Formatting or restoring draws an origin; attesting raises the era."""
+    """Which ledger a disk belongs to. Its name is the origin, and attesting raises the era."""
 
     origin: str
     era: int = 0
@@ -39,34 +41,24 @@ class Identity(NamedTuple):
     """Each attestation draws one, since it may take the era of one that was cut short out of its sight."""
 
 
-def birth_of(origin: str) -> int:
-    """In milliseconds, and never before a restored ledger's source. Up to format 6, all have 0."""
-    birth, dash, _ = origin.partition("-")
-    return int(birth) if dash and birth.isdecimal() else 0
-
-
-def youth_of(origin: str) -> tuple[int, int]:
-    """Orders ledgers by age. All restored from one born in the future share a birth, and name the time."""
-    _, *time = origin.partition("-")[2].split("-")
-    return birth_of(origin), int(time[0]) if time and time[0].isdecimal() else 0
-
-
 class Entry(msgspec.Struct, array_like=True, frozen=True, gc=False):
     view: int
     body: bytes
-    """Empty in the entry with which a leader opens its view."""
+    """A command, a roster of the seats, or nothing in the entry with which a leader opens its view."""
+
+    @property
+    def is_command(self) -> bool:
+        return self.body[:1] not in (b"", ROSTER_MARK)
 
 
-class Place(NamedTuple):
-    """Where a replica is looked for."""
+class Ticket(NamedTuple):
+    """The id under which a disk was seated, and the version of its seat at that time (`seats.py`)."""
 
-    address: str
-    move: int
-    """The version of its latest move, or 0."""
-    is_sure: bool
-    """It rests on more than a list: that move leads there, or the ledger has run with the replica there."""
-    left: tuple[str, ...] = ()
-    """The addresses at which the disk has known it before, or has been told that it was."""
+    disk: int
+    version: int
+
+
+FIRST_TICKET = Ticket(0, 0)
 
 
 class Run(NamedTuple):
@@ -100,16 +92,8 @@ class Meta(msgspec.Struct, frozen=True):
     """Where the log ended when the disk was last attested."""
     oldest_era: int = 0
     """What `oldest_era_at` gave then."""
-    first_view: int | None = None
-    """The view in which the disk was formatted or restored. Those up to format 6 did not say."""
-    places: tuple[Place, ...] = ()
-    """The five with which the disk last took part (`places.py`), if it has done so in format 7."""
     history: History = History()
-
-    @property
-    def is_unused(self) -> bool:
-        """Whether it has taken part in no election since."""
-        return self.view == self.first_view
+    ticket: Ticket = FIRST_TICKET
 
     @property
     def origin(self) -> str | None:

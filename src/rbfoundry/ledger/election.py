@@ -4,11 +4,11 @@ Owns the counting of reports and votes. Sends nothing and touches no disk.
 """
 
 from collections import Counter
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable
 
+from rbfoundry.ledger import seats
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, Identity, Position
-from rbfoundry.ledger.messages import Elect, Header, Report, Status, Vote
-from rbfoundry.ledger.places import Account, relisted_in, returned_in
+from rbfoundry.ledger.messages import Header, Report, Status, Vote
 from rbfoundry.ledger.runs import strangers_to
 
 
@@ -84,24 +84,11 @@ def should_stand(own: Report, reports: Iterable[Report], *, defer: bool) -> bool
     return not defer and bool(heirs) and not any(map(could_win, heirs))
 
 
-def disks_needed(*, is_first: bool) -> int:
-    """How many must hold data in a cold start. Three may have been left behind before a ledger's first."""
-    return QUORUM + 1 if is_first else QUORUM
+def by_sender(everyone: Iterable[Report | Vote]) -> dict[int, Report | Vote]:
+    return {voter.header.sender: voter for voter in everyone}
 
 
-def disks_in_place(everyone: Collection[Report | Vote]) -> int:
-    """How many hold data, where the ledger last knew them. 0 if they may be what it has left behind."""
-    accounts = [
-        Account(d.header.sender, d.blank, d.last.view, d.header.view, d.places, d.relisted, d.returned)
-        for d in everyone
-    ]
-    if returned_in(accounts):
-        return 0
-    relisted = relisted_in(accounts)
-    return sum(not one.blank and one.header.sender not in relisted for one in everyone)
-
-
-def cold_start_turn(own: Report, reports: Collection[Report], *, is_first: bool = False) -> int | None:
+def cold_start_turn(own: Report, reports: Collection[Report]) -> int | None:
     """None unless all five are here, too few are recovered to elect anyone, and this one has the latest log.
 
     The best placed has turn 0. In turn 1, an equal disk stands in for better ones that do not hear everyone.
@@ -119,15 +106,10 @@ def cold_start_turn(own: Report, reports: Collection[Report], *, is_first: bool 
         and all(report.header.identity in (own.header.identity, None) for report in everyone)
         and len(recovered_witnesses(own, everyone)) < QUORUM
         and len(strangers_to(own, reports)) <= REPLICAS - QUORUM
-        and disks_in_place(everyone) >= disks_needed(is_first=is_first)
+        and seats.may_start(own.roster, by_sender(everyone))
         and all(map(stands_in_for, better))
     )
     return int(bool(better)) if may_stand else None
-
-
-def has_missed_a_move(elect: Elect, moves: Mapping[int, int]) -> bool:
-    """Such a candidate may be asking a folder that its replica has left behind."""
-    return any(elect.moves.get(index, 0) < version for index, version in moves.items())
 
 
 class Campaign:
@@ -178,4 +160,6 @@ class Campaign:
     def _enough(self, votes: Collection[Vote]) -> bool:
         if not self.cold:
             return 1 + len(votes) >= QUORUM
-        return 1 + len(votes) == REPLICAS and disks_in_place([self._own, *votes]) >= QUORUM
+        return 1 + len(votes) == REPLICAS and seats.may_start(
+            self._own.roster, by_sender([self._own, *votes])
+        )

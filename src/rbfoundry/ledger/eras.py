@@ -1,4 +1,4 @@
-"""Which ledger and era a disk belongs to.
+"""Which era of its ledger a disk belongs to.
 
 Owns when a disk takes an identity, moves to the era of an attestation, or is fenced.
 """
@@ -44,8 +44,6 @@ class Membership:
             return
         if own is None:
             self._disk.save(replace(self._disk.meta, identity=agreed))
-        elif agreed.origin != own.origin:
-            raise DiskUnusable(f"it belongs to ledger {own.origin}, and three others to {agreed.origin}")
         elif agreed == self._invited and _supersedes(agreed, own):
             self.move_to(agreed)
             raise Readmitted

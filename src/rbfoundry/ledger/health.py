@@ -11,11 +11,11 @@ from collections.abc import Iterable, Iterator, Sequence
 import msgspec
 from msgspec.structs import replace
 
-from rbfoundry.ledger import runs
+from rbfoundry.ledger import runs, seats
 from rbfoundry.ledger.application import FORMAT_VERSION
-from rbfoundry.ledger.disk import QUORUM, REPLICAS, History, Identity, Place, Position, youth_of
-from rbfoundry.ledger.election import disks_needed, leader_of
-from rbfoundry.ledger.places import Account, relisted_in, returned_in
+from rbfoundry.ledger.disk import QUORUM, REPLICAS, History, Identity, Position
+from rbfoundry.ledger.election import leader_of
+from rbfoundry.ledger.seats import Roster, Tenant
 from rbfoundry.ledger.space import Room
 
 RECENT_SECONDS = 600
@@ -45,7 +45,7 @@ class Restarts:
 class ReplicaStatus(msgspec.Struct, frozen=True, tag=True):
     number: int
     state: str
-    """leader, follower, catching up, recovering, disk fault or unreachable."""
+    """leader, follower, catching up, recovering, disk fault, other ledger or unreachable."""
     address: str = ""
     incarnation: int = msgspec.field(default=0, name="life")
     identity: Identity | None = None
@@ -96,15 +96,15 @@ class ReplicaStatus(msgspec.Struct, frozen=True, tag=True):
     """The numbers of another ledger's replicas that keep calling it."""
     untrusted: bool = False
     """It runs, but its certificate was refused."""
-    unused: bool = False
-    """Its disk has taken part in no election since it was formatted or restored."""
-    places: tuple[Place, ...] = ()
-    """Where its disk last knew each of the five."""
-    relisted: tuple[int, ...] = ()
-    """The numbers of those that it now looks for elsewhere, with no move."""
-    returned: tuple[int, ...] = ()
-    """Those of them that it looks for at an address which they had left."""
     history: History = History()
+    tenant: Tenant = Tenant()
+    roster: Roster = Roster()
+    """The latest in its log."""
+    is_roster_saved: bool = False
+    ledger: str = ""
+    """The one that it is told."""
+    other_ledger: str = ""
+    """Another that it is told, or that its folder holds. It then counts as a replica without data."""
 
     @property
     def last(self) -> Position:
@@ -144,25 +144,15 @@ class Health(msgspec.Struct, frozen=True):
 
 
 def main_identity(replicas: Sequence[ReplicaStatus]) -> Identity | None:
-    """That of three recovered replicas, or else the latest era of the ledger that is nearest to starting.
-
-    If none can start, it is the youngest.
-    """
+    """That of three recovered replicas, or else the latest era."""
     disks = [(r.identity, r.recovered) for r in replicas if r.identity and not r.blank]
-    if not disks:
-        return None
-    if working := [identity for identity, _ in disks if disks.count((identity, True)) >= QUORUM]:
-        return working[0]
-    counts = Counter(identity.origin for identity, _ in disks)
-    unread = REPLICAS - sum(bool(r.running or r.identity) for r in replicas)
-    hopeful = {origin: count for origin, count in counts.items() if count + unread >= QUORUM}
-    origin = max(counts, key=lambda one: (hopeful.get(one, 0), youth_of(one), counts[one]))
-    return max(identity for identity, _ in disks if identity.origin == origin)
+    working = [identity for identity, _ in disks if disks.count((identity, True)) >= QUORUM]
+    return max(working or (identity for identity, _ in disks), default=None)
 
 
 def fenced(replicas: Sequence[ReplicaStatus]) -> list[ReplicaStatus]:
     """Those whose disks were left out of an attestation, after which the ledger went on."""
-    kin = [r for r in replicas if not r.blank and _same_origin(r.identity, main_identity(replicas))]
+    kin = [r for r in replicas if r.identity and not r.blank]
     return [r for r in kin if r.identity and any(r.identity.era < other.oldest_era for other in kin)]
 
 
@@ -176,7 +166,7 @@ def gone_back(replicas: Sequence[ReplicaStatus]) -> list[ReplicaStatus]:
         led = other.identity == replica.identity and leader_of(other.head_view) == replica.number - 1
         return max(other.views_seen[replica.number - 1], other.head_view if led else 0)
 
-    kin = [r for r in replicas if _same_origin(r.identity, main_identity(replicas))]
+    kin = [r for r in replicas if r.identity]
     restarted = (r for r in kin if r.state == "recovering" and not r.blank)
     return [r for r in restarted if any(promised(r, other) > r.view for other in kin)]
 
@@ -189,25 +179,6 @@ def copied(replicas: Sequence[ReplicaStatus]) -> list[ReplicaStatus]:
     """
     started = {r.identity for r in replicas if r.settled and r.identity and not r.blank}
     return [r for r in replicas if r.copied or (not r.settled and not r.blank and r.identity in started)]
-
-
-def relisted(replicas: Sequence[ReplicaStatus]) -> list[ReplicaStatus]:
-    """Those that the ledger last knew at another address, and that no move has brought to this one."""
-    accounts = _accounts(replicas)
-    return [r for r in replicas if r.number - 1 in relisted_in(accounts) | returned_in(accounts)]
-
-
-def _accounts(replicas: Sequence[ReplicaStatus]) -> list[Account]:
-    def indexes(numbers: Iterable[int]) -> list[int]:
-        return [number - 1 for number in numbers]
-
-    return [
-        Account(
-            r.number - 1, r.blank, r.head_view, r.view, r.places, indexes(r.relisted), indexes(r.returned)
-        )
-        for r in replicas
-        if _same_origin(r.identity, main_identity(replicas))
-    ]
 
 
 def coming_back(replicas: Sequence[ReplicaStatus]) -> list[ReplicaStatus]:
@@ -231,12 +202,15 @@ def mixed_releases(replicas: Sequence[ReplicaStatus]) -> str | None:
     return None
 
 
-def assess(replicas: Sequence[ReplicaStatus], options: str = "") -> Health:
-    """`options` are the arguments by which `rbfoundry ledger` reaches these replicas.
+def assess(replicas: Sequence[ReplicaStatus], options: str = "", ledger: str = "") -> Health:
+    """`options` are the arguments by which `rbfoundry ledger` reaches these replicas of `ledger`.
 
     The recovery command is one that is safe to run whatever the unreachable replicas hold. So it is never
     `attest`, which rests on what only the operator can know.
     """
+    told = [replica.ledger for replica in replicas if replica.ledger]
+    ledger = ledger or max(told, key=told.count, default="")
+    replicas = [r if r.ledger in ("", ledger) else _stranger(r, ledger) for r in replicas]
     replicas = [
         replace(r, restarts=max(r.restarts, *(o.restarts_seen[r.number - 1] for o in replicas)))
         for r in replicas
@@ -246,7 +220,7 @@ def assess(replicas: Sequence[ReplicaStatus], options: str = "") -> Health:
     voters = [r for r in holders if r.recovered]
     leader = max((r for r in voters if r.state == "leader"), key=lambda r: r.view, default=None)
     warnings = [warning for replica in replicas for warning in _warnings(replica)]
-    warnings += _of_other_ledgers(replicas, identity)
+    warnings += [*_of_other_ledgers(replicas), *_of_lists(replicas)]
     if useless := [r for r in voters if leader and r.number in leader.useless]:
         voters = [r for r in voters if r not in useless]
         warnings.append(
@@ -305,24 +279,32 @@ def _without_quorum(
         return f"{why} None answers from here. {advice}", start, False
     if late := coming_back(replicas):
         return f"{why} The leader is bringing {named(late)} up to date, and then they resume.", None, False
-    identity, left_out = main_identity(replicas), fenced(replicas)
-    kin = [r for r in replicas if r.running and not r.blank and _same_origin(r.identity, identity)]
+    left_out = fenced(replicas)
+    kin = [r for r in replicas if r.running and r.identity and not r.blank]
     if passed_over := [r for r in kin if r not in holders and r not in left_out]:
         advice = (
             f"The last attestation has not reached {named(passed_over)}. If it was cut short, run it again."
         )
         return f"{why} {advice}{f' Otherwise start {named(silent)}.' * bool(silent)}", start, False
+    mix_up = ""
+    if strangers := [r for r in replicas if r.other_ledger]:
+        mix_up = (
+            f" Note that another ledger is at {named(strangers)}. After a restore, give every machine the "
+            "new ledger.name and restart its roles. Keep every folder."
+        )
+    why += mix_up
     if len(holders) + len(down) < QUORUM:
         why = (
             f"the ledger will not start: only {len(holders) + len(down)} of {REPLICAS} disks may hold its "
             f"data and {QUORUM} must. The others are empty, corrupt, fenced or another ledger's, so saved "
             "records may be missing. Put the lost folders back, or restore from a backup or a surviving "
-            "replica's folder."
+            f"replica's folder.{mix_up}"
         )
         if down:
             unread = f"the disk at {named(down)} could not be read, and may hold more than any other"
             return f"{why} Do not restore yet: {unread}. Start or mend it first.", start, True
-        why += _best_source(replicas, holders)
+        if holders:
+            why += f" Replica {max(holders, key=lambda r: r.last).number} has the latest log."
         return why, "rbfoundry ledger restore BACKUP_OR_REPLICA_FOLDER --data NEW_DIR", True
     if left_out:
         why += f" An attestation fenced the disk at {named(left_out)}."
@@ -330,39 +312,7 @@ def _without_quorum(
         why += f" The disk at {named(old)} is an old copy."
     if copies := [r for r in copied(replicas) if r in holders and r not in old]:
         why += f" The folder at {named(copies)} is a copy, and may be old."
-    if not down and (
-        foreign := [r for r in replicas if r.identity and not _same_origin(r.identity, identity)]
-    ):
-        advice = f"move the other ledger's folder at {named(foreign)} away, and start on an empty one there"
-        return f"{why} All are running. If this lasts, {advice}.", None, False
-    if not down and (odd := [r for r in holders if len(runs.strangers_to(r, replicas)) >= QUORUM]):
-        advice = (
-            f"The folder at {named(odd)} has run since the others last did. If it comes from a copy that was "
-            "started, move it away and start on an empty one. If the others are old images, restore from it."
-        )
-        return f"{why} {advice}", None, False
-    needed = disks_needed(is_first=all(r.unused for r in holders))
-    if not down and len(holders) < needed:
-        advice = (
-            f"These folders have never run, and a first start needs {needed} from `format` or `restore`. "
-            "If the ledger has run on copies of them, start those instead. If it has never run anywhere, "
-            "put the missing folders in place, or make it again."
-        )
-        return f"{why} {advice}", start, False
-    if not down and (back := [r for r in replicas if r.number - 1 in returned_in(_accounts(replicas))]):
-        advice = (
-            f"The list has an earlier address for {named(back)}, so these folders may have been left behind. "
-            "Start the ledger with its last list and folders. To go back to an address on purpose, read "
-            '"Moving a replica" in docs/recovery.md.'
-        )
-        return f"{why} {advice}", None, False
-    elsewhere = [r for r in relisted(replicas) if r in holders]
-    if not down and len(holders) - len(elsewhere) < needed:
-        advice = (
-            f"The address of {named(elsewhere)} has changed with no move, and a start needs {needed} disks "
-            "with data where the ledger last knew them. If it has since run on other folders, start those "
-            'instead. Otherwise use its last list, or read "Moving a replica" in docs/recovery.md.'
-        )
+    if not down and (advice := _why_no_cold_start(replicas, holders)):
         return f"{why} {advice}", None, False
     if not down:
         return f"{why} All are running, and starting together. If this lasts, check their links.", None, False
@@ -384,19 +334,36 @@ def _without_quorum(
     return why, start, False
 
 
-def _best_source(replicas: Sequence[ReplicaStatus], holders: Sequence[ReplicaStatus]) -> str:
-    best = max(holders, key=lambda r: r.last, default=None)
-    if best is None or best.identity is None:
-        return ""
-    own = best.identity.origin
-    others = {r.identity.origin for r in replicas if r.identity and not r.blank} - {own}
-    if not others:
-        return f" Replica {best.number} has the latest log."
-    which = "the youngest" if youth_of(own) > max(map(youth_of, others)) else "one, which may not be the last"
-    return (
-        f" The disks belong to several ledgers, and replica {best.number} has the latest log of {which}. "
-        "Keep every folder until you have seen that a restored ledger holds your last records."
-    )
+def _why_no_cold_start(replicas: Sequence[ReplicaStatus], holders: Sequence[ReplicaStatus]) -> str:
+    """All five run, and three or more of them hold data."""
+    voters, roster = {r.number - 1: r for r in replicas}, max(holders, key=lambda r: r.last).roster
+    if strangers := [r for r in replicas if r.ledger != holders[0].ledger]:
+        return f"Give {named(strangers)} this ledger's ledger.name, and restart the process there."
+    if left := seats.left_behind(voters):
+        return (
+            f"The folder at {named(voters[index] for index in left)} was left behind by a move. Start the "
+            "ledger on its present machines. To go back to such an address, start on an empty folder there."
+        )
+    if odd := [r for r in holders if len(runs.strangers_to(r, replicas)) >= QUORUM]:
+        return (
+            f"The folder at {named(odd)} has run since the others last did. If it comes from a copy that was "
+            "started, move it away and start on an empty one. If the others are old images, restore from it."
+        )
+    seated, needed = seats.seated(roster, voters), seats.disks_needed(roster, replicas)
+    if len(holders) < needed:
+        return (
+            f"These folders have never run in this release, and a first start needs {needed} with data. If "
+            "the ledger has run on copies of them, start those instead. Otherwise put the missing folders "
+            'in place, or read "Attesting" in docs/recovery.md.'
+        )
+    if len(seated) < needed:
+        return (
+            f"The folder at {named(r for r in holders if r.number - 1 not in seated)} has no seat at its "
+            f"address, and a start needs {needed} that have. If the ledger has since run on other folders, "
+            'start those instead. Otherwise use its last list, or read "Moving a replica" in '
+            "docs/recovery.md."
+        )
+    return ""
 
 
 def _warnings(replica: ReplicaStatus) -> Iterator[str]:
@@ -405,25 +372,41 @@ def _warnings(replica: ReplicaStatus) -> Iterator[str]:
         yield f"{name} ({replica.state}): {replica.problem}"
     if replica.restarts >= MANY_RESTARTS:
         yield f"{name} has restarted {replica.restarts} times in the last {RECENT_SECONDS // 60} minutes"
-    if replica.running and (replica.room < Room.BULK or replica.free_bytes < 1.5 * replica.bulk_reserve):
+    if (
+        replica.running
+        and replica.bulk_reserve
+        and (replica.room < Room.BULK or replica.free_bytes < 1.5 * replica.bulk_reserve)
+    ):
         yield (
             f"{name} has only {replica.free_bytes >> 20} MiB of disk left, and takes no verdicts below "
             f"{replica.bulk_reserve >> 20} MiB"
         )
 
 
-def _of_other_ledgers(replicas: Sequence[ReplicaStatus], identity: Identity | None) -> Iterator[str]:
-    kin = [r for r in replicas if _same_origin(r.identity, identity)]
-    if foreign := [r for r in replicas if identity and r.identity and r not in kin]:
-        yield f"the folder at {named(foreign)} is another ledger's than that at {named(kin)}"
-    for number in sorted(
-        {number for replica in kin for number in replica.strangers} - {r.number for r in foreign}
-    ):
+def _stranger(replica: ReplicaStatus, ledger: str) -> ReplicaStatus:
+    problem = f"it is told ledger {replica.ledger}, and this machine ledger {ledger}"
+    kept = {name: getattr(replica, name) for name in ("address", "format", "started", "ledger", "free_bytes")}
+    return ReplicaStatus(
+        replica.number, "other ledger", blank=True, other_ledger=replica.ledger, problem=problem, **kept
+    )
+
+
+def _of_other_ledgers(replicas: Sequence[ReplicaStatus]) -> Iterator[str]:
+    listed = {replica.number for replica in replicas if replica.other_ledger}
+    for number in sorted({number for replica in replicas for number in replica.strangers} - listed):
         yield f"replica {number} of another ledger keeps calling this one, and is ignored. Stop that process"
 
 
-def _same_origin(one: Identity | None, other: Identity | None) -> bool:
-    return one is not None and other is not None and one.origin == other.origin
+def _of_lists(replicas: Sequence[ReplicaStatus]) -> Iterator[str]:
+    """A list that differs from all the others' for one replica is taken to be the one at fault."""
+    for index in range(REPLICAS):
+        routes = Counter(replica.peers[index] for replica in replicas if replica.peers)
+        for replica in replicas:
+            if replica.peers and routes[replica.peers[index]] == 1 and max(routes.values()) >= QUORUM:
+                yield (
+                    f"the list of replica {replica.number} has {replica.peers[index]} for replica "
+                    f"{index + 1}, where the others have {routes.most_common(1)[0][0]}"
+                )
 
 
 def named(replicas: Iterable[ReplicaStatus]) -> str:

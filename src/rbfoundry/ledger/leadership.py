@@ -8,7 +8,7 @@ from collections.abc import Iterator, Mapping
 
 import msgspec
 
-from rbfoundry.ledger.disk import QUORUM, REPLICAS, Log, Place, Position, Run
+from rbfoundry.ledger.disk import QUORUM, REPLICAS, Log, Position, Run, Ticket
 from rbfoundry.ledger.messages import Ack, Append, Header, Status
 from rbfoundry.ledger.space import Room
 from rbfoundry.ledger.timing import GIVE_UP_TICKS, STALLED_TICKS
@@ -22,6 +22,8 @@ class Follower(msgspec.Struct):
     incarnation: int | None = None
     known_since: int = 0
     """The first beat sent after this incarnation was noticed. Acks of earlier beats may be another's."""
+    ticket: Ticket | None = None
+    """None until this incarnation has its seat."""
     status: Status | None = None
     synced: int = 0
     beat: int = 0
@@ -48,6 +50,8 @@ class Leadership:
         self.opening = log.last.op
         self.caretaker = False
         """It has much saved log to apply, so it serves nobody, and leads only until it has an heir."""
+        self.is_seated = False
+        """Until the leader has its own seat, three followers must save each entry."""
         self.beat = 0
         self.followers = {
             other: Follower(self.opening, voters.get(other)) for other in range(REPLICAS) if other != index
@@ -92,7 +96,7 @@ class Leadership:
         view.
         """
         held = [f.synced if f.status is Status.RECOVERED else 0 for f in self.followers.values()]
-        op = sorted([self._log.synced, *held])[-QUORUM]
+        op = sorted([self._log.synced if self.is_seated else 0, *held])[-QUORUM]
         return op if op >= self.opening else 0
 
     def confirmed_beat(self) -> int:
@@ -144,7 +148,7 @@ class Leadership:
         return min((op for op in waiting if op >= self._log.base.op), default=self._log.last.op)
 
     def appends(
-        self, header: Header, commit: int, basis: bytes, places: tuple[Place, ...], runs: tuple[Run, ...]
+        self, header: Header, commit: int, basis: bytes, runs: tuple[Run, ...]
     ) -> Iterator[tuple[int, Append]]:
         log = self._log
         head = log.last.op
@@ -168,7 +172,16 @@ class Leadership:
                     follower.in_flight.append(follower.next_op - 1)
                 follower.due = False
                 self.beat += 1
-                content = previous, entries, commit, head, trimmed, basis, follower.is_useless, places
+                content = (
+                    previous,
+                    entries,
+                    commit,
+                    head,
+                    trimmed,
+                    basis,
+                    follower.is_useless,
+                    follower.ticket,
+                )
                 yield (
                     index,
                     Append(

@@ -19,7 +19,7 @@ nothing that an earlier incarnation said counts for it. An incarnation earns its
    other four include a member of any quorum that an earlier incarnation belonged to, so it has its promises
    back.
 2. CATCHING_UP to RECOVERED. It syncs the leader's log up to `_target`, which is where that log ended once the
-   leader knew of this incarnation. The leader counts no earlier incarnation from then on, so it has its
+   leader had seated this incarnation. The leader counts no earlier incarnation from then on, so it has its
    entries back.
 
 Only RECOVERED incarnations vote, count toward a commit, or confirm a read. Two rules complete this:
@@ -33,10 +33,7 @@ Only RECOVERED incarnations vote, count toward a commit, or confirm a read. Two 
   The five incarnations that win it are its *electors*. One that hears so, from anyone, is CATCHING_UP, and
   may already vote for a log that ends in the winner's view or later (`election.may_vote`).
   Each cold start begins a *run*, by which the disks of a started copy are known and set aside (`runs.py`).
-  A moved replica leaves a folder behind, so nobody votes for a candidate that has missed a move. Three others
-  hear of each move (`replica/moves.py`), so of any three such folders one knows that another was left.
-  Before the first start two are enough, since that start needs four disks with data. A disk whose
-  address has changed with no move does not count as one with data (`places.py`).
+  Only seated disks count, so folders that moved replicas have left behind start nothing (`seats.py`).
 
 A disk error stops an incarnation but not its process, which remembers what the disk must hold. If the disk
 still holds that, the same incarnation goes on (`resume`). To the others it was only paused. One that was
@@ -48,7 +45,7 @@ different entries have different *bases* (`state.basis`). A follower takes no en
 the leader's, and copies the leader's state first. So a log that ends in a view goes with the basis of that
 view's leader, and once anything is committed, every later leader has that basis too.
 
-A leader opens its view with an empty entry, and commits nothing until that entry is committed. It answers a
+A leader opens its view with an entry, and commits nothing until that entry is committed. It answers a
 query only after two recovered followers have confirmed a heartbeat sent since the query came (`service.py`).
 
 Who owns what: `election.py` counts reports and votes, `leadership.py` and `following.py` are the two sides of
@@ -63,10 +60,12 @@ import random
 
 from msgspec.structs import replace
 
-from rbfoundry.ledger import election, runs
+from rbfoundry.ledger import election, runs, seats
+from rbfoundry.ledger.addresses import AddressBook
+from rbfoundry.ledger.application import Reader
 from rbfoundry.ledger.claims import NO_ELECTORS, UNCLAIMED, Register
 from rbfoundry.ledger.detours import Detours
-from rbfoundry.ledger.disk import QUORUM, REPLICAS, START, Disk, Entry, Identity, Place, Position, Run
+from rbfoundry.ledger.disk import QUORUM, REPLICAS, START, Disk, Entry, Identity, Position, Run
 from rbfoundry.ledger.eras import Membership
 from rbfoundry.ledger.following import Following
 from rbfoundry.ledger.leadership import Leadership
@@ -83,8 +82,10 @@ from rbfoundry.ledger.messages import (
     Vote,
 )
 from rbfoundry.ledger.patience import Patience
-from rbfoundry.ledger.places import Places
+from rbfoundry.ledger.seating import Seating
+from rbfoundry.ledger.seats import Roster
 from rbfoundry.ledger.space import Room
+from rbfoundry.ledger.state import applied_position, basis
 from rbfoundry.ledger.timing import (
     DEFER_TICKS,
     GIVE_UP_TICKS,
@@ -109,8 +110,13 @@ class Lag(enum.IntEnum):
 class Machine:
     """After any inputs, the caller sends what `flush` returns, syncs the log and applies up to `commit`."""
 
-    def __init__(self, index: int, incarnation: int, disk: Disk, commit: int, born: int = 0) -> None:
-        """The disk shows that the entries up to `commit` are saved, so they need no leader to be applied."""
+    def __init__(
+        self, index: int, incarnation: int, disk: Disk, commit: int, book: AddressBook, born: int = 0
+    ) -> None:
+        """The disk shows that the entries up to `commit` are saved, so they need no leader to be applied.
+
+        It is blank, or belongs to the `book`'s ledger. The caller sends by that book, and calls `load` next.
+        """
         self.index = index
         self.incarnation = incarnation
         self.disk = disk
@@ -121,18 +127,16 @@ class Machine:
         self.leader: int | None = None
         """Who leads the current view, if it has been heard from lately."""
         self.snapshot_source: int | None = None
-        """The caller should fetch this replica's state, and then call `restored`."""
+        """The caller should fetch this replica's state, and then call `load`."""
         self.room = Room.BULK
         """What this disk has room for. The caller keeps it up to date."""
         self.basis = b""
-        """The caller sets this to its state's basis. States with one basis agree at every op."""
+        """That of the caller's state. States with one basis agree at every op."""
         self.lag = Lag.LITTLE
         """The caller keeps this up to date, also while there is no leader."""
-        self.moves: dict[int, int] = {}
-        """The version of each replica's latest move, by which the caller sends. It replaces this at each."""
-        self.places = Places(index, disk)
-        """The caller tells it where it sends."""
+        self.seating = Seating(index, disk, book)
 
+        self._ledger = book.ledger
         self._register = Register(index, born)
         self._outbox: list[tuple[int, Message]] = []
         self._membership = Membership(disk)
@@ -188,9 +192,17 @@ class Machine:
         return self.room if self.leadership is None else self.leadership.room(self.room, PATIENCE_TICKS)
 
     def is_foreign(self, header: Header) -> bool:
-        return header.identity is not None and self.disk.meta.origin not in (None, header.identity.origin)
+        return header.identity is not None and header.identity.origin != self._ledger
 
     # Inputs
+
+    def load(self, table: Reader) -> None:
+        """The caller has opened its state, or has installed a snapshot and fitted the log to it."""
+        applied = applied_position(table).op
+        self.commit = max(self.commit, applied)
+        self._following.matched = max(self._following.matched, applied)
+        self.snapshot_source, self.lag, self.basis = None, Lag.LITTLE, basis(table)
+        self.seating.load(table)
 
     def resume(self, earlier: "Machine") -> None:
         """Go on as the incarnation that a disk error stopped, if nothing of it is lost. Call this first."""
@@ -214,19 +226,15 @@ class Machine:
             self._probe_all()
 
     def receive(self, message: Message) -> None:
-        if message.header.sender == self.index:
+        if message.header.sender == self.index or self.is_foreign(message.header):
             return
         if isinstance(message, Relayed):
             self._on_relayed(message)
             return
-        # Claims are a ledger's own. All that passes between two ledgers is which disk belongs to which.
-        is_apart = self.disk.meta.identity is None or self.is_foreign(message.header)
+        is_apart = self.disk.meta.identity is None  # A blank disk first learns its era.
         counts = is_apart or (self._note_cold_start(message.header) and self._note_claims(message))
         if counts and not is_apart and self._has_just_elected(message.header):
             self.status = Status.CATCHING_UP
-        is_call = isinstance(message, Append) or (isinstance(message, Probe) and not message.returned)
-        if is_call and self.is_foreign(message.header):  # This disk may be the stray, though it has a leader.
-            self._broadcast(Probe(self._header(), returned=True))
         if isinstance(message, Probe):  # Any is answered, so that its sender hears what it has missed.
             self._on_probe(message)
         elif not counts:
@@ -246,17 +254,16 @@ class Machine:
                 self._on_vote(message)
             elif self.leadership is not None:
                 self.leadership.acknowledge(message)
-                self.places.note_left(message.places, message.header.sender)
                 self.commit = max(self.commit, min(message.commit, self.log.last.op))
+                self._seat_follower(self.leadership, message)
 
     def tick(self) -> None:
         self._patience.tick()
-        if self.status is Status.RECOVERED:
-            self._outbox.extend((one, Probe(self._header(), returned=True)) for one in self.places.unfound)
         if self.leadership is not None:
             self.leadership.tick()
             if self._patience.now % HEARTBEAT_TICKS == 0:
                 self.leadership.call_roll()
+                self._write(self.seating.with_coordinators())
             self.leadership.caretaker &= self.lag > Lag.LITTLE
             relieved = self.leadership.caretaker and self.leadership.has_heir(IN_TOUCH_TICKS)
             if relieved or not self.leadership.has_support(GIVE_UP_TICKS):
@@ -288,8 +295,9 @@ class Machine:
         self.log.append([Entry(self.view, body)])
         return self.log.last.op
 
-    def accepts_snapshot(self, identity: Identity, op: int, applied: int, basis: bytes) -> bool:
-        useful = op > applied if basis == self.basis else op >= applied and basis == self._following.basis
+    def accepts_snapshot(self, identity: Identity, op: int, applied: int, theirs: bytes) -> bool:
+        """`theirs` is the snapshot's basis."""
+        useful = op > applied if theirs == self.basis else op >= applied and theirs == self._following.basis
         return self.leadership is None and identity == self.disk.meta.identity and useful
 
     def is_outdone_by(self, identity: Identity, snapshot: Position) -> bool:
@@ -310,12 +318,6 @@ class Machine:
         if self.log.view_at(snapshot.op) not in (None, snapshot.view):
             self._release_from(snapshot.op)
 
-    def restored(self, op: int, basis: bytes) -> None:
-        """The caller has installed a snapshot taken at `op`, and fitted the log to it."""
-        self.commit = max(self.commit, op)
-        self._following.matched = max(self._following.matched, op)
-        self.snapshot_source, self.lag, self.basis = None, Lag.LITTLE, basis
-
     def attest(self, identity: Identity) -> None:
         """Take an operator's word that this disk is current. The new era fences the disks left out."""
         self._membership.invite(identity)
@@ -335,25 +337,23 @@ class Machine:
 
     def flush(self) -> list[tuple[int, Message]]:
         """Act on whatever the log has synced, and return the messages to send, each with its receiver."""
+        if self.leadership is not None:
+            self._count_commit(self.leadership)
         synced = self.held
         self._durable = Position(self.log.view_at(self.log.synced) or 0, self.log.synced)
         if self.status is Status.CATCHING_UP and self._target is not None and synced >= self._target:
-            self.places.save()
             if self.disk.meta.blank:
                 self.disk.save(replace(self.disk.meta, blank=False))
             self.status = Status.RECOVERED
             self._following.acknowledged = -1
-        if self.status is Status.RECOVERED:
-            self.places.save()
         if self.leadership is not None:
-            self.commit = max(self.commit, self.leadership.committed())
-            known = self.commit, self.basis, self.disk.meta.places, self.disk.meta.history.runs
+            known = self.commit, self.basis, self.disk.meta.history.runs
             self._outbox.extend(self.leadership.appends(self._header(), *known))
         elif self._following.beat and synced > self._following.acknowledged:
             self._acknowledge(self._following.beat)
         messages, self._outbox = self._outbox, []
         for via, to, message in self._detours.route(messages):
-            messages.append((via, Relayed(self._header(), to, self.moves, message, self.places.addresses)))
+            messages.append((via, Relayed(self._header(), to, message)))
         return messages
 
     # Finding out where the others stand
@@ -390,7 +390,6 @@ class Machine:
             return False  # It could recover with no claim, and make one after it has been replaced.
         if isinstance(message, Report) and message.to_incarnation == self.incarnation:
             self._answered[sender] = self._patience.now
-            self.places.note_answer(message)
             if outranked or unclaimed:
                 register.hear_of_rival(heard[self.index])
                 # Replaced processes may answer each other, but the ledger's replicas do not send to them.
@@ -416,11 +415,7 @@ class Machine:
         if relayed.to == self.index:
             self._detours.came(relayed.message.header.sender, via=relayed.header.sender)
             self.receive(relayed.message)
-        elif (
-            relayed.header.identity == self.disk.meta.identity
-            and relayed.moves == self.moves
-            and not self.places.would_misdirect(relayed, via=self.index)
-        ):
+        elif relayed.header.identity == self.disk.meta.identity:
             self._outbox.append((relayed.to, replace(relayed, header=self._header())))
 
     def _on_probe(self, probe: Probe) -> None:
@@ -445,7 +440,7 @@ class Machine:
             self._ask_again_once_identified()
             return
         own = self._report(self.incarnation)
-        holders = [r for r in reports if not (r.blank or self.is_foreign(r.header))]
+        holders = [r for r in reports if not r.blank]
         if self.status is Status.DOUBTFUL and own.last == self._found and runs.is_outvoted(own, holders):
             raise runs.OtherRun
         witnesses = election.recovered_witnesses(own, reports)
@@ -465,7 +460,7 @@ class Machine:
             defer = self._patience.overdue < DEFER_TICKS
             if election.should_stand(own, reports, defer=defer):
                 self._stand(reports, cold=False)
-            elif (turn := election.cold_start_turn(own, reports, is_first=self.disk.meta.is_unused)) is None:
+            elif (turn := election.cold_start_turn(own, reports)) is None:
                 self._cold_since = None
             else:
                 self._cold_since = now if self._cold_since is None else self._cold_since
@@ -493,16 +488,13 @@ class Machine:
         view = election.next_view(self.index, max([self.view, *views]))
         run = random.Random(f"{self.incarnation} {view}").getrandbits(63)
         self._enter(view, run if cold else None)
-        if cold:
-            self.places.save(is_cold=True)
         self._campaign = election.Campaign(self._report(self.incarnation), cold=cold, run=run)
         self._patience.wait(GIVE_UP_TICKS)
         self._reports.clear()
         self._canvass(self._campaign)
 
     def _canvass(self, campaign: election.Campaign) -> None:
-        known = self.moves, self.disk.meta.places, campaign.run
-        self._broadcast(Elect(self._header(), self.log.last, campaign.cold, campaign.round, *known))
+        self._broadcast(Elect(self._header(), self.log.last, campaign.cold, campaign.round, campaign.run))
 
     def _on_elect(self, elect: Elect) -> None:
         candidate = elect.header
@@ -514,8 +506,6 @@ class Machine:
             return
         if candidate.identity != self.disk.meta.identity:
             return
-        if elect.cold and election.has_missed_a_move(elect, self.moves):
-            return
         if candidate.view > self.view:
             is_late_enough = elect.last >= self.log.last
             self._enter(candidate.view, elect.run if elect.cold and is_late_enough else None)
@@ -525,10 +515,7 @@ class Machine:
         if granted and elect.cold and elect.round and self.status is not Status.DOUBTFUL:
             self.status = Status.DOUBTFUL
             self._reports.clear()
-        if granted and elect.cold:
-            self.places.hear(elect.places, candidate.sender)
-            self.places.save(is_cold=True)
-        condition = self.disk.meta.blank, *self._whereabouts(), self.log.last
+        condition = self.disk.meta.blank, self.log.last, self.seating.tenant, self.seating.roster
         vote = Vote(self._header(), candidate.incarnation, elect.round, granted, *condition)
         self._outbox.append((candidate.sender, vote))
 
@@ -554,7 +541,13 @@ class Machine:
             run = Run(campaign.run if campaign.cold else meta.identity.draw, last)
             history = runs.with_run(meta.history, run, [vote.last for vote in campaign.votes.values()])
             self.disk.save(replace(meta, history=history))
-        self.log.append([Entry(self.view, b"")])
+        roster, tenants = self.seating.roster, {self.index: (self.seating.tenant, self.incarnation)}
+        if campaign.cold:
+            own = self._report(self.incarnation)
+            roster = seats.at_cold_start(roster, election.by_sender([own, *campaign.votes.values()]))
+            tenants |= {voter: (v.tenant, v.header.incarnation) for voter, v in campaign.votes.items()}
+        if not self._write(self.seating.with_tenants(roster, tenants)):
+            self.log.append([Entry(self.view, b"")])
         voters = {voter: vote.header.incarnation for voter, vote in campaign.votes.items()}
         if campaign.cold and self.view > self._register.cold_start:
             self._register.cold_start = self.view
@@ -563,7 +556,40 @@ class Machine:
         self.leadership.caretaker = self.lag > Lag.LITTLE
         self.leader = self.index
         self.status = max(self.status, Status.CATCHING_UP)
-        self._target = self.log.last.op
+        self._target = None
+        for voter, vote in campaign.votes.items() if campaign.cold else ():
+            self.leadership.followers[voter].ticket = self.seating.ticket_for(voter, vote.tenant, self.commit)
+
+    # Seating
+
+    def _write(self, roster: Roster) -> bool:
+        """Append a roster as the leader, unless it is the latest already."""
+        if is_new := roster != self.seating.roster:
+            self.log.append(entries := [Entry(self.view, roster.entry())])
+            self.seating.note(self.log.last.op, entries)
+        return is_new
+
+    def _seat_follower(self, leadership: Leadership, ack: Ack) -> None:
+        sender, incarnation = ack.header.sender, ack.header.incarnation
+        follower = leadership.followers[sender]
+        if (
+            follower.ticket is None
+            and follower.incarnation == incarnation
+            and Status.DOUBTFUL not in (follower.status or Status.DOUBTFUL, ack.header.status)
+        ):
+            self._write(self.seating.with_tenants(self.seating.roster, {sender: (ack.tenant, incarnation)}))
+            follower.ticket = self.seating.ticket_for(sender, ack.tenant, self.commit)
+            follower.due |= follower.ticket is not None
+
+    def _count_commit(self, leadership: Leadership) -> None:
+        """An attested leader counts on the operator's word, even before it has its seat."""
+        leadership.is_seated |= self.status is Status.RECOVERED
+        self.commit = max(self.commit, leadership.committed())
+        if self._target is None and (
+            ticket := self.seating.ticket_for(self.index, self.seating.tenant, self.commit)
+        ):
+            self.seating.keep(ticket)
+            self._target, leadership.is_seated = leadership.opening, True
 
     def _give_up(self) -> None:
         """Stop leading, standing or waiting for the leader, and look for a new one."""
@@ -607,13 +633,13 @@ class Machine:
         following = self._following
         self.leader, following.basis, following.is_useless = leader.sender, append.basis, append.useless
         self._patience.leader_heard()
-        self.places.hear(append.places, leader.sender)
         if self.status is Status.DOUBTFUL or not (append.runs or append.to_incarnation == self.incarnation):
             self._outbox.append((leader.sender, Ack(self._header(), append.beat, 0, None)))
             return
         if append.runs:
             self._join(append.runs)
-        if append.to_incarnation == self.incarnation and self._target is None:
+        if append.to_incarnation == self.incarnation and append.ticket and self._target is None:
+            self.seating.keep(append.ticket)
             # The leader had heard of this incarnation, so its log held all that an earlier one acknowledged.
             self._target = append.head
         following.beat = max(following.beat, append.beat)
@@ -625,7 +651,8 @@ class Machine:
             self._acknowledge(append.beat, resend_from=missing)
         else:
             self.snapshot_source = leader.sender if self.lag is Lag.HOPELESS else None
-            grew = following.take(append, self.commit)
+            if grew := following.take(append, self.commit):
+                self.seating.note(append.previous.op + 1, append.entries)
             self.commit = max(self.commit, min(append.commit, following.matched))
             if not grew:  # Otherwise `flush` acknowledges once the entries are synced.
                 self._acknowledge(append.beat)
@@ -640,6 +667,7 @@ class Machine:
 
     def _release_from(self, op: int) -> None:
         """The entry at `op` is not the leader's, so `resume` must miss neither it nor those after it."""
+        self.seating.rosters.drop_from(op)
         if op <= self._durable.op:
             self._durable = Position(self.log.view_at(op - 1) or 0, op - 1)
 
@@ -647,7 +675,7 @@ class Machine:
         held = self._following.acknowledged = self.held
         condition = self.room, self.lag >= Lag.MUCH, self.commit if self.diverged else 0
         fit = self.lag is Lag.LITTLE
-        ack = Ack(self._header(), beat, held, resend_from, *condition, fit, self.disk.meta.places)
+        ack = Ack(self._header(), beat, held, resend_from, *condition, fit, self.seating.tenant)
         self._outbox.append((election.leader_of(self.view), ack))
 
     # Messages
@@ -661,17 +689,9 @@ class Machine:
 
     def _report(self, to_incarnation: int) -> Report:
         blank, leaderless, fit = self.disk.meta.blank, self._leaderless(), self.lag is Lag.LITTLE
-        known = (
-            self._answered_by(),
-            self.basis,
-            *self._whereabouts(),
-            self.disk.meta.history,
-            self.places.own_address,
-        )
-        return Report(self._header(), to_incarnation, self.log.last, blank, leaderless, fit, *known)
-
-    def _whereabouts(self) -> tuple[frozenset[int], frozenset[int], tuple[Place, ...]]:
-        return self.places.relisted, self.places.returned, self.disk.meta.places
+        known = self._answered_by(), self.basis, self.disk.meta.history
+        seat = self.seating.tenant, self.seating.roster
+        return Report(self._header(), to_incarnation, self.log.last, blank, leaderless, fit, *known, *seat)
 
     def _answered_by(self) -> frozenset[int]:
         now = self._patience.now

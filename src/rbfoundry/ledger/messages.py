@@ -7,7 +7,8 @@ import msgspec
 
 from rbfoundry.ledger.application import FORMAT_VERSION
 from rbfoundry.ledger.claims import NO_CLAIMS, NO_ELECTORS, Claims, Electors
-from rbfoundry.ledger.disk import REPLICAS, START, Entry, History, Identity, Place, Position, Run
+from rbfoundry.ledger.disk import REPLICAS, START, Entry, History, Identity, Position, Run, Ticket
+from rbfoundry.ledger.seats import Roster, Tenant
 from rbfoundry.ledger.space import Room
 
 
@@ -62,13 +63,9 @@ class Report(_Message, frozen=True):
     answered_by: frozenset[int] = frozenset()
     """The replicas that have lately answered the sender's probes."""
     basis: bytes = b""
-    relisted: frozenset[int] = frozenset()
-    """The replicas that the sender's disk last knew at other addresses (`places.py`)."""
-    returned: frozenset[int] = frozenset()
-    places: tuple[Place, ...] = ()
     history: History = History()
-    address: str = ""
-    """The sender's own, by its list."""
+    tenant: Tenant = Tenant()
+    roster: Roster = Roster()
 
 
 class Elect(_Message, frozen=True):
@@ -77,9 +74,6 @@ class Elect(_Message, frozen=True):
     last: Position
     cold: bool
     round: int
-    moves: dict[int, int] = {}
-    """The version of each replica's latest move that the candidate knows."""
-    places: tuple[Place, ...] = ()
     run: int = 0
     """The id of the run that a cold start would begin."""
 
@@ -89,10 +83,9 @@ class Vote(_Message, frozen=True):
     round: int
     granted: bool
     blank: bool
-    relisted: frozenset[int] = frozenset()
-    returned: frozenset[int] = frozenset()
-    places: tuple[Place, ...] = ()
     last: Position = START
+    tenant: Tenant = Tenant()
+    roster: Roster = Roster()
 
 
 class Append(_Message, frozen=True):
@@ -111,8 +104,8 @@ class Append(_Message, frozen=True):
     """That of the leader's state."""
     useless: bool = False
     """The leader has long heard nothing from this follower, or nothing of its saving what it lacks."""
-    places: tuple[Place, ...] = ()
-    """Those on the leader's disk."""
+    ticket: Ticket | None = None
+    """It seats `to_incarnation`, which cannot recover without one."""
     runs: tuple[Run, ...] | None = None
     """The leader's. They are left out once `to_incarnation` has acknowledged an entry."""
 
@@ -128,20 +121,17 @@ class Ack(_Message, frozen=True):
     commit: int = 0
     """From one that must copy the leader's state. The leader's must get this far first."""
     fit: bool = True
-    places: tuple[Place, ...] = ()
+    tenant: Tenant = Tenant()
 
 
 Relayable = Probe | Report | Elect | Vote
 
 
 class Relayed(_Message, frozen=True):
-    """A message on its way round a broken link. It is passed on once, by a replica that knows those moves."""
+    """A message on its way round a broken link. It is passed on once."""
 
     to: Annotated[int, msgspec.Meta(ge=0, lt=REPLICAS)]
-    moves: dict[int, int]
     message: Relayable
-    addresses: tuple[str, ...] = ()
-    """Where the first sender looks for each of the five."""
 
 
 Message = Relayable | Append | Ack | Relayed

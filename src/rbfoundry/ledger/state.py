@@ -26,6 +26,7 @@ from rbfoundry.ledger.disk import START, DiskUnusable, Entry, Position
 
 _POSITION_KEY = RESERVED_PREFIX + b"position"
 _BASIS_KEY = RESERVED_PREFIX + b"basis"
+_ROSTER_KEY = RESERVED_PREFIX + b"roster"
 _SESSION_PREFIX = RESERVED_PREFIX + b"session"
 _NUMBER = struct.Struct("!Q")
 _FEW_SLOTS = 64
@@ -106,6 +107,11 @@ def basis(table: Reader) -> bytes:
     return table.get(_BASIS_KEY) or b""
 
 
+def roster_entry(table: Reader) -> bytes:
+    """The body of the last roster that a table reflects, or nothing."""
+    return table.get(_ROSTER_KEY) or b""
+
+
 def note_upgrade(table: Table, format: int) -> None:
     table.write({_BASIS_KEY: _encode((format, applied_position(table).op, basis(table)))})
 
@@ -163,7 +169,7 @@ class State:
         """Apply the entries after `applied` in one write. Returns their outcomes and the changed keys."""
         batch = Transaction(self._table)
         outcomes = [
-            self._once(*_logged(entry.body), op, batch) if entry.body else Outcome()
+            self._once(*_logged(entry.body), op, batch) if entry.is_command else _keep_roster(entry, batch)
             for op, entry in enumerate(entries, self.applied.op + 1)
         ]
         position = Position(entries[-1].view, self.applied.op + len(entries))
@@ -210,6 +216,12 @@ class State:
             outcome = _rejection(error)
         batch.put(slot, _encode(outcome))
         return outcome
+
+
+def _keep_roster(entry: Entry, batch: Transaction) -> Outcome:
+    if entry.body:
+        batch.put(_ROSTER_KEY, entry.body)
+    return Outcome()
 
 
 def _slots(table: Reader, session: bytes, numbers: range) -> list[bytes]:

@@ -45,8 +45,6 @@ READ_SECONDS = 0.01
 """How long the leader goes on answering queries before heartbeats and commands get a turn."""
 MOVES_WAIT_SECONDS, MOVES_RETRY_SECONDS = 20.0, 1.0
 """How long a replica holds a call for news of moves, and the shortest pause after one that fails."""
-CALLER_SECONDS = 1.5 * MOVES_WAIT_SECONDS
-"""For this long after such a call, a replica counts as one that keeps calling."""
 PEER_MOVES_RETRY_SECONDS = 0.25
 """The same pause between replicas, which are few."""
 

@@ -1,7 +1,8 @@
 """Certificates for mutual TLS between the cluster's processes.
 
 Owns the roles, the files in a credentials folder and the TLS settings. A folder holds `authority.pem` and one
-`<role>.pem` (key and certificate) for each role. A machine needs the first and its own role's file only.
+`<role>.pem` (key and certificate) for each role. A machine needs the first and its own role's file only,
+and the `ledger.name` that tells its processes which ledger is theirs.
 The authority's key is thrown away once it has signed, so nobody can add a certificate later.
 """
 
@@ -18,6 +19,7 @@ from typing import Any
 
 from rbfoundry.access import why_untrusted
 from rbfoundry.core.errors import InputError
+from rbfoundry.ledger.storage.folder import NAME_FILE, read_name
 from rbfoundry.system.durable import new_folder
 
 AUTHORITY_FILE = "authority.pem"
@@ -49,6 +51,23 @@ class Credentials:
         self.role = role
         self.authority_file = folder / AUTHORITY_FILE
         self.certificate_file = folder / f"{role}.pem"
+        self.ledger_file = folder / NAME_FILE
+
+    def read_ledger(self) -> str:
+        """The name of the ledger that this machine is told, or nothing."""
+        return read_name(self.folder)
+
+    def require_ledger(self) -> str:
+        if not (name := self.read_ledger()):
+            raise InputError(self.untold)
+        return name
+
+    @property
+    def untold(self) -> str:
+        return (
+            f"{self.ledger_file} is missing, so no ledger is named. Copy it from the folder that `rbfoundry "
+            "ledger format` or `restore` made, or write into it the name that `rbfoundry ledger status` shows"
+        )
 
     @cached_property
     def client_context(self) -> ssl.SSLContext:

@@ -62,7 +62,7 @@ class LedgerClient:
     ) -> None:
         if len(addresses) != REPLICAS:
             raise InputError(f"{', '.join(map(str, addresses))}: expected {REPLICAS} replicas' addresses")
-        self.directory, self.credentials = directory or Directory(addresses), credentials
+        self.directory, self.credentials = directory or Directory(addresses, credentials), credentials
         self.channels = self.directory.channels(credentials)
         self._following_moves: asyncio.Task[None] | None = None
         self._restarts = [Restarts() for _ in addresses]
@@ -117,14 +117,15 @@ class LedgerClient:
 
     async def health(self, timeout: float = INSPECT_SECONDS) -> Health:
         """Ask every replica how it is. This needs no quorum."""
-        asked = [channel.address for channel in self.channels]
+        is_told, asked = self.directory.is_told(), [channel.address for channel in self.channels]
         statuses = await asyncio.gather(*(self._inspect(index, timeout) for index in range(REPLICAS)))
         if asked != [channel.address for channel in self.channels]:
             return await self.health(timeout)
         await self._inspect_hidden(statuses, timeout)
         options = "--replicas", ",".join(map(str, asked)), "--credentials", str(self.credentials.folder)
-        health = assess(statuses, shlex.join(options))
+        health = assess(statuses, shlex.join(options), self.directory.ledger)
         health.warnings.extend(filter(None, [self.credentials.expiry_warning()]))
+        health.warnings.extend([] if is_told else [self.credentials.untold])
         return health
 
     async def ready(self, timeout: float | None = None) -> None:
@@ -133,7 +134,7 @@ class LedgerClient:
         try:
             async with asyncio.timeout(timeout):
                 for attempt in itertools.count():
-                    await self._identify()
+                    self.directory.is_told()
                     index = self._target
                     if await self._follow(index, await self._locate(index, INSPECT_SECONDS), attempt):
                         return
@@ -194,12 +195,11 @@ class LedgerClient:
             attempt = 0
             lost: set[int] = set()  # Those that failed to answer since a leader was last named.
             while True:
-                await self._identify()
+                await self.directory.until_told()
                 index, call = self._target, request()
                 answer = await self._attempt(index, call, ATTEMPT_SECONDS + wait)
                 if isinstance(answer, Outcome):
                     self._answers += 1
-                    self.directory.lineage.note_service(call.ledger)
                     self.leader = index if self._cut_off is None else self._cut_off
                     return answer
                 if answer is not None and (named := answer.leader) is not None and named in lost:
@@ -217,11 +217,6 @@ class LedgerClient:
                 attempt += 1
         finally:
             self._calls -= 1
-
-    async def _identify(self) -> None:
-        """Until it is known which ledger the addresses stand for, every replica turns the calls away."""
-        if not self.directory.ledger:
-            await self.directory.identify(self.credentials)
 
     async def _locate(self, index: int, timeout: float, suspect: int | None = None) -> wire.Redirect | None:
         question = wire.Locate(suspect, ledger=self.directory.ledger)

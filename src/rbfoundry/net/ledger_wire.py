@@ -6,9 +6,9 @@ import msgspec
 
 from rbfoundry.ledger.disk import REPLICAS, Identity, Position
 from rbfoundry.ledger.messages import Message
+from rbfoundry.ledger.seats import FIRST_SEATS, Seats
 from rbfoundry.ledger.state import Outcome
 from rbfoundry.net.credentials import Role
-from rbfoundry.net.layout import Address
 
 MAX_WAIT_SECONDS = 3600.0
 Count = Annotated[int, msgspec.Meta(ge=0)]
@@ -95,53 +95,25 @@ class Invite(_Wire, frozen=True):
     identity: Identity
 
 
-class Move(msgspec.Struct, frozen=True, order=True):
-    """An operator's word that a replica has left its `former` addresses."""
-
-    index: Annotated[int, msgspec.Meta(ge=0, lt=REPLICAS)]
-    version: int
-    address: Address
-    former: tuple[Address, ...]
-
-    def leads(self, listed: Address) -> Address:
-        """A list that names neither end of a move is newer than it, or is for a copy of the ledger."""
-        return self.address if listed in self.former else listed
-
-
 class Whereabouts(msgspec.Struct, frozen=True):
-    """A ledger's origin, which is empty if it is not known, and the latest move of each of its replicas."""
+    """The ledger that a process is told, and the latest moves of its seats that the process knows."""
 
     ledger: str = ""
-    moves: Annotated[list[Move], msgspec.Meta(max_length=REPLICAS)] = []
-
-
-class Testimony(Whereabouts, frozen=True):
-    """What a process says of its ledger. The further fields are a replica's."""
-
-    is_of_a_disk: bool = False
-    """Its own disk belongs to that ledger."""
-    listed: tuple[Address, ...] = ()
-    """The list that it was started with, if its ledger has ever run."""
-    index: Annotated[int, msgspec.Meta(ge=0, lt=REPLICAS)] | None = None
-
-    def names(self, index: int, address: Address) -> bool:
-        """Whether that replica of its ledger is at this address, or has been."""
-        moved = (one for move in self.moves if move.index == index for one in (move.address, *move.former))
-        return address in (*self.listed[index : index + 1], *moved)
+    seats: Seats = FIRST_SEATS
 
 
 class ShareMoves(_Wire, frozen=True):
-    """Answered with the replica's Testimony, once that holds what is not `known` or it has waited that long.
+    """Answered with Whereabouts, once they hold news for a caller with that list or it has waited so long."""
 
-    The replica takes over the moves of its own ledger that another replica or an operator knows.
-    """
-
-    known: Testimony
+    known: Whereabouts
+    listed: Annotated[tuple[str, ...], msgspec.Meta(min_length=REPLICAS, max_length=REPLICAS)]
     wait: Annotated[float, msgspec.Meta(ge=0, le=MAX_WAIT_SECONDS)] = 0.0
+    coordinator: tuple[int, str] | None = None
+    """The caller's number and address, if it is one."""
 
 
-class SaveMoves(_Wire, frozen=True):
-    """From an operator. Answered with the Whereabouts that the replica has just written and synced."""
+class Vouch(_Wire, frozen=True):
+    """An operator's word that the replica's earlier folder never starts again. Answered with its status."""
 
 
 class Borrow(_Wire, frozen=True):
@@ -186,7 +158,7 @@ Request = (
     | Attest
     | Invite
     | ShareMoves
-    | SaveMoves
+    | Vouch
     | Borrow
     | Fetch
 )

@@ -1,10 +1,8 @@
 """Engineers' tokens. One opens the HTTP API and nothing else, so it can never write a verdict.
 
 A token is signed, not stored. The key comes from the coordinators' certificate file, which only they hold.
-Only a token's own ledger knows whether it is revoked, so one that names a ledger's origin opens no other.
-One that is issued with no ledger in reach has the time instead, and opens none that was made later.
-A restored ledger has forgotten the latest revocations, so it accepts only tokens that name its origin. That
-is drawn at random by the restore, so no earlier token can name it, whatever any clock said.
+Only a token's own ledger knows whether it is revoked, so a token names its ledger and opens no other.
+That holds for a restored ledger too, which has forgotten the latest revocations and has a new name.
 """
 
 import hashlib
@@ -12,13 +10,11 @@ import hmac
 import os
 import re
 import textwrap
-import time
 from collections.abc import Container
 from pathlib import Path
 
 from rbfoundry.api import Engineer, Unauthorized, require_name
 from rbfoundry.core.errors import InputError
-from rbfoundry.ledger.disk import birth_of
 from rbfoundry.net.credentials import Credentials, Role
 
 _FORMAT = "rbf2"
@@ -26,7 +22,7 @@ _FORMAT = "rbf2"
 _ID_DIGITS, _CHECK_DIGITS = 12, 6
 """An id ends in digits that are signed, so that a mistyped one is known. Up to 0.4.0 it had none."""
 _TIME = "_"
-"""No origin begins with it."""
+"""In 0.7.0, a token that was issued with no ledger in reach had this and the time in place of a name."""
 
 REVOCATION_SECONDS = 1.0
 """A coordinator serves a call only if it read the revocations at most this long before the call came."""
@@ -34,7 +30,8 @@ REVOCATION_SECONDS = 1.0
 
 class Tokens:
     def __init__(self, credentials: Path) -> None:
-        file = Credentials(credentials, Role.COORDINATOR).certificate_file
+        self._credentials = Credentials(credentials, Role.COORDINATOR)
+        file = self._credentials.certificate_file
         try:
             saved = file.read_bytes()
         except OSError as error:
@@ -45,9 +42,10 @@ class Tokens:
         )
 
     def issue(self, engineer: Engineer, origin: str = "") -> str:
+        """For the ledger `origin`, or else for the one that the credentials name."""
         name = require_name("the engineer's name", engineer.name)
         kind = "operator" if engineer.operator else "engineer"
-        origin = origin or f"{_TIME}{time.time_ns() // 1_000_000}"
+        origin = origin or self._credentials.require_ledger()
         claim = f"{_FORMAT}~{name}~{kind}~{self._checked(os.urandom(_ID_DIGITS // 2).hex())}~{origin}"
         return f"{claim}~{_signature(self._key, claim)}"
 
@@ -68,14 +66,14 @@ class Tokens:
         if restored_as and origin != [restored_as]:
             raise Unauthorized(
                 f"the ledger was restored, and this token of {name} was not issued for it: ask the operator "
-                "for a new one, from `rbfoundry token` with --replicas or --data"
+                "for a new one"
             )
         bound = "".join(origin) or f"{_TIME}0"  # Up to 0.6.0, a token had no time, and a ledger no birth.
         if bound.startswith(_TIME):
-            if int(bound.removeprefix(_TIME)) < birth_of(ledger):
+            if not _was_made_by(ledger, int(bound.removeprefix(_TIME))):
                 raise Unauthorized(
                     f"this token of {name} was issued before the ledger was made: ask the operator for a new "
-                    "one, from `rbfoundry token` with --replicas or --data"
+                    "one"
                 )
         elif ledger and bound != ledger:
             raise Unauthorized(
@@ -95,6 +93,12 @@ class Tokens:
 
     def _checked(self, digits: str) -> str:
         return digits + _signature(self._key, f"id {digits}")[:_CHECK_DIGITS]
+
+
+def _was_made_by(ledger: str, milliseconds: int) -> bool:
+    """Only 0.7.0 began a ledger's name with its time. Earlier names have no dash, and later ones no time."""
+    birth, dash, _ = ledger.partition("-")
+    return not dash or (birth.isdecimal() and int(birth) <= milliseconds)
 
 
 def _signature(key: bytes, claim: str) -> str:

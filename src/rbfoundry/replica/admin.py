@@ -14,6 +14,7 @@ from rbfoundry.ledger import runs
 from rbfoundry.ledger.application import FORMAT_VERSION
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, DiskUnusable, Identity, Meta
 from rbfoundry.ledger.health import (
+    Health,
     ReplicaStatus,
     coming_back,
     copied,
@@ -47,9 +48,10 @@ async def attest(client: LedgerClient, numbers: Collection[int]) -> list[int]:
         raise InputError(f"replicas {sorted(numbers)}: expected {QUORUM} or more of 1 to {REPLICAS}")
     replicas = (await client.health()).replicas
     _require_no_way_back(replicas)
+    client.credentials.require_ledger()
     chosen = [replicas[number - 1] for number in sorted(set(numbers))]
     current = _require_attestable(chosen, replicas)
-    _require_nothing_later(chosen, replicas, current.origin)
+    _require_nothing_later(chosen, replicas)
     _require_three_originals(chosen, replicas)
     _require_one_history(chosen)
     ranked = sorted(chosen, key=lambda replica: replica.last, reverse=True)
@@ -83,7 +85,7 @@ def _require_attestable(chosen: list[ReplicaStatus], replicas: list[ReplicaStatu
         refusal = f"replica {replica.number} cannot be attested"
         if not replica.running:
             raise InputError(f"replica {replica.number} must be running to be attested: {replica.problem}")
-        if replica.blank or not (replica.identity and current and replica.identity.origin == current.origin):
+        if replica.blank or replica.identity is None:
             raise InputError(f"{refusal}: its disk lacks this ledger's data")
         if replica in fenced(replicas):
             raise InputError(
@@ -106,7 +108,7 @@ def _require_one_history(chosen: list[ReplicaStatus]) -> None:
         )
 
 
-def _require_nothing_later(chosen: list[ReplicaStatus], replicas: list[ReplicaStatus], origin: str) -> None:
+def _require_nothing_later(chosen: list[ReplicaStatus], replicas: list[ReplicaStatus]) -> None:
     """The operator's word cannot be checked in general, but nothing that a running replica holds is given up.
 
     A replica that has restarted does not know which of its entries are saved, so every one counts.
@@ -115,7 +117,7 @@ def _require_nothing_later(chosen: list[ReplicaStatus], replicas: list[ReplicaSt
     era = min(replica.identity.era for replica in chosen if replica.identity)
     for replica in replicas:
         identity = replica.identity
-        if not (identity and identity.origin == origin and identity.era >= era):
+        if not (identity and identity.era >= era):
             continue
         if replica.last > latest:
             raise InputError(
@@ -155,16 +157,14 @@ async def back_up(client: LedgerClient, destination: Path) -> int:
     if destination.exists():
         raise InputError(f"{destination} exists: expected the name of a new folder for the backup")
     problems: dict[int, str] = {}
+    if not client.directory.is_told():
+        _require_this_release(await client.health())
+        client.credentials.require_ledger()
     while True:
         await client.ready(PATIENCE_SECONDS)
         # Only a linearizable read knows how much has been saved: a new leader may have yet to apply it.
         saved = int(await client.query(LAST_APPLIED, timeout=PATIENCE_SECONDS))
-        health = await client.health()
-        if health.leader is not None and health.replicas[health.leader - 1].format < FORMAT_VERSION:
-            raise InputError(
-                "the ledger runs an earlier release, which could not restore a backup made by this one. "
-                "Use that release's `ledger backup`, or stop the replicas and copy their folders"
-            )
+        _require_this_release(health := await client.health())
         untried = [r for r in health.replicas if r.recovered and r.number not in problems]
         lenders = [
             r for r in untried if (r.identity, r.format) == (main_identity(health.replicas), FORMAT_VERSION)
@@ -183,6 +183,14 @@ async def back_up(client: LedgerClient, destination: Path) -> int:
             problems[lender] = str(error)
 
 
+def _require_this_release(health: Health) -> None:
+    if health.leader is not None and health.replicas[health.leader - 1].format < FORMAT_VERSION:
+        raise InputError(
+            "the ledger runs an earlier release, which could not restore a backup made by this one. "
+            "Use that release's `ledger backup`, or stop the replicas and copy their folders"
+        )
+
+
 async def _copy(borrower: Borrower, saved: int, folder: Path) -> int:
     loan = await borrower.borrow(saved)
     label = layout.Label(meta=Meta(loan.identity, loan.position.view, blank=False), home=layout.NOWHERE)
@@ -195,7 +203,7 @@ async def _copy(borrower: Borrower, saved: int, folder: Path) -> int:
 
 def restore(source: Path, data: Path) -> int:
     """Make a new ledger in `data` that knows that it was restored. Returns the source's last op."""
-    payload = encode(Restored(origin := layout.new_origin(source)))
+    payload = encode(Restored(origin := layout.new_origin()))
     notice = Command(
         os.urandom(16), 0, 0, time.time(), Role.OPERATOR, payload, UpgradingCatalog().vet(payload)
     )

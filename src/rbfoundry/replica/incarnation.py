@@ -78,8 +78,8 @@ class Incarnation:
         self._channels = directory.channels(credentials)
         state = State(volume.table, application)
         commit = max(state.applied.op, volume.floor)
-        self.machine = Machine(index, secrets.randbits(63), volume, commit, time.time_ns() // 1000)
-        self.machine.basis = basis(volume.table)
+        self.machine = Machine(index, secrets.randbits(63), volume, commit, directory, time.time_ns() // 1000)
+        self.machine.load(volume.table)
         if stopped is not None:
             self.machine.resume(stopped)
         self._service = Service(self.machine, state, time.monotonic)
@@ -208,6 +208,7 @@ class Incarnation:
 
     def status(self) -> ReplicaStatus:
         machine, meta, leading = self.machine, self.volume.meta, self.machine.leadership
+        seating = machine.seating
         return ReplicaStatus(
             machine.index + 1,
             self._state_name(),
@@ -234,11 +235,10 @@ class Incarnation:
             oldest_era=meta.oldest_era_at(machine.log.last),
             copied=self.volume.copied,
             settled=self.volume.settled,
-            relisted=tuple(sorted(index + 1 for index in machine.places.relisted)),
-            returned=tuple(sorted(index + 1 for index in machine.places.returned)),
-            places=meta.places,
             history=meta.history,
-            unused=self.volume.meta.is_unused,
+            tenant=seating.tenant,
+            roster=seating.roster,
+            is_roster_saved=seating.roster is seating.rosters.at(machine.commit),
             hears=tuple(index + 1 for index in leading.in_touch(IN_TOUCH_TICKS)) if leading else (),
         )
 
@@ -484,7 +484,7 @@ class Incarnation:
         with self._step():
             position = self.volume.install(table)
             self._service.state = State(table, self._application)
-            self.machine.restored(position.op, basis(table))
+            self.machine.load(table)
             _log.info("replica %d installed a snapshot at entry %d", self.machine.index + 1, position.op)
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> None:

@@ -1,140 +1,86 @@
-"""Moving a replica to another address: the operator's step, and the file in which replicas keep the moves."""
+"""The operator's step in moving a replica: announcing its new address, at which the leader then seats it."""
 
 import asyncio
 import contextlib
-import itertools
-import logging
-import socket
 from collections.abc import Sequence
-from pathlib import Path
-
-import msgspec
+from typing import NamedTuple
 
 from rbfoundry.access import is_loopback
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.disk import QUORUM, REPLICAS
-from rbfoundry.ledger.election import disks_needed
-from rbfoundry.ledger.health import ReplicaStatus, main_identity, named, relisted
-from rbfoundry.ledger.storage.folder import checked, with_checksum
-from rbfoundry.ledger.timing import INSPECT_SECONDS
+from rbfoundry.ledger.health import ReplicaStatus, named
+from rbfoundry.ledger.timing import INSPECT_SECONDS, TICK_SECONDS
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Role
-from rbfoundry.net.layout import Address, listen_as
+from rbfoundry.net.layout import Address
 from rbfoundry.net.ledger_client import LedgerClient, LedgerUnavailable
 from rbfoundry.net.transport import Channel, Refused, Unreachable
-from rbfoundry.system.durable import write_file
 
-MOVES_FILE = "moves"
-SAVE_SECONDS = 30.0
-
-_log = logging.getLogger(__name__)
+SEATING_SECONDS = 10.0
 
 
-def load_moves(folder: Path) -> wire.Whereabouts:
-    """If the file is lost, damaged or old, the others tell this one again. Format 6 named no ledger in it."""
-    with contextlib.suppress(OSError, msgspec.DecodeError):
-        content = checked((folder / MOVES_FILE).read_bytes()) or b""
-        saved = msgspec.json.decode(content, type=wire.Whereabouts | list[wire.Move])
-        return saved if isinstance(saved, wire.Whereabouts) else wire.Whereabouts(moves=saved)
-    return wire.Whereabouts()
+class Moved(NamedTuple):
+    absent: list[ReplicaStatus]
+    """The replicas that are out of reach. They hear of it from the others."""
+    is_saved: bool
+    """The log has the new seat. Until it does, only the running processes know of the move."""
 
 
-def save_moves(folder: Path, known: wire.Whereabouts, *, anew: bool = False) -> None:
-    """`anew` writes whatever the file seems to hold, since its last sync may have failed."""
-    if anew or (known != (saved := load_moves(folder)) and (known.moves or saved.moves)):
-        write_file(folder / MOVES_FILE, with_checksum(msgspec.json.encode(known)))
-        if not known.moves:
-            (folder / MOVES_FILE).unlink()
-
-
-def listen_across_move(listed: Address, moved: Address) -> list[socket.socket]:
-    """At whichever of the two it can. The list may be from before the move, or be for a move back."""
-    listeners, errors = [], []
-    for address in dict.fromkeys((listed, moved)):
-        try:
-            listeners.append(listen_as(address))
-        except InputError as error:
-            errors.append(error)
-    if not listeners:
-        raise errors[0]
-    for failure in errors:
-        _log.warning("the replica was moved from %s to %s, and %s", listed, moved, failure)
-    return listeners
-
-
-async def move(
-    client: LedgerClient, number: int, address: Address, *, leaves_a_folder: bool = True
-) -> list[ReplicaStatus]:
+async def move(client: LedgerClient, number: int, address: Address, *, is_vouched: bool = False) -> Moved:
     """Have every role look for a replica at the address where its new process runs. It is idempotent.
 
-    Returns the replicas that are out of reach. They hear of it from the others.
+    A replica that `is_vouched` for has left no folder that could start again, so its own keeps its seat.
     """
-    index = number - 1
+    index, directory = number - 1, client.directory
     client.credentials.check()
+    ledger = client.credentials.require_ledger()
     new = await _inspect_new(client, number, address)
+    if new.ledger != ledger or new.other_ledger:
+        raise InputError(
+            f"the replica at {address} holds another ledger, or is not told this one: expected this "
+            f"machine's {client.credentials.ledger_file.name} there, and this ledger's folder or an empty one"
+        )
 
     async def share() -> list[bool]:
-        return await asyncio.gather(
-            *(client.directory.share(one, INSPECT_SECONDS) for one in client.channels)
-        )
+        return await asyncio.gather(*(directory.share(one, INSPECT_SECONDS) for one in client.channels))
+
+    async def found_by(replica: ReplicaStatus) -> ReplicaStatus:
+        try:
+            channel = client.channels[replica.number - 1]
+            return await channel.call(wire.Inspect(index), ReplicaStatus, 2 * INSPECT_SECONDS)
+        except (Unreachable, Refused) as error:
+            return ReplicaStatus(number, "unreachable", problem=str(error))
 
     await share()
     replicas, is_in_reach = (await client.health()).replicas, await share()
     others = [replica for replica in replicas if replica.number != number]
-    if (ledger := main_identity(others)) and new.identity and new.identity.origin != ledger.origin:
-        raise InputError(
-            f"the replica at {address} holds another ledger: expected this one, or an empty folder"
-        )
     if not (present := [replica for replica in others if is_in_reach[replica.number - 1]]):
         raise LedgerUnavailable("no other replica answers, so nothing was moved: check --replicas")
-
-    async def found_by(replica: ReplicaStatus, sought: int = number) -> ReplicaStatus:
-        channel = client.channels[replica.number - 1]
-        try:
-            return await channel.call(wire.Inspect(sought - 1), ReplicaStatus, 2 * INSPECT_SECONDS)
-        except (Unreachable, Refused) as error:
-            return ReplicaStatus(sought, "unreachable", problem=str(error))
-
-    async def is_in_place(one: ReplicaStatus) -> bool:
-        """The operator's list may name a new process that the others know nothing of."""
-        unsure = [r for r in present if r is not one and one.address not in r.peers[one.number - 1 :][:1]]
-        found = await asyncio.gather(*(found_by(replica, one.number) for replica in unsure))
-        return all(other.started == one.started for other in found)
-
-    async def saved_by(one: ReplicaStatus) -> list[wire.Move] | None:
-        with contextlib.suppress(Unreachable, Refused):
-            channel = client.channels[one.number - 1]
-            saved: wire.Whereabouts = await channel.call(wire.SaveMoves(), wire.Whereabouts, SAVE_SECONDS)
-            return saved.moves
-        return None
-
-    async def can_witness(one: ReplicaStatus) -> bool:
-        return one not in relisted(replicas) and await is_in_place(one) and await saved_by(one) is not None
-
     require_reachable(address, [Address.parse(replica.address) for replica in others])
-    found = [replicas[index], *await asyncio.gather(*map(found_by, present))]
-    if any(
-        one.state != "unreachable" and one.number == number and one.started != new.started for one in found
-    ):
-        raise InputError(f"replica {number} still runs at its old address: stop it there first")
-    witnesses, needed = [], 0
-    if leaves_a_folder:
-        needed = REPLICAS + 1 - disks_needed(is_first=all(r.unused for r in (new, *present)))
-        witnesses = list(itertools.compress(present, await asyncio.gather(*map(can_witness, present))))
-        require_witnesses(witnesses, needed)
+    for old in replicas[index], *await asyncio.gather(*map(found_by, present)):
+        if (
+            old.state != "unreachable"
+            and (old.number, old.ledger) == (number, ledger)
+            and old.started != new.started
+        ):
+            raise InputError(f"replica {number} still runs at its old address: stop it there first")
 
     # The operator's own list may have the new address already, and so may the replicas'.
-    lists = [one for r in present for one in (r.peers, [place.address for place in r.places]) if one]
-    former = [Address.parse(one[index]) for one in lists]
-    client.directory.learn([drafted := client.directory.draft(index, address, former)])
-    await share()
-    if (
-        count := sum(drafted in (one or ()) for one in await asyncio.gather(*map(saved_by, witnesses)))
-    ) < needed:
-        raise LedgerUnavailable(
-            f"the move was sent, but only {count} other replicas have saved it and {needed} must. "
-            "Delete the folder at the old address, check their disks, and run this again"
+    former = [one for r in present for one in (*r.peers[index:][:1], r.roster.seats[index].address) if one]
+    latest = max(replica.roster.seats[index].version for replica in present)
+    announced = directory.announcement(index, str(address), former, latest)
+    if new.tenant.address not in ("", str(address), *announced[index].left):
+        raise InputError(
+            f"the replica at {address} has {new.tenant.address} as its own address: expected {address} in "
+            "its --replicas"
         )
+    directory.learn(announced)
+    await share()
+    try:
+        if is_vouched:
+            await client.channels[index].call(wire.Vouch(), ReplicaStatus, 2 * INSPECT_SECONDS)
+    except (Unreachable, Refused) as error:
+        raise LedgerUnavailable(f"the move was cut short, so run it again: {error}") from error
 
     problems = [
         f"{named([replica])}: {one.problem if one.state == 'unreachable' else 'it finds another process'}"
@@ -146,7 +92,23 @@ async def move(
             f"the move was sent, but not every replica is known to reach replica {number} at {address} "
             f"({'; '.join(problems)}). Check their links, and run this again"
         )
-    return [replica for replica in others if replica not in present]
+    return Moved([r for r in others if r not in present], await _is_seated_soon(client, index, str(address)))
+
+
+async def _is_seated_soon(client: LedgerClient, index: int, address: str) -> bool:
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(SEATING_SECONDS):
+            while True:
+                replicas = (await client.health()).replicas
+                if any(r.is_roster_saved and r.roster.seats[index].address == address for r in replicas):
+                    return True
+                if (
+                    sum(r.recovered for r in replicas) < QUORUM
+                    and sum(r.running for r in replicas) < REPLICAS
+                ):
+                    break
+                await asyncio.sleep(TICK_SECONDS)
+    return False
 
 
 def require_reachable(address: Address, others: Sequence[Address]) -> None:
@@ -156,18 +118,6 @@ def require_reachable(address: Address, others: Sequence[Address]) -> None:
     if is_local(address) and not any(map(is_local, others)):
         raise InputError(
             f"{address} would lead every machine to itself: expected the address at which the others reach it"
-        )
-
-
-def require_witnesses(witnesses: Sequence[ReplicaStatus], needed: int = QUORUM) -> None:
-    """Three folders that were left behind, and know of no move, would start a ledger with two empty ones."""
-    if len(witnesses) < needed:
-        who = f"only {named(witnesses)}" if witnesses else "none"
-        raise InputError(
-            f"nothing was moved: {needed} other replicas must hear of a move at their present addresses and "
-            f"save it, and {who} would. Start the others where they were, on disks that work. If that "
-            "cannot be done, make sure that no folder which was left at the old address ever starts again, "
-            "and add --old-folder-is-gone. Three that are left can start a rival ledger and lose records"
         )
 
 

@@ -32,17 +32,17 @@ from rbfoundry.ledger.machine import Machine
 from rbfoundry.ledger.messages import Append, Status
 from rbfoundry.ledger.storage.folder import last_set_aside, lock, set_aside
 from rbfoundry.ledger.storage.volume import COPY_BYTES, Volume
-from rbfoundry.ledger.timing import PEER_MOVES_RETRY_SECONDS
+from rbfoundry.ledger.timing import PEER_MOVES_RETRY_SECONDS, SILENT_SECONDS
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.directory import Directory
-from rbfoundry.net.layout import Address
+from rbfoundry.net.layout import Address, listen_as
 from rbfoundry.net.telemetry import READY, READY_MEANS, Sample, serve_metrics
-from rbfoundry.net.transport import Peer, Refused, Server
+from rbfoundry.net.transport import Channel, Peer, Refused, Server
+from rbfoundry.replica.admission import Admission
 from rbfoundry.replica.ballast import Ballast
 from rbfoundry.replica.incarnation import Incarnation, NeedsOwnRoom
 from rbfoundry.replica.intake import Intake
-from rbfoundry.replica.moves import listen_across_move, load_moves, save_moves
 from rbfoundry.replica.relay import Relay
 from rbfoundry.replica.starts import Starts
 from rbfoundry.system.processes import allow_many_files
@@ -65,15 +65,16 @@ class _Replica:
         addresses: Sequence[Address],
         credentials: Credentials,
         application: Application,
-        keeps_places: bool = True,
+        is_local: bool,
     ) -> None:
-        self._number, self._keeps_places = number, keeps_places
+        self._number, self._credentials = number, credentials
         self._folder = folder
         self.intake = Intake(application)
-        self._has_unsaved_moves = False
         self._incarnation: Incarnation | None = None
-        self._directory = Directory(addresses, self._note_moves, number - 1)
-        self._directory.begin_with(load_moves(folder))
+        self._directory = Directory(addresses, credentials, is_local=is_local)
+        self._admission = Admission(folder, self._directory, credentials)
+        self.has_tried = asyncio.Event()
+        """Set once the folder has been opened, or cannot be yet."""
         self.relay = Relay(self._directory, credentials)
         self.starts = Starts(folder)
         self._ballast = Ballast(folder)
@@ -105,7 +106,6 @@ class _Replica:
                     done = f"set aside in {aside}" if aside else "emptied, as it had not yet been filled"
                     _log.error("replica %d: its disk was %s: %s", self._number, done, damage)
                     damage = self._before_fault = self._stopped = None
-                    self._directory.lineage.keep_to(None)
                     self._strangers.clear()
                     self._views_seen, self._saved_seen = [0] * REPLICAS, 0
                     await asyncio.sleep(0 if aside else RETRY_SECONDS)
@@ -122,6 +122,7 @@ class _Replica:
                 await asyncio.sleep(SUPERSEDED_SECONDS)
                 self._superseded = None
             except OSError as error:
+                self.has_tried.set()
                 self._report(f"{self._folder}: {error.strerror or error}")
                 self._ballast.drop()
                 await asyncio.sleep(RETRY_SECONDS)
@@ -132,18 +133,18 @@ class _Replica:
         with contextlib.ExitStack() as held:
             held.callback(os.close, self._lock())
             self.starts.note()
+            while not await self._admission.is_granted(self.relay):
+                self.has_tried.set()
+                await asyncio.sleep(PEER_MOVES_RETRY_SECONDS)
             volume = held.enter_context(closing(Volume(self._folder)))
-            self._keep_to(volume)
             incarnation = self._incarnation = Incarnation(
                 self._number - 1, volume, *self._surroundings, self._stopped
             )
             self._stopped = None
-            self._direct(incarnation.machine)
+            self.has_tried.set()
             try:
                 while not incarnation.failure.done():
                     self._ballast.take()
-                    if self._has_unsaved_moves:
-                        self._save_moves()
                     await asyncio.wait([incarnation.failure], timeout=RETRY_SECONDS)
                 raise incarnation.failure.result()
             except OSError:
@@ -176,29 +177,25 @@ class _Replica:
 
     async def follow_moves(self) -> None:
         others = [channel for number, channel in enumerate(self.relay.channels, 1) if number != self._number]
-        await asyncio.gather(
-            self._directory.follow(others, PEER_MOVES_RETRY_SECONDS),
-            self._directory.heed_callers(others[0].credentials),
-        )
+        await self._directory.follow(others, PEER_MOVES_RETRY_SECONDS)
 
-    def _note_moves(self) -> None:
-        if self._incarnation is not None:
-            self._direct(self._incarnation.machine)
-        self._save_moves()
+    async def call_coordinators(self) -> None:
+        """A coordinator that has missed the moves of all five can call none, so the leader calls it."""
 
-    def _direct(self, machine: Machine) -> None:
-        machine.moves = self._directory.versions
-        if self._keeps_places:
-            machine.places.use(self._directory.places)
+        async def call(address: str) -> None:
+            with closing(Channel(Address.parse(address), self._credentials, Role.COORDINATOR)) as channel:
+                await self._directory.share(channel, SILENT_SECONDS)
 
-    def _save_moves(self, *, anew: bool = False) -> None:
-        try:
-            save_moves(self._folder, self._directory.known, anew=anew or self._has_unsaved_moves)
-            self._has_unsaved_moves = False
-        except OSError as error:
-            if not self._has_unsaved_moves:
-                _log.warning("the replicas' new addresses could not be saved yet: %s", error)
-            self._has_unsaved_moves = True
+        while True:
+            await asyncio.sleep(2 * RETRY_SECONDS)
+            if self._incarnation is not None and self._incarnation.machine.leadership is not None:
+                roster = self._incarnation.machine.seating.roster
+                if any(seat.redirects for seat in roster.seats):
+                    await asyncio.gather(*map(call, roster.coordinators.values()))
+
+    @property
+    def seat_address(self) -> str:
+        return self._incarnation.machine.seating.tenant.address if self._incarnation else ""
 
     def _lock(self) -> int:
         """A folder that cannot be used at the start is the operator's slip. Later it is the disk's fault."""
@@ -224,7 +221,13 @@ class _Replica:
     def _status(self) -> ReplicaStatus:
         peers, started = tuple(str(channel.address) for channel in self.relay.channels), self.starts.started
         before = self._before_fault or ReplicaStatus(self._number, "", format=FORMAT_VERSION)
-        resting = replace(before, problem=None, follows=None, serving=False, hears=())
+        ledger = self._directory.ledger
+        resting = replace(before, problem=None, follows=None, serving=False, hears=(), ledger=ledger)
+        if why := self._admission.problem:
+            waiting = ReplicaStatus(
+                self._number, "recovering", blank=True, problem=why, format=FORMAT_VERSION
+            )
+            return replace(waiting, ledger=ledger, other_ledger=self._admission.other_ledger, started=started)
         if self._superseded:
             status = replace(resting, state="recovering", problem=self._superseded, incarnation=0)
             return replace(status, peers=peers, started=started)
@@ -245,6 +248,7 @@ class _Replica:
             restarts=self.starts.recent,
             started=started,
             peers=peers,
+            ledger=ledger,
             saved_seen=self._saved_seen,
             restarts_seen=tuple(restarts.recent for restarts in self._restarts),
             views_seen=tuple(self._views_seen),
@@ -282,9 +286,7 @@ class _Replica:
         match request:
             case wire.Submit() | wire.Query() | wire.QueryAt() if len(request.payload) > MAX_COMMAND_BYTES:
                 raise Refused(f"{len(request.payload)} bytes: expected at most {MAX_COMMAND_BYTES}")
-            case wire.Addressed(ledger=str(ledger)) if (
-                incarnation and ledger != incarnation.machine.disk.meta.origin
-            ):
+            case wire.Addressed(ledger=str(ledger)) if ledger != self._directory.ledger:
                 return wire.Redirect(None)
             case wire.Submit(ledger=None) | wire.Query(ledger=None) if peer.role is Role.COORDINATOR:
                 raise Refused("the ledger runs a later release than this process: upgrade it")
@@ -316,15 +318,11 @@ class _Replica:
                 self._allow(peer, Role.OPERATOR).attest(request)
                 return self._status()
             case wire.ShareMoves():
-                if peer.role is Role.OPERATOR and request.known.ledger and not self._directory.ledger:
-                    self._directory.begin_with(request.known)
-                return self._directory.tell(request, is_trusted=peer.role in (Role.REPLICA, Role.OPERATOR))
-            case wire.SaveMoves():
+                return self._directory.tell(request, peer.role)
+            case wire.Vouch():
                 self._allow(peer, Role.OPERATOR)
-                self._save_moves(anew=True)
-                if self._has_unsaved_moves:
-                    raise Refused(f"replica {self._number} cannot write to its folder")
-                return self._directory.known
+                self._directory.is_vouched = True
+                return self._status()
             case wire.Borrow():
                 return self._allow(peer, Role.REPLICA, Role.OPERATOR).lend(request)
             case wire.Fetch():
@@ -345,13 +343,8 @@ class _Replica:
                 self._views_seen[header.sender] = header.view
                 if isinstance(request, Append):
                     self._saved_seen = max(self._saved_seen, request.commit)
-            if header.identity is None or self._directory.lineage.admits(header.identity.origin):
-                incarnation.receive(request)
-            self._keep_to(incarnation.volume)  # A blank disk may have got a ledger.
+            incarnation.receive(request)
         return None
-
-    def _keep_to(self, volume: Volume) -> None:
-        self._directory.lineage.keep_to(volume.meta.origin, has_run=volume.settled)
 
     def disconnected(self, peer: Peer) -> None:
         sender = self._senders.pop(peer, None)
@@ -362,7 +355,7 @@ class _Replica:
         if peer.role not in roles:
             raise Refused(f"a {peer.role} may not ask for this: expected {' or '.join(roles)} credentials")
         if self._incarnation is None:
-            raise Refused(f"replica {self._number}: {self._problem}")
+            raise Refused(f"replica {self._number}: {self._admission.problem or self._problem}")
         return self._incarnation
 
 
@@ -375,25 +368,45 @@ def run_replica(
     listener: socket.socket | None = None,
     metrics: socket.socket | None = None,
     *,
-    keeps_places: bool = True,
+    is_local: bool = False,
 ) -> None:
     """Be replica `number`, from 1 to 5, until SIGTERM or SIGINT. A missing or empty folder is a blank disk.
 
-    SIGKILL is as safe, and leaves a little log to apply again. Five folders that are started as one, on
-    whichever ports are free, go without `keeps_places`.
+    SIGKILL is as safe, and leaves a little log to apply again. Five folders that are always started as one,
+    on whichever ports are free, are `is_local`.
     """
     if len(set(addresses)) != REPLICAS or len(addresses) != REPLICAS:
         raise InputError(f"{', '.join(map(str, addresses))}: expected {REPLICAS} different addresses")
-    replica = _Replica(number, folder, addresses, credentials, application, keeps_places)
-    places = addresses[number - 1], replica.relay.channels[number - 1].address
+    replica = _Replica(number, folder, addresses, credentials, application, is_local)
+
+    async def serve(servers: contextlib.ExitStack, bound: socket.socket) -> None:
+        server = Server(credentials, wire.Request, replica.handle, replica.disconnected)
+        await servers.enter_context(closing(server)).start(bound)
+
+    async def listen(servers: contextlib.ExitStack) -> None:
+        """At its listed address and at its seat's. The list may be from before a move, or for a move back."""
+        if listener is not None:
+            return await serve(servers, listener)
+        listed, errors = addresses[number - 1], []
+        try:
+            await serve(servers, listen_as(listed))
+        except InputError as error:
+            errors.append(error)
+        await replica.has_tried.wait()
+        if (seat := Address.parse(replica.seat_address or str(listed))) != listed:
+            try:
+                await serve(servers, listen_as(seat))
+            except InputError as error:
+                errors.append(error)
+        if len(errors) == len({listed, seat}):
+            raise errors[0]
+        for failure in errors:
+            _log.warning("the replica was moved from %s to %s, and %s", listed, seat, failure)
 
     async def main() -> None:
         servers = contextlib.ExitStack()
-        for one in [listener] if listener else listen_across_move(*places):
-            server = Server(credentials, wire.Request, replica.handle, replica.disconnected)
-            await servers.enter_context(closing(server)).start(one)
-        living = asyncio.create_task(replica.live())
-        tasks = [living, *map(asyncio.create_task, (replica.watch_place(), replica.follow_moves()))]
+        duties = listen(servers), replica.watch_place(), replica.follow_moves(), replica.call_coordinators()
+        tasks = [*map(asyncio.create_task, duties), living := asyncio.create_task(replica.live())]
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, living.cancel)
         with (

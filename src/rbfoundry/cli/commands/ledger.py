@@ -11,7 +11,7 @@ from rbfoundry.cli.replicas import as_operator, ledger_options
 from rbfoundry.cli.terminal import print_json
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.health import named
-from rbfoundry.ledger.storage.folder import format_ledger
+from rbfoundry.ledger.storage.folder import NAME_FILE, format_ledger
 from rbfoundry.net.layout import Address
 from rbfoundry.net.ledger_client import LedgerClient
 from rbfoundry.replica import admin, moves
@@ -32,6 +32,13 @@ def format_(data: Path) -> None:
     """Make a new, empty ledger. Move each replica's folder to its machine afterwards."""
     format_ledger(data)
     click.echo(f"Made an empty ledger in {data}/replica-1 to replica-5")
+    _say_name(data)
+
+
+def _say_name(data: Path) -> None:
+    click.echo(
+        f"For roles that you start yourself, copy {data / NAME_FILE} beside each machine's credentials."
+    )
 
 
 @command.command(short_help="Show each replica, and what to do if there is no quorum.")
@@ -44,6 +51,8 @@ def status(as_json: bool, **where: Any) -> None:
         print_json(health)
     else:
         click.echo(health.explanation)
+        for name in dict.fromkeys(r.ledger for r in health.replicas if r.ledger):
+            click.echo(f"ledger     {name}")
         for r in health.replicas:
             progress = f"view {r.view}, entry {r.applied} of {r.head}, {r.free_bytes >> 20} MiB free"
             click.echo(f"replica {r.number}  {r.address}  {r.state:<11}  {progress * r.running}".rstrip())
@@ -75,7 +84,7 @@ def attest(current: str, **where: Any) -> None:
 @click.option(
     "--old-folder-is-gone",
     is_flag=True,
-    help="Your word that the folder at the old address never starts again. Fewer replicas need then answer.",
+    help="Your word that the folder at the old address never starts again. Its copy keeps the seat.",
 )
 @ledger_options
 def move(number: int, address: str, old_folder_is_gone: bool, **where: Any) -> None:
@@ -86,13 +95,15 @@ def move(number: int, address: str, old_folder_is_gone: bool, **where: Any) -> N
 
     async def work(client: LedgerClient) -> None:
         new = Address.parse(address)
-        absent = await moves.move(client, number, new, leaves_a_folder=not old_folder_is_gone)
+        absent, is_saved = await moves.move(client, number, new, is_vouched=old_folder_is_gone)
         click.echo(f"Replica {number} is now at {new}. It counts toward the quorum once it has caught up.")
         if absent:
             click.echo(f"The others will tell {named(absent)}, which did not answer.")
-        click.echo(
-            "If it left a folder on another machine, delete that. Three such can start a rival ledger."
-        )
+        if not is_saved:
+            click.echo(
+                "The ledger saves the move as soon as three other replicas run it; `rbfoundry ledger status` "
+                "says what it waits for. If all restart first, give them the new list or run this again."
+            )
         listed = ",".join(str(channel.address) for channel in client.channels)
         click.echo(f"For later starts, set this on every machine:\n  RBFOUNDRY_REPLICAS={listed}")
 
@@ -116,3 +127,4 @@ def restore(source: Path, data: Path) -> None:
     entries = admin.restore(source, data)
     click.echo(f"Restored the ledger through entry {entries} in {data}/replica-1 to replica-5")
     click.echo("Earlier tokens do not open it, and it serves each protocol only after proving it again.")
+    _say_name(data)

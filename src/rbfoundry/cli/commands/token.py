@@ -1,7 +1,6 @@
 """`rbfoundry token`: issue or revoke an engineer's token."""
 
 import asyncio
-import contextlib
 from pathlib import Path
 
 import click
@@ -15,12 +14,10 @@ from rbfoundry.cli.options import folder_option
 from rbfoundry.cli.replicas import parse_addresses
 from rbfoundry.core.errors import InputError
 from rbfoundry.launch import local
-from rbfoundry.ledger.health import main_identity
 from rbfoundry.ledger.storage.folder import origin_of
 from rbfoundry.net.clients import CatalogClient
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout
-from rbfoundry.net.ledger_client import LedgerClient
 from rbfoundry.net.tokens import REVOCATION_SECONDS, Tokens, token_id
 
 REVOKE_SECONDS = 10.0
@@ -42,7 +39,7 @@ REVOKE_SECONDS = 10.0
     "--replicas",
     metavar="HOST:PORT,...",
     envvar="RBFOUNDRY_REPLICAS",
-    help="Its replicas: needed to revoke, and after a restore.",
+    help="Its replicas: needed to revoke.",
 )
 def command(
     name: str | None,
@@ -65,12 +62,8 @@ def command(
         replicas = replicas if source("replicas") is ParameterSource.COMMANDLINE else None
     folder = credentials or local.data_folder(data) / "credentials"
     if name is not None:
-        tokens, origin = Tokens(folder), ""
-        if replicas is not None and data is None:
-            origin = uvloop.run(_ask_origin(folder, replicas))
-        elif data is not None or credentials is None:
-            origin = origin_of(local.data_folder(data))
-        click.echo(tokens.issue(Engineer(name, operator), origin))
+        origin = origin_of(local.data_folder(data)) if data is not None or credentials is None else ""
+        click.echo(Tokens(folder).issue(Engineer(name, operator), origin))
     elif revoke is not None:
         identity = token_id(revoke)
         is_known = Tokens(folder).require_own(revoke)  # A mistyped one must not be called revoked.
@@ -78,22 +71,13 @@ def command(
             if (running := local.find(data)) is None:
                 raise InputError("revoking needs the ledger: start the local cluster, or give --replicas")
             replicas = ",".join(running.replicas)
+        Credentials(folder, Role.COORDINATOR).require_ledger()
         _revoke(identity, folder, replicas)
         click.echo(f"Token {identity} is revoked.")
         if not is_known:
             click.echo(
                 "An id from 0.4.0 or earlier cannot be checked: be sure that it is the right one.", err=True
             )
-
-
-async def _ask_origin(folder: Path, replicas: str) -> str:
-    """It needs no quorum."""
-    ledger = LedgerClient(parse_addresses(replicas), Credentials(folder, Role.COORDINATOR))
-    with contextlib.closing(ledger):
-        identity = main_identity((await ledger.health()).replicas)
-    if identity is None:
-        click.echo("No replica answered, so this token will not open a ledger that was restored.", err=True)
-    return identity.origin if identity else ""
 
 
 def _revoke(identity: str, folder: Path, replicas: str) -> None:

@@ -18,7 +18,7 @@ import msgspec
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.application import FORMAT_VERSION
-from rbfoundry.ledger.disk import QUORUM, REPLICAS, DiskUnusable, Identity, Meta, youth_of
+from rbfoundry.ledger.disk import QUORUM, REPLICAS, DiskUnusable, Identity, Meta
 from rbfoundry.system.birth import born_ns
 from rbfoundry.system.durable import make_folder, move, sync_path, write_file
 
@@ -26,6 +26,8 @@ META_FILE = "meta"
 FLOOR_FILE = "floor"
 SEAL_FILE = "seal"
 WATERMARK_FILE = "watermark"
+NAME_FILE = "ledger.name"
+"""It lies beside the five folders, and beside every process's credentials."""
 NOWHERE = "backup"
 LOG_FILES, STATE_FOLDERS = r"log-[0-9]{20}", r"state-[0-9]+"
 ASIDE_PREFIX = "set-aside-"
@@ -227,16 +229,25 @@ def replica_folders(data: Path) -> list[Path]:
     return [data / f"replica-{number}" for number in range(1, REPLICAS + 1)]
 
 
-def new_origin(source: Path | None = None) -> str:
-    """It is younger than that of the folder `source`, whatever the clock says."""
-    birth = now = time.time_ns() // 1_000_000
-    ending = ""
-    with contextlib.suppress(DiskUnusable, OSError):  # A restore refuses such a source, and says why.
-        if source and (label := read_label(source)) and label.meta.identity:
-            born, restored = youth_of(label.meta.identity.origin)
-            if born >= now:
-                birth, ending = born if restored else born + 1, f"-{max(now, restored + 1)}"
-    return f"{birth}-{os.urandom(8).hex()}{ending}"
+def new_origin() -> str:
+    return f"ledger-{os.urandom(12).hex()}"
+
+
+def read_name(folder: Path) -> str:
+    """The ledger that the NAME_FILE in this folder names. Empty if there is no such file."""
+    try:
+        name = (folder / NAME_FILE).read_text("utf-8-sig", "replace").strip()
+    except FileNotFoundError:
+        return ""
+    except OSError as error:
+        raise InputError(f"{folder / NAME_FILE} cannot be read: {error.strerror}") from error
+    if not re.fullmatch(r"[a-z0-9-]{0,80}", name):
+        raise InputError(f"{folder / NAME_FILE} holds {name[:80]!r}: expected a ledger's name, and no more")
+    return name
+
+
+def write_name(folder: Path, name: str, *, replace: bool = True) -> None:
+    write_file(folder / NAME_FILE, f"{name}\n".encode(), replace=replace)
 
 
 def labels_of(data: Path) -> list[Label]:
@@ -249,10 +260,23 @@ def labels_of(data: Path) -> list[Label]:
 
 
 def origin_of(data: Path) -> str:
-    """That of the ledger with three of the folders under `data`, or else the youngest. Empty if none."""
+    """The ledger under `data`. If its NAME_FILE names none of the folders there, it is that of the most."""
     metas = (label.meta for label in labels_of(data))
     origins = [meta.identity.origin for meta in metas if meta.identity and not meta.blank]
-    return max(origins, key=lambda one: (origins.count(one) >= QUORUM, youth_of(one)), default="")
+    with contextlib.suppress(InputError):
+        if (name := read_name(data)) in origins or not origins:
+            return name
+    return max(origins, key=origins.count, default="")
+
+
+def tell_name(data: Path, credentials: Path) -> None:
+    """Write the name of the ledger under `data` wherever a local cluster's processes read it."""
+    name = origin_of(data)
+    for folder in data, credentials:
+        with contextlib.suppress(InputError):
+            if read_name(folder) == name:
+                continue
+        write_name(folder, name)
 
 
 def _broken_links(data: Path) -> list[Path]:
@@ -318,9 +342,9 @@ def _make_folders(data: Path, fill: Callable[[Path], Label] | None, identity: Id
             if fill is None:
                 write_floor(folder, 0)
             label = Label() if fill is None else fill(folder)
-            meta = Meta(identity, label.meta.view, blank=False, first_view=label.meta.view)
+            meta = Meta(identity, label.meta.view, blank=False)
             write_label(folder, Label(meta=meta, state=label.state))
-        sync_path(draft)
+        write_name(draft, identity.origin)
         move(draft, data / _FORMATTING)
         _finish_formatting(data)
     except (DiskUnusable, InputError):  # The source is refused, so no restore is under way.

@@ -93,7 +93,7 @@ class Volume:
 
     def _began_in_earlier_format(self) -> bool:
         saved = (self.log.read(op, op, 0)[0] for op in range(1, self.floor + 1))
-        first_command = next((entry for entry in saved if entry.body), None)
+        first_command = next((entry for entry in saved if entry.is_command), None)
         return first_command is not None and is_of_earlier_format(first_command)
 
     @property
