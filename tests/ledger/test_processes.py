@@ -87,6 +87,9 @@ async def assert_silent(client: LedgerClient) -> None:
 
 
 async def command(*arguments):
+    """A second --replicas takes the place of the rig's own."""
+    if arguments.count("--replicas") > 1:
+        arguments = *arguments[: (first := arguments.index("--replicas"))], *arguments[first + 2 :]
     return await asyncio.to_thread(CliRunner().invoke, cli, ["ledger", *map(str, arguments)])
 
 
