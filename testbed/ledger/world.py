@@ -208,7 +208,7 @@ class World(Events):
     def _boot(self, index: int) -> Process:
         process = Process(index, next(self._serial), self.disks[index], fixed_book(self.identity.origin))
         if (stopped := self.stopped.pop(index, None)) is not None:
-            process.machine.resume(stopped)
+            process.machine.resume(stopped.memory())
             self.counts["resumed incarnations"] += process.machine.incarnation == stopped.incarnation
             self.counts["resumed while catching up"] += process.machine.status is Status.CATCHING_UP
         self.after(self.chance.random(), self._tick, process, self.chance.uniform(0.8, 1.25))

@@ -1,5 +1,7 @@
 """Rule errors to plant in the production machine, which the simulator must then catch."""
 
+from msgspec.structs import replace
+
 from rbfoundry.ledger import election, leadership, machine, runs, seats, service, state
 from rbfoundry.ledger.messages import Header, Status
 
@@ -78,8 +80,7 @@ def resume_on_any_disk(patch):
     resume = machine.Machine.resume
 
     def trusting(self, earlier):
-        earlier._durable = self.log.last
-        resume(self, earlier)
+        resume(self, replace(earlier, synced=self.log.last))
 
     patch.setattr(machine.Machine, "resume", trusting)
 

@@ -1,19 +1,20 @@
-"""What the ledger does where its promises end, and one thing that it does not do yet. See journal/bugs/."""
+"""What the ledger does where its promises end."""
 
 import contextlib
 import signal
+from contextlib import closing
 
 import pytest
 
 from rbfoundry.catalog import commands as c
 from rbfoundry.ledger.disk import REPLICAS, Identity
 from rbfoundry.ledger.storage.volume import Volume
-from rbfoundry.net.ledger_client import LedgerUnavailable
 from testbed.ledger.promises import Violation
 from testbed.ledger.rig import ALL, read
 from testbed.ledger.world import World
 from tests.catalog.bench import Bench, evidence
-from tests.ledger.test_processes import fill, rig, start_settled, trial
+from tests.ledger.test_moves import move, start_elsewhere, tell_no_moves
+from tests.ledger.test_processes import PATIENCE, assert_silent, fill, rig, start_settled, trial, until
 from tests.ledger.test_storage import with_no_floor
 
 __all__ = ["rig"]
@@ -47,22 +48,53 @@ def test_with_two_machines_lost_the_reboot_of_a_third_stops_the_ledger_until_all
     assert goes_on(world)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=LedgerUnavailable, reason="a new process remembers nothing of the last"
-)
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_with_two_machines_lost_the_process_of_a_third_may_restart(rig, signal_number):
+    async def body(rig, client):
+        await start_settled(rig, client, *ALL)
+        rig.kill(1, 2)
+        saved = await fill(client, "saved", 5)
+        for numbers in [3], [4], [5], [3, 4, 5]:
+            rig.kill(*numbers, signal_number=signal_number, reboots=False), rig.start(*numbers)
+            saved |= await fill(client, f"after {numbers}", 5)
+        assert await read(client, saved) == saved
+
+    trial(body)(rig)
+
+
 @trial
-async def test_with_two_machines_lost_the_process_of_a_third_may_restart(rig, client):
+async def test_but_not_on_an_old_copy_of_its_folder(rig, client):
     await start_settled(rig, client, *ALL)
-    rig.kill(1, 2)
+    rig.kill(3, reboots=False), rig.copy_disk(3)
+    await start_settled(rig, client, 3)
+    rig.kill(1, 2, reboots=False)
     saved = await fill(client, "saved", 5)
-    rig.kill(3, signal_number=signal.SIGTERM)
-    rig.start(3)
-    assert await read(client, saved, timeout=3) == saved
+    rig.kill(3, 4, 5, reboots=False), rig.put_back_old_disk(3), rig.start(1, 2, 3)
+    await assert_silent(client)
+    rig.start(4, 5)
+    assert await read(client, saved) == saved
+
+
+@trial
+async def test_nor_do_the_processes_of_three_moved_replicas_go_on_where_they_were_stopped(rig, client):
+    await start_settled(rig, client, *ALL)
+    left = list(rig.folders)
+    for number in 1, 2, 3:
+        rig.kill(number, reboots=False)
+        rig.folders[number - 1] = rig.data / f"moved-{number}"
+        assert (await move(rig, number, start_elsewhere(rig, number))).exit_code == 0
+        assert await client.settle(PATIENCE)
+    rig.kill(*ALL)
+    rig.folders = left
+    rig.start(1, 2, 3, prepare=tell_no_moves)
+    with closing(rig.client()) as with_the_old_list:
+        await until(with_the_old_list, lambda health: any(r.recovered for r in health.replicas))
+        await assert_silent(with_the_old_list)
 
 
 @pytest.mark.parametrize("is_trusted", [False, True])
 def test_going_on_after_such_a_stop_would_lose_records_even_if_the_other_two_vouched_for_it(is_trusted):
-    """The three see just what they would in the test above, but two were replaced and one disk is old."""
+    """So no disk may hold what a replica remembers. Here two were replaced, and the disk is old."""
     world, _, _ = started()
     world.crash(0), world.crash(1)
     assert goes_on(world)

@@ -35,10 +35,10 @@ Only RECOVERED incarnations vote, count toward a commit, or confirm a read. Two 
   Each cold start begins a *run*, by which the disks of a started copy are known and set aside (`runs.py`).
   Only seated disks count, so folders that moved replicas have left behind start nothing (`seats.py`).
 
-A disk error stops an incarnation but not its process, which remembers what the disk must hold. If the disk
-still holds that, the same incarnation goes on (`resume`). To the others it was only paused. One that was
-catching up keeps step 1, which is its view. It takes `_target` anew, as in a new view, and has no vote until
-it is there.
+A disk error or a restart of the process interrupts an incarnation, but its machine remembers what the disk
+must hold (`memory.py`). If the disk still holds that, the same incarnation goes on (`resume`). To the others
+it was only paused. One that was catching up keeps step 1, which is its view. It takes `_target` anew, as in a
+new view, and has no vote until it is there.
 
 A release may apply an old entry differently from the release that logged it, so states that were upgraded at
 different entries have different *bases* (`state.basis`). A follower takes no entries while its basis is not
@@ -69,6 +69,7 @@ from rbfoundry.ledger.disk import QUORUM, REPLICAS, START, Disk, Entry, Identity
 from rbfoundry.ledger.eras import Membership
 from rbfoundry.ledger.following import Following
 from rbfoundry.ledger.leadership import Leadership
+from rbfoundry.ledger.memory import Memory
 from rbfoundry.ledger.messages import (
     Ack,
     Append,
@@ -204,24 +205,13 @@ class Machine:
         self.snapshot_source, self.lag, self.basis = None, Lag.LITTLE, basis(table)
         self.seating.load(table)
 
-    def resume(self, earlier: "Machine") -> None:
-        """Go on as the incarnation that a disk error stopped, if nothing of it is lost. Call this first."""
-        synced, meta = earlier._durable, earlier.disk.meta
-        if (
-            earlier.status is not Status.DOUBTFUL
-            and self.disk.meta.identity == meta.identity
-            and (meta.blank or not self.disk.meta.blank)
-            and self.view >= meta.view
-            and meta.history.runs[-1] in self.disk.meta.history.runs
-            and runs.continues(meta.history.runs, self.disk.meta.history, self.log.last)
-            and (synced.op < self.log.base.op or self.log.view_at(synced.op) == synced.view)
-        ):
-            self.incarnation, self._register, self.status = (
-                earlier.incarnation,
-                earlier._register,
-                earlier.status,
-            )
-            self._durable = synced
+    def resume(self, memory: Memory) -> None:
+        """Go on as an incarnation that was interrupted, if it has lost nothing. Call it before any input."""
+        if memory.is_held_by(self.disk):
+            self.incarnation, self.status, self._durable = memory.incarnation, memory.status, memory.synced
+            register = self._register
+            register.claims, register.rival = memory.claims, memory.rival
+            register.cold_start, register.electors = memory.cold_start, memory.electors
             self._outbox.clear()
             self._probe_all()
 
@@ -334,6 +324,22 @@ class Machine:
         self._membership.invite(identity)
 
     # Output
+
+    def memory(self) -> Memory:
+        register, meta = self._register, self.disk.meta
+        return Memory(
+            self.incarnation,
+            self.status,
+            register.claims,
+            register.rival,
+            register.cold_start,
+            register.electors,
+            meta.identity,
+            meta.blank,
+            meta.view,
+            meta.history.runs[-1],
+            self._durable,
+        )
 
     def flush(self) -> list[tuple[int, Message]]:
         """Act on whatever the log has synced, and return the messages to send, each with its receiver."""

@@ -20,6 +20,7 @@ from rbfoundry.ledger.application import FORMAT_VERSION, Application
 from rbfoundry.ledger.disk import REPLICAS, DiskUnusable
 from rbfoundry.ledger.health import ReplicaStatus
 from rbfoundry.ledger.machine import Lag, Machine
+from rbfoundry.ledger.memory import Memory
 from rbfoundry.ledger.messages import Message, Status
 from rbfoundry.ledger.service import Read, ReadIndex, Service
 from rbfoundry.ledger.space import Room, bulk_reserve
@@ -68,11 +69,12 @@ class Incarnation:
         directory: Directory,
         credentials: Credentials,
         application: Application,
-        stopped: Machine | None = None,
+        stopped: Memory | None,
+        keep: Callable[[Memory], None],
     ) -> None:
-        """`stopped` is the machine of the incarnation before, if a disk error or making room ended that."""
+        """`stopped` is that of an incarnation which was interrupted. `keep` is given each later one."""
         self._loop = asyncio.get_running_loop()
-        self.volume = volume
+        self.volume, self._keep = volume, keep
         self._credentials = credentials
         self._application = application
         self._channels = directory.channels(credentials)
@@ -288,6 +290,7 @@ class Incarnation:
                 self._settle_due = False
                 self.volume.settle()
             self.volume.note_synced()
+            self._keep(machine.memory())
             for receiver, message in messages:
                 self._channels[receiver].send(message)
             if not self._syncing and machine.log.synced < machine.log.last.op:

@@ -28,7 +28,7 @@ from rbfoundry.ledger.claims import Superseded
 from rbfoundry.ledger.disk import REPLICAS, DiskDiffers, DiskUnusable
 from rbfoundry.ledger.eras import Readmitted
 from rbfoundry.ledger.health import RECENT_SECONDS, ReplicaStatus, Restarts
-from rbfoundry.ledger.machine import Machine
+from rbfoundry.ledger.memory import Memory
 from rbfoundry.ledger.messages import Append, Status
 from rbfoundry.ledger.storage.folder import last_set_aside, lock, set_aside
 from rbfoundry.ledger.storage.volume import COPY_BYTES, Volume
@@ -43,6 +43,7 @@ from rbfoundry.replica.admission import Admission
 from rbfoundry.replica.ballast import Ballast
 from rbfoundry.replica.incarnation import Incarnation, NeedsOwnRoom
 from rbfoundry.replica.intake import Intake
+from rbfoundry.replica.keepsake import Keepsake
 from rbfoundry.replica.relay import Relay
 from rbfoundry.replica.starts import Starts
 from rbfoundry.system.processes import allow_many_files
@@ -83,8 +84,9 @@ class _Replica:
         self._problem_at = 0.0
         self._superseded: str | None = None
         self._replaced: str | None = None
-        self._stopped: Machine | None = None
+        self._stopped: Memory | None = None
         """That of the incarnation which a disk error, or making room, ended."""
+        self._keepsake: Keepsake | None = None
         self._senders: dict[Peer, int] = {}
         self._strangers: dict[int, float] = {}
         """When another ledger's replica with each number last called."""
@@ -133,12 +135,19 @@ class _Replica:
         with contextlib.ExitStack() as held:
             held.callback(os.close, self._lock())
             self.starts.note()
+            # The five of a local cluster come back together, so they need keep nothing.
+            if self._keepsake is None and not self._directory.is_local:
+                self._keepsake = Keepsake(
+                    self._folder, f"{self._number} {self._directory.listed[self._number - 1]}"
+                )
+                self._stopped = self._keepsake.recall()
             while not await self._admission.is_granted(self.relay):
                 self.has_tried.set()
                 await asyncio.sleep(PEER_MOVES_RETRY_SECONDS)
             volume = held.enter_context(closing(Volume(self._folder)))
+            keep = self._keepsake.keep if self._keepsake else lambda memory: None
             incarnation = self._incarnation = Incarnation(
-                self._number - 1, volume, *self._surroundings, self._stopped
+                self._number - 1, volume, *self._surroundings, self._stopped, keep
             )
             self._stopped = None
             self.has_tried.set()
@@ -148,12 +157,12 @@ class _Replica:
                     await asyncio.wait([incarnation.failure], timeout=RETRY_SECONDS)
                 raise incarnation.failure.result()
             except OSError:
-                self._stopped = incarnation.machine
+                self._stopped = incarnation.machine.memory()
                 raise
             except NeedsOwnRoom:
                 _log.warning("replica %d deletes its old state, to make room for the leader's", self._number)
                 incarnation.machine.release_log()
-                self._stopped = incarnation.machine
+                self._stopped = incarnation.machine.memory()
             finally:
                 self._incarnation, self._before_fault = None, incarnation.status()
                 await incarnation.close()
