@@ -4,6 +4,8 @@ import asyncio
 import errno
 import os
 import shutil
+import subprocess
+import sys
 from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
@@ -241,7 +243,7 @@ async def test_queries_are_answered_on_disks_that_were_filled_to_the_last_byte(r
 
 
 def full_for_good(flag: Path) -> None:
-    """While the flag exists, another program takes whatever becomes free."""
+    """While the flag exists, even a write into blocks that were set aside fails, as on a full Btrfs."""
     write, usage = os.pwrite, shutil.disk_usage
 
     def write_if_room(*arguments):
@@ -254,7 +256,7 @@ def full_for_good(flag: Path) -> None:
 
 
 @trial
-async def test_queries_wait_for_a_new_leader_while_another_program_takes_every_free_byte(rig, client):
+async def test_queries_wait_for_a_new_leader_on_full_disks_that_copy_on_write(rig, client):
     await start_settled(rig, client, *ALL, prepare=partial(full_for_good, rig.data / "full"))
     saved = await fill(client, "saved", 5)
     assert await client.settle(PATIENCE)
@@ -268,15 +270,12 @@ async def test_queries_wait_for_a_new_leader_while_another_program_takes_every_f
     assert await read(client, saved) == saved
 
 
-@pytest.mark.xfail(strict=True, raises=LedgerUnavailable, reason="a new leader must save an entry first")
-@trial
-async def test_a_new_leader_answers_queries_while_another_program_takes_every_free_byte(rig, client):
-    await start_settled(rig, client, *ALL, prepare=partial(full_for_good, rig.data / "full"))
-    saved = await fill(client, "saved", 5)
-    (rig.data / "full").touch()
-    health = await until(client, lambda health: all(r.state != "unreachable" for r in health.replicas))
-    rig.kill(*(replica.number for replica in health.replicas if replica.state == "leader"))
-    assert await read(client, saved, timeout=3) == saved
+@pytest.mark.parametrize("options", [[], ["--fail-a-flush"]])
+def test_a_new_leader_answers_queries_while_another_program_takes_every_free_byte(tmp_path, options):
+    if subprocess.run(["unshare", "-rm", "true"], check=False).returncode:
+        pytest.skip("a small file system needs a mount namespace")
+    program = [sys.executable, "-m", "testbed.ledger.full_disks", tmp_path, *options]
+    subprocess.run(["unshare", "-rm", *program], check=True, cwd=Path(__file__).parents[2])
 
 
 @trial

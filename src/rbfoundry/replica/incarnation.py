@@ -26,6 +26,7 @@ from rbfoundry.ledger.service import Read, ReadIndex, Service
 from rbfoundry.ledger.space import Room, bulk_reserve
 from rbfoundry.ledger.state import Command, Outcome, State, basis
 from rbfoundry.ledger.storage.folder import dispensable
+from rbfoundry.ledger.storage.full import Overflow
 from rbfoundry.ledger.storage.segments import SyncJob
 from rbfoundry.ledger.storage.table import RocksTable
 from rbfoundry.ledger.storage.volume import COPY_BYTES, VERIFIED_AT_OPEN, Volume, require_at
@@ -78,7 +79,8 @@ class Incarnation:
         self._credentials = credentials
         self._application = application
         self._channels = directory.channels(credentials)
-        state = State(volume.table, application)
+        self._table = Overflow(volume.table)
+        state = State(self._table, application)
         commit = max(state.applied.op, volume.floor)
         self.machine = Machine(index, secrets.randbits(63), volume, commit, directory, time.time_ns() // 1000)
         self.machine.load(volume.table)
@@ -185,6 +187,8 @@ class Incarnation:
             raise Refused(
                 f"replica {self.machine.index + 1} has yet to recover, so its state may be a copy's"
             )
+        if self._table.error is not None:
+            raise Refused(f"the disk of replica {self.machine.index + 1} is too full to make a snapshot")
         until = time.monotonic() + INSPECT_SECONDS
         while self._service.state.applied.op < borrow.through and time.monotonic() < until:
             await asyncio.sleep(TICK_SECONDS / 5)
@@ -198,7 +202,7 @@ class Incarnation:
         except (OSError, DiskUnusable) as error:
             self.fail(error)
         identity, applied = self.volume.meta.identity, self._service.state.applied
-        if identity is not None and applied.op >= borrow.through and not self._ended:
+        if identity is not None and applied.op >= borrow.through and not (self._ended or self._table.error):
             with self._step():
                 return self.lender.lend(identity, applied, is_full)
         raise Refused(f"replica {self.machine.index + 1} has no snapshot through entry {borrow.through}")
@@ -404,12 +408,17 @@ class Incarnation:
 
     def _checkpoint(self) -> None:
         self.lender.end_idle_loans()
-        if self.machine.quorum_room is Room.NONE:
-            return  # A flush that failed would end this incarnation, which can still serve queries.
+        if self._table.error is not None and self.machine.room is not Room.NONE:
+            raise self._table.error  # There is room to open the table again.
+        if self._table.error is not None or self.machine.quorum_room is Room.NONE:
+            return
         needed = applied = self._service.state.applied.op
         if self.machine.leadership is not None:
             needed = self.machine.leadership.oldest_needed(PATIENCE_TICKS)
-        self.volume.checkpoint(applied, self.lender.oldest_needed(needed))
+        try:
+            self.volume.checkpoint(applied, self.lender.oldest_needed(needed))
+        except OSError as error:
+            self._table.begin(error)
 
     async def _fetch_snapshot(self, source: int) -> None:
         """A leader may be unable to lend, so the others take turns with it. Any applied state is saved."""
@@ -486,7 +495,8 @@ class Incarnation:
     def _install(self, table: RocksTable) -> None:
         with self._step():
             position = self.volume.install(table)
-            self._service.state = State(table, self._application)
+            self._table = Overflow(table)
+            self._service.state = State(self._table, self._application)
             self.machine.load(table)
             _log.info("replica %d installed a snapshot at entry %d", self.machine.index + 1, position.op)
 

@@ -24,6 +24,7 @@ from rbfoundry.system.durable import make_folder, move, sync_path, write_file
 
 META_FILE = "meta"
 FLOOR_FILE = "floor"
+PROMISE_FILE = "promise"
 SEAL_FILE = "seal"
 WATERMARK_FILE = "watermark"
 NAME_FILE = "ledger.name"
@@ -129,10 +130,18 @@ def read_label(folder: Path) -> Label | None:
     try:
         version = msgspec.json.decode(content, type=_Version).format
         if 1 <= version <= FORMAT_VERSION:
-            return msgspec.json.decode(content, type=Label)
+            return _with_promise(msgspec.json.decode(content, type=Label), folder)
     except msgspec.DecodeError as error:
         raise DiskUnusable(f"its {META_FILE} file is malformed: {error}") from error
     raise InputError(f"{folder}: the data has format {version}, and this release reads 1 to {FORMAT_VERSION}")
+
+
+def _with_promise(label: Label, folder: Path) -> Label:
+    """A view that was entered on a full disk is in a file of its own. Without it, the disk is an old one."""
+    with contextlib.suppress(FileNotFoundError, ValueError):
+        if (view := int(checked((folder / PROMISE_FILE).read_bytes()) or b"")) > label.meta.view:
+            return msgspec.structs.replace(label, meta=msgspec.structs.replace(label.meta, view=view))
+    return label
 
 
 def write_label(folder: Path, label: Label) -> None:
@@ -160,7 +169,9 @@ def lock(folder: Path, *, wait: bool = False) -> int:
 
 def own_files(folder: Path) -> list[Path]:
     """What a replica has put in its folder. It never moves or deletes anything else."""
-    return files_named(folder, META_FILE, FLOOR_FILE, SEAL_FILE, WATERMARK_FILE, LOG_FILES, STATE_FOLDERS)
+    return files_named(
+        folder, META_FILE, FLOOR_FILE, PROMISE_FILE, SEAL_FILE, WATERMARK_FILE, LOG_FILES, STATE_FOLDERS
+    )
 
 
 def files_named(folder: Path, *patterns: str) -> list[Path]:

@@ -22,6 +22,7 @@ from pathlib import Path
 
 from rbfoundry.ledger.disk import DiskUnusable, Entry, Position
 from rbfoundry.ledger.storage.folder import LOG_FILES, files_named
+from rbfoundry.ledger.storage.full import AHEAD_BYTES, allocate_ahead
 from rbfoundry.system.durable import sync_path
 
 SEGMENT_BYTES = 8 << 20
@@ -68,6 +69,7 @@ class _Segment:
         self.views = array("Q", [base.view])
         self.ends = array("Q", [_HEADER_BYTES])
         self.descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
+        self._allocated = 0
 
     @classmethod
     def load(cls, path: Path) -> "_Segment | None":
@@ -98,6 +100,12 @@ class _Segment:
     def cut(self, op: int) -> None:
         del self.views[op - self.base.op + 1 :], self.ends[op - self.base.op + 1 :]
         os.ftruncate(self.descriptor, self.ends[-1])
+        self._allocated = 0
+
+    def allocate(self) -> None:
+        end = self.ends[-1]
+        if self._allocated < end + AHEAD_BYTES // 2 and allocate_ahead(self.descriptor, end):
+            self._allocated = end + AHEAD_BYTES
 
     def rewrite(self, after: int) -> None:
         """Write the entries after this op again, in place, so that the next sync covers them."""
@@ -178,6 +186,8 @@ class SegmentLog:
             segment.cut(segment.last.op)
             segment.rewrite(floor)
             os.fsync(segment.descriptor)
+        for segment in chain[-1:]:
+            segment.allocate()
         if paths:
             sync_path(self._folder)
 
@@ -206,7 +216,11 @@ class SegmentLog:
         return entries
 
     def append(self, entries: Sequence[Entry]) -> None:
-        if not self._segments or self._segments[-1].ends[-1] >= SEGMENT_BYTES:
+        """The entry that opens a view begins no new file, for which a full disk has no room."""
+        is_long = bool(self._segments) and self._segments[-1].ends[-1] >= SEGMENT_BYTES
+        if not self._segments or (is_long and any(entry.body for entry in entries)):
+            for finished in self._segments[-1:]:
+                finished.cut(finished.last.op)  # This frees its spare blocks.
             self._segments.append(_Segment(self._folder / f"log-{self.last.op + 1:020}", self.last))
             self._segments[-1].write(_record(self.last, b""), 0)
             self._new_file = True
@@ -215,6 +229,7 @@ class SegmentLog:
         segment.write(b"".join(_record(Position(e.view, op), e.body) for op, e in numbered), segment.ends[-1])
         for entry in entries:
             segment.note(entry.view, len(entry.body))
+        segment.allocate()
         self.last = segment.last
 
     @property
@@ -231,6 +246,7 @@ class SegmentLog:
         sync_path(self._folder)
         segment = self._segments[-1]
         segment.cut(op)
+        segment.allocate()
         os.fsync(segment.descriptor)
         self.last = segment.last
         self.synced = min(self.synced, op)

@@ -79,7 +79,8 @@ def _translated(error: Exception) -> Exception:
     # Only what is known to be damage counts as such: a disk that is merely full must keep its data.
     if _DAMAGE.search(text) and not _NO_DAMAGE.search(text) and not _CAUSE_UNSAID.search(text):
         return DiskUnusable(f"its state is damaged: {text}")
-    return OSError(errno.EIO, text)
+    codes = (code for code in (errno.ENOSPC, errno.EDQUOT) if os.strerror(code) in text)
+    return OSError(next(codes, errno.EIO), text)
 
 
 @contextlib.contextmanager

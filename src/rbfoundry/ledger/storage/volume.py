@@ -14,6 +14,7 @@ from rbfoundry.ledger.application import FORMAT_VERSION
 from rbfoundry.ledger.disk import START, DiskUnusable, Meta, Position
 from rbfoundry.ledger.state import applied_position, basis, is_of_earlier_format, note_upgrade
 from rbfoundry.ledger.storage import folder as layout
+from rbfoundry.ledger.storage import full
 from rbfoundry.ledger.storage.segments import SegmentLog
 from rbfoundry.ledger.storage.table import RocksTable
 from rbfoundry.ledger.storage.watermark import Watermark
@@ -38,6 +39,7 @@ class Volume:
     def __init__(self, folder: Path) -> None:
         """Open a folder that the caller has locked. An empty one is a blank disk. Raises DiskUnusable."""
         self.folder = folder
+        self._label = layout.Label()
         with contextlib.ExitStack() as undo:
             try:
                 self._open(undo)
@@ -87,7 +89,13 @@ class Volume:
         for leftover in layout.files_named(folder, layout.STATE_FOLDERS, _COPIES):
             if leftover != self.table.folder:
                 shutil.rmtree(leftover, ignore_errors=True)
-        small_files = layout.META_FILE, layout.FLOOR_FILE, layout.SEAL_FILE, layout.WATERMARK_FILE
+        small_files = (
+            layout.META_FILE,
+            layout.FLOOR_FILE,
+            layout.PROMISE_FILE,
+            layout.SEAL_FILE,
+            layout.WATERMARK_FILE,
+        )
         for draft in layout.files_named(folder, rf"\.({'|'.join(small_files)})\.\w+\.tmp"):
             draft.unlink()
 
@@ -106,11 +114,18 @@ class Volume:
         return self._label.home is not None
 
     def save(self, meta: Meta) -> None:
-        self._relabel(replace(self._label, meta=meta))
+        try:
+            self._relabel(replace(self._label, meta=meta))
+        except OSError as error:
+            if not full.is_full(error) or meta != replace(self.meta, view=meta.view):
+                raise
+            full.promise(self.folder, meta.view)
+            self._label = replace(self._label, meta=meta)
 
     def settle(self) -> None:
         """Take this folder for the original from now on. It writes only if that is news."""
         self._watermark.create()
+        full.prepare_promise(self.folder)
         seal = layout.read_seal(self.folder)
         if self.copied or seal is None or seal != self._label.seal:
             if seal is None:
