@@ -14,7 +14,7 @@ from pathlib import Path
 import msgspec
 
 from rbfoundry.ledger.application import Application, Context, Reader, Rejected, Store, Wait
-from rbfoundry.ledger.storage.folder import prepare_ledger, replica_folders, tell_name
+from rbfoundry.ledger.storage.folder import prepare_ledger, read_name, replica_folders, tell_name
 from rbfoundry.net.credentials import Credentials, Role, ensure_credentials
 from rbfoundry.net.layout import Address
 from rbfoundry.net.ledger_client import LedgerClient
@@ -119,11 +119,13 @@ class Rig:
     def options(self) -> list[str]:
         return ["--replicas", ",".join(map(str, self.addresses)), "--credentials", str(self.credentials)]
 
-    def change_ledger(self, data: Path) -> None:
+    def change_ledger(self, data: Path, *clients: LedgerClient) -> None:
         """Go on with the ledger in `data`. The earlier credentials folder stays told the earlier ledger."""
         self.folders = replica_folders(data)
         self.credentials = shutil.copytree(self.credentials, data / "credentials")
         tell_name(data, self.credentials)
+        for client in clients:
+            client.directory.ledger = read_name(data)
 
     def new_address(self) -> Address:
         self._reserved.append(reservation := socket.socket())

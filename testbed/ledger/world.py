@@ -20,8 +20,9 @@ from rbfoundry.ledger.eras import Readmitted
 from rbfoundry.ledger.machine import Lag, Machine
 from rbfoundry.ledger.messages import Message, Status
 from rbfoundry.ledger.runs import OtherRun
+from rbfoundry.ledger.seats import Roster
 from rbfoundry.ledger.service import READ_INDEX, Read, ReadIndex, Service
-from rbfoundry.ledger.state import Command, Outcome, State, applied_position, basis, note_upgrade
+from rbfoundry.ledger.state import ROSTER_KEY, Command, Outcome, State, applied_position, basis, note_upgrade
 from testbed.ledger.memory import MemoryDisk, MemoryTable
 from testbed.ledger.promises import Promises, Tickets
 
@@ -97,6 +98,8 @@ class World(Events):
         self.counts: Counter[str] = Counter()
         self.identity = Identity("simulated")
         self.disks = [MemoryDisk(Meta(self.identity, blank=False)) for _ in range(REPLICAS)]
+        for disk in self.disks:  # It has run before, so three disks with data can start it.
+            disk.checkpoint.write({ROSTER_KEY: Roster(self.identity.origin).entry()})
         for disk in self.disks if upgraded else ():
             note_upgrade(disk.checkpoint, self.chance.randrange(4))
         self.slow_syncs = [0.0] * REPLICAS
@@ -139,10 +142,10 @@ class World(Events):
         if not self.processes[index].alive:
             self.processes[index] = self._boot(index)
 
-    def replace_machine(self, index: int, misled: set[int]) -> None:
-        """Start a replacement on an empty disk, though the old process runs on."""
+    def replace_machine(self, index: int, misled: set[int], disk: MemoryDisk | None = None) -> None:
+        """Start a replacement, by default on an empty disk, though the old process runs on."""
         self.twins[index] = self.processes[index], misled
-        self.disks[index] = MemoryDisk(Meta())
+        self.disks[index] = disk or MemoryDisk(Meta())
         self.bad.add(index)
         self.processes[index] = self._boot(index)
 

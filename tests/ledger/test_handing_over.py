@@ -104,6 +104,8 @@ def test_if_it_wins_the_cold_start(rig, after):
             rig.wipe(*ALL)
             for folder in rig.folders:
                 shutil.move(rig.data / "new" / folder.name, folder)
+            layout.tell_name(rig.data, rig.credentials)
+            client.directory.ledger = client.credentials.read_ledger()
         for folder in rig.folders if after == "an upgrade" else ():
             layout.write_label(folder, replace(layout.read_label(folder), format=4))
         (rig.data / f"stall-{leader}").touch()

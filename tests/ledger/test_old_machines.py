@@ -51,19 +51,17 @@ class Old(NamedTuple):
     credentials: Path
 
 
-def restore_into(rig, name: str) -> Old:
+def restore_into(rig, name: str, *clients) -> Old:
     """Returns what the machines of the earlier ledger have."""
     restore(rig.folders[0], rig.data / name, b"")
     old = Old(rig.folders, rig.credentials)
-    rig.change_ledger(rig.data / name)
+    rig.change_ledger(rig.data / name, *clients)
     return old
 
 
 def restore_at_home(rig, client) -> Old:
     rig.kill(*rig.processes)
-    old = restore_into(rig, "new")
-    client.directory.ledger = layout.origin_of(rig.data / "new")
-    return old
+    return restore_into(rig, "new", client)
 
 
 def start_old(rig, old: Old, addresses, *numbers: int) -> None:

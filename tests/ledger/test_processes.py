@@ -22,6 +22,7 @@ from rbfoundry.ledger.health import Health
 from rbfoundry.ledger.messages import Header, Probe, Status
 from rbfoundry.ledger.service import Service
 from rbfoundry.ledger.storage import segments, volume
+from rbfoundry.ledger.storage.folder import NAME_FILE
 from rbfoundry.ledger.storage.table import RocksTable
 from rbfoundry.net import ledger_wire
 from rbfoundry.net.credentials import Role
@@ -233,7 +234,7 @@ async def test_three_lost_disks_are_refused_with_a_reason(rig, client):
     rig.kill(*ALL)
 
     assert (await command("restore", rig.folders[3], "--data", rig.data / "new")).exit_code == 0
-    rig.folders = sorted((rig.data / "new").iterdir())
+    rig.change_ledger(rig.data / "new", client)
     rig.start(*ALL)
     assert await read(client, saved) == saved
 
@@ -338,6 +339,8 @@ async def test_backup_and_restore(rig, client):
     rig.copy_disk(1)
     rig.wipe(*ALL)
     assert (await command("restore", backup, "--data", rig.data)).exit_code == 0
+    shutil.copy(rig.data / NAME_FILE, rig.credentials)
+    client.directory.ledger = client.credentials.read_ledger()
     rig.put_back_old_disk(1)
     await start_settled(rig, client, *ALL)
     assert await read(client, saved | later) == saved | dict.fromkeys(later)

@@ -136,8 +136,8 @@ def test_two_that_missed_a_cold_start_make_no_quorum_with_a_voter_that_never_hea
     assert goes_on(world)
     old = [world.pause(index) for index in twins]
     world.reboot(*WRITERS), world.cut.clear()
-    for index in twins:
-        world.replace_machine(index, set())
+    for index in twins:  # On copies, since empty disks would get no seats without the voter.
+        world.replace_machine(index, set(), world.disks[index].after_power_loss(world.chance))
     known = world.processes[voter].machine._register.cold_start
     world.holds = lambda receiver, message: receiver == voter and message.header.cold_start > known
     assert goes_on(world)

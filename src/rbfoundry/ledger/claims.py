@@ -49,7 +49,7 @@ class Register:
         self.cold_start = 0
         """The view of the latest cold start that is known to have been won, in this era."""
         self.electors = NO_ELECTORS
-        """The incarnations whose votes won it."""
+        """The incarnations whose votes won it, if their disks had seats."""
 
     @property
     def own(self) -> Claim:

@@ -246,10 +246,11 @@ def assess(replicas: Sequence[ReplicaStatus], options: str = "", ledger: str = "
         return unavailable(*_without_quorum(replicas, holders, options))
     warnings += [mixed] if mixed else []
     if margin == 0:
+        others = [r for r in replicas if r not in voters]
         warnings.insert(
             0,
             f"no margin left: do not restart {named(voters)}. A restarted replica needs {QUORUM} others "
-            f"to recover from, so first bring back or replace {named(set(replicas) - set(voters))}",
+            f"to recover from, so first bring back or replace {named(others)}",
         )
     if leader is None or not leader.serving:
         what = "there is no leader" if leader is None else f"no quorum follows replica {leader.number} yet"
@@ -339,15 +340,10 @@ def _why_no_cold_start(replicas: Sequence[ReplicaStatus], holders: Sequence[Repl
     voters, roster = {r.number - 1: r for r in replicas}, max(holders, key=lambda r: r.last).roster
     if strangers := [r for r in replicas if r.ledger != holders[0].ledger]:
         return f"Give {named(strangers)} this ledger's ledger.name, and restart the process there."
-    if left := seats.left_behind(voters):
+    if left := seats.in_the_way(voters):
         return (
             f"The folder at {named(voters[index] for index in left)} was left behind by a move. Start the "
-            "ledger on its present machines. To go back to such an address, start on an empty folder there."
-        )
-    if odd := [r for r in holders if len(runs.strangers_to(r, replicas)) >= QUORUM]:
-        return (
-            f"The folder at {named(odd)} has run since the others last did. If it comes from a copy that was "
-            "started, move it away and start on an empty one. If the others are old images, restore from it."
+            "ledger on its present machines. To go back to such an address, use `rbfoundry ledger move`."
         )
     seated, needed = seats.seated(roster, voters), seats.disks_needed(roster, replicas)
     if len(holders) < needed:
@@ -362,6 +358,11 @@ def _why_no_cold_start(replicas: Sequence[ReplicaStatus], holders: Sequence[Repl
             f"address, and a start needs {needed} that have. If the ledger has since run on other folders, "
             'start those instead. Otherwise use its last list, or read "Moving a replica" in '
             "docs/recovery.md."
+        )
+    if odd := [r for r in holders if len(runs.strangers_to(r, replicas)) >= QUORUM]:
+        return (
+            f"The folder at {named(odd)} has run since the others last did. If it comes from a copy that was "
+            "started, move it away and start on an empty one. If the others are old images, restore from it."
         )
     return ""
 

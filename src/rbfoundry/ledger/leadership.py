@@ -116,7 +116,8 @@ class Leadership:
 
     def has_support(self, patience: int) -> bool:
         """Whether enough followers are in touch, and have recovered or can."""
-        return 1 + sum(f.quiet_ticks < patience for f in self.followers.values()) >= QUORUM
+        able = (f for f in self.followers.values() if f.ticket or f.status is not Status.CATCHING_UP)
+        return self.is_seated + sum(f.quiet_ticks < patience for f in able) >= QUORUM
 
     def in_touch(self, patience: int) -> list[int]:
         return [i for i, f in self.followers.items() if f.status is not None and f.quiet_ticks < patience]

@@ -30,7 +30,7 @@ Only RECOVERED incarnations vote, count toward a commit, or confirm a read. Two 
   vote, and three must hold data. At most two disks are bad, so the latest of the five logs holds every
   committed entry. If five cannot be had, an operator attests three disks, in a new era that fences the rest.
   A voter that confirms its vote in a cold start is DOUBTFUL again, so no status outlasts one (`claims.py`).
-  The five incarnations that win it are its *electors*. One that hears so, from anyone, is CATCHING_UP, and
+  The seated incarnations that win it are its *electors*. One that hears so, from anyone, is CATCHING_UP, and
   may already vote for a log that ends in the winner's view or later (`election.may_vote`).
   Each cold start begins a *run*, by which the disks of a started copy are known and set aside (`runs.py`).
   Only seated disks count, so folders that moved replicas have left behind start nothing (`seats.py`).
@@ -547,18 +547,21 @@ class Machine:
             run = Run(campaign.run if campaign.cold else meta.identity.draw, last)
             history = runs.with_run(meta.history, run, [vote.last for vote in campaign.votes.values()])
             self.disk.save(replace(meta, history=history))
-        roster, tenants = self.seating.roster, {self.index: (self.seating.tenant, self.incarnation)}
+        roster, voters = self.seating.roster, election.by_sender([self._report(self.incarnation)])
         if campaign.cold:
-            own = self._report(self.incarnation)
-            roster = seats.at_cold_start(roster, election.by_sender([own, *campaign.votes.values()]))
-            tenants |= {voter: (v.tenant, v.header.incarnation) for voter, v in campaign.votes.items()}
+            voters |= campaign.votes
+            seated, roster = seats.seated(roster, voters), seats.at_cold_start(roster, voters)
+            if self.view > self._register.cold_start:
+                self._register.cold_start = self.view
+                self._register.electors = tuple(
+                    voters[i].header.incarnation if i in seated else None for i in range(REPLICAS)
+                )
+        tenants = {index: (voter.tenant, voter.header.incarnation) for index, voter in voters.items()}
         if not self._write(self.seating.with_tenants(roster, tenants)):
             self.log.append([Entry(self.view, b"")])
-        voters = {voter: vote.header.incarnation for voter, vote in campaign.votes.items()}
-        if campaign.cold and self.view > self._register.cold_start:
-            self._register.cold_start = self.view
-            self._register.electors = tuple(voters.get(i, self.incarnation) for i in range(REPLICAS))
-        self.leadership = Leadership(self.index, self.log, voters)
+        self.leadership = Leadership(
+            self.index, self.log, {i: vote.header.incarnation for i, vote in campaign.votes.items()}
+        )
         self.leadership.caretaker = self.lag > Lag.LITTLE
         self.leader = self.index
         self.status = max(self.status, Status.CATCHING_UP)

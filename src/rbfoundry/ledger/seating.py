@@ -35,7 +35,8 @@ class Seating:
         ticket = None if meta.blank and meta.ticket == FIRST_TICKET else meta.ticket
         is_seated = ticket is not None and ticket.disk == book.seats[self._index].disk
         address = book.route(self._index) if is_seated else book.listed[self._index]
-        return Tenant(ticket, "" if book.is_local else address, book.is_vouched)
+        is_announced = book.seats[self._index].disk is None and book.route(self._index) == address
+        return Tenant(ticket, "" if book.is_local else address, book.is_vouched, is_announced)
 
     def note(self, first: int, entries: Collection[Entry]) -> None:
         """The log holds these entries, from the op `first` on."""

@@ -59,6 +59,8 @@ class Tenant(NamedTuple):
     address: str = ""
     is_vouched: bool = False
     """An operator has said that no folder at the seat's earlier address ever starts again."""
+    is_announced: bool = False
+    """An operator has moved the replica here. A folder that was left here then counts as a lost disk."""
 
     def holds(self, seat: Seat) -> bool:
         is_there = self.is_vouched or self.address == seat.address or not (self.address and seat.address)
@@ -101,7 +103,13 @@ def at_cold_start(roster: Roster, voters: Mapping[int, Voter]) -> Roster:
 def seated(roster: Roster, voters: Mapping[int, Voter]) -> set[int]:
     """Those that hold data, and their seats in the winner's `roster`."""
     seats = at_cold_start(roster, voters).seats
-    return {index for index, voter in voters.items() if not voter.blank and voter.tenant.holds(seats[index])}
+    holders = {i for i, voter in voters.items() if not voter.blank and voter.tenant.holds(seats[i])}
+    return holders - left_behind(voters)
+
+
+def in_the_way(voters: Mapping[int, Voter]) -> set[int]:
+    """Left folders whose replicas' present disks may be elsewhere, with records that the voters lack."""
+    return {index for index in left_behind(voters) if not voters[index].tenant.is_announced}
 
 
 def disks_needed(roster: Roster, voters: Iterable[Voter]) -> int:
@@ -109,7 +117,7 @@ def disks_needed(roster: Roster, voters: Iterable[Voter]) -> int:
 
 
 def may_start(roster: Roster, voters: Mapping[int, Voter]) -> bool:
-    return not left_behind(voters) and len(seated(roster, voters)) >= disks_needed(roster, voters.values())
+    return not in_the_way(voters) and len(seated(roster, voters)) >= disks_needed(roster, voters.values())
 
 
 def seat_for(tenant: Tenant, incarnation: int, seat: Seat, announced: Seat, route: str) -> Seat:

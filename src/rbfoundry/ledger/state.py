@@ -26,7 +26,7 @@ from rbfoundry.ledger.disk import START, DiskUnusable, Entry, Position
 
 _POSITION_KEY = RESERVED_PREFIX + b"position"
 _BASIS_KEY = RESERVED_PREFIX + b"basis"
-_ROSTER_KEY = RESERVED_PREFIX + b"roster"
+ROSTER_KEY = RESERVED_PREFIX + b"roster"
 _SESSION_PREFIX = RESERVED_PREFIX + b"session"
 _NUMBER = struct.Struct("!Q")
 _FEW_SLOTS = 64
@@ -109,7 +109,7 @@ def basis(table: Reader) -> bytes:
 
 def roster_entry(table: Reader) -> bytes:
     """The body of the last roster that a table reflects, or nothing."""
-    return table.get(_ROSTER_KEY) or b""
+    return table.get(ROSTER_KEY) or b""
 
 
 def note_upgrade(table: Table, format: int) -> None:
@@ -220,7 +220,7 @@ class State:
 
 def _keep_roster(entry: Entry, batch: Transaction) -> Outcome:
     if entry.body:
-        batch.put(_ROSTER_KEY, entry.body)
+        batch.put(ROSTER_KEY, entry.body)
     return Outcome()
 
 

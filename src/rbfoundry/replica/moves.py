@@ -74,7 +74,8 @@ async def move(client: LedgerClient, number: int, address: Address, *, is_vouche
             f"the replica at {address} has {new.tenant.address} as its own address: expected {address} in "
             "its --replicas"
         )
-    directory.learn(announced)
+    if set(former) | {directory.route(index)} != {str(address)} or not latest:
+        directory.learn(announced)
     await share()
     try:
         if is_vouched:
