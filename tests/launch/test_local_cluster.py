@@ -12,6 +12,7 @@ import subprocess
 import sys
 import threading
 import time
+import urllib.error
 import urllib.request
 
 import psutil
@@ -261,16 +262,26 @@ def test_a_coordinator_that_missed_a_revocation_does_not_serve_the_token(site):
     thaw.join()
 
 
+def scrape(site, address: str, token: str | None = None) -> bytes:
+    token = (site.data / "credentials" / "metrics.token").read_text().strip() if token is None else token
+    request = urllib.request.Request(
+        f"http://{address}/metrics", headers={"Authorization": f"Bearer {token}"}
+    )
+    return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=60).read()
+
+
 def test_every_role_has_metrics_and_json_logs(site):
     with site.up(workers=1) as client:
         client.search(api.Question(5, ("crash:1",), 12, first=True))
         assert b"rbfoundry_ledger_verdicts_total" in client.metrics()
-    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     targets = json.loads((site.data / "run" / "metrics.json").read_text())
     assert {"coordinator-1", "coordinator-2"} <= {target["labels"]["process"] for target in targets}
     for target in targets:
         role = target["labels"]["process"].split("-")[0]
-        assert f"rbfoundry_{role}_".encode() in direct.open(f"http://{target['targets'][0]}/metrics").read()
+        assert f"rbfoundry_{role}_".encode() in scrape(site, target["targets"][0])
+        for token in "", "forged":
+            with pytest.raises(urllib.error.HTTPError, match="401"):
+                scrape(site, target["targets"][0], token)
     for name in ("replica-1", "coordinator-1", "learner", "worker-1"):
         lines = (site.data / "logs" / f"{name}.log").read_text().splitlines()
         assert {json.loads(line)["process"] for line in lines} == {name}
@@ -431,7 +442,6 @@ def test_idle_connections_at_every_port_lock_nobody_out(site):
                 held.enter_context(socket.create_connection(Address.parse(address)))
         os.kill(site.pid("worker-1"), signal.SIGKILL)  # Its successor must get in too.
         assert client.search(api.Question(5, ("crash:1",), 12, first=True)).answer.outcome == "found"
-        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         for address in metrics:
-            assert b"rbfoundry_" in direct.open(f"http://{address}/metrics", timeout=60).read()
+            assert b"rbfoundry_" in scrape(site, address)
     assert not any("Too many open files" in log.read_text() for log in (site.data / "logs").iterdir())

@@ -15,7 +15,7 @@ from rbfoundry.cli.commands.up import _drains_slowly
 from rbfoundry.launch import local
 from testbed.known import source
 from tests.docs.test_alerts import RULES
-from tests.launch.test_local_cluster import site, until
+from tests.launch.test_local_cluster import scrape, site, until
 
 __all__ = ["site"]
 
@@ -50,11 +50,12 @@ def test_probes_need_no_token_and_readiness_ends_with_the_quorum(site):
         until(lambda: {get(site, name, "/readyz") for name in left} == {FAILED})
         assert {get(site, name, "/healthz") for name in (*left, "worker-1", "learner")} == {PASSED}
         assert not any(client.ready().values())
+        assert b"rbfoundry_ready 0" in scrape(site, targets(site)["coordinator-1"])
 
 
 def test_the_example_alerts_name_only_metrics_that_exist(site):
     site.up(workers=1).close()
-    scraped = "".join(get(site, name, "/metrics")[1] for name in targets(site))
+    scraped = "".join(scrape(site, address).decode() for address in targets(site).values())
     named = set(re.findall(r"\brbfoundry_\w+", RULES.read_text()))
     assert named and named <= set(re.findall(r"^\w+", scraped, re.MULTILINE))
 

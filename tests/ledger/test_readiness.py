@@ -43,7 +43,7 @@ def hang_its_loop(flag: Path) -> None:
 
 def with_probes(address: Address, fault, flag: Path) -> None:
     serve = process.serve_metrics
-    process.serve_metrics = lambda _, sampler: serve(socket.create_server(address), sampler)
+    process.serve_metrics = lambda _, *rest: serve(socket.create_server(address), *rest)
     fault(flag)
 
 

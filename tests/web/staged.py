@@ -55,6 +55,9 @@ class StagedService:
             raise api.Unauthorized("the token is not valid")
         return api.Engineer("engineer")
 
+    def is_scraper(self, authorization):
+        return False
+
     async def catch_up(self):
         pass
 

@@ -67,7 +67,7 @@ def test_every_call_needs_a_token(address, token):
     calls = [
         (route.method, route.path.replace("{name}", "x"))
         for route in routes.table
-        if route.path not in ("/metrics", "/healthz", "/readyz")
+        if route.path not in ("/healthz", "/readyz")
     ]
     for method, path in [*calls, ("GET", "/console/requests")]:
         assert raw(address, method, path, token=token)[0] == 401, path

@@ -35,6 +35,7 @@ from rbfoundry.language.parse import parse
 from rbfoundry.language.tariff import require_links
 from rbfoundry.language.theorems import impossible_together
 from rbfoundry.net.clients import CatalogClient
+from rbfoundry.net.credentials import opens_metrics
 from rbfoundry.net.telemetry import READY, READY_MEANS, Sample
 from rbfoundry.net.tokens import REVOCATION_SECONDS, Tokens
 from rbfoundry.system import timeouts
@@ -65,6 +66,10 @@ class Service:
         coordinator = self._coordinator
         ledger = self._catalog.ledger.directory.ledger
         return self._tokens.holder(token, coordinator.revoked, coordinator.restored_as, ledger)
+
+    def is_scraper(self, authorization: str) -> bool:
+        """The metrics' own token needs no quorum, since they must show an outage."""
+        return opens_metrics(self._coordinator.layout.credentials, authorization)
 
     async def catch_up(self) -> None:
         """Wait until `authenticate` knows of every revocation."""

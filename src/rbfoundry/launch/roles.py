@@ -111,7 +111,7 @@ def run_worker(
     os.nice(WORKER_NICENESS)
     sys.setswitchinterval(GIL_SECONDS)
     worker = Worker(name, layout, folder, training.until_published() if training else None, is_wanted, count)
-    serve_metrics(metrics, worker.samples)
+    serve_metrics(metrics, worker.samples, layout.credentials)
     uvloop.run(worker.run(shard, advertise, shard_mib << 20))
 
 
@@ -120,5 +120,5 @@ def run_learner(layout: Layout, folder: Path, training: Training, metrics: socke
 
     os.nice(WORKER_NICENESS)
     learner = LearnerProcess(layout, folder, training)
-    serve_metrics(metrics, learner.samples)
+    serve_metrics(metrics, learner.samples, layout.credentials)
     uvloop.run(learner.run())

@@ -25,7 +25,13 @@ from rbfoundry.launch.family import Family
 from rbfoundry.launch.plan import Lasting, Plan, Running, describe, make_plan, publish, using
 from rbfoundry.launch.workers import WorkerCount, worker_name
 from rbfoundry.ledger.storage.folder import prepare_ledger, replica_folders, tell_name
-from rbfoundry.net.credentials import AUTHORITY_FILE, Credentials, Role, ensure_credentials
+from rbfoundry.net.credentials import (
+    AUTHORITY_FILE,
+    Credentials,
+    Role,
+    ensure_credentials,
+    ensure_metrics_token,
+)
 from rbfoundry.net.layout import Address, listen
 from rbfoundry.net.ledger_client import LedgerClient
 from rbfoundry.net.telemetry import start_logging
@@ -64,6 +70,7 @@ def launch(data: Path, workers: int | None, lasting: Lasting | None, locks: Lock
         prepare_ledger(data)
         with using(data):
             tell_name(data, plan.layout.credentials)
+            ensure_metrics_token(plan.layout.credentials)
         running = describe(plan, pid)
         os.write(describing, b"!")
         return running

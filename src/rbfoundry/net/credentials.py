@@ -2,7 +2,7 @@
 
 Owns the roles, the files in a credentials folder and the TLS settings. A folder holds `authority.pem` and one
 `<role>.pem` (key and certificate) for each role. A machine needs the first and its own role's file only,
-and the `ledger.name` that tells its processes which ledger is theirs.
+the `ledger.name` that tells its processes their ledger, and the `metrics.token` that opens their metrics.
 The authority's key is thrown away once it has signed, so nobody can add a certificate later.
 """
 
@@ -10,6 +10,8 @@ import contextlib
 import datetime
 import enum
 import errno
+import hmac
+import secrets
 import ssl
 import time
 from collections.abc import Mapping, Sequence
@@ -20,9 +22,10 @@ from typing import Any
 from rbfoundry.access import why_untrusted
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.storage.folder import NAME_FILE, read_name
-from rbfoundry.system.durable import new_folder
+from rbfoundry.system.durable import new_folder, write_file
 
 AUTHORITY_FILE = "authority.pem"
+METRICS_TOKEN_FILE = "metrics.token"
 CURVE = "prime256v1"
 """The certificates' own. Where the system prefers P-384, a handshake costs four times as much."""
 VALID_FOR = datetime.timedelta(days=3650)
@@ -131,6 +134,22 @@ class Credentials:
         )
 
 
+def opens_metrics(folder: Path, authorization: str) -> bool:
+    """Whether an HTTP header has the token in this credentials folder. Without that file, none does."""
+    scheme, _, token = authorization.partition(" ")
+    try:
+        expected = (folder / METRICS_TOKEN_FILE).read_bytes().strip()
+    except OSError:
+        return False
+    given = token.strip().encode(errors="replace")
+    return scheme.lower() == "bearer" and bool(expected) and hmac.compare_digest(given, expected)
+
+
+def ensure_metrics_token(folder: Path) -> None:
+    if not (folder / METRICS_TOKEN_FILE).exists():
+        write_file(folder / METRICS_TOKEN_FILE, f"{secrets.token_hex(16)}\n".encode(), secret=True)
+
+
 def role_of(certificate: Mapping[str, Any]) -> Role:
     """The role in a certificate that TLS has verified."""
     return Role(dict(field for part in certificate["subject"] for field in part)["commonName"])
@@ -154,6 +173,7 @@ def ensure_credentials(folder: Path, hosts: Sequence[str] = ()) -> bool:
             for name, content in issue(hosts_by_role, now - CLOCK_ALLOWANCE, now + VALID_FOR):
                 (draft / f"{name}.pem").touch(0o600)
                 (draft / f"{name}.pem").write_bytes(content)
+            ensure_metrics_token(draft)
     except OSError as error:
         if error.errno == errno.ENOTEMPTY and (folder / AUTHORITY_FILE).exists():
             return False  # Another command made them first.

@@ -4,12 +4,14 @@ import asyncio
 import socket
 import threading
 from collections.abc import Iterable
+from pathlib import Path
 
 from aiohttp import web
 from prometheus_client import CollectorRegistry, Metric, ProcessCollector, generate_latest
 from prometheus_client.registry import Collector
 
 from rbfoundry.net import http
+from rbfoundry.net.credentials import METRICS_TOKEN_FILE, opens_metrics
 from rbfoundry.net.telemetry import READY, Sampler
 
 MAX_SCRAPERS = 128
@@ -36,7 +38,7 @@ def response(sampler: Sampler) -> web.Response:
     return web.Response(body=generate_latest(registry), content_type="text/plain; version=0.0.4")
 
 
-def serve(listener: socket.socket, sampler: Sampler) -> None:
+def serve(listener: socket.socket, sampler: Sampler, credentials: Path) -> None:
     """Answer scrapes from a thread, so that a busy role still does."""
 
     async def scrape(request: web.Request) -> web.StreamResponse:
@@ -45,8 +47,11 @@ def serve(listener: socket.socket, sampler: Sampler) -> None:
                 reply = http.probe(True)
             case "/readyz":
                 reply = http.probe(all(sample.value for sample in sampler() if sample.name == READY))
-            case _:
+            case _ if opens_metrics(credentials, request.headers.get("Authorization", "")):
                 reply = response(sampler)
+            case _:
+                why = f"send the credentials' {METRICS_TOKEN_FILE} as `Authorization: Bearer TOKEN`\n"
+                reply = web.Response(status=401, text=why, headers={"WWW-Authenticate": "Bearer"})
         return http.hang_up_after(request, reply)
 
     async def run() -> None:

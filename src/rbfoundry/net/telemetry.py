@@ -62,11 +62,11 @@ class Sample(NamedTuple):
 Sampler = Callable[[], Iterable[Sample]]
 
 
-def serve_metrics(listener: socket.socket | None, sampler: Sampler) -> None:
+def serve_metrics(listener: socket.socket | None, sampler: Sampler, credentials: Path) -> None:
     if listener is not None:
         from rbfoundry.net import metrics  # It takes 0.1 s to load, and a command's own cluster does without.
 
-        metrics.serve(listener, sampler)
+        metrics.serve(listener, sampler, credentials)
 
 
 def first_error(folder: Path, since: float) -> str | None:

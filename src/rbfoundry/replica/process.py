@@ -430,7 +430,7 @@ def run_replica(
         replica.starts.close()
 
     allow_many_files()
-    serve_metrics(metrics, replica.samples)
+    serve_metrics(metrics, replica.samples, credentials.folder)
     # The loop and the threads that sync and vet would otherwise wait 5 ms for each other.
     sys.setswitchinterval(0.0005)
     uvloop.run(main())

@@ -20,8 +20,8 @@ from rbfoundry.net.scans import READER
 from rbfoundry.web import console, routes
 from rbfoundry.web.calls import ENGINEER, MAX_BODY_BYTES, SERVICE, TOKEN, reply, require_unrevoked
 
-_PUBLIC = console.static, routes.metrics, routes.healthz, routes.readyz
-"""The console's empty shell, totals that name no request, and the probes."""
+_PUBLIC = console.static, routes.healthz, routes.readyz
+"""The console's empty shell, and the probes."""
 _HOST = re.compile(r"(\[[\w:.%-]+\]|[\w.~%!$&'()*+,;=-]*)(:\d*)?", re.ASCII)
 _CANCEL = re.compile("POST /api/v1/(?P<kind>requests|checks)/(?P<name>[^/]+)/cancel")
 _STATUSES: dict[type[Exception], int] = {
@@ -63,7 +63,7 @@ async def _answer(request: web.Request, handler: Handler) -> web.StreamResponse:
     try:
         if not _HOST.fullmatch(request.headers.get("Host", "")):
             raise InputError("the Host header is not valid: expected HOST or HOST:PORT")
-        if request.match_info.handler in _PUBLIC:
+        if request.match_info.handler in _PUBLIC or _is_a_scrape(request):
             response = await handler(request)
         elif _is_typed_into_a_browser(request):
             response = console.file_named("index.html", status=404)
@@ -84,6 +84,11 @@ async def _answer(request: web.Request, handler: Handler) -> web.StreamResponse:
         )
     response.headers.update(_HEADERS)
     return response if ENGINEER in request else http.hang_up_after(request, response)
+
+
+def _is_a_scrape(request: web.Request) -> bool:
+    authorization = request.headers.get("Authorization", "")
+    return request.match_info.handler is routes.metrics and request.app[SERVICE].is_scraper(authorization)
 
 
 def _is_typed_into_a_browser(request: web.Request) -> bool:
