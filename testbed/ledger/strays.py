@@ -18,7 +18,7 @@ def simulate_strays(seed: int, *, restored: bool) -> None:
     chance = world.chance
     world.run(30)
     identity = Identity("earlier") if restored else world.identity
-    cold_start = world.processes[0].machine._register.cold_start
+    known = world.processes[0].machine._register
     strays: dict[int, Machine] = {}
     indexes = chance.sample(EVERYONE, chance.randint(2, REPLICAS - 1 if restored else QUORUM))
     stopped = chance.sample(EVERYONE, chance.randint(0, REPLICAS - QUORUM))
@@ -31,7 +31,8 @@ def simulate_strays(seed: int, *, restored: bool) -> None:
             disk, born = MemoryDisk(Meta(identity, blank=False)), 10**9 + tick
             index = chance.choice(indexes)
             strays[index] = Machine(index, born, disk, 0, fixed_book(identity.origin), born)
-            strays[index]._register.cold_start = cold_start  # as the old processes beside it tell it
+            # as the old processes beside it tell it
+            strays[index]._register.hear_of_cold_start(known.cold_start, known.electors, is_doubtful=True)
         for stray in strays.values():
             stray.tick()
             for receiver, message in stray.flush():

@@ -115,7 +115,9 @@ class World(Events):
         self.twins: dict[int, tuple[Process, set[int]]] = {}
         """A replica's earlier process that still runs, with the senders whose messages go to that one."""
         self._usurpers: dict[int, MemoryDisk] = {}
-        """The disks of twins whose votes won a cold start, until their replacements have recovered again."""
+        """The disks of twins that took their numbers back, until their replacements have recovered again."""
+        self._unrecovered: set[Process] = set()
+        """The twins that had yet to recover when they were replaced."""
         self.stopped: dict[int, Machine] = {}
         """The incarnations that a disk error has stopped, while their processes remember them."""
         self.on_send: Callable[[int, Message], None] = lambda receiver, message: None
@@ -145,6 +147,8 @@ class World(Events):
     def replace_machine(self, index: int, misled: set[int], disk: MemoryDisk | None = None) -> None:
         """Start a replacement, by default on an empty disk, though the old process runs on."""
         self.twins[index] = self.processes[index], misled
+        if self.processes[index].machine.status is not Status.RECOVERED:
+            self._unrecovered.add(self.processes[index])
         self.disks[index] = disk or MemoryDisk(Meta())
         self.bad.add(index)
         self.processes[index] = self._boot(index)
@@ -235,6 +239,12 @@ class World(Events):
                 self._note_electors(machine)
             self.promises.leads(machine)
             self.counts["turns of caretakers"] += machine.leadership.caretaker
+        if (
+            process in self._unrecovered
+            and machine.status is Status.RECOVERED
+            and machine.index in self.twins
+        ):
+            self._usurp(machine.index, process)
         if machine.commit > process.checked:
             self.promises.commits(machine, process.checked, *self._holders())
             process.checked = machine.commit
@@ -247,8 +257,11 @@ class World(Events):
         known = winner._register
         for index, (twin, _) in self.twins.items():
             if known.cold_start == winner.view and twin.machine.incarnation in known.electors:
-                self._usurpers |= {} if index in self.bad else {index: twin.disk}
-                self.bad.add(index)
+                self._usurp(index, twin)
+
+    def _usurp(self, index: int, twin: Process) -> None:
+        self._usurpers |= {} if index in self.bad else {index: twin.disk}
+        self.bad.add(index)
 
     def _holders(self) -> tuple[list[MemoryDisk], set[int]]:
         """The disks that must hold a saved entry, and those that are excused. A twin is no excuse."""

@@ -135,7 +135,7 @@ def let_a_copy_redirect_the_original(patch):
 
 
 THE_THREE_RULES = [take_any_ledger, begin_no_run, write_no_seats]
-AROUND_OLD_MACHINES = [claim_after_one_answer, let_left_folders_vote, let_a_copy_redirect_the_original]
+AROUND_OLD_MACHINES = [let_left_folders_vote, let_a_copy_redirect_the_original]
 PLANTS = [
     acknowledge_at_two,
     skip_fsync,

@@ -52,9 +52,19 @@ def start_elsewhere(rig, number: int, address: Address | None = None) -> Address
     return address
 
 
+async def until_listening(rig, address: Address) -> None:
+    """A client would be led away from an address that was left."""
+    with closing(Channel(address, Credentials(rig.credentials, Role.OPERATOR), Role.REPLICA)) as direct:
+        async with asyncio.timeout(PATIENCE):
+            while True:
+                with suppress(Unreachable):
+                    if (await direct.call(wire.Inspect(), ReplicaStatus, PATIENCE)).running:
+                        return
+                await asyncio.sleep(0.02)
+
+
 async def move(rig, number: int, address: Address, *options: str):
-    with closing(LedgerClient([address] * 5, Credentials(rig.credentials, Role.OPERATOR))) as direct:
-        await until(direct, lambda health: any(replica.running for replica in health.replicas))
+    await until_listening(rig, address)
     return await command("move", number, address, *rig.options, *options)
 
 
@@ -298,23 +308,10 @@ async def test_three_go_back_at_once_on_the_operators_word_that_no_folder_is_lef
     rig.kill(*ALL), rig.start(*ALL)
     await until_running(client, 4, 5)
 
-    async def move_back(number: int, *options: str):
-        """A client would follow the saved move away from this address."""
-        with closing(
-            Channel(address := rig.addresses[number - 1], client.credentials, Role.REPLICA)
-        ) as direct:
-            async with asyncio.timeout(PATIENCE):
-                while True:
-                    with suppress(Unreachable):
-                        if (await direct.call(wire.Inspect(), ReplicaStatus, PATIENCE)).running:
-                            break
-                    await asyncio.sleep(0.02)
-        return await command("move", number, address, *rig.options, *options)
-
-    result = await move_back(1)
+    result = await move(rig, 1, rig.addresses[0])
     assert "saves the move as soon as" in result.output, result.output
     for number in 1, 2, 3:
-        result = await move_back(number, "--old-folder-is-gone")
+        result = await move(rig, number, rig.addresses[number - 1], "--old-folder-is-gone")
         assert result.exit_code == 0, result.output
     assert await client.settle(PATIENCE) and await read(client, saved) == saved
 

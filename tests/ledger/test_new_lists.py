@@ -4,10 +4,8 @@ import asyncio
 import shutil
 from contextlib import closing
 
-from rbfoundry.net.credentials import Credentials, Role
-from rbfoundry.net.ledger_client import LedgerClient
 from testbed.ledger.rig import ALL, read
-from tests.ledger.test_moves import move, replace_machine, start_elsewhere, until_running
+from tests.ledger.test_moves import move, replace_machine, start_elsewhere, until_listening, until_running
 from tests.ledger.test_processes import (
     PATIENCE,
     assert_silent,
@@ -40,18 +38,10 @@ async def run_and_stop(rig, saved: dict[bytes, bytes]) -> dict[bytes, bytes]:
     return saved
 
 
-async def until_listening(rig, number: int) -> None:
-    """A client with the whole list would be led away from a folder that was left."""
-    with closing(
-        LedgerClient([rig.addresses[number - 1]] * 5, Credentials(rig.credentials, Role.WORKER))
-    ) as one:
-        await until_running(one, number)
-
-
 async def assert_no_start(rig, words: str = "") -> None:
     rig.start(*ALL)
     with closing(rig.client()) as told:
-        await asyncio.gather(*(until_listening(rig, number) for number in ALL))
+        await asyncio.gather(*(until_listening(rig, address) for address in rig.addresses))
         await assert_silent(told)
         assert words in (await told.health()).summary
 

@@ -24,9 +24,11 @@ from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Address
 from rbfoundry.net.ledger_client import LedgerClient
 from rbfoundry.net.transport import Channel, Refused
+from testbed.ledger.promises import Violation
 from testbed.ledger.rig import ALL, read
 from testbed.ledger.strays import simulate_strays
 from testbed.ledger.world import World
+from tests.ledger import plants
 from tests.ledger.test_attesting import statuses
 from tests.ledger.test_moves import move, replace_machine, start_elsewhere, until_running
 from tests.ledger.test_open_limits import goes_on
@@ -274,6 +276,13 @@ async def test_a_replica_may_move_after_another_has_taken_its_address(rig, clien
 def test_old_machines_that_start_again_take_no_number_and_stop_nothing(restored):
     for seed in range(40):
         simulate_strays(seed, restored=restored)
+
+
+def test_they_do_if_one_answer_is_enough_for_a_claim(monkeypatch):
+    plants.claim_after_one_answer(monkeypatch)
+    with pytest.raises(Violation, match="took the number"):
+        for seed in range(40):
+            simulate_strays(seed, restored=False)
 
 
 @pytest.mark.parametrize("link", list(itertools.combinations(range(REPLICAS), 2)))

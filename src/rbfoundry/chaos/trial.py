@@ -104,6 +104,7 @@ async def _restore_and_read(rig: Rig, backup: Path, since: float, until: float, 
     """One replica keeps its disk of another ledger, which must not count."""
     await rig.kill(rig.everyone)
     restore(backup, restored := backup.with_suffix(".restored"))
+    rig.change_ledger(restored)
     stray = next(name for name in REPLICAS if rig.disks[name].folder.exists())
     for name in set(REPLICAS) - {stray}:
         rig.disks[name].swap_for(restored / name)
