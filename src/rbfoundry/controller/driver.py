@@ -58,7 +58,7 @@ def listen(address: str, *, own_name: bool = False) -> socket.socket:
 class Driver:
     """An asynchronous context manager. It stops for good at the first error of its disk or its machine."""
 
-    machine_class = Machine
+    machine_class, links_class = Machine, Links
     has_run_on = staticmethod(has_run_on)
     surroundings = Surroundings(time.monotonic, time.time_ns, secrets.token_bytes)
 
@@ -172,7 +172,7 @@ class Driver:
                 resources.enter_context(unshared(os.fstat(listening.fileno())))
             self.machine.expire_unsent(self.expiry_of_resent)
             self.sending = Sending(self.machine)
-            self.links = Links(self.machine, group, keys, self._limits, self._run)
+            self.links = self.links_class(self.machine, group, keys, self._limits, self._run)
             resources.callback(self.links.close)
             if not isinstance(store, MemoryStore):
                 self._saver = Saver(store.sync, self._on_synced)
@@ -345,11 +345,15 @@ class Driver:
         if effects.regrouped and self._running:
             self.links.regroup()
         if self.machine.removed and self.machine.deadline == math.inf and not self._syncing:
-            self._halt()  # Its last events are on the disk, and its last frames have left.
-            self._release_callers()
+            self._leave()
         if self._running:
             self.sending.fill_room()
             self.set_timer()
+
+    def _leave(self) -> None:
+        """The removed member's last events are on the disk, and its last frames have left."""
+        self._halt()
+        self._release_callers()
 
     def set_timer(self) -> None:
         now = self.surroundings.monotonic()

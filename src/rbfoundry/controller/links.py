@@ -44,6 +44,7 @@ _COUNTERS = "frames_sent", "frames_received", "bytes_sent", "bytes_received"
 class Links(Owner):
     """Peers are known by public key. `run` makes a call that changes the machine, and sees to its effects."""
 
+    router_class = Router
     second_dial_seconds = 0.1  # how long the member that is listed later waits; with inf it never dials
 
     def __init__(
@@ -55,7 +56,7 @@ class Links(Owner):
         self.channels: dict[bytes, Channel] = {}  # the open one for each peer
         self.blocked: set[str] = set()  # names that are neither dialled nor let in
         self.refused = 0
-        self.router = Router(
+        self.router = self.router_class(
             machine,
             keys,
             limits,
@@ -85,7 +86,7 @@ class Links(Owner):
         """Follow a change of the machine's peers."""
         for one in self.addresses.certificate.members:
             self._spelled[one.key] = self.addresses.address_of(one)
-        self.router.relay.keep_only(self.router.served())
+        self.router.relay.keep_only(self.router.serves)
         peers = self._to_dial()
         for key in self._dialers.keys() - peers.keys():
             self._dialers.pop(key).cancel()

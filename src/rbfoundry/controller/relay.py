@@ -16,7 +16,7 @@ import os
 import secrets
 import socket
 from collections import defaultdict
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Callable, Sequence
 from itertools import pairwise
 from typing import Any, cast
 
@@ -82,10 +82,10 @@ class Relay:
         self.key, self.onward = key, onward
         self.open: defaultdict[tuple[bytes, bytes], list[Arrival]] = defaultdict(list)  # by caller and end
 
-    def keep_only(self, members: Container[bytes]) -> None:
+    def keep_only(self, serves: Callable[[bytes, bytes], bool]) -> None:
         """Close what it has joined for keys that have since been removed."""
         for (caller, end), arrivals in self.open.items():
-            for arrival in () if caller in members and end in members else list(arrivals):
+            for arrival in () if serves(caller, end) else list(arrivals):
                 arrival.transport.abort()
 
 

@@ -236,6 +236,9 @@ class Router:
         last = machine.chain.last_with(self._keys.public).members if machine.leaving else ()
         return {one.key: one for one in last} | machine.peers
 
+    def serves(self, caller: bytes, end: bytes) -> bool:
+        return {caller, end} <= self.served().keys()
+
     def _onward(self, caller: bytes, hop: bytes, end: bytes) -> str | None:
         served = self.served()
         is_needed = any(one.layout for one in self._current()) and {caller, hop, end} <= served.keys()

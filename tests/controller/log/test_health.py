@@ -63,6 +63,14 @@ def test_a_member_recovers_until_it_has_what_was_known_when_it_came_back():
     assert group.health(OVERDUE_SECONDS).members["b"] == "behind"
 
 
+def test_no_member_recovers_for_ever_towards_a_count_that_has_since_fallen():
+    group = Group()
+    group.members["a"].counts = {"s": 5}
+    assert group.health().members["b"] == "recovering"
+    group.members["a"].counts = {"s": 0}
+    assert set(group.health(OVERDUE_SECONDS).members.values()) == {"up"}
+
+
 def test_only_an_honest_set_shows_that_this_member_lacks_something():
     group = Group()
     group.health()

@@ -38,6 +38,8 @@ def numbered(count, prefix="alarm", size=0):
 class Rig:
     """Members are called a, b, c... `events[name]` holds what its program got, over all its runs."""
 
+    controller_class = Controller
+
     def __init__(
         self,
         folder,
@@ -83,7 +85,7 @@ class Rig:
             listening.close()
 
     async def start(self, name, *, first_start=False, resume=True, after=None, read=True, files=None):
-        node = Controller(
+        node = self.controller_class(
             *files or self.files(name),
             self.folder / name,
             first_start=first_start,

@@ -119,7 +119,7 @@ class Watch:
         if now >= facts.syncing_since + self._timing.stall and members.get(facts.member) == "up":
             members[facts.member] = "behind"
         faults_left, uncovered = self._margin_of(certificate, list(members.values()), standings)
-        is_lacking = _lacks(facts.own, overdue, facts.own)
+        is_lacking = _lacks(facts.own, overdue, known)
         return Health(
             member=facts.member,
             epoch=certificate.number,
@@ -153,11 +153,11 @@ class Watch:
                 return "refused"
             return "recovering" if standing.is_connected else "unreachable"
         if key not in self._caught_up:
-            if _lacks(standing, self._targets.setdefault(key, known), facts.own):
+            if _lacks(standing, self._targets.setdefault(key, known), known):
                 return "recovering"
             self._caught_up.add(key)
             del self._targets[key]
-        is_behind = standing.epoch < facts.certificate.number or _lacks(standing, overdue, facts.own)
+        is_behind = standing.epoch < facts.certificate.number or _lacks(standing, overdue, known)
         return "behind" if is_behind else "up"
 
     def _margin_of(
@@ -240,10 +240,10 @@ def _known_counts(facts: Facts, standings: list[Standing]) -> _Counts:
     return known
 
 
-def _lacks(standing: Standing, counts: _Counts, own: Standing) -> bool:
-    """A stream that this member has since deleted no longer counts."""
+def _lacks(standing: Standing, earlier: _Counts, known: _Counts) -> bool:
+    """Only as much of the earlier counts is due as is still known, since a closing can lower them."""
     return any(
-        standing.counts.get(stream, 0) < count for stream, count in counts.items() if stream in own.counts
+        standing.counts.get(stream, 0) < min(count, known.get(stream, 0)) for stream, count in earlier.items()
     )
 
 

@@ -1,0 +1,154 @@
+"""The machine with streams on real sockets and disks, where it differs from the one that the product runs."""
+
+import asyncio
+from random import Random
+
+import pytest
+
+from rbfoundry.controller.controller import Removed
+from rbfoundry.controller.detours import draw_detour
+from rbfoundry.controller.events import Delivery, Missed, Replayed
+from rbfoundry.controller.router import Router
+from rbfoundry.controller.streams.health import MISSED, Wait
+from testbed.networks.bundles import square
+from testbed.streams_runtime import StreamsController
+from tests.controller.runtime.network_rig import NetworkRig
+from tests.controller.runtime.rig import Rig, numbered, until
+
+BROADCASTS = Delivery, Replayed
+
+
+@pytest.fixture(autouse=True)
+def on_streams(monkeypatch):
+    monkeypatch.setattr(Rig, "controller_class", StreamsController)
+
+
+async def have_left(rig, names):
+    await until(lambda: all(rig.nodes[name].machine.removed for name in names))
+    for name in names:
+        with pytest.raises(Removed):
+            await rig.readers.pop(name)
+
+
+async def running_plans(rig):
+    """The rig's first epoch has no network, so this waits until that has closed."""
+    await until(lambda: all(node.machine.closed == 2 for node in rig.nodes.values()))
+
+
+@pytest.mark.parametrize("folder", ["restored", "emptied"])
+async def test_no_command_is_a_delivery_twice_after_a_lost_folder(tmp_path, folder):
+    async with Rig(tmp_path) as rig:
+        await rig.stop("d")
+        if folder == "restored":
+            rig.copy_disk("d")
+        await rig.start("d")
+        await rig.send("a", commands := numbered(5))
+        await rig.settle()
+        await rig.stop("d")
+        rig.lose_disk("d")
+        await rig.start("d", resume=False)
+        await rig.settle()
+        await rig.send("a", [b"new"])
+        await rig.settle()
+        assert (rig.payloads("d"), rig.payloads("d", kind=Replayed)) == ([*commands, b"new"], commands)
+
+
+async def test_missed_names_the_versions_of_the_gap_and_its_warning_outlasts_a_restart(tmp_path):
+    async with Rig(tmp_path, share=20_000, window=20, history_bytes=50_000) as rig:
+        heal = rig.cut("d")
+        await rig.send("a", sent := numbered(600, size=300))
+        await rig.settle()
+        await until(lambda: all(len(rig.log(name)) < 500 for name in "abc"))
+        heal()
+        await until(lambda: rig.payloads("d")[-1:] == sent[-1:])
+        gaps = [event for event in rig.events["d"] if isinstance(event, Missed)]
+        lacking = [event for event in rig.events["b"] if event.payload not in rig.payloads("d")]
+        assert 0 < rig.missed("d") <= len(lacking)
+        assert all(any(gap.first <= event.version <= gap.last for gap in gaps) for event in lacking)
+        await rig.stop("d", crash=True)
+        await rig.start("d")
+        assert MISSED in rig.nodes["d"].health().warnings
+
+
+async def test_a_removed_member_runs_until_every_old_member_has_drained(tmp_path):
+    async with Rig(tmp_path, "eager", "abc", "crash:1") as rig:
+        await rig.stop("c")
+        await rig.send("b", numbered(5))
+        for name in "ab":
+            await rig.stop(name)
+        rig.new_epoch("eager", "acd")
+        for name in "cdb":
+            await rig.start(name, first_start=name == "d")
+        await until(lambda: all(rig.payloads(name, kind=BROADCASTS) == numbered(5) for name in "cd"))
+        await until(lambda: Wait.CLOSING.value + "a" in rig.nodes["b"].health().warnings)
+        await rig.start("a")
+        await have_left(rig, "b")
+
+
+async def test_a_removed_member_drains_through_its_one_neighbour(tmp_path):
+    async with NetworkRig(tmp_path) as rig:
+        await running_plans(rig)
+        await rig.send("d", numbered(5))
+        rig.nodes["d"].links.blocked.add("c")
+        rig.nodes["d"].links.drop("c")
+        rig.new_epoch("eager", "abc")
+        await rig.nodes["a"].reconfigure(*rig.files("a"))
+        await have_left(rig, "d")
+        await until(lambda: all(rig.payloads(name, kind=BROADCASTS) == numbered(5) for name in "abc"))
+
+
+@pytest.mark.parametrize("keeps_plans", [True, False])
+async def test_a_removed_member_drains_through_its_removed_neighbours(tmp_path, monkeypatch, keeps_plans):
+    dial, links = Router._dial, {"ab", "bc", "cd", "ad", "ae", "ef", "fg", "ag"}
+    links |= set() if keeps_plans else {"af", "eg"}
+
+    async def over_links(router, key, route):
+        names = sorted(map(rig.operator.chain.name_of, (router.relay.key, (*route, key)[0])))
+        return "".join(names) in links and await dial(router, key, route)
+
+    async with NetworkRig(tmp_path) as rig:
+        await running_plans(rig)
+        monkeypatch.setattr(Router, "_dial", over_links)
+        heal = rig.cut("c")
+        await rig.nodes["c"].broadcast(b"alarm")
+        if keeps_plans:
+            rig.names, (rig.problem, rig._plans) = list("aefg"), square("aefg")
+            rig.new_plans()
+        else:
+            rig.new_epoch("eager", "aefg")
+        for name in "efg":
+            await rig.start(name, first_start=True)
+        await until(lambda: rig.nodes["b"].health().epoch == 3)
+        heal()
+        await until(lambda: all(rig.payloads(name, kind=Replayed) == [b"alarm"] for name in "aefg"))
+        await have_left(rig, "bcd")
+
+
+async def test_half_a_delivery_is_never_saved(tmp_path):
+    class Exit(BaseException):
+        """Like `SystemExit` from a signal's handler, which would also end the test's event loop."""
+
+    async with Rig(tmp_path, "eager", "ab", "crash:1") as rig:
+        log, interrupted = rig.nodes["a"].machine.log, asyncio.Event()
+
+        def interrupt(*arguments, add_batch=log.add_batch):
+            add_batch(*arguments)
+            interrupted.set()
+            raise Exit
+
+        log.add_batch = interrupt
+        rig.stop_reading("a")
+        await rig.send("b", [b"alarm"])
+        await until(interrupted.is_set)
+        await rig.stop("a")
+        await rig.start("a")
+        await rig.send("b", [b"last"])
+        await until(lambda: b"last" in rig.payloads("a"))
+        assert rig.payloads("a") == [b"alarm", b"last"]
+
+
+def test_detours_take_every_way_and_only_the_given_relays():
+    neighbours = {"a": {"b", "c", "x"}, "b": {"a", "e"}, "c": {"a", "d"}, "d": {"c", "e"}, "x": {"a", "e"}}
+    drawn = {draw_detour(neighbours, "a", "e", set("bcd"), Random(seed)) for seed in range(50)}
+    assert drawn == {("b",), ("c", "d")}
+    assert draw_detour(neighbours, "a", "e", {"c"}, Random(0)) is None
