@@ -160,29 +160,31 @@ class Changing:
         context, folder, now = self._context, self._context.folder, self._context.entered
         if not folder.drained < folder.entered > folder.closed:
             return
-        if not (context.trusted and now.is_quorum(now.mask(context.answered()))):
-            return
         if context.me not in now.bits and self._confirming.expects_verdicts():
             return  # No peer answers a removed member after the closing.
         while self._owed_counts:
             row, count = next(iter(self._owed_counts.items()))
-            if row.stream.epoch < folder.closed or context.me not in context.epochs[row.stream.epoch].bits:
-                count = min(count, row.at.stable)
-            if context.may_be_split(row.stream):  # It owes only what it can pass on.
-                counts = context.counts(row).items()
-                alike = {
-                    peer: each
-                    for peer, each in counts
-                    if not (peer in row.said and row.contradicts(row.said[peer]))
-                }
-                count = min(count, context.believed(row.stream.epoch, alike, 0))
-            if now.reach(LASTING, context.backed(row), 0) < count:
+            if now.reach(LASTING, context.backed(row), 0) < self._debt(row, count):
                 return
             del self._owed_counts[row]
         marks = self._owed_marks.items()
         if all(now.reach(LASTING, context.marks(lane), NOWHERE) >= place for lane, place in marks):
             folder.drained, context.must_review = folder.entered, True
             self.take_drained(Drained.of(context.keys, now.certificate))
+
+    def _debt(self, row: Row, count: int) -> int:
+        """Of a closed epoch a member owes what is stable, unless too few have it to convince the others."""
+        context, epoch = self._context, row.stream.epoch
+        if epoch >= context.folder.closed:
+            return count if context.me in context.epochs[epoch].bits else min(count, row.at.stable)
+        earlier = (each for each in context.open_epochs() if each.number < context.entered.number)
+        if context.trusted and all(peer.answered for each in earlier for peer in each.bits):
+            counts, said = context.counts(row), row.said
+            alike = {
+                peer: counts[peer] for peer in counts if not (peer in said and row.contradicts(said[peer]))
+            }
+            count = min(count, context.believed(epoch, alike, 0))
+        return min(count, row.at.stable)
 
     def undrained(self, now: Epoch) -> list[str]:
         """The names for which the closing of the epochs before this one waits."""

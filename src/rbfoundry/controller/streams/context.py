@@ -90,10 +90,14 @@ class Context:
         """The counts that rules 6, 7 and 9 believe."""
         return self.stable_counts(row) if row.stream.epoch < self.entered.number else self.counts(row)
 
+    def is_forced(self, epoch: int, by: int = MAX_COUNT) -> bool:
+        """Whether a certificate up to `by` has closed the epoch by force."""
+        return any(each.force and each.number <= by for each in self.chain.after(epoch))
+
     def may_be_split(self, stream: StreamState) -> bool:
         """Whether its epoch was closed by force among liars, so that equal counts may hide other batches."""
-        is_forced = any(each.force for each in self.chain.after(stream.epoch))
-        return is_forced and (self.epochs[stream.epoch].has_liars or self.entered.has_liars)
+        has_liars = self.epochs[stream.epoch].has_liars or self.entered.has_liars
+        return has_liars and self.is_forced(stream.epoch)
 
     def ceiling(self, row: Row) -> int:
         """No member is expected to pass this count. A closed epoch leaves only what a lasting set has."""

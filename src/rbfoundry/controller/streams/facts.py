@@ -14,9 +14,7 @@ def facts_of(rules: Rules, syncing_since: float) -> Facts:
     context, now = rules.context, rules.context.entered
     rows = _uneven_rows(rules)
     own = Standing(
-        can_vote=rules.has_heard
-        and not (context.folder.blank and now.has_liars)
-        and context.folder.knows_past,
+        can_vote=rules.is_sound,
         epoch=now.number,
         counts={row: min(row.at.count, most) for row, most in rows.items()},
         unreachable=now.everyone & ~now.mask([context.me, *(link.peer for link in context.links)]),
@@ -66,7 +64,7 @@ def _standing(rules: Rules, peer: Peer, rows: dict[Row, int]) -> Standing:
         is_connected=peer.link is not None,
         is_refused=peer.refused or has_other_bundle or bool(peer.link and peer.link.has_rival),
         is_byzantine=peer.liar,
-        can_vote=bool(said and peer.answered and said.started and not (said.blank and now.has_liars)),
+        can_vote=bool(said and peer.answered and said.started),
         epoch=said.entered if said else 0,
         counts={row: min(row.count_of(peer), most) for row, most in rows.items()},
         unreachable=said.down if said and said.entered == now.number else 0,
@@ -93,12 +91,7 @@ def _waits(rules: Rules) -> dict[Wait, list[str]]:
     for row in confirming.pending:
         if now.is_quorum(now.mask(holders := confirming.holders(row))) and row.stream.ranked:
             waits[Wait.HOLDING] = now.names_but(holders)
-    recalled = (
-        slots
-        for slots in rules.voting.rows.values()
-        if any(each.recalled for each in slots.instances.values())
-    )
-    waits[Wait.OPEN_SLOTS] = sorted({slots.row.lane.name for slots in recalled})
+    waits[Wait.OPEN_SLOTS] = sorted({instance.slots.row.lane.name for instance in rules.voting.bound})
     if folder.closed < now.number:
         waits[Wait.CLOSING] = rules.changing.undrained(now)
     return waits

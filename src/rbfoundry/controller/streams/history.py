@@ -9,7 +9,7 @@ from rbfoundry.controller.streams.batches import Batch, check_body, line_id, rea
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.rows import Record, slot_key
 from rbfoundry.controller.streams.state import Lane, Row
-from rbfoundry.controller.streams.wire import MAX_PULL, STREAM_ID_BYTES, pack
+from rbfoundry.controller.streams.wire import MAX_BODY_BYTES, MAX_PULL, STREAM_ID_BYTES, pack
 
 decode_record = msgspec.msgpack.Decoder(Record).decode
 
@@ -102,29 +102,28 @@ class Cache:
 
     def __init__(self, context: Context) -> None:
         self._context = context
-        self._slots: dict[tuple[Row, int], dict[bytes, Batch]] = {}
-        self._lanes: dict[Lane, dict[bytes, tuple[Row, Batch]]] = {}  # the oldest first
+        self._lanes: dict[Lane, dict[Row, dict[int, dict[bytes, Batch]]]] = {}  # the row filled last is last
         self._weights: dict[Lane, int] = {}
 
     def at(self, row: Row, slot: int) -> dict[bytes, Batch]:
         """By digest."""
-        return self._slots.get((row, slot), {})
+        return self._lanes.get(row.lane, {}).get(row, {}).get(slot, {})
 
     def add(self, row: Row, batch: Batch) -> None:
         """The caller has checked the header's signature. Raises `Malformed` for a body that breaks a rule."""
         context, lane, slot = self._context, row.lane, batch.header.slot
-        if not 0 <= slot - row.at.count < max(MAX_PULL, context.limits.slots):
+        if batch.digest in self.at(row, slot) or not 0 <= slot - row.at.count < MAX_PULL:
             return
-        held = row.records.get(slot)
-        if batch.digest in self.at(row, slot) or (held and held.digest == batch.digest):
+        if (held := row.records.get(slot)) and held.digest == batch.digest:
             return
         check_body(batch.header, batch.body, row.stream.origin)
-        self._slots.setdefault((row, slot), {})[batch.digest] = batch
         cached = self._lanes.setdefault(lane, {})
-        cached[batch.digest] = row, batch
+        slots = cached[row] = cached.pop(row, {})
+        slots.setdefault(slot, {})[batch.digest] = batch
         self._weights[lane] = self._weights.get(lane, 0) + weight_of(batch.header)
-        while self._weights[lane] > context.limits.payload_bytes and len(cached) > 1:
-            self._remove(*next(iter(cached.values())))
+        while self._weights[lane] > max(context.limits.payload_bytes, MAX_BODY_BYTES):
+            idle, slots = next(iter(cached.items()))  # What is needed last goes first.
+            self._remove(idle, next(iter(slots[max(slots)].values())))
         context.stir(row)
 
     def drop(self, row: Row, slot: int) -> None:
@@ -132,8 +131,14 @@ class Cache:
             self._remove(row, batch)
 
     def _remove(self, row: Row, batch: Batch) -> None:
-        key = row, batch.header.slot
-        del self._slots[key][batch.digest], self._lanes[row.lane][batch.digest]
-        if not self._slots[key]:
-            del self._slots[key]
+        cached, slot = self._lanes[row.lane], batch.header.slot
+        del cached[row][slot][batch.digest]
+        if not cached[row][slot]:
+            del cached[row][slot]
+        if not cached[row]:
+            del cached[row]
         self._weights[row.lane] -= weight_of(batch.header)
+
+    def drop_passed(self, row: Row) -> None:
+        for slot in [slot for slot in self._lanes.get(row.lane, {}).get(row, ()) if slot < row.at.count]:
+            self.drop(row, slot)

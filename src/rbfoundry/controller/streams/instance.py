@@ -1,5 +1,6 @@
 """The state of rule 4: a row's open slots, the instance in each, and the batches that have votes in it."""
 
+import math
 from functools import lru_cache
 
 from rbfoundry.controller.streams import rows
@@ -43,6 +44,8 @@ class Slots:
         self.instances: dict[int, Instance] = {}
         self.waiting: dict[Instance, None] = {}  # those that have not begun
         self.dropped: Dropped = {}
+        self.open_from: float = math.inf  # the first slot in which an instance may begin
+        self.settled = 0  # below this slot, no voter needs its votes handed back
         self.proposed = 0  # the own batches that have their instances
         self.swept = 0  # the instances below this slot have ended
 
@@ -73,10 +76,11 @@ class Candidate:
 
 
 class Instance:
-    __slots__ = ("begun", "candidates", "cast", "node", "recalled", "slot", "slots", "told")
+    __slots__ = ("begun", "candidates", "cast", "is_saved", "node", "recalled", "slot", "slots", "told")
 
     def __init__(self, slots: Slots, slot: int) -> None:
         self.slots, self.slot = slots, slot
+        self.is_saved = False
         self.begun = False  # until then it only collects votes
         self.node: Node[bytes] = Node(slots.program)
         self.candidates: dict[bytes, Candidate] = {}
@@ -101,7 +105,7 @@ class Instance:
 
     def restore(self, saved: SavedInstance) -> None:
         """The node gets the votes again when the instance begins."""
-        self.cast, self.recalled = saved.cast, saved.recalled
+        self.cast, self.recalled, self.is_saved = saved.cast, saved.recalled, True
         for header, votes in saved.candidates:
             candidate = Candidate(self, digest_of(header), header)
             candidate.votes, self.candidates[candidate.digest] = votes, candidate

@@ -51,6 +51,7 @@ def open_folder(store: Store, key: bytes, chain: Chain, world: Surroundings, fir
         )
     if not first_start and not has_run_on(store, world.fingerprint):
         folder.blank, folder.knows_past = world.random_bytes(NONCE_BYTES), False
+        folder.is_copy = data is not None
     if folder.key != key:
         folder.key, folder.drained = key, 0
         if folder.blank:  # The new key could not recognise the old one's votes.
@@ -124,7 +125,8 @@ class Opening:
         """A quorum of the others has met each earlier stream, but only all have seen each earlier vote."""
         context, folder, now = self._context, self._context.folder, self._context.entered
         me, is_enough = now.bits.get(context.me, 0), now.is_strong if now.has_liars else now.is_lasting
-        is_new = folder.rival == NOWHERE.order and is_enough(now.mask(self.heard) | me)
+        has_no_past = folder.rival == NOWHERE.order and not folder.is_copy
+        is_new = has_no_past and is_enough(now.mask(self.heard) | me)
         if folder.blank and (is_new or not self.unheard()):
             folder.blank = b""
             context.recount_all()
@@ -136,12 +138,12 @@ class Opening:
     def _has_past(self) -> bool:
         """Whether it has delivered the ordinary broadcasts of its name that an honest set in reach has."""
         context = self._context
-        for row in context.lanes[context.me.name][0].rows.values():
+        lane = context.lanes[context.me.name][0]
+        for row in (row for row in lane.rows.values() if row.stream.epoch >= context.folder.closed):
             counts = {peer: count for peer, count in context.counts(row).items() if peer.link}
-            is_behind = context.believed(row.stream.epoch, counts, row.at.done) > row.at.done
-            if is_behind and not context.may_be_split(row.stream):
+            if context.believed(row.stream.epoch, counts, row.at.done) > row.at.done:
                 return False
-        return True
+        return not lane.unfinished and not any(row in context.agenda for row in lane.rows.values())
 
     def unheard(self) -> list[Peer]:
         context = self._context

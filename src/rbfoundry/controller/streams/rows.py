@@ -28,6 +28,7 @@ class Folder(msgspec.Struct):
     since: int  # it has been its name's folder from this epoch on, so it may vote there
     fingerprint: str = ""  # of the place where it last ran
     blank: bytes = b""  # a random id, from an empty start until its votes have been handed back
+    is_copy: bool = False  # it was found in another place than it had last run in, so it may be old
     knows_past: bool = True  # it has been shown the earlier streams of its name
     is_known: bool = False  # a quorum has listed one of its streams, and so would show that to a later folder
     rival: Order = NOWHERE.order  # the highest stream of its name that another folder has opened

@@ -74,6 +74,7 @@ class Rules:
         )
         self.has_heard = False  # a quorum has answered since the start
         self.started = False  # and the member has since been level with an honest set
+        self.is_sound = False  # as the peers were last told
         self._catching_up: dict[Row, int] = {}
         self._seated_for: Chain | None = None
 
@@ -254,6 +255,9 @@ class Rules:
             if not context.agenda and not context.must_review:
                 break
         self._note_start()
+        if self._is_sound() != self.is_sound:
+            self.is_sound = not self.is_sound
+            self.statuses.restate(self.is_sound)
         self.forgetting.advance(beats)
         self.statuses.advance(beats)
         for link in list(context.busy_links):
@@ -318,7 +322,7 @@ class Rules:
         opening.is_attested &= not opening.is_listed
         context.agenda |= dict.fromkeys(self.confirming.pending)
         context.save_folder()
-        self.statuses.restate(self.started)
+        self.statuses.restate(self.is_sound)
         context.must_review = False
 
     def _note_start(self) -> None:
@@ -334,9 +338,14 @@ class Rules:
             for row, count in self._catching_up.items()
             if row.at.count < min(count, row.ahead) and row.at.count < context.ceiling(row)
         }
-        if self.has_heard and not self._catching_up and context.folder.knows_past:
-            self.started = True
-            self.statuses.restate(self.started)
+        can_send = not self.opening.is_wanted or context.me.key not in now.certificate.index
+        self.started = self.has_heard and not self._catching_up and context.folder.knows_past and can_send
+
+    def _is_sound(self) -> bool:
+        """Whether it has started, and no lost folder keeps it from voting as a correct member would."""
+        folder = self.context.folder
+        abstains = self.context.entered.has_liars and (bool(folder.blank) or not folder.is_known)
+        return self.started and not abstains and not self.voting.bound
 
     def _write(self, link: Link) -> None:
         """Give the link one frame, with what is urgent first."""

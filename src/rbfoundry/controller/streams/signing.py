@@ -76,6 +76,7 @@ class Signing:
         self._context, self._history, self._opening, self._confirming = context, history, opening, confirming
         self._queues = _Queue(), _Queue()
         self._tickets = 0  # the highest that has been given out
+        self._last_urgent = 0
         self._signed = 0  # the highest that has been signed
         self._overtaken = 0  # the same in an earlier stream
 
@@ -118,6 +119,7 @@ class Signing:
         lifetime = 0 if expires_ns is None else min(max(expires_ns // 1000 - turn.time, 1), MAX_COUNT)
         queue, waiting = self._queues[urgent], _Waiting(Line(payload, *turn, lifetime), confirm)
         queue.waiting.append(waiting)
+        self._last_urgent = turn.ticket if urgent else self._last_urgent
         queue.waiting_bytes += waiting.size
         self._context.must_review |= self._opening.stream is None
         return turn.ticket
@@ -174,7 +176,9 @@ class Signing:
     def _sign(self, queue: _Queue, row: Row) -> bool:
         context, unstable = self._context, queue.unstable
         room = min(context.limits.window_bytes, context.share // 4)
-        if not (taken := self._take(queue, room)):
+        # A writer gets its answers in order, so an alarm's waits for those of the lines that it passed.
+        is_passed = not row.urgent and queue.waiting[0].line.counter < self._last_urgent
+        if not (taken := self._take(queue, context.share * 3 // 4 if is_passed else room)):
             return False
         lines = [each.line for each in taken]
         weight = queue.unshared.weight + max(sum(each.size for each in taken), LEAST_WEIGHT)

@@ -1,6 +1,5 @@
 """What a member has in memory for each stream, each of its two lanes, and each name. Holds no rule."""
 
-import math
 from typing import TYPE_CHECKING
 
 from rbfoundry.controller.certificate import Entry
@@ -49,9 +48,8 @@ class Row:
         self.instances = 0  # that are open
         self.told = 0, 0  # the count and the weight when all peers were last told
         self.said: dict[Peer, Counts] = {}
-        self.stale = True  # the next two, and the stable count, must be worked out again
+        self.stale = True  # what follows from those must be worked out again
         self.ahead = 0  # the count that an honest set has reached, or this member's if that is higher
-        self.open_from: float = math.inf  # a quorum shows the slots from this one on as not stable
 
     def place(self, slot: int) -> Place:
         return Place(self.stream.order, slot)

@@ -10,6 +10,7 @@ It keeps true what the proof assumes of a correct node, and knows nothing of off
 """
 
 import hmac
+import math
 from collections import Counter
 from hashlib import blake2s
 
@@ -18,6 +19,7 @@ import msgspec
 from rbfoundry.controller.streams import rows
 from rbfoundry.controller.streams.batches import Batch, digest_of
 from rbfoundry.controller.streams.context import Context
+from rbfoundry.controller.streams.epochs import HONEST, QUORUM
 from rbfoundry.controller.streams.history import Cache, History
 from rbfoundry.controller.streams.instance import Candidate, Dropped, Instance, Slots
 from rbfoundry.controller.streams.pacing import Pacing
@@ -41,6 +43,7 @@ class Voting:
     def __init__(self, context: Context, history: History, cache: Cache, serving: Serving) -> None:
         self.context, self.history, self.cache, self._serving = context, history, cache, serving
         self.rows: dict[Row, Slots] = {}
+        self.bound: dict[Instance, None] = {}  # those with forgotten votes, in which it counts as a fault
         self._pacing = Pacing(context)
         self._candidates: dict[bytes, Candidate] = {}  # of all open instances, by digest
         self._open: Counter[tuple[bytes, bool]] = Counter()  # instances, by key and lane
@@ -61,6 +64,8 @@ class Voting:
                 instance = self._instance(slots, int.from_bytes(key))
                 instance.restore(msgspec.msgpack.decode(data, type=rows.SavedInstance))
                 self._candidates |= instance.candidates
+                if instance.recalled:
+                    self.bound[instance] = None
                 for link in self.context.links:
                     self._owe(link, instance)
             slots.dropped = self._early.pop(row, {})
@@ -189,7 +194,7 @@ class Voting:
         self._candidate(instance, digest, header)
         if (recalled.type, digest) not in instance.node.sent and digest not in instance.recalled:
             instance.recalled.append(digest)
-            self._unsaved[instance] = None
+            self._unsaved[instance] = self.bound[instance] = None
 
     def is_own(self, recalled: Recalled) -> bool:
         return hmac.compare_digest(recalled.tag, self._tag(digest_of(recalled.header), recalled.type))
@@ -198,6 +203,22 @@ class Voting:
         return blake2s(digest + kind.to_bytes(4), key=self._secret, digest_size=_TAG_BYTES).digest()
 
     # The steps of the protocol.
+
+    def recount(self, row: Row) -> None:
+        """A member that has lost its folder is handed each vote back, or shown that its slot is stable."""
+        if (slots := self.rows.get(row)) is None:
+            return
+        context, epoch = self.context, slots.epoch
+        stable = {
+            peer: row.said[peer].stable if peer in row.said else 0 for peer in context.listers(row.stream)
+        }
+        stable[context.me] = row.at.stable
+        lowest = -epoch.reach(QUORUM, {peer: -count for peer, count in stable.items()}, -MAX_COUNT)
+        slots.open_from = max(lowest, row.at.stable) if lowest < MAX_COUNT else math.inf
+        slots.settled = row.at.stable
+        if epoch.has_liars:
+            slots.open_from = max(slots.open_from, epoch.reach(HONEST, stable, row.at.stable))
+            slots.settled = min(epoch.reach(QUORUM, stable, 0), row.at.stable)
 
     def advance(self, row: Row) -> None:
         at = row.at
@@ -217,7 +238,7 @@ class Voting:
                     slots.dropped[peer] = room, stop
                 if peer.link and min(stop, room) > row.base:
                     peer.link.say(Again(row.stream.id, row.urgent, start, min(stop, room)))
-        if slots.swept < at.stable or not slots.instances:
+        if slots.swept < slots.settled or not slots.instances:
             self._sweeps[slots] = None
 
     def propose(self, slots: Slots, slot: int) -> None:
@@ -234,7 +255,7 @@ class Voting:
     def may_begin(self, instance: Instance) -> bool:
         slots, folder = instance.slots, self.context.folder
         row = slots.row
-        if instance.slot < max(row.open_from, row.at.stable):
+        if instance.slot < slots.open_from:
             return False
         if not slots.epoch.has_liars:
             return instance.slot < row.at.held
@@ -285,6 +306,8 @@ class Voting:
             self.receive(instance, slots.program.rank, kind, digest)
 
     def decide(self, instance: Instance, digest: bytes) -> None:
+        if instance.slots.epoch.has_liars:  # The votes that it has acted on must be handed back.
+            self._unsaved[instance] = None
         self.context.stir(instance.slots.row)
 
     def decision(self, row: Row, slot: int) -> bytes | None:
@@ -298,11 +321,11 @@ class Voting:
         for slots in self._sweeps:
             row = slots.row
             for instance in list(slots.instances.values()):
-                if instance.slot < (row.base if instance.begun else row.at.stable):
+                if instance.slot < (min(slots.settled, row.at.count) if instance.begun else slots.settled):
                     self._close(instance)
-                    if instance.cast or instance.recalled:
+                    if instance.is_saved:
                         self.context.store.put(instance.key, None)
-            slots.swept = row.base
+            slots.swept = min(slots.settled, row.at.count)
             if not slots.instances and not slots.dropped and row.at.signed <= row.base:
                 self._retire(slots)
         self._sweeps.clear()
@@ -319,6 +342,7 @@ class Voting:
         self._open[row.stream.origin.key, row.urgent] -= 1
         self._unsaved.pop(instance, None)
         row.instances -= 1
+        self.bound.pop(instance, None)
         for digest in instance.candidates:
             del self._candidates[digest]
         for link in self.context.busy_links:
@@ -327,6 +351,7 @@ class Voting:
     def save(self) -> None:
         for instance in self._unsaved:
             self.context.store.put(instance.key, pack(instance.saved()))
+            instance.is_saved = True
         self._unsaved.clear()
 
     # Sending.
@@ -341,7 +366,7 @@ class Voting:
     def repeat(self, link: Link, row: Row, start: int = 0, stop: int = MAX_COUNT) -> None:
         instances = slots.instances if (slots := self.rows.get(row)) else {}
         for slot in sorted(instances):
-            if start <= slot < stop:
+            if max(start, row.base) <= slot < stop:
                 self._owe(link, instances[slot])
 
     def _owe(self, link: Link, instance: Instance) -> None:

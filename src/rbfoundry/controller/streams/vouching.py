@@ -1,7 +1,5 @@
 """Rules 5 and 6: raising a row's count over its next batch, and delivering what is vouched for."""
 
-import math
-
 from rbfoundry.controller.streams.batches import version, weight_of
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.epochs import LASTING, QUORUM
@@ -67,11 +65,7 @@ class Vouching:
         is_behind = any(said.count > at.done for said in row.said.values())
         if is_behind and (safe := self._safe_count(row)) > at.done:
             row.lane.unfinished[row] = safe
-        if row in self._voting.rows:
-            said = row.said
-            lows = {peer: -said[peer].stable if peer in said else 0 for peer in context.listers(stream)}
-            lowest = -context.epochs[stream.epoch].reach(QUORUM, lows, -MAX_COUNT)
-            row.open_from = lowest if lowest < MAX_COUNT else math.inf
+        self._voting.recount(row)
 
     # Rule 5.
 
@@ -85,8 +79,9 @@ class Vouching:
         return True
 
     def _follows(self, row: Row, header: Header) -> bool:
-        """Whether the place that the batch comes after is delivered or missed."""
-        if (after := header.after) is None:
+        """Whether the place that the batch comes after is delivered or missed. Nothing waits across force."""
+        after = header.after
+        if after is None or self._context.is_forced(after.order.epoch, row.stream.epoch):
             return True
         lower = row.lane.rows.get(after.order)
         return not self._waits_for(row, None if lower and lower.at.done >= after.slot else after.order)
@@ -161,6 +156,7 @@ class Vouching:
         at = row.at
         at.count, at.low, at.held, at.tip = count, count, max(at.held, count), b""
         row.records = {slot: record for slot, record in row.records.items() if slot >= count}
+        self._cache.drop_passed(row)
         self._forgetting.on_skipped(row)
         self._context.changed(row)
         self._context.recount(row)

@@ -127,7 +127,7 @@ class Standing(_Message, frozen=True, tag=3):
     closed: Small  # the epochs before this one are closed
     bundles: Annotated[tuple[tuple[Small, Hash], ...], Meta(max_length=MAX_LISTED)]  # that it has, by epoch
     blank: Nonce = b""  # its folder's id, for as long as that is blank
-    started: bool = False  # it has caught up since its start
+    started: bool = False  # it has caught up since its start, and no lost folder keeps it from voting
     down: Small = 0  # the members to which it has no connection, as a mask over its epoch's roster
     process: Nonce = b""  # random for each start
 
