@@ -53,9 +53,9 @@ def open_folder(store: Store, key: bytes, chain: Chain, world: Surroundings, fir
         folder.blank, folder.knows_past = world.random_bytes(NONCE_BYTES), False
         folder.is_copy = data is not None
     if folder.key != key:
+        if any(joined[folder.key] < number < joined[key] for number in joined.values()):
+            folder.since = joined[key]  # Some key in between has voted from another folder.
         folder.key, folder.drained = key, 0
-        if folder.blank:  # The new key could not recognise the old one's votes.
-            folder.since = joined[key]
     folder.fingerprint = world.fingerprint
     return folder
 

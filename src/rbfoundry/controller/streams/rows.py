@@ -38,6 +38,7 @@ class Folder(msgspec.Struct):
     forgotten: int = 0  # the epochs before this one were closed before it had drained them
     agreed: int = 0  # the last epoch in which a quorum has shown the same bundle
     bundles: dict[int, bytes] = {}  # the digest for each open epoch
+    secrets: dict[bytes, bytes] = {}  # with which each of its keys has tagged its votes
     met: dict[str, bytes] = {}  # the id of the latest process that it has met of each name, its own too
     starts: dict[bytes, int] = {}  # the log's number for each of its own latest processes
 

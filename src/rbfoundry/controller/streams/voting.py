@@ -34,6 +34,10 @@ _TAG_BYTES = 12
 _DIGEST, _HEADER, _WHOLE = range(3)  # how much of its batch a vote carries
 
 
+def _tag(secret: bytes, digest: bytes, kind: int) -> bytes:
+    return blake2s(digest + kind.to_bytes(4), key=secret, digest_size=_TAG_BYTES).digest()
+
+
 def _note(dropped: Dropped, peer: Peer, slot: int) -> None:
     start, stop = dropped.get(peer, (slot, slot))
     dropped[peer] = min(start, slot), max(stop, min(slot + 1, MAX_COUNT))
@@ -51,7 +55,7 @@ class Voting:
         self._on_disk = {key[:-8] for key, _ in context.store.scan(rows.INSTANCE)}  # the rows not yet loaded
         self._unsaved: dict[Instance, None] = {}
         self._sweeps: dict[Slots, None] = {}
-        self._secret = context.keys.derive(b"vote tag")
+        self._secret = context.folder.secrets[context.me.key] = context.keys.derive(b"vote tag")
 
     # Which rows it takes part in.
 
@@ -197,10 +201,13 @@ class Voting:
             self._unsaved[instance] = self.bound[instance] = None
 
     def is_own(self, recalled: Recalled) -> bool:
-        return hmac.compare_digest(recalled.tag, self._tag(digest_of(recalled.header), recalled.type))
-
-    def _tag(self, digest: bytes, kind: int) -> bytes:
-        return blake2s(digest + kind.to_bytes(4), key=self._secret, digest_size=_TAG_BYTES).digest()
+        """An earlier key of the folder may have been stolen, so its tags count only in its own epochs."""
+        context, digest = self.context, digest_of(recalled.header)
+        return any(
+            hmac.compare_digest(recalled.tag, _tag(secret, digest, recalled.type))
+            for key, secret in context.folder.secrets.items()
+            if key == context.me.key or recalled.stream.epoch <= context.chain.last_with(key).number
+        )
 
     # The steps of the protocol.
 
@@ -403,7 +410,7 @@ class Voting:
 
     def _encode(self, candidate: Candidate, kind: int, form: int) -> bytes:
         slots, digest, header = candidate.instance.slots, candidate.digest, candidate.header
-        tag = self._tag(digest, kind) if slots.epoch.has_liars else b""
+        tag = _tag(self._secret, digest, kind) if slots.epoch.has_liars else b""
         is_small = form == _WHOLE and header.size <= self.context.limits.inline_bytes
         body = self._body(slots.row, digest, header.slot) if is_small else None
         data = pack(Vote(kind, digest if form == _DIGEST else header, tag, body or b""))
