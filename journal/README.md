@@ -74,6 +74,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 
 ## Proof
 
+- [Checking protocols that rest on the origin's signature](proof/signed-protocols.md)
 - [The canonical form and the cost function](proof/canonical-form.md)
 - [Checking protocols with one role a node](proof/checker-one-role-a-node.md)
 - [Proofs with many liars, and of dense plans](proof/checker-orders-for-many-liars.md)

@@ -26,7 +26,7 @@ ROOT = Path(__file__).resolve().parents[2]
 _CHECK_TESTS = ("reductions", "sweep", "store", "limits", "known_answers", "placements", "witness", "literal")
 TESTS = [*(f"tests/check/test_{name}.py" for name in _CHECK_TESTS), "tests/language/test_canonical.py"]
 TESTS += ["tests/check/test_networks.py", "tests/language/test_plan_keys.py"]
-TESTS += ["tests/check/test_cuts.py", "tests/core/test_routes.py"]
+TESTS += ["tests/check/test_cuts.py", "tests/core/test_routes.py", "tests/check/test_signed.py"]
 SECONDS = 600
 
 

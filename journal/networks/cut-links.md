@@ -40,10 +40,35 @@ crashing origin. Another 5,261 cases with liars and crashes together missed it t
 
 ## The search
 
-The walk and the annealer over wirings take the cut pairs in their attacks and clocks. Committees give every node the same messages, and sit out.
+The walk and the annealer over wirings take the cut pairs in their attacks and clocks. Against crashes alone, the first plan is a flood.
 The C that this and the checker added was paid for by giving the three searches one header for lanes and clocks.
+
+The table has one search of one origin on one core, for 10 to 25 s, on a loaded machine. A *mesh* has a fibre between every two sites.
+
+| Network | Faults | Bound | Walk and annealer | With built starts that know the cuts |
+|---|---|---|---|---|
+| Ring, 8 sites of 2 | `crash:1,cut:1` | 315 | 315 | not run |
+| Ring, 5 of 3 | `byzantine:1,cut:1` | 308 | 348 | 358 |
+| The same, with routes to the next site but one | `byzantine:1,outage:1@site` | 308 | 521 | 512 |
+| Two hubs of 3 and five spurs of 2, with routes | `byzantine:1,outage:1@site` | 535 | 726 | 757 |
+| Mesh, 3 of 3 | `byzantine:1,cut:1` | 191 | 192 | not run |
+| Mesh, 5 of 2 | `byzantine:2,cut:1` | 735 | none proved in time | 1,390 |
+| Mesh, 4 of 3 | `byzantine:1,outage:1@site,cut:1` | 431 | none | 2,514 |
+| Mesh, 4 of 3 | `byzantine:2,cut:1` or `crash:3,cut:1` | 840 | none | 2,099 |
+| Mesh, 5 of 3 | `byzantine:1,outage:1@site,cut:1` | 596 | none | 2,136 |
+
+So the builder had to know the cuts. Its counts are now worked out on what each node is sure to hear, and all 24 starts that it built on eight networks were right.
+Under dense faults with cuts, though, the searches hardly improve on a built start, and its price is two to seven times the bound. That is the open gap. Two ways to close it lost:
+
+| Try | Result |
+|---|---|
+| Committees with a cut in each case, which took 22 lines of C | Four of six dense networks gave no start in dozens of tries, since a member that is cut from a site seldom hears a quorum. The other two gained 17% and 30%, but elsewhere the tries held up the first plan. Committees now sit out under cuts. |
+| Eight times as many tries at thinning a built start | At most 12% cheaper, and often no cheaper, for two to three times as long |
 
 ## Controllers
 
 A linked pair used only its link, so with the link cut it had no statuses, and could neither confirm nor catch up. Now a link that the models can cut is the first of the
 pair's routes, and the placements that cut are among the suspects when routes fail. Quorums are unchanged, since both ends stay correct.
+
+That first hung live runs, in two of six seeds on a dual hub. A live run has no timeouts, and keeps a dead node's port open, so a dial through a dead relay never ended.
+Real controllers give such a dial up after ten seconds. A live run's nodes therefore use only their links.

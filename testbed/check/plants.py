@@ -214,7 +214,7 @@ PLANTS = [
     ),
     Plant("literal-send-ignores-the-lock", LITERAL, "rule->action == RELAY || !(", "true || !("),
     Plant("literal-crashers-owe-steps", LITERAL, "sink) && has(choices->correct, node))", "sink))"),
-    Plant("literal-liars-stay-silent", LITERAL, "node), liars, sink", "node), 0, sink"),
+    Plant("literal-liars-stay-silent", LITERAL, "choices->sources[value], sink", "0, sink"),
     Plant(
         "visited-trusts-the-hash",
         STORE,
@@ -411,4 +411,36 @@ PLANTS += [
     Plant("cut-steps-ignore-it", "language/cost.py", "& ~cut.get((rank, members[receiver][0]), 0)", ""),
     Plant("cut-steps-share-an-inbox", "language/cost.py", "if cut: # An end", "if False:  # An end"),
     Plant("cut-delay-ignores-it", "language/tariff.py", "& ~self._cut.get((rank, receiver), 0)", ""),
+]
+
+PLANTS += [
+    Plant("signed-ignored", SPACE, "space->is_signed &&", "false &&"),
+    Plant("signed-always", SPACE, "space->is_signed &&", ""),
+    Plant("signed-origin-signs-one-value", SPACE, "&& !(liars & ORIGIN) ?", "?"),
+    Plant(
+        "signed-liars-are-silent", SPREAD, "liars = choices->sources[value]", "liars = choices->sources[1]"
+    ),
+    Plant(
+        "signed-crasher-signs-twice",
+        SPACE,
+        "!(liars & ORIGIN) ?",
+        "!((liars | choices->faulty.crashers) & ORIGIN) ?",
+    ),
+    Plant("signed-sweep-has-no-lies", SWEEP, "&& choices->sources[value] ?", "&& choices->sources[1] ?"),
+    Plant("signed-literal-forges", LITERAL, "choices->sources[value]", "liars"),
+    Plant(
+        "signed-left-out-of-the-key",
+        CANONICAL,
+        "graph.certificate(labels), protocol.signed)",
+        "graph.certificate(labels))",
+    ),
+    Plant("signed-not-printed", "language/printer.py", '["signed"] * protocol.signed', "[]"),
+    Plant("signed-replayer-forges", "core/replay.py", "and self.is_signed and", "and False and"),
+    Plant(
+        "signed-trace-drops-the-origin",
+        "check/witness.py",
+        "{0} if self.outline.protocol.signed else set()",
+        "set()",
+    ),
+    Plant("signed-floods-without-the-origin", "language/cost.py", "ORIGIN if protocol.signed else 0", "0"),
 ]

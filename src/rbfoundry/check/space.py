@@ -67,7 +67,16 @@ class Space:
             for tested, count, senders in tests:
                 code += (tested, min(count, MAX_NODES + 1), senders)
         self.native = native = lay_out(
-            model, types, reduce, code, len(self.rules), self._placements, uniform, self._weights, self._cuts
+            model,
+            types,
+            reduce,
+            code,
+            len(self.rules),
+            self._placements,
+            uniform,
+            self._weights,
+            self._cuts,
+            protocol.signed,
         )
         self.width: int = lib.space_width(native)
         if reduce is Reduction.NONE and self.width > MAX_LITERAL_WIDTH:
@@ -108,6 +117,7 @@ def lay_out(
     uniform: int | None = None,
     weights: Any = _WEIGHTS,
     cuts: Any = ffi.NULL,
+    signed: bool = False,
 ) -> Any:
     """The kernel's space, from the code and the placements that native/api.h describes.
 
@@ -118,7 +128,18 @@ def lay_out(
     else:
         most = max(map(int.bit_count, model.liar_sets)), _most_unsure(model)
     native = lib.space_new(
-        model.n, types, *most, _STAGES[reduce], code, rules, faults, cuts, len(faults), uniform, weights
+        model.n,
+        types,
+        signed,
+        *most,
+        _STAGES[reduce],
+        code,
+        rules,
+        faults,
+        cuts,
+        len(faults),
+        uniform,
+        weights,
     )
     if not native:
         raise MemoryError("no memory for a state space")

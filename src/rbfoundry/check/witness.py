@@ -148,6 +148,7 @@ class _Slice:
         """
         steps = self._steps(None)
         heard = {step.sender for step in steps if isinstance(step, Receive)}
+        heard |= {0} if self.outline.protocol.signed else set()  # Only a lying origin signs value 1.
         return Trace(tuple(liar for liar in ranks(self.outline.liars) if liar in heard), (), tuple(steps))
 
     def final_trace(self) -> tuple[Trace, bool]:

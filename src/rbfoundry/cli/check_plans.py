@@ -17,6 +17,7 @@ from rbfoundry.cli.checking import (
     on_cluster,
     print_details,
     print_outcome,
+    signing,
 )
 from rbfoundry.cli.connect import connected
 from rbfoundry.cli.files import Fitting, Plan, fit_plan, lack_in_words, read_plan_file
@@ -47,7 +48,9 @@ def check_plans(
     """Returns an exit code for each kind of result. Bad input in any file stops it before the first check."""
     saved = {path: read_plan_file(path) for path in files}
     plans = [
-        (path, plan, fit_plan(path, plan, problem, has_ranks)) for path in files for plan in saved[path].plans
+        (path, plan, fit_plan(path, plan, problem, has_ranks, may_be_signed=cluster is None))
+        for path in files
+        for plan in saved[path].plans
     ]
     for warning in problem.warnings if as_json else ():
         click.echo(f"warning: {warning}", err=True)
@@ -90,7 +93,9 @@ def _check_each(
         verdict, charges = result = decide(plan.source, fit)
         codes.add(EXIT_CODES[verdict.outcome])
         if as_json:
-            fields |= {"floodable": floodable(fit.protocol, verdict.faults), "notes": notes}
+            fields |= {"floodable": floodable(fit.protocol, verdict.faults), "notes": notes} | signing(
+                fit.protocol
+            )
             print_json(verdict.to_json() | charges._asdict() | fields)
             continue
         print_outcome(verdict, subject, _costs(result))

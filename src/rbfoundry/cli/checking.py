@@ -18,7 +18,7 @@ from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.adversary import Faults
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.verdict import Reason, Verdict
-from rbfoundry.explain.claims import review
+from rbfoundry.explain.claims import RELIES_ON_SIGNATURES, review
 from rbfoundry.explain.story import by_name, story
 from rbfoundry.explain.words import counted, summed_up
 from rbfoundry.shard.progress import in_words
@@ -70,6 +70,11 @@ def on_cluster(
     elif verdict.trace and (flaw := verdict.flaw(protocol)):
         verdict = verdict.doubted(Reason.ERROR, flaw)
     return verdict, check.verdict or {}
+
+
+def signing(protocol: Protocol) -> dict[str, Any]:
+    """The fields that a signed file adds to its verdict. No message carries a signature but the origin's."""
+    return {"signed": True, "signatures": 0, "relies_on": RELIES_ON_SIGNATURES} if protocol.signed else {}
 
 
 class Checked(NamedTuple):

@@ -68,13 +68,17 @@ class Role(NamedTuple):
 
 @dataclass(frozen=True, slots=True)
 class Protocol:
-    """`roles` are in rank order and start with the origin. The unnamed role is called `others`."""
+    """`roles` are in rank order and start with the origin. The unnamed role is called `others`.
+
+    If it is `signed`, a message counts only with the origin's signature on its value.
+    """
 
     name: str
     n: int
     types: tuple[str, ...]
     roles: tuple[Role, ...]
     rules: tuple[Rule, ...]
+    signed: bool = False
 
     @property
     def everyone(self) -> int:

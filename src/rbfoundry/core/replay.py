@@ -49,7 +49,7 @@ class Run:
             raise TraceError(f"the faulty nodes are {list(faulty)}: expected distinct ranks below {model.n}")
         self.uniform = is_uniform(model, liars, crashers, cut)
         self.cut = pairs_of(cut)
-        self.model = model
+        self.model, self.is_signed = model, protocol.signed
         self.crashers = frozenset(crashers)
         self.correct = protocol.everyone & ~mask(faulty)
         self.kinds = {name: kind for kind, name in enumerate(protocol.types)}
@@ -71,6 +71,8 @@ class Run:
             sender = self.nodes.get(step.sender)
             if sender is not None and not sender.sent.get((kind, step.value), 0) >> step.node & 1:
                 raise TraceError(f"node {step.sender} has not sent {step.type}({step.value}) to {step.node}")
+            if step.value != 0 and self.is_signed and 0 in self.nodes:
+                raise TraceError(f"the origin does not lie, so it has not signed the value {step.value}")
             node.receive(step.sender, kind, step.value)
         elif isinstance(step, Send):
             kind = self._kind(step.type, step.to)

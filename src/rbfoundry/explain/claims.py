@@ -23,18 +23,25 @@ NOT_PROVED_OF_A_FLEET = (
     "The requests, the live runs and the log. They are the signer's word, and no check repeats them.",
     "Anything after the dossier was written, such as a later epoch or a proof that is withdrawn.",
 )
+RELIES_ON_SIGNATURES = (
+    "A controller counts a message only with the origin's signature on its value, for this very broadcast. "
+    "Nobody else can make that signature, and an origin that signs two values counts as a liar."
+)
 _ALL_ARRIVE = "A message between two healthy controllers arrives in the end."
 
 
 def review(protocol: Protocol, model: Faults) -> dict[str, list[str]]:
     """All that goes with a pass, by heading."""
     if isinstance(model, Adversary):
-        return review_plan(model)
-    return {
-        "What is proven": proven(model),
-        "What is assumed": assumed(model),
-        "Easy to miss": facts(protocol, [model]),
-    }
+        parts = review_plan(model)
+    else:
+        parts = {
+            "What is proven": proven(model),
+            "What is assumed": assumed(model),
+            "Easy to miss": facts(protocol, [model]),
+        }
+    parts["What is assumed"] += [RELIES_ON_SIGNATURES] * protocol.signed
+    return parts
 
 
 def review_plan(adversary: Adversary) -> dict[str, list[str]]:

@@ -93,7 +93,7 @@ def canonical(protocol: Protocol, model: Faults | None = None) -> Canonical:
         members = ((1 << part.bit_count()) - 1) << roles[-1].members.bit_length()
         roles.append(Role("others" if len(parts) == 2 else f"r{number}", members))
     types = tuple(ascii_uppercase[: len(kinds)])
-    form = Protocol("canonical", protocol.n, types, tuple(roles), graph.certificate(labels))
+    form = Protocol("canonical", protocol.n, types, tuple(roles), graph.certificate(labels), protocol.signed)
     old_ranks = tuple(rank for part in parts for rank in ranks(part))
     old_types = tuple(protocol.types[kind] for kind in kinds)
     placements = plan.placements.digest(old_ranks) if plan else ""

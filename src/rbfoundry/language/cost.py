@@ -82,22 +82,33 @@ def _count(sent: dict[tuple[int, int], int]) -> int:
 def floodable(protocol: Protocol, model: Faults) -> bool:
     """Whether messages from the liars alone can make a `relay` rule hold at some other node.
 
-    Raises InputError if that takes more than MAX_FLOOD_TRIES.
+    In a signed protocol they have only one value to send unless the origin is among them. Raises InputError
+    if that takes more than MAX_FLOOD_TRIES.
     """
+    needed = ORIGIN if protocol.signed else 0
     relays = [
         (rule.tests, rank)
         for rule in protocol.rules
         if rule.action is Action.RELAY and rule.tests
-        for rank in ranks(rule.at)
+        for rank in ranks(rule.at & ~needed)
     ]
     if isinstance(model, Adversary):
+        liar_sets = [liars for liars in model.liar_sets if liars & needed == needed]
         return any(
             _holding(tests, ~(1 << rank), lying, every_lane)
-            for every_lane, lying in _as_lanes(model.liar_sets, model.n)
+            for every_lane, lying in _as_lanes(liar_sets, model.n)
             for tests, rank in relays
         )
     tries = itertools.count()
-    return any(_can_satisfy(tests, ~(1 << rank), model.liars, tries) for tests, rank in relays)
+    further = model.liars - needed.bit_count()
+    return further >= 0 and any(
+        _can_satisfy(_helped(tests, needed), ~(1 << rank | needed), further, tries) for tests, rank in relays
+    )
+
+
+def _helped(tests: tuple[Test, ...], liars: int) -> tuple[Test, ...]:
+    """What the tests still count once these liars have sent everything."""
+    return tuple(test._replace(count=test.count - (test.senders & liars).bit_count()) for test in tests)
 
 
 def _holding(tests: tuple[Test, ...], free: int, heard: list[int], every_lane: int) -> int:
@@ -125,10 +136,7 @@ def _can_satisfy(tests: tuple[Test, ...], free: int, liars: int, tries: Iterator
         tuple(test.senders >> rank & 1 for test in wanting): rank for rank in ranks(wanting[0].senders & free)
     }
     for helps, rank in choices.items():
-        rest = tuple(
-            test._replace(count=test.count - help) for test, help in zip(wanting, helps, strict=True)
-        )
-        if _can_satisfy(rest, free & ~(1 << rank), liars - 1, tries):
+        if _can_satisfy(_helped(tuple(wanting), 1 << rank), free & ~(1 << rank), liars - 1, tries):
             return True
         for twin in ranks(wanting[0].senders & free):
             if all(test.senders >> twin & 1 == help for test, help in zip(wanting, helps, strict=True)):

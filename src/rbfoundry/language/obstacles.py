@@ -73,10 +73,11 @@ class _Deceit(NamedTuple):
 
 
 class Obstacles:
-    """What follows from one adversary, for any links."""
+    """What follows from one adversary, for any links. If `signed`, liars need the origin to forge."""
 
-    def __init__(self, adversary: Adversary) -> None:
+    def __init__(self, adversary: Adversary, signed: bool = False) -> None:
         self.n = n = adversary.n
+        self._is_signed = signed
         self.everyone = (1 << n) - 1
         self._faulty = family_of((placement.faulty for placement in adversary.placements), n)
         self._lying = family_of((placement.liars for placement in adversary.placements), n)
@@ -187,6 +188,8 @@ class Obstacles:
             for nodes, faulty in self._cut_from(group).items():
                 unheard |= with_all(family_of(faulty, n) & ~barred, nodes, n)
             silent, lying = subsets(unheard, n), self._lying & ~barred
+            if self._is_signed:
+                lying = subsets(lying & holding(0, n), n) | ONLY_EMPTY
             self._deceits[target, unusable, group] = _Deceit(silent, lying, unions(silent, lying, n))
         return self._deceits[target, unusable, group]
 
@@ -217,6 +220,8 @@ class Obstacles:
         return nodes & ~lying, lying
 
 
-@lru_cache(maxsize=32)
-def obstacles(adversary: Adversary) -> Obstacles:
-    return Obstacles(adversary)
+def obstacles(adversary: Adversary, signed: bool = False) -> Obstacles:
+    return _obstacles(adversary, signed)
+
+
+_obstacles = lru_cache(maxsize=32)(Obstacles)

@@ -41,11 +41,20 @@ def read_source(path: Path | str, limit: int = MAX_SOURCE) -> str:
     return text
 
 
-def parse(text: str, model: Faults) -> Protocol:
-    """The protocol that `text` means under `model`. Raises SourceError, with the line and column."""
+def parse(text: str, model: Faults, *, may_be_signed: bool = False) -> Protocol:
+    """The protocol that `text` means under `model`. Raises SourceError, with the line and column.
+
+    A `signed` file is right only where signatures are checked, so a caller must say that it heeds the flag.
+    """
     if len(text) > MAX_SOURCE:
         raise SourceError(f"the protocol is longer than the limit of {MAX_SOURCE:,} characters")
-    return parse_of_any_length(text, model)
+    protocol = parse_of_any_length(text, model)
+    if protocol.signed and not may_be_signed:
+        raise SourceError(
+            "the protocol is `signed`, and this takes only protocols that need no signature: "
+            "`rbfoundry check` without --cluster can verify it"
+        )
+    return protocol
 
 
 def parse_of_any_length(text: str, model: Faults) -> Protocol:
@@ -58,12 +67,26 @@ def parse_of_any_length(text: str, model: Faults) -> Protocol:
     if header is None:
         lines[0].expect("protocol")
         lines[0].fail("expected the protocol's name alone: a letter, then letters, digits, '_' or '-'")
-    first_rule = next((i for i in range(1, len(lines)) if lines[i].token != "role"), len(lines))
+    is_signed = _read_signed(lines[1:])
+    body = lines[1 + is_signed :]
+    first_rule = next((i for i, line in enumerate(body) if line.token != "role"), len(body))
     reader = _Reader(model)
-    roles = reader.read_roles(lines[1:first_rule])
-    for line in lines[first_rule:]:
+    roles = reader.read_roles(body[:first_rule])
+    for line in body[first_rule:]:
         reader.read_rule(line)
-    return Protocol(header[1], model.n, tuple(reader.types), roles, tuple(reader.rules))
+    return Protocol(header[1], model.n, tuple(reader.types), roles, tuple(reader.rules), is_signed)
+
+
+def _read_signed(lines: list[Line]) -> bool:
+    """Whether the first of these lines is `signed`. No role or rule starts with such a word."""
+    for index, line in enumerate(lines):
+        if line.token == "certified" or (line.token == "signed" and line.tokens[1]):
+            line.fail(
+                "signed types and certificates are not supported: expected 'signed' alone, or no such line"
+            )
+        if line.token == "signed" and index:
+            line.fail("'signed' must come once, right after the 'protocol' line")
+    return bool(lines) and lines[0].token == "signed"
 
 
 class _Reader:

@@ -64,10 +64,10 @@ class Paths:
                 return Severed("N7", ranks((1 << self._n) - 1 & ~silent)[0], other, silent, 0, cut)
         return None
 
-    def deceived(self, neighbours: Sequence[int]) -> Severed | None:
-        """Theorems N2 and N6, over every honest placement and each largest set of liars."""
+    def deceived(self, neighbours: Sequence[int], signed: bool = False) -> Severed | None:
+        """Theorems N2 and N6, for each largest set of liars. If `signed`, only N6 holds."""
         liar_sets = self._adversary.liar_sets if any(self._adversary.liar_sets) else ()
-        cases = [("N2", 0, liars & ~ORIGIN) for liars in liar_sets]
+        cases = [("N2", 0, liars & ~ORIGIN) for liars in liar_sets if not signed]
         # A node whose links reach every other under every placement is not cut off from any.
         exposed = [
             one

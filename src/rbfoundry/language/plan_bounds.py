@@ -30,34 +30,38 @@ class Floors(NamedTuple):
     its_price: int
 
 
-def lowest_price(problem: Problem, max_delay: int | None = None, max_sends: int | None = None) -> int | None:
+def lowest_price(
+    problem: Problem, max_delay: int | None = None, max_sends: int | None = None, signed: bool = False
+) -> int | None:
     """Of a plan from the problem's origin within these limits, or None if a theorem allows none."""
-    if obstacle_to(problem.adversary, problem.network):
+    if obstacle_to(problem.adversary, problem.network, signed):
         return None
-    least = floors(problem)
+    least = floors(problem, signed)
     too_slow = max_delay is not None and max_delay < least.slowest.delay
     too_busy = max_sends is not None and max_sends * problem.n < least.messages
     return None if too_slow or too_busy else least.price
 
 
-def obstacle_to(adversary: Adversary, network: Network) -> Obstacle | None:
+def obstacle_to(adversary: Adversary, network: Network, signed: bool = False) -> Obstacle | None:
     """Why there is no plan at any price, if a theorem says so."""
-    known = obstacles(adversary)
+    known = obstacles(adversary, signed)
     groups = [1 << rank for rank in range(1, network.n)] + _sites(network)
     neighbours = [network.neighbours(rank) for rank in range(network.n)]
     found: Obstacle | None = known.cover
     if adversary.cuts_links:
-        found = found or paths(adversary).unconnected(neighbours) or paths(adversary).deceived(neighbours)
+        found = (
+            found or paths(adversary).unconnected(neighbours) or paths(adversary).deceived(neighbours, signed)
+        )
     found = found or known.cut(neighbours, groups) or known.split(neighbours)
-    threshold = _threshold_bound(adversary)
+    threshold = _threshold_bound(adversary, signed)
     found = found or (threshold if threshold and threshold.messages is None else known.divide)
     return found or paths(adversary).unconnected(neighbours)
 
 
 @lru_cache(maxsize=8192)
-def floors(problem: Problem) -> Floors:
+def floors(problem: Problem, signed: bool = False) -> Floors:
     """Only for a problem that has no obstacle."""
-    network, known = problem.network, obstacles(problem.adversary)
+    network, known = problem.network, obstacles(problem.adversary, signed)
     lowest = min(link.price for row in network.links for link in row if link and link.price)
 
     def link_price(writers: int, readers: int) -> float:
@@ -84,7 +88,7 @@ def floors(problem: Problem) -> Floors:
         )
 
     nodes = [1 << rank for rank in range(1, network.n)]
-    threshold = _threshold_bound(problem.adversary)
+    threshold = _threshold_bound(problem.adversary, signed)
     messages = max(sum(map(fewest_writers, nodes)), (threshold and threshold.messages) or 0)
     by_node = {node: cover(node) for node in nodes}
     by_site = {site: excess(site) for site in _sites(network)}
@@ -102,7 +106,7 @@ def _sites(network: Network) -> list[int]:
     return [site & ~ORIGIN for site in network.sites.values() if site != ORIGIN]
 
 
-def _threshold_bound(adversary: Adversary) -> Bound | None:
+def _threshold_bound(adversary: Adversary, signed: bool) -> Bound | None:
     """Where nodes fail singly, the theorems for thresholds hold as they stand, whatever is cut besides."""
     singles = {1 << rank for rank in range(adversary.n)}
     models = []
@@ -112,7 +116,7 @@ def _threshold_bound(adversary: Adversary) -> Bound | None:
             return None
         liars = sum(term.most for term in terms if term.kind is Kind.BYZANTINE)
         models.append(Model(adversary.n, liars, sum(term.most for term in terms) - liars, uniform))
-    return strongest_bound(models)
+    return strongest_bound(models, signed=signed)
 
 
 def _tree_price(network: Network) -> int:

@@ -5,7 +5,7 @@ from rbfoundry.core.protocol import ORIGIN, Action, Protocol, Rule, Test
 
 def render(protocol: Protocol) -> str:
     """Rules with the same `at` and trigger share a line, in the order of their first appearance."""
-    lines = [f"protocol {protocol.name}"]
+    lines = [f"protocol {protocol.name}", *["signed"] * protocol.signed]
     lines += [
         f"role {role.name} = {role.members.bit_count()}"
         for role in protocol.roles[1:]

@@ -1,7 +1,7 @@
 """What no protocol can do: the lower bound on messages, and the requests that are impossible.
 
 docs/bounds.md proves each theorem under the name that it has here. They describe requests, never protocols,
-so they hold nothing that a search could copy.
+so they hold nothing that a search could copy. With `signed`, they are those for signed protocols.
 """
 
 from collections.abc import Iterator, Sequence
@@ -20,30 +20,30 @@ class Bound(NamedTuple):
     why: str
 
 
-def lower_bound(models: Sequence[Model], max_steps: int | None = None) -> int | None:
+def lower_bound(models: Sequence[Model], max_steps: int | None = None, signed: bool = False) -> int | None:
     """The fewest messages of one protocol verified under each of `models`, or None if there is none."""
-    return strongest_bound(models, max_steps).messages
+    return strongest_bound(models, max_steps, signed).messages
 
 
-def strongest_bound(models: Sequence[Model], max_steps: int | None = None) -> Bound:
+def strongest_bound(models: Sequence[Model], max_steps: int | None = None, signed: bool = False) -> Bound:
     """The theorem that says most. `models` share their `n`."""
-    return _strongest_bound(tuple(models), max_steps)
+    return _strongest_bound(tuple(models), max_steps, signed)
 
 
 @lru_cache(maxsize=4096)
-def _strongest_bound(models: Sequence[Model], max_steps: int | None) -> Bound:
+def _strongest_bound(models: Sequence[Model], max_steps: int | None, signed: bool) -> Bound:
     if models[0].n == 1:
         return Bound("1", 0, "one node needs no message")
-    return next(_impossibilities(models, max_steps), None) or max(
-        _floors(models, max_steps), key=lambda bound: bound.messages or 0
+    return next(_impossibilities(models, max_steps, signed), None) or max(
+        (_signed_floors if signed else _floors)(models, max_steps), key=lambda bound: bound.messages or 0
     )
 
 
 def impossible_together(
-    models: Sequence[Model], budget: int | None = None, max_steps: int | None = None
+    models: Sequence[Model], budget: int | None = None, max_steps: int | None = None, signed: bool = False
 ) -> str | None:
     """Why no protocol meets this request, and what to ask for instead. None if no theorem rules it out."""
-    theorem, least, why = strongest_bound(models, max_steps)
+    theorem, least, why = strongest_bound(models, max_steps, signed)
     if least is not None and (budget is None or budget >= least):
         return None
     if least is not None:
@@ -53,12 +53,12 @@ def impossible_together(
             f"under {_named(models)}{within}: {why}"
         )
     reason = f"{why} (theorem {theorem})"
-    if nearest := "; or ".join(_nearest_requests(models, budget, max_steps)):
+    if nearest := "; or ".join(_nearest_requests(models, budget, max_steps, signed)):
         reason += f". The nearest request that no theorem rules out: {nearest}"
     return reason
 
 
-def _impossibilities(models: Sequence[Model], max_steps: int | None) -> Iterator[Bound]:
+def _impossibilities(models: Sequence[Model], max_steps: int | None, signed: bool) -> Iterator[Bound]:
     n, (f, liars) = models[0].n, _largest(models)
     uniform = [model for model in models if _is_uniform(model)]
     small = f"a group of {n} is too small for {_named(models)}"
@@ -86,7 +86,7 @@ def _impossibilities(models: Sequence[Model], max_steps: int | None) -> Iterator
         yield Bound("C", None, f"{few} against liars: nodes would deliver on the word of a lying origin")
     if max_steps == 1 and n >= 3 and uniform:
         yield Bound("C", None, f"{few} for uniformity: the origin would deliver unheard, and could crash")
-    if max_steps == 2 and liars >= 2 and 4 <= n < 2 * liars + 2 * f:
+    if max_steps == 2 and liars >= 2 and 4 <= n < 2 * liars + 2 * f and not signed:
         why = "the liars can make two nodes deliver different values on the first echoes"
         yield Bound("5", None, f"{few} for {n} nodes under {_named(models)}: {why}")
 
@@ -116,28 +116,42 @@ def _floors(models: Sequence[Model], max_steps: int | None) -> Iterator[Bound]:
             yield Bound("4b", 4 * n + 9, why)
 
 
-def _nearest_requests(models: Sequence[Model], budget: int | None, max_steps: int | None) -> Iterator[str]:
+def _signed_floors(models: Sequence[Model], max_steps: int | None) -> Iterator[Bound]:
+    """Theorem S2: a liar may act as a crasher, though its deliveries never count. Then Theorem S4."""
+    n, (f, liars) = models[0].n, _largest(models)
+    uniform = (replace(model, liars=0) for model in filter(_is_uniform, models))
+    yield from _floors([Model(n, crashes=f), *uniform], max_steps)
+    if liars and n > liars + 2 * f:
+        why = f"each node must hear from {f + liars} besides the origin, which must write to {f + 1}"
+        yield Bound("S4", (f + liars) * (n - 1) + f + 1, why)
+
+
+def _nearest_requests(
+    models: Sequence[Model], budget: int | None, max_steps: int | None, signed: bool
+) -> Iterator[str]:
     """Small changes after which no theorem refuses the request."""
 
     def with_budget(change: str, least: int) -> str:
         return change if budget is None or least <= budget else f"{change} and a budget of {least} or more"
 
-    if (least := lower_bound(models, max_steps)) is not None:
+    if (least := lower_bound(models, max_steps, signed)) is not None:
         yield f"a budget of {least} or more"
     else:
         for n in range(models[0].n + 1, MAX_NODES + 1):
-            if (least := lower_bound([replace(model, n=n) for model in models], max_steps)) is not None:
+            if (
+                least := lower_bound([replace(model, n=n) for model in models], max_steps, signed)
+            ) is not None:
                 yield with_budget(f"a group of {n}", least)
                 break
     if max_steps is not None:
-        now = lower_bound(models, max_steps)
+        now = lower_bound(models, max_steps, signed)
         for steps in range(max_steps + 1, 5):  # No theorem tells 4 steps from more.
-            least = lower_bound(models, steps)
+            least = lower_bound(models, steps, signed)
             if least is not None and (now is None or budget is None or least <= budget):
                 yield with_budget(_count(steps, "step"), least)
                 break
     for fewer in _with_fewer_faults(models):
-        least = lower_bound(fewer, max_steps)
+        least = lower_bound(fewer, max_steps, signed)
         if least is not None and (budget is None or least <= budget):
             yield f"fewer faults, {_named(fewer)}"
             break

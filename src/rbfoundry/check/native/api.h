@@ -114,9 +114,9 @@ typedef struct {
 /* `code` holds each rule as: at, action, type, to, next, number of tests, then type, count, senders of each.
    The first `uniform_count` placements are uniform. They, their cuts if any, and the weights must outlive it.
  */
-Space *space_new(int n, int types, int most_liars, int most_unsure, int stage, const uint32_t *code,
-                 int rules, const Placement *placements, const Cut *cuts, uint32_t placement_count,
-                 uint32_t uniform_count, const Weights *weights);
+Space *space_new(int n, int types, bool is_signed, int most_liars, int most_unsure, int stage,
+                 const uint32_t *code, int rules, const Placement *placements, const Cut *cuts,
+                 uint32_t placement_count, uint32_t uniform_count, const Weights *weights);
 size_t space_width(const Space *space);
 void space_set_order(Space *space, int branch, int order);
 int64_t space_estimate(const Space *space, int branch, uint32_t beam, uint64_t enough, double deadline);

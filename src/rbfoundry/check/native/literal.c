@@ -84,7 +84,7 @@ static int expand_literal(const Space *space, uint8_t *state, Choices *choices, 
         for (int type = 0; type < space->types; type++)
             EACH (value, BOTH)
                 emit_receipts(space, state, node, type, value, space->everyone & unsure_at(choices, node),
-                              liars, sink);
+                              choices->sources[value], sink);
     bool final = true;
     EACH (node, space->everyone & ~liars)
         EACH (value, BOTH)

@@ -173,20 +173,15 @@ static Space *allocate_space(int rules) {
     return space;
 }
 
-Space *space_new(int n, int types, int most_liars, int most_unsure, int stage, const uint32_t *code,
-                 int rules, const Placement *placements, const Cut *cuts, uint32_t placement_count,
-                 uint32_t uniform_count, const Weights *weights) {
+Space *space_new(int n, int types, bool is_signed, int most_liars, int most_unsure, int stage,
+                 const uint32_t *code, int rules, const Placement *placements, const Cut *cuts,
+                 uint32_t placement_count, uint32_t uniform_count, const Weights *weights) {
     INVARIANT(n <= MAX_NODES && types <= MAX_TYPES && rules <= MAX_RULES && placement_count > 0);
     Space *space = allocate_space(rules);
     if (!space) return NULL;
-    space->n = n;
-    space->types = types;
-    space->stage = stage;
-    space->placements = placements;
-    space->cuts = cuts;
-    space->placement_count = placement_count;
-    space->uniform_count = uniform_count;
-    space->weights = weights;
+    space->n = n, space->types = types, space->stage = stage, space->is_signed = is_signed;
+    space->placements = placements, space->cuts = cuts, space->weights = weights;
+    space->placement_count = placement_count, space->uniform_count = uniform_count;
     space->everyone = (Nodes)((1ull << n) - 1);
     for (int node = 0; node < n; node++)
         space->deliver_alike[node] = space->everyone;
@@ -237,11 +232,13 @@ static bool open_state(const Space *space, const uint8_t *packed, uint8_t *state
     uint32_t index = plane_of(state, space->placement, 0);
     if (index >= space->placement_count) return false;
     choices->faulty = space->placements[index];
+    Nodes liars = choices->sources[0] = choices->faulty.liars;
+    choices->sources[1] = space->is_signed && !(liars & ORIGIN) ? 0 : liars;
     choices->cut = space->cuts ? space->cuts[index] : (Cut){0};
     choices->severed = 0;
     EACH (node, space->cuts ? space->everyone : 0)
         choices->severed |= choices->cut.partners[node];
-    choices->correct = space->everyone & ~choices->faulty.liars & ~choices->faulty.crashers;
+    choices->correct = space->everyone & ~liars & ~choices->faulty.crashers;
     choices->counted = choices->correct | (index < space->uniform_count ? choices->faulty.crashers : 0);
     return true;
 }

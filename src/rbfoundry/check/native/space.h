@@ -87,6 +87,7 @@ struct Space {
     int n, types, stage, rules;
     int first_delivery; /* the rules that deliver come after all that send */
     int order[BRANCHES];
+    bool is_signed;
     Nodes everyone;
     Nodes deliver_alike[MAX_NODES]; /* for each node, those that have the same deliver rules */
     size_t width;
@@ -111,8 +112,8 @@ typedef struct {
 typedef struct {
     Placement faulty;
     Cut cut;
-    Nodes correct;
-    Nodes severed;    /* the ends of the cut pairs */
+    Nodes correct, severed; /* the second are the ends of the cut pairs */
+    Nodes sources[2]; /* the liars that have each value. If it is signed, only a lying origin gives them 1 */
     Nodes counted;    /* whose deliveries count */
     Nodes helped;     /* who takes every faulty message */
     bool consistency; /* whether the search is for two values delivered, or for a node that is left out */

@@ -32,23 +32,24 @@ static inline void fill_row(const Space *space, Nodes *row, Nodes senders) {
             row[node] = senders;
 }
 
-static inline Nodes lies_among(const Space *space, const Choices *choices, int type, Nodes unsure) {
+static inline Nodes lies_among(const Space *space, Nodes liars, int type, Nodes unsure) {
     Nodes lies = 0;
-    EACH (liar, choices->faulty.liars)
+    EACH (liar, liars)
         lies |= first_of(on_channel(space, type, liar, unsure) & ~lies);
     return lies;
 }
 
 static void start_spread(const Space *space, const Choices *choices, int value, Spread *spread) {
+    Nodes liars = choices->sources[value];
     spread->value = value;
     spread->delivers = 0;
     memset(spread->sent, 0, sizeof spread->sent);
     memset(spread->wants, 0, sizeof spread->wants);
     memset(spread->fired, 0, (size_t)space->rules * sizeof(Nodes));
     for (int type = 0; type < space->types; type++) {
-        fill_row(space, spread->offered.senders[type], lies_among(space, choices, type, ~choices->correct));
+        fill_row(space, spread->offered.senders[type], lies_among(space, liars, type, ~choices->correct));
         EACH (node, choices->severed)
-            spread->offered.senders[type][node] = lies_among(space, choices, type, unsure_at(choices, node));
+            spread->offered.senders[type][node] = lies_among(space, liars, type, unsure_at(choices, node));
         EACH (sender, choices->faulty.crashers | choices->severed)
             spread->reached[type][sender] = 0;
     }

@@ -39,7 +39,8 @@ INLINE void reach_out(const Circuit *circuit, const Choices *choices, int value,
             const Gate *gate = &circuit->gate[node];
             count_mail(circuit, gate, reach->sent,
                        has(helped, node) ? circuit->live : ~unsure_at(choices, node), counts);
-            find_holding(gate, counts, has(helped, node) ? gate->lies : 0, value, holding);
+            find_holding(gate, counts, has(helped, node) && choices->sources[value] ? gate->lies : 0, value,
+                         holding);
             if (suits && !has(helped, node)) add_suited(gate, counts, suits[node], holding);
             reach->delivers[node] = holding[DELIVERS];
             Wires news = 0;

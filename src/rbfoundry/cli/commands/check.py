@@ -21,6 +21,7 @@ from rbfoundry.cli.checking import (
     on_cluster,
     print_details,
     print_outcome,
+    signing,
 )
 from rbfoundry.cli.connect import connected
 from rbfoundry.cli.files import read_protocol
@@ -105,7 +106,7 @@ def command(
     if not problem.is_threshold:
         _exit(check_plans(files, problem, options, cluster, has_ranks=ranks is not None, as_json=as_json))
     (model,) = problem.thresholds
-    sources = [read_protocol(path, model) for path in files]
+    sources = [read_protocol(path, model, may_be_signed=cluster is None) for path in files]
     codes, checked = set(), []
     with ExitStack() as stack:
         decide = _decide_here
@@ -118,7 +119,9 @@ def command(
             with status_line() as show:
                 verdict = decide(text, protocol, model, options, show)
             if as_json:
-                click.echo(json.dumps(verdict.to_json() | {"file": str(path), "notes": notes}))
+                click.echo(
+                    json.dumps(verdict.to_json() | {"file": str(path), "notes": notes} | signing(protocol))
+                )
             else:
                 _print_verdict(path, verdict)
                 checked.append(Checked(str(path), protocol, verdict))

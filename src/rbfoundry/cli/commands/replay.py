@@ -101,13 +101,13 @@ def _from_plan(path: str, failure: PlanFailure, network: Path | None) -> Replaye
             source := next((plan.source for plan in plans if plan.ranks in (None, failure.ranks)), None)
         ) is None:
             raise InputError(f"no plan here has the trace's ranks, {printable(','.join(failure.ranks))}")
-        protocol = parse(source, adversary)
+        protocol = parse(source, adversary, may_be_signed=True)
     return source, protocol, adversary, replayed(protocol, adversary, failure.trace, failure.violation)
 
 
 def _from_file(path: str, failure: Failure) -> Replayed:
     model, trace, violation = failure
-    source, protocol = read_protocol(path, model)
+    source, protocol = read_protocol(path, model, may_be_signed=True)
     return source, protocol, model, replayed(protocol, model, trace, violation)
 
 
