@@ -187,10 +187,13 @@ def _more_links(refused: Problem, origins: Sequence[Problem], signed: bool) -> I
     if change := next((change for change, pairs in choices.items() if lifts(pairs)), None):
         yield change + uncut
         return
-    needed = absent
-    for pair in absent:
-        if lifts(fewer := [other for other in needed if other != pair]):
+    needed, blocks = absent, [absent]
+    while blocks:  # Most can be spared, so they are tried many at a time.
+        block = blocks.pop()
+        if lifts(fewer := [pair for pair in needed if pair not in block]):
             needed = fewer
+        elif half := len(block) // 2:
+            blocks += block[half:], block[:half]
     named = ", ".join(f"{one} to {other}" for one, other in needed[:_MOST_NAMED])
     yield f"{len(needed)} more links: {named}{' and others' * (len(needed) > _MOST_NAMED)}{uncut}"
 
