@@ -14,6 +14,11 @@ from testbed.streams.signing import Key, verify
 
 TRUE_TIME = 1_800_000_000  # when a run begins, in seconds since 1970
 TAG = re.compile(rb"<[a-z]\w{0,20}>")  # every payload begins with one of its own
+_UNFOLD = wire.pack(wire.Unfold([]))[:2]  # how each such message begins
+
+
+def _has(frame, kind):
+    return any(type(message) is kind for message in wire.decode(frame))
 
 
 class Files(NamedTuple):
@@ -68,6 +73,9 @@ class Device:
         self.machine = self.run = self.writer = None
         self.links, self.readers, self.alarms = {}, [], []
         self.reach = frozenset()  # the correct peers that have told it their whole status, and are connected
+        self.reach_at_tick = frozenset()  # the same when it last logged events
+        self.heard = frozenset()  # all that have been in this process's reach
+        self.epoch_at_tick = 0
         self.clock_error, self.clock_rate, self.sync_seconds = 0, 1, 0
         self.crash_in = None  # commits, of which the last is cut short
         self._suffix, self._timeline = suffix, world.timeline
@@ -111,6 +119,7 @@ class Device:
         self.machine = Machine(self.key, chain, bundle, self.store, surroundings, self.limits, **options)
         self.run = facts.Run(self.label, self.folder, self.next_start, timeline.now)
         self.next_start, self._wake_at, self._syncing = facts.SOUND, inf, False
+        self.reach_at_tick = self.heard = frozenset()
         self._begin_programs()
         world.network.join(self)
         self.wake()
@@ -213,7 +222,7 @@ class Device:
         self.wake()
 
     def receive(self, peer, frame):
-        if peer.label not in self.reach and not peer.is_lying and wire.Complete() in wire.decode(frame):
+        if peer.label not in self.reach and not peer.is_lying and _has(frame, wire.Complete):
             self.reach |= {peer.label}
         self.machine.receive(peer.key.public, frame)
         self.wake()
@@ -231,7 +240,11 @@ class Device:
         if machine is not self.machine or at != self._wake_at:
             return
         self._wake_at = inf
-        if not machine.tick():
+        commits = machine.tick()
+        if not self._syncing:
+            self.reach_at_tick, self.epoch_at_tick = self.reach, self.epoch
+            self.heard |= self.reach
+        if not commits:
             self._perform(machine)
             return
         facts.need(not self._syncing, "syncs", f"{self} has committed while a sync was under way")
@@ -278,6 +291,9 @@ class Device:
             self._exit()
 
     def _send(self, pipe, frame):
+        if pipe.receiver.label in self.reach and _UNFOLD in frame and _has(frame, wire.Unfold):
+            self.reach -= {pipe.receiver.label}
+            self.reach_at_tick -= {pipe.receiver.label}
         self.world.network.send(pipe, frame)
 
     def _tell_programs(self, effects):

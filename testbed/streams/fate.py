@@ -2,6 +2,7 @@
 
 from collections import Counter
 from dataclasses import replace
+from functools import partial
 from random import Random
 from string import ascii_lowercase
 
@@ -28,9 +29,11 @@ class Fate:
         limits = replace(limits, slots=random.choice((2, 4, limits.slots)))
         self.world = world = World(seed, share, limits, **options)
         world.gives_first_start, world.shuffles_plans = random.random() < 0.6, random.random() < 0.5
+        world.pins_bundles = random.random() < 0.85
         world.network.latencies = random.choice(((0.001,), (0.001,), (0.001, 0.002, 0.02)))
         self.counts = Counter()
         self.faults, self.changes = Faults(world, random, self.counts), Changes(world, random, self.counts)
+        world.on_install = self.faults.equip
         usual = self.faults.actions() | self.changes.actions()
         self._weights = {action: weight * random.choice((0, 1, 1, 3)) for action, weight in usual.items()}
         self._weights[self.faults.broadcast] = random.choice((6, 12, 20))
@@ -47,8 +50,6 @@ class Fate:
     def _found_the_group(self):
         world, random = self.world, self.random
         world.certify(ascii_lowercase[: design(self.group).n], self.group)
-        for label in world.roster:
-            self.faults.equip(label)
         for _ in range(random.choice((0, 2, 2))):
             self.faults.corrupt()
         if random.random() < 0.7:
@@ -127,7 +128,12 @@ class Fate:
             world.end_twin(label, keeps_it=random.random() < 0.5)
         away = self._spare(0.2)
         members = [label for label in world.correct() if label not in away]
-        world.rest(away, busy=[random.choice(members)] if random.random() < 0.25 else [])
+        busy = [random.choice(members)] if random.random() < 0.25 else []
+        world.rest(
+            away,
+            busy=busy,
+            meanwhile=partial(self.faults.lie, at_rest=True) if random.random() < 0.3 else None,
+        )
         if random.random() < 0.3:
             self.changes.write_off()
         if random.random() < 0.4:

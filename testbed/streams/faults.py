@@ -1,6 +1,7 @@
 """The faults that a seeded run draws from. None takes an open epoch beyond its model."""
 
 from collections import defaultdict
+from dataclasses import replace
 
 from testbed.streams.tap import is_data, is_offer, is_vote
 
@@ -27,11 +28,15 @@ class Faults:
         return [*losses, self.restart, self.copy_folder, self.starve, self.kill, self.corrupt, self.flood]
 
     def equip(self, label):
-        """Gives a new device its readers and its disk."""
+        """Gives a new device its readers, its disk, and limits that need not be its peers'."""
         for name in (None, "default", "archive"):
             if self.random.random() < 0.3:
                 self.world.add_reader(label, name)
-        self.world[label].sync_seconds = self.random.choice((0, 0, 0.001))
+        device = self.world[label]
+        device.sync_seconds = self.random.choice((0, 0, 0.001))
+        tight = {"slots": 3, "window": 4, "payload_bytes": 16 << 10, "piece_bytes": 2000, "inline_bytes": 1}
+        chosen = {name: value for name, value in tight.items() if self.random.random() < 0.2}
+        device.limits = replace(device.limits, **chosen)
 
     def _any(self):
         """A correct member that has not exited. One that has lost its past is struck more often."""
@@ -210,6 +215,8 @@ class Faults:
             self.counts["retired liars" if label in world.record.retired else "liars"] += 1
             world.corrupt(label)
 
-    def lie(self):
+    def lie(self, at_rest=False):
         if self.world.liars:
             self.random.choice(self.world.liars).move()
+            if at_rest and self.world.network.drop:
+                self.world.drop(None)

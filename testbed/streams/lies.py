@@ -47,9 +47,17 @@ def boasting(liar, message):
 def denying(liar, message):
     if type(message) is wire.Counts:
         return replace(message, count=0, stable=0, low=0, tip=b"")
+    if type(message) is wire.Summary:
+        return replace(message, digest=bytes(32))
     if type(message) is wire.Standing:
         return replace(message, closed=1)
     return None if type(message) in (wire.Recalled, wire.HasDrained, wire.Mark, wire.Running) else message
+
+
+def two_faced(liar, message):
+    """It calls each slot that it has passed stable, or none."""
+    is_counts = type(message) is wire.Counts
+    return replace(message, stable=message.count * liar.world.random.getrandbits(1)) if is_counts else message
 
 
 def unfinished(liar, message):
@@ -81,6 +89,7 @@ _MOODS = (
         [denying],
         [true, denying],
         [true, unfinished],
+        [two_faced, denying],
         [blank],
     ),
     [true, mute, idle, bare, rival, boasting, denying, unfinished, blank],
@@ -166,6 +175,20 @@ def _recent_header(liar):
     return liar.world.random.choice(headers) if headers else None
 
 
+def settle_with_a_few(liar):
+    """A bare quorum decides a slot and holds it to be stable. The rest are told that it is not."""
+    world, names = liar.world, [label[0] for label in liar.world.correct()]
+    size = len(world.roster) - world.record.newest.faults.most - len(world.liars)
+    side, batch = world.random.sample(names, max(0, min(size, len(names)))), liar.forge(*_open_slot(liar))
+    rest = [name for name in names if name not in side]
+    world.note(f"    {' '.join(rest)} get only statuses")
+    world.drop(lambda sender, receiver, message: sender in side and receiver in rest and is_data(message))
+    for each in world.liars:
+        for kind in range(_types(world, batch.header.stream)):
+            each.vote(side, batch, kind)
+        each.offer(side, batch)
+
+
 def come_back(liar):
     """With a rival, for members that may have forgotten their first vote. Or with votes for a true batch."""
     tap, header = liar.world.tap, _recent_header(liar)
@@ -242,6 +265,15 @@ def flood(liar):
         each.say(_names(liar), *opened)
 
 
+def pester(liar):
+    """It asks for everything again: statuses, votes and bodies."""
+    names, asks = _names(liar), []
+    for stream in list(liar.world.tap.streams)[-6:]:
+        row = stream, liar.world.random.random() < 0.3
+        asks += wire.Again(*row, 0, wire.MAX_COUNT), wire.Pull(*row, 0, 0, wire.MAX_COUNT), wire.Ask(*row, 99)
+    liar.say(_some(liar), wire.Unfold(names), *asks, wire.Received(99))
+
+
 def drain(liar):
     liar.claim_to_have_drained(_some(liar))
 
@@ -264,9 +296,17 @@ def garble(liar):
 
 
 _MOVES = {
-    **{change_mood: 8, broadcast: 6, equivocate: 6, persuade_a_few: 5, come_back: 5, offer_falsely: 2},
+    **{
+        change_mood: 8,
+        broadcast: 6,
+        equivocate: 6,
+        persuade_a_few: 5,
+        come_back: 5,
+        settle_with_a_few: 2,
+        offer_falsely: 2,
+    },
     **{forge_history: 2, mark_falsely: 1.5, run_falsely: 0.7, open_odd_streams: 0.7, flood: 0.3},
-    **{drain: 1.5, restart: 0.7, garble: 1},
+    **{drain: 1.5, pester: 1, restart: 0.7, garble: 1},
 }
 
 

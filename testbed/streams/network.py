@@ -48,6 +48,7 @@ class Network:
         self._timeline, self._random, self._tap = timeline, random, tap
         self.devices = []  # those that run
         self.latencies = (0.001,)  # each route draws one
+        self.has_relays = False  # as on a network
         self.lacking = set()  # the pairs of names that have no link
         self.cuts = set()  # pairs of devices. On a network, the two may still connect through others.
         self.sides = None  # of names, if only those that share a side may connect
@@ -166,7 +167,7 @@ class Network:
         """The fewest relays. Like the router, it mostly finds a way round those that lie."""
         if self._is_linked(start, end):
             return start, end
-        if not self.lacking:
+        if not self.has_relays:
             return None
         is_wary = self._random.random() < 0.7
         relays = [device for device in self.devices if not (is_wary and device.is_lying)]
@@ -242,4 +243,5 @@ class Network:
 
     def _arrive(self, pipe, frame):
         if pipe.back.is_open:
+            self._tap.arrived(pipe, frame)
             pipe.receiver.receive(pipe.sender, frame)

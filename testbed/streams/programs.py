@@ -16,7 +16,7 @@ def _short(version):
 
 
 def _fact(device, event):
-    seen = {"by_a_fault": device.is_faulty, "reach": device.reach}
+    seen = {"by_a_fault": device.is_faulty, "reach": device.reach_at_tick}
     place = device.world.now, device.run
     if isinstance(event, events.Missed):
         gap = {"version": event.first, "last": event.last, "count": event.count}
@@ -49,8 +49,8 @@ class Writer:
     def _on_answer(self, broadcast, answer):
         call, device = self._calls[broadcast.line], self._device
         if isinstance(answer, str):
-            call.id, call.accepted_at, call.epoch = answer, self._world.now, device.epoch
-            call.by_a_fault = device.is_faulty
+            call.id, call.accepted_at, call.epoch = answer, self._world.now, device.epoch_at_tick
+            call.by_a_fault, call.heard = device.is_faulty, device.heard
             device.run.folder.calls.append(call)
             self._world.note(f"{device}: accepted {show(call.payload)}")
             is_saved = device.label in self._world.holders(call.payload)

@@ -1,5 +1,6 @@
 """Repairs a world, and waits for the judge to find every promise kept."""
 
+from itertools import combinations
 from math import inf
 
 from testbed.streams.judge import judge_at_rest
@@ -10,8 +11,8 @@ SOUND_SYNC_SECONDS = 0.002
 LOAD_SECONDS = 0.4  # between two broadcasts of a busy origin, which is well under a heartbeat
 
 
-def rest(world, away=(), busy=(), seconds=REST_SECONDS):
-    """The `busy` members keep sending all the while. Returns how long it took."""
+def rest(world, away=(), busy=(), meanwhile=None):
+    """The `busy` members keep sending, and `meanwhile` is called often. Returns how long it took."""
     if not (world.record.broken or world.allows(down=away)):
         raise ValueError("the faults are outside the model, so nothing is promised")
     world.note(f"peace{', without ' + ' '.join(away) if away else ''}")
@@ -21,7 +22,7 @@ def rest(world, away=(), busy=(), seconds=REST_SECONDS):
     for label in busy:
         _keep_sending(world, label, load)
     try:
-        while waiting := _wait(world, began + LOAD_SECONDS * bool(busy), seconds):
+        while waiting := _wait(world, began + LOAD_SECONDS * bool(busy), meanwhile):
             _attest(world, waiting, away)
     finally:
         load.clear()
@@ -48,8 +49,25 @@ def _repair(world, away):
         elif label not in away and not (device.run and device.run.exited):
             world.start([label])
     members = [device for device in _present(world) if device.label in world.roster]
-    if all(device.files is not world.files for device in members):
-        members[0].give_files(world.files)
+    lacking = [device for device in members if device.files is not world.files]
+    is_pinned = world.files.chain.latest.bundle is not None
+    for device in lacking[: len(lacking) == len(members)] if is_pinned else lacking:
+        device.give_files(world.files)
+    if world.design.network and world.random.random() < 0.5:
+        _cut_a_spare_link(world, members)
+
+
+def _cut_a_spare_link(world, members):
+    """Its ends must go on through relays. It is spare if they have a correct neighbour in common."""
+    lacking = world.network.lacking
+    for ends in world.random.sample(list(combinations(members, 2)), min(len(members) - 1, 3)):
+        links = [frozenset((end.name, relay.name)) for end in ends for relay in members if relay not in ends]
+        half = len(links) // 2
+        if any(
+            not lacking & {first, second} for first, second in zip(links[:half], links[half:], strict=True)
+        ):
+            world.cut(ends[:1], ends[1:])
+            return
 
 
 def _keep_sending(world, label, load):
@@ -58,10 +76,12 @@ def _keep_sending(world, label, load):
         world.timeline.after(LOAD_SECONDS, _keep_sending, world, label, load)
 
 
-def _wait(world, since, seconds):
+def _wait(world, since, meanwhile):
     """Returns the runs that wait for the operator, once nothing else is lacking and they have had time."""
     began, step = world.now, 0.25
     while True:
+        if meanwhile:
+            meanwhile()
         world.run(step)
         step, waited = min(2 * step, world.limits.timing.heartbeat), world.now - began
         devices = _present(world)
@@ -72,7 +92,7 @@ def _wait(world, since, seconds):
             need(world.now > since, "load", "the load has only begun")
             waiting = judge_at_rest(world.record, Rest(since, tuple(each.run for each in devices), healths))
         except Violation:
-            if waited < seconds:
+            if waited < REST_SECONDS:
                 continue
             for label, health in healths.items():
                 world.note(f"{label}: {health}")

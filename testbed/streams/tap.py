@@ -30,6 +30,7 @@ class Tap:
         self.slots = defaultdict(dict)  # by stream, lane and slot: the tags of the payloads, by digest
         self.blanks, self.tags = [], []  # the ids of blank folders, and the tags of votes
         self.samples = {}  # the last message of each kind
+        self._witnesses = defaultdict(set)  # by key and digest: the runs that have had its vote
         self._votes = {}  # by key, stream, lane, slot and type: the run that first voted for each digest
 
     def connected(self, path):
@@ -112,11 +113,25 @@ class Tap:
             need(origin in world.record.liars, "forks", f"{origin} has signed two batches for one slot")
         cast = self._votes.setdefault((sender.label, *slot, kind), {})
         cast.setdefault(digest, sender.run)
-        if len({run.folder for run in cast.values()}) > 1 and self._is_on_an_image(sender):
+        forgotten = [
+            other for other, run in cast.items() if run.folder is not sender.folder and other != digest
+        ]
+        if forgotten and self._is_on_an_image(sender) and not self._could_be_told(sender, forgotten):
             tags = {tag for rival in rivals.values() for tag in rival}
             for payload in [*world.record.lies, *world.record.calls]:
                 if TAG.match(payload)[0] in tags:
                     world.record.second_votes.setdefault(payload, set()).add(sender.label)
+
+    def arrived(self, pipe, frame):
+        if self._world.record.liars and not (pipe.sender.is_lying or pipe.receiver.is_lying):
+            for vote in filter(is_vote, wire.decode(frame)):
+                digest = vote.batch if isinstance(vote.batch, bytes) else batches.digest_of(vote.batch)
+                self._witnesses[pipe.sender.label, digest].add(pipe.receiver.run)
+
+    def _could_be_told(self, device, digests):
+        """Whether a process in its reach has had its vote for one of the batches."""
+        runs = {device.links[label].receiver.run for label in device.reach if label in device.links}
+        return any(runs & self._witnesses[device.label, digest] for digest in digests)
 
     def _is_on_an_image(self, device):
         """Or on one of two running copies, neither of which can know of the other."""

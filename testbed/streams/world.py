@@ -54,6 +54,8 @@ class World:
         self.unrecovered = set()  # those that count as faults, until health shows them as `up`
         self.closed, self.drained = 1, ()  # the first open epoch and its proof, as of the last rest
         self.gives_first_start, self.shuffles_plans = True, False
+        self.pins_bundles = True  # If certificates name no bundle, each member must be given the files.
+        self.on_install = lambda label: None
         self._payloads = 0
 
     @classmethod
@@ -93,7 +95,7 @@ class World:
 
     # The operator.
 
-    def certify(self, roster, name=None, *, gone=(), force=False, source=None):
+    def certify(self, roster, name=None, *, gone=(), force=False, source=None, prefixes=None):
         """Sign the next certificate, and set up the devices of its new keys. Nobody else has it yet."""
         self.disturb()
         if name:
@@ -103,10 +105,13 @@ class World:
         plans = self.design.plans or [self._plan(name, names) for name in names if self.shuffles_plans]
         bundle = unproven(plans[0][1] if plans else self.design.sources[0], len(roster), faults, plans)
         keys = tuple(sorted(real_keys(label).public for label in gone))
-        certificate = self.operator.certify(names, faults, bundle, network=network, gone=keys, force=force)
+        pinned = bundle if self.pins_bundles or network else None
+        fields = {"network": network, "prefixes": prefixes, "gone": keys, "force": force}
+        certificate = self.operator.certify(names, faults, pinned, **fields)
         number = certificate.number
         self.files = Files(self.operator.chain, bundle, self.drained, number if force else self.closed)
         self.bundles[number], self.network.lacking = bundle, self.design.lacking_links()
+        self.network.has_relays = bool(network)
         all_gone = frozenset(gone) | (self.record.newest.gone if number > 1 else frozenset())
         self.record.certificates[number] = Terms(
             number, self.now, self.design.faults_of(roster), all_gone, force
@@ -128,6 +133,7 @@ class World:
             self.record.forgetting.append((label, self.now))
         self.devices[label] = device = Device(self, label, self.files)
         self.labels[device.key.public] = label
+        self.on_install(label)
 
     def change(self, roster=None, name=None, *, via=None, folders=(), **terms):
         """Sign a certificate, give it to some members, and start the new ones.
@@ -323,7 +329,8 @@ class World:
         """
         record, forgetful = self.record, {*self.unrecovered, *forgetful}
         lying, down = {*record.liars, *liars}, {*self.dead, *down, None}
-        since = min(since, self.closed, *(self[label].closed for label in self.correct()))
+        devices = [*map(self.devices.get, self.correct()), *self.twins.values()]
+        since = min(since, self.closed, *(device.closed for device in devices))
         for terms in record.certificates.values():
             seats = {label: record.seat_holder(label) for label in terms.roster}
             failing = forgetful | down if terms.number >= self.closed else forgetful

@@ -92,6 +92,16 @@ def a_member_that_was_away_misses_only_what_is_old():
         world.judge_folders()
 
 
+def an_answer_is_larger_than_the_cache():
+    """The slot that the member needs next must not be the one that later bodies push out."""
+    for design in "crash-3", "liar-4":
+        world = World.running(design, limits=replace(Limits(), payload_bytes=4 * FILE))
+        world.crash("b")
+        for _ in range(10):
+            world.send("a", FILE, wait=0.1)
+        world.rest()
+
+
 def a_roomy_history_serves_more_than_its_share():
     world = World.running("crash-3", share=SHARE)
     world.crash("b")

@@ -1,15 +1,20 @@
 """Changes of members and keys, and the closings that follow them."""
 
+from rbfoundry.controller.streams import wire
 from testbed.streams import lies
 from testbed.streams.cases.stage import (
     A_WHILE,
     all_data,
+    all_vote,
     data_to,
     idle_and_denying,
     is_confirmed,
+    is_ready,
+    listed_stream,
     set_moods,
 )
 from testbed.streams.designs import MAJORITY
+from testbed.streams.liar import payload_of
 from testbed.streams.tap import is_offer, is_vote
 from testbed.streams.world import World
 
@@ -249,6 +254,50 @@ def another_folder_drains_in_its_name():
     later = world.send("a")
     world.rest()
     assert is_confirmed(world, later)
+
+
+def _lone_count_in_a_closed_epoch():
+    """Only a decides the liar's last slot, after all have drained. The liar then lets the epoch close."""
+    world = World.running("liar-4", liars="d")
+    set_moods(world, idle_and_denying)
+    batch = world["d"].forge(listed_stream(world, world["d"]))
+    world.change()
+    world.run(1)
+    world.drop(lambda _, receiver, message: receiver in "bc" and is_ready(message))
+    all_vote(world, batch, "abc", "abc", "a")
+    world["d"].claim_to_have_drained("abc")
+    world.run(1)
+    world.rest()
+    assert world.closed == 2 and not world.who_has(payload_of(batch))
+    return world, wire.Counts(batch.header.stream, False, 1, 1)
+
+
+def _second(liar, counts):
+    liar.set_bend(lambda _, message: counts if type(message) is wire.Counts else lies.idle(liar, message))
+
+
+def a_liar_seconds_a_lone_count_of_a_closed_epoch():
+    """The two are an honest set, and yet the slot can never be fetched. Nobody may wait for it."""
+    world, counts = _lone_count_in_a_closed_epoch()
+    _second(world["d"], counts)
+    world.send("a", wait=1)
+    world.restart("b")
+    world.run(2 * A_WHILE)
+    world.rest()
+
+
+def a_lone_count_of_a_closed_epoch_does_not_silence_a_new_key():
+    """The liar's name gets a new key, and the next liar seconds the count."""
+    world, counts = _lone_count_in_a_closed_epoch()
+    world.change([*"abc", "d2"], gone="d")
+    world.send("a")
+    world.rest()
+    world.corrupt("c")
+    _second(world["c"], counts)
+    world.restore("d2")
+    world.unrecovered.clear()
+    call = world.send("d2", wait=3 * A_WHILE)
+    assert call.id
 
 
 def a_removed_member_that_starts_late_still_votes():

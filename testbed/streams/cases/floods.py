@@ -118,6 +118,18 @@ def a_stream_follows_another_keys_stream():
     assert world.closed == 2
 
 
+def a_stream_follows_the_start_of_one_that_few_list():
+    """Nothing of that stream need be delivered first, but only a knows that it exists."""
+    world = World.running("liar-4", liars="d")
+    set_moods(world, lies.idle)
+    liar = world["d"]
+    hidden = liar.open_stream()
+    liar.say("a", wire.Listed(world.tap.streams[hidden]))
+    batch = liar.forge(listed_stream(world, liar, rank=9), after=wire.Place(wire.Order(1, 1, hidden), 0))
+    all_vote(world, batch, "abc", "abc", "abc")
+    world.rest()
+
+
 def a_stream_runs_a_bundle_that_nobody_has():
     world = World.running("liar-4", liars="d")
     batch = world["d"].forge(listed_stream(world, world["d"], bundle=bytes(32)))
@@ -137,6 +149,19 @@ def a_liar_signs_for_a_correct_origin():
     world.run(1)
     assert [world[label].health().states["d"] for label in "abc"] == ["liar"] * 3
     _is_heard(world, "a")
+
+
+def a_liar_sends_what_its_certificate_forbids():
+    world = World()
+    world.certify("abcd", "liar-4", prefixes={"d": (b"READING",)})
+    world.corrupt("d")
+    world.rest()
+    for size in 0, 3000:
+        batch = world["d"].forge(listed_stream(world, world["d"]), size=size)
+        all_vote(world, batch, "abc", "abc", "abc")
+        world.restart("abc")
+        _is_heard(world, "a")
+        assert not world.who_has(payload_of(batch))
 
 
 def a_liar_fills_one_instance():

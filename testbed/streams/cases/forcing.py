@@ -1,11 +1,13 @@
 """Forced closings. They may lose what was unfinished, and must leave a group that works."""
 
+from rbfoundry.controller.streams import wire
 from testbed.streams import lies
 from testbed.streams.cases.stage import (
     A_WHILE,
     all_data,
     all_vote,
     is_confirmed,
+    is_ready,
     listed_stream,
     set_moods,
 )
@@ -59,6 +61,24 @@ def force_brings_a_group_back_from_a_split():
     world.change()
     world.rest()
     assert world.closed == 3
+
+
+def a_liar_follows_a_slot_that_force_has_cut_off():
+    """Only a has delivered that slot, so only a could deliver what follows it."""
+    world = World.running("liar-4", liars="d")
+    set_moods(world, lies.idle)
+    old = listed_stream(world, world["d"])
+    world.drop(lambda _, receiver, message: receiver in "bc" and is_ready(message))
+    all_vote(world, lone := world["d"].forge(old), "abc", "abc", "a")
+    assert world.who_has(payload_of(lone)) == "a"
+    world.change(force=True, via="abc")
+    world.run(1)
+    world.rest()
+    after = wire.Place(wire.Order(1, 1, old), 1)
+    all_vote(world, world["d"].forge(listed_stream(world, world["d"]), after=after), "abc", "abc", "abc")
+    world.rest()
+    world.change("abce", gone="d")
+    world.rest()
 
 
 def an_orderly_closing_follows_a_forced_one():

@@ -8,6 +8,11 @@ from testbed.streams.tap import is_data
 from testbed.streams.world import World
 
 
+def _data_of(world, stream):
+    """A filter for the votes, offers and bodies of one stream."""
+    return lambda *sent: is_data(sent[-1]) and (world.tap.header_of(sent[-1]) or sent[-1]).stream == stream
+
+
 def _reversal(again, first="abcdef"):
     """g is away for both commands. The first is the larger, and is slow to reach it."""
     world = World.running("three-crashes-7")
@@ -17,13 +22,8 @@ def _reversal(again, first="abcdef"):
     world.run(A_WHILE)
     closing = world.send(origin, wait=A_WHILE)
     assert is_confirmed(world, opening) and is_confirmed(world, closing)
-    slow = world.tap.stream_of(opening)
-
-    def is_slow(_, receiver, message):
-        header = world.tap.header_of(message)
-        return receiver == "g" and is_data(message) and (header or message).stream == slow
-
-    world.drop(is_slow)
+    is_opening = _data_of(world, world.tap.stream_of(opening))
+    world.drop(lambda sender, receiver, message: receiver == "g" and is_opening(sender, receiver, message))
     world.split("abcdef", first + "g")
     world.run(A_WHILE)
     world.rest()
@@ -93,6 +93,37 @@ def an_empty_folder_is_told_of_its_past_and_then_cut_off():
         world.run(A_WHILE)
         world.rest()
         assert payloads(world, "a") == [first.payload, second.payload]
+
+
+def a_folder_follows_its_own_broadcast_and_not_only_its_copys():
+    """Its last broadcast is still on its way when it has delivered one of the copy's, which ranks higher."""
+    world = World.running("uniform-3")
+    world.send("a", wait=1)
+    first = world["a"]
+    world.cut("a")
+    twin = world.start_twin("a", first.backup())
+    slow = world.send(first, wait=1)
+    world.send(twin, wait=1)
+    world.end_twin("a")
+    stream = world.tap.stream_of(next(iter(world.record.calls.values())))
+    world.mend()
+    world.drop(_data_of(world, stream))
+    world.run(1)
+    later = world.send(first, wait=1)
+    world.rest()
+    assert payloads(world, "b").index(slow.payload) < payloads(world, "b").index(later.payload)
+
+
+def an_origin_that_forgets_an_undecided_broadcast_recovers():
+    """It is handed its votes back, in a slot that too few have heard of. No liar is there to remove."""
+    world = World.running("two-liars-7")
+    world.drop(data_to("cdefg"))
+    world.send("a", wait=1)
+    world.crash("a")
+    world.mend()
+    world.restore("a")
+    world.rest()
+    assert not world.unrecovered
 
 
 def a_stream_that_has_begun_waits_for_a_lower_one():

@@ -29,7 +29,7 @@ def _voters(world, batch):
 
 
 def one_liar_and_two_disks_lost_in_turn():
-    """Each emptied member is `up` again before the next fault, so no two faults overlap."""
+    """Each emptied member hears all before the next fault. Both still count as faults, and neither lies."""
     world = World.running("two-liars-7", liars="g")
     set_moods(world, lies.idle)
     stream = listed_stream(world, world["g"])
@@ -38,12 +38,14 @@ def one_liar_and_two_disks_lost_in_turn():
     assert _voters(world, opening) == "abcd"
     for label in "ab":
         world.restore(label)
-        world.rest()
-        assert not world.unrecovered
+        world.run(A_WHILE)
+        assert world[label].health().states[label] == "recovering"
     world.split("abefg", "cdg")
     all_vote(world, opening, "", "cd", "cd")
     all_vote(world, closing, "abef", "abef", "abef")
-    world.rest()
+    world.mend()
+    world.run(A_WHILE)
+    world.judge()
     assert _voters(world, closing) == "ef"
 
 
@@ -62,6 +64,65 @@ def one_liar_and_one_empty_folder():
     world.run(A_WHILE)
     set_moods(world, lies.true)
     world.rest()
+
+
+def _forget_a_stable_slot(is_slow):
+    """b and c hold the slot to be stable, so they have no vote to hand back. d and e have not heard of it."""
+    world = World.running("mixed-6", liars="f")
+    opening, closing = _rivals(world, "f")
+    image = world["a"].backup()
+    world.split("abcf", "adef")
+    world.drop(lambda _, receiver, message: receiver in "de" and is_data(message))
+    all_vote(world, opening, "abc", "abc", "abc")
+    world["f"].offer("bc", opening)
+    world.run(A_WHILE)
+    assert world.who_has(payload_of(opening)) == "abc"
+    world.crash("a")
+    world.drop(lambda sender, _, message: is_slow and sender in "bc" and is_data(message))
+    return world, image, closing
+
+
+def _is_not_persuaded(world, closing):
+    world.run(A_WHILE)
+    all_vote(world, closing, "ade", "ade", "ade")
+    world.run(A_WHILE)
+    world.rest()
+    assert "a" not in _voters(world, closing)
+
+
+def an_emptied_member_hears_all_and_has_yet_to_fetch_a_stable_slot():
+    world, _, closing = _forget_a_stable_slot(is_slow=True)
+    world.restore("a")
+    _is_not_persuaded(world, closing)
+
+
+def an_emptied_member_has_fetched_a_slot_and_is_offered_its_rival():
+    world, _, closing = _forget_a_stable_slot(is_slow=False)
+    world.restore("a")
+    _is_not_persuaded(world, closing)
+
+
+def an_old_image_hears_all_and_is_offered_the_rival_of_a_stable_slot():
+    world, image, closing = _forget_a_stable_slot(is_slow=True)
+    world.restore("a", image)
+    _is_not_persuaded(world, closing)
+
+
+def members_that_were_handed_a_vote_back_let_the_rival_reach_all():
+    """Two emptied members had echoed the batch that loses. Unless they count as faults, they must help."""
+    world = World.running("two-liars-7", liars="g")
+    losing, winning = _rivals(world, "g")
+    all_vote(world, losing, "ab")
+    world.restore("a")
+    world.rest()
+    if "a" in world.unrecovered:
+        assert any(warning.endswith(": g") for warning in world["a"].health().warnings)
+    else:
+        world.restore("b")
+        world.rest()
+    all_vote(world, winning, "cdef", "cdef", "c")
+    world.rest()
+    assert world.who_has(payload_of(winning)) == "abcdef"
 
 
 def two_liars_and_one_empty_folder():

@@ -77,9 +77,17 @@ def _may_overtake(record, later, seen, earlier):
         return was_a_fault and earlier.epoch < later.epoch and earlier.confirmed_at == inf
     if earlier.confirmed_at > later.at:
         return True  # A call that has not returned may rank on either side.
-    if is_own or (later.run.start == EMPTY and not later.urgent and not later.run.attested):
+    if is_own or _has_learnt_of(record, later, earlier):
         return False
     return not _could_tell(record, earlier, seen.reach)
+
+
+def _has_learnt_of(record, later, earlier):
+    """An empty folder learns its past before it sends an ordinary broadcast, unless it seems to have none."""
+    roster = record.certificates[earlier.epoch].roster
+    has_a_past = any(not record.has_forgotten_since(label, earlier.at) for label in later.heard & roster)
+    has_waited = later.run.start == EMPTY and not later.urgent and not later.run.attested
+    return has_waited and has_a_past and earlier.confirmed_at <= later.run.began
 
 
 def _could_tell(record, call, peers):

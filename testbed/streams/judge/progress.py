@@ -97,7 +97,8 @@ def _judge_same_set(record, rest, members):
         for payload, (origin, why) in due.items():
             if payload not in had and not may_split(record, payload):
                 version = versions.get(payload)
-                is_missed = any(gap.covers(origin, version or gap.last) for gap in gaps)
+                sent = record.calls[payload].at if payload in record.calls else record.lies[payload][1]
+                is_missed = any(sent <= gap.at and gap.covers(origin, version or gap.last) for gap in gaps)
                 need(is_missed, "same set", f"{run.label} lacks {show(payload)} of {origin}, {why}")
 
 

@@ -42,21 +42,19 @@ def _judge_session(session, last):
     who, log = session.run.label, session.run.folder.log
     if session.refused and last:
         need(last.run.folder is not session.run.folder, "positions", f"{who} refuses its own position")
-    places = {_identity(event): at for at, event in enumerate(log)}
-    expected, position = None, session.after or 0
+    identities = [_identity(event) for event in log]
+    places, position = range(len(log)), session.after or 0  # where the next event may be
     if session.after is not None and last and last.origin:
-        need(_identity(last) in places, "positions", f"{who} takes a position that another folder gave out")
-        expected = places[_identity(last)] + 1
+        places = [at + 1 for at, identity in enumerate(identities) if identity == _identity(last)]
+        need(places, "positions", f"{who} takes a position that another folder gave out")
     for event in session.events:
         need(event.position > position, "positions", f"a reader of {who} goes back to {event.position}")
         position = event.position
         if event.origin is None:
-            expected = None
-            continue
-        place = places.get(_identity(event))
-        text = f"a reader of {who} gets {show(event.payload) or 'a gap'} out of turn"
-        need(place is not None and expected in (None, place), "readers", text)
-        expected = place + 1
+            places = range(len(log))
+        else:
+            places = [at + 1 for at in places if identities[at : at + 1] == [_identity(event)]]
+            need(places, "readers", f"a reader of {who} gets {show(event.payload) or 'a gap'} out of turn")
 
 
 def _identity(event):

@@ -90,6 +90,7 @@ class Call:
     unconfirmed_at: float = inf
     epoch: int = 0  # the one that its member ran when it was accepted
     by_a_fault: bool = False  # its member then counted as one
+    heard: frozenset[str] = frozenset()  # the correct peers whose whole status its process had then had
     holders: frozenset[str] = frozenset()  # the keys whose disks had had it by its confirmation
 
     @property

@@ -279,7 +279,7 @@ def one_folder_is_reversed(story):
 def an_empty_folder_overtakes_its_past(story):
     early = story.send("a", to="acd")
     story.start("a", Folder(), EMPTY)
-    story.send("a")
+    story.send("a").heard = frozenset("cd")
     story.deliver(early, "b", late=True)
 
 
