@@ -227,7 +227,7 @@ class Context:
             stream = self.add_stream(signed, Order(signed.epoch, signed.rank, id))
             stream.listed, (stream.mine, stream.ranked, stream.first_hand) = True, flags
             for row in stream.rows:
-                row.lane.rows[stream.order] = row
+                row.join_lane()
         for key, data in store.scan(rows.PROGRESS):
             row = self.streams[key[:-1]].rows[key[-1]]
             row.at = decode(data, type=Progress)

@@ -93,7 +93,7 @@ class Listing:
         for peer in stream.listers:
             self._hearsay[peer, stream.name].pop(stream, None)
         for row in stream.rows:
-            row.lane.rows[stream.order] = row
+            row.join_lane()
             context.recount(row)
         for link in context.links:
             if link.peer not in stream.listers:

@@ -99,16 +99,14 @@ class Opening:
         """Returns whether the running stream has changed."""
         context, folder, before = self._context, self._context.folder, self.stream
         is_member = context.me.key in context.entered.certificate.index
-        if self.stream and (self._has_ended(self.stream) if is_member else folder.is_known):
+        if self.stream and (self._has_ended(self.stream) if is_member else self._is_spent(self.stream)):
             self.stream, self.is_listed = None, False
         if is_member:
             home = context.entered
             is_needed = (self.is_wanted or has_waiting) and folder.rival.epoch <= home.number
-        else:  # It sends nothing, but may not vote in its open epochs until a quorum knows it.
+        else:  # It sends nothing, but may not vote until a quorum knows it.
             home = context.epochs[context.chain.last_with(context.me.key).number]
             is_needed = not folder.is_known and home.number >= folder.closed
-        if self.stream and self.stream.epoch != home.number:
-            self.stream = None
         is_ready = (
             home.bundle and home.number <= folder.agreed and home.is_quorum(home.mask(context.answered()))
         )
@@ -143,7 +141,7 @@ class Opening:
             counts = {peer: count for peer, count in context.counts(row).items() if peer.link}
             if context.believed(row.stream.epoch, counts, row.at.done) > row.at.done:
                 return False
-        return not lane.unfinished and not any(row in context.agenda for row in lane.rows.values())
+        return not lane.unfinished
 
     def unheard(self) -> list[Peer]:
         context = self._context
@@ -166,24 +164,29 @@ class Opening:
             self._pause = min(2 * self._pause + _FIRST_PAUSE, self._context.timing.heartbeat)
         return stream.order < folder.rival
 
+    def _is_spent(self, stream: StreamState) -> bool:
+        """Of a removed member, which needs a stream only until a quorum knows it."""
+        context = self._context
+        return context.folder.is_known or stream.epoch < context.chain.last_with(context.me.key).number
+
     def _blanks(self) -> dict[Peer, bytes]:
         """Without liars nobody abstains, so no stream needs to name them."""
         context = self._context
         seated = context.entered.bits if context.entered.has_liars else ()
         return {peer: peer.standing.blank for peer in seated if peer.standing and peer.standing.blank}
 
-    def _open(self, now: Epoch) -> None:
+    def _open(self, epoch: Epoch) -> None:
         context, folder = self._context, self._context.folder
         self._opened_at = context.now
         known = [folder.rival, *context.lanes[context.me.name][0].rows]
-        rank = 1 + max((order.rank for order in known if order.epoch == now.number), default=0)
+        rank = 1 + max((order.rank for order in known if order.epoch == epoch.number), default=0)
         if rank > MAX_COUNT:
             context.alarm_once("a stolen copy of this member's key has used up its ranks: replace the key")
             return
         blanks = tuple(filter(None, [folder.blank, *self._blanks().values()]))
-        met = tuple(folder.met[name] for name in now.certificate.names if name in folder.met)
+        met = tuple(folder.met[name] for name in epoch.certificate.names if name in folder.met)
         nonce = context.world.random_bytes(NONCE_BYTES)
-        unsigned = Stream(context.me.key, now.number, rank, nonce, now.bundle, blanks, met)
+        unsigned = Stream(context.me.key, epoch.number, rank, nonce, epoch.bundle, blanks, met)
         signed = sign_stream(context.keys, context.group, unsigned)
         stream = self.stream = context.add_stream(signed, order_of(context.group, signed))
         stream.mine = True

@@ -134,7 +134,7 @@ class Pulling:
             return 0
         is_filled = gap and gap.source is None and gap.count <= at.count and gap.held <= at.held
         if gap is None or is_filled:
-            is_far = count > at.count + context.limits.slots or row.stream.epoch < context.entered.number
+            is_far = count > at.count + context.limits.slots or row.stream.order < row.lane.highest
             gap = self._gaps[row] = _Gap(count, held, context.now + (0 if is_far else context.timing.lag))
         has_moved = gap.asked_at > -math.inf and gap.asked_from != (at.count, at.held)
         if context.now >= gap.due or (has_moved and gap.source is None):

@@ -10,6 +10,7 @@ from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine.effects import Surroundings
 from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.streams import wire
+from rbfoundry.controller.streams.ballots import Ballots
 from rbfoundry.controller.streams.batches import Signer, stream_id
 from rbfoundry.controller.streams.bundles import Bundles
 from rbfoundry.controller.streams.changing import Changing, stored_chain
@@ -58,7 +59,8 @@ class Rules:
         self.signing = Signing(context, history, self.opening, self.confirming)
         self.serving = Serving(context, history)
         self.voting = self.voting_class(context, history, cache, self.serving)
-        self.statuses = Statuses(context, self.listing, self.voting)
+        self.ballots = Ballots(context, history, cache)
+        self.statuses = Statuses(context, self.listing, self.voting, self.ballots)
         self.forgetting = Forgetting(context, history, self.readers)
         self.pulling = Pulling(context, cache, self.voting, self.forgetting, self.follows_offers)
         self.vouching = Vouching(
@@ -169,7 +171,7 @@ class Rules:
                     self.opening.on_shown(stream)
             case wire.Running():
                 self.meetings.on_running(peer, message)
-            case wire.Recalled() if self.voting.is_own(message):
+            case wire.Recalled() if self.ballots.is_own(message):
                 self._on_recalled(message)
             case wire.Summary(name) if name in context.lanes and not peer.answered:
                 if not take_summary(context, link, message):
@@ -356,9 +358,9 @@ class Rules:
             return None
         is_told = self.statuses.fill_epochs(link, frame)
         if is_told and peer.is_seated and self.statuses.fill_streams(link, frame):
-            self.voting.fill(link, frame, urgent=True)
+            self.ballots.fill(link, frame, urgent=True)
             self.serving.fill(link, frame, urgent=True)
-            self.voting.fill(link, frame, urgent=False)
+            self.ballots.fill(link, frame, urgent=False)
             self.statuses.fill_counts(link, frame)
             link.fill(frame)
             self.serving.fill(link, frame, urgent=False)

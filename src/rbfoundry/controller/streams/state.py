@@ -16,6 +16,7 @@ class Lane:
     def __init__(self, name: str, urgent: bool) -> None:
         self.name, self.urgent = name, urgent
         self.rows: dict[Order, Row] = {}  # of the streams that are listed
+        self.highest = NOWHERE.order  # of those
         self.unfinished: dict[Row, int] = {}  # the rows with a safe count that it has not delivered
         self.mark = NOWHERE
         self.marks: dict[Peer, Place] = {}  # what the peers have said
@@ -69,6 +70,10 @@ class Row:
             and self not in self.lane.unfinished
             and all(said.count <= at.done for said in self.said.values())
         )
+
+    def join_lane(self) -> None:
+        self.lane.rows[self.stream.order] = self
+        self.lane.highest = max(self.lane.highest, self.stream.order)
 
     def contradicts(self, said: Counts) -> bool:
         return said.count == self.at.count and bool(said.tip and self.at.tip) and said.tip != self.at.tip

@@ -5,6 +5,7 @@ comes before the counts that were reached in it, a mark before the skip that it 
 before any later listing of a lower one. Counts wait for the heartbeat, unless some rule waits for them.
 """
 
+from rbfoundry.controller.streams.ballots import Ballots
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.listing import Listing
 from rbfoundry.controller.streams.peers import Frame, Link, Peer
@@ -26,8 +27,8 @@ _TELLINGS = 16  # at least, while it vouches for a share of one row
 
 
 class Statuses:
-    def __init__(self, context: Context, listing: Listing, voting: Voting) -> None:
-        self._context, self._listing, self._voting = context, listing, voting
+    def __init__(self, context: Context, listing: Listing, voting: Voting, ballots: Ballots) -> None:
+        self._context, self._listing, self._voting, self._ballots = context, listing, voting, ballots
         self._standing: Standing | None = None
         self._askers: dict[Row, dict[Peer, int]] = {}  # the count at which each wants to be told
         self._tells_all = False
@@ -85,6 +86,7 @@ class Statuses:
             2 * (at.count - row.told[0]) >= context.limits.slots
             or _TELLINGS * (at.weight - row.told[1]) >= context.share
             or stream.epoch < context.entered.number
+            or self._voting.is_crowded(row)
             or (context.entered.uniform and context.entered.has_liars)
         ):
             self.tell_all()
@@ -163,7 +165,7 @@ class Statuses:
             frame.add(link.running)
             link.running = None
         if link.recalls:
-            self._voting.hand_back(link, frame)
+            self._ballots.hand_back(link, frame)
         return frame.room > 0
 
     def fill_counts(self, link: Link, frame: Frame) -> None:

@@ -9,33 +9,26 @@ It keeps true what the proof assumes of a correct node, and knows nothing of off
 - *A value is a batch that the origin has signed.* Without liars a voter also holds it, and so can serve it.
 """
 
-import hmac
 import math
 from collections import Counter
-from hashlib import blake2s
 
 import msgspec
 
 from rbfoundry.controller.streams import rows
+from rbfoundry.controller.streams.ballots import owe
 from rbfoundry.controller.streams.batches import Batch, digest_of
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.epochs import HONEST, QUORUM
 from rbfoundry.controller.streams.history import Cache, History
 from rbfoundry.controller.streams.instance import Candidate, Dropped, Instance, Slots
 from rbfoundry.controller.streams.pacing import Pacing
-from rbfoundry.controller.streams.peers import Frame, Link, Peer
+from rbfoundry.controller.streams.peers import Link, Peer
 from rbfoundry.controller.streams.serving import Serving
 from rbfoundry.controller.streams.state import Row, StreamState
 from rbfoundry.controller.streams.wire import MAX_COUNT, Again, Header, Malformed, Recalled, Vote, pack
 from rbfoundry.core.step import LocalRule
 
 WINDOWS_PER_KEY = 4  # of open instances in one lane of one key, beyond which a row gets only its lowest slot
-_TAG_BYTES = 12
-_DIGEST, _HEADER, _WHOLE = range(3)  # how much of its batch a vote carries
-
-
-def _tag(secret: bytes, digest: bytes, kind: int) -> bytes:
-    return blake2s(digest + kind.to_bytes(4), key=secret, digest_size=_TAG_BYTES).digest()
 
 
 def _note(dropped: Dropped, peer: Peer, slot: int) -> None:
@@ -55,7 +48,6 @@ class Voting:
         self._on_disk = {key[:-8] for key, _ in context.store.scan(rows.INSTANCE)}  # the rows not yet loaded
         self._unsaved: dict[Instance, None] = {}
         self._sweeps: dict[Slots, None] = {}
-        self._secret = context.folder.secrets[context.me.key] = context.keys.derive(b"vote tag")
 
     # Which rows it takes part in.
 
@@ -69,9 +61,9 @@ class Voting:
                 instance.restore(msgspec.msgpack.decode(data, type=rows.SavedInstance))
                 self._candidates |= instance.candidates
                 if instance.recalled:
-                    self.bound[instance] = None
+                    self._bind(instance)
                 for link in self.context.links:
-                    self._owe(link, instance)
+                    owe(link, instance)
             slots.dropped = self._early.pop(row, {})
             self.context.recount(row)
         return slots
@@ -167,9 +159,10 @@ class Voting:
 
     def _room(self, slots: Slots) -> int:
         """The first slot in which no instance may be opened yet."""
-        row, window = slots.row, self.context.limits.slots
-        is_crowded = self._open[row.stream.origin.key, row.urgent] >= WINDOWS_PER_KEY * window
-        return row.base + (1 if is_crowded else window)
+        return slots.row.base + (1 if self.is_crowded(slots.row) else self.context.limits.slots)
+
+    def is_crowded(self, row: Row) -> bool:
+        return self._open[row.stream.origin.key, row.urgent] >= WINDOWS_PER_KEY * self.context.limits.slots
 
     def _instance(self, slots: Slots, slot: int) -> Instance:
         if (instance := slots.instances.get(slot)) is None:
@@ -188,7 +181,7 @@ class Voting:
         return candidate
 
     def on_recalled(self, stream: StreamState, recalled: Recalled) -> None:
-        """Only a vote that this key has tagged is believed, so a liar cannot silence a member."""
+        """A vote of this member's. If the folder lacks it, the member is bound to its batch."""
         header, digest = recalled.header, digest_of(recalled.header)
         row = stream.rows[header.urgent]
         if header.slot < row.at.stable or not (slots := self.slots(row)):
@@ -198,16 +191,17 @@ class Voting:
         self._candidate(instance, digest, header)
         if (recalled.type, digest) not in instance.node.sent and digest not in instance.recalled:
             instance.recalled.append(digest)
-            self._unsaved[instance] = self.bound[instance] = None
+            self._unsaved[instance] = None
+            self._bind(instance)
 
-    def is_own(self, recalled: Recalled) -> bool:
-        """An earlier key of the folder may have been stolen, so its tags count only in its own epochs."""
-        context, digest = self.context, digest_of(recalled.header)
-        return any(
-            hmac.compare_digest(recalled.tag, _tag(secret, digest, recalled.type))
-            for key, secret in context.folder.secrets.items()
-            if key == context.me.key or recalled.stream.epoch <= context.chain.last_with(key).number
-        )
+    def _bind(self, instance: Instance) -> None:
+        """An origin finishes what its lost folder began. Elsewhere a rival batch may need its vote."""
+        if instance.slots.row.stream.origin.key != self.context.me.key:
+            self.bound[instance] = None
+        elif instance.node.broadcast is None:
+            instance.node.broadcast = digest = instance.recalled[0]
+            if instance.begun:
+                self.act(instance, digest, instance.slots.program.on_broadcast)
 
     # The steps of the protocol.
 
@@ -333,14 +327,9 @@ class Voting:
                     if instance.is_saved:
                         self.context.store.put(instance.key, None)
             slots.swept = min(slots.settled, row.at.count)
-            if not slots.instances and not slots.dropped and row.at.signed <= row.base:
-                self._retire(slots)
+            if not (slots.instances or slots.dropped) and row.stream.order < row.lane.highest:
+                self.rows.pop(row, None)
         self._sweeps.clear()
-
-    def _retire(self, slots: Slots) -> None:
-        """Only the latest rows keep theirs, so that memory does not grow with the streams."""
-        if slots.row.stream.order != next(reversed(slots.row.lane.rows), None):
-            self.rows.pop(slots.row, None)
 
     def _close(self, instance: Instance) -> None:
         slots, row = instance.slots, instance.slots.row
@@ -361,7 +350,7 @@ class Voting:
             instance.is_saved = True
         self._unsaved.clear()
 
-    # Sending.
+    # Repeating.
 
     def on_connect(self, link: Link) -> None:
         for slots in self.rows.values():
@@ -374,51 +363,4 @@ class Voting:
         instances = slots.instances if (slots := self.rows.get(row)) else {}
         for slot in sorted(instances):
             if max(start, row.base) <= slot < stop:
-                self._owe(link, instances[slot])
-
-    def _owe(self, link: Link, instance: Instance) -> None:
-        instance.told.pop(link.peer, None)
-        for candidate in instance.candidates.values():
-            candidate.holders &= ~link.peer.bit
-        link.votes[instance.slots.row.urgent][instance] = None
-        link.wake()
-
-    def hand_back(self, link: Link, frame: Frame) -> None:
-        while link.recalls and frame.room > 0:
-            instance = link.recalls.popleft()
-            slots, types = instance.slots, instance.slots.program.types
-            for candidate in instance.candidates.values():
-                for vote, tag in candidate.votes.items():
-                    if vote // types == slots.rank_of.get(link.peer):
-                        frame.add(Recalled(slots.row.stream.signed, candidate.header, vote % types, tag))
-
-    def fill(self, link: Link, frame: Frame, urgent: bool) -> None:
-        owed, peer = link.votes[urgent], link.peer
-        while owed and frame.room > 0:
-            instance = next(iter(owed))
-            del owed[instance]
-            if (rank := instance.slots.rank_of.get(peer)) is None:
-                continue
-            for digest, kind, ranks in instance.cast[instance.told.get(peer, 0) :]:
-                if ranks >> rank & 1:
-                    candidate = instance.candidates[digest]
-                    form = _DIGEST if candidate.holders & peer.bit else _WHOLE if rank else _HEADER
-                    frame.add(candidate.encoded.get((kind, form)) or self._encode(candidate, kind, form))
-                    candidate.holders |= peer.bit
-                    peer.traffic.votes_sent += 1
-            instance.told[peer] = len(instance.cast)
-
-    def _encode(self, candidate: Candidate, kind: int, form: int) -> bytes:
-        slots, digest, header = candidate.instance.slots, candidate.digest, candidate.header
-        tag = _tag(self._secret, digest, kind) if slots.epoch.has_liars else b""
-        is_small = form == _WHOLE and header.size <= self.context.limits.inline_bytes
-        body = self._body(slots.row, digest, header.slot) if is_small else None
-        data = pack(Vote(kind, digest if form == _DIGEST else header, tag, body or b""))
-        candidate.encoded[kind, form] = data
-        return data
-
-    def _body(self, row: Row, digest: bytes, slot: int) -> bytes | None:
-        if batch := self.cache.at(row, slot).get(digest):
-            return batch.body
-        record = self.history.record(row, slot) if slot < row.at.held else None
-        return self.history.body(row, slot) if record and record.digest == digest else None
+                owe(link, instances[slot])

@@ -1,0 +1,86 @@
+"""Writes a member's votes to its links, and hands each peer's own votes back to it.
+
+Among liars each vote has a tag that only its voter can make, so nobody can hand back a false one.
+"""
+
+import hmac
+from hashlib import blake2s
+
+from rbfoundry.controller.streams.batches import digest_of
+from rbfoundry.controller.streams.context import Context
+from rbfoundry.controller.streams.history import Cache, History
+from rbfoundry.controller.streams.instance import Candidate, Instance
+from rbfoundry.controller.streams.peers import Frame, Link
+from rbfoundry.controller.streams.state import Row
+from rbfoundry.controller.streams.wire import Recalled, Vote, pack
+
+_TAG_BYTES = 12
+_DIGEST, _HEADER, _WHOLE = range(3)  # how much of its batch a vote carries
+
+
+def _tag(secret: bytes, digest: bytes, kind: int) -> bytes:
+    return blake2s(digest + kind.to_bytes(4), key=secret, digest_size=_TAG_BYTES).digest()
+
+
+def owe(link: Link, instance: Instance) -> None:
+    """The peer is owed all of the instance's votes again, with their batches."""
+    instance.told.pop(link.peer, None)
+    for candidate in instance.candidates.values():
+        candidate.holders &= ~link.peer.bit
+    link.votes[instance.slots.row.urgent][instance] = None
+    link.wake()
+
+
+class Ballots:
+    def __init__(self, context: Context, history: History, cache: Cache) -> None:
+        self._context, self._history, self._cache = context, history, cache
+        self._secret = context.folder.secrets[context.me.key] = context.keys.derive(b"vote tag")
+
+    def is_own(self, recalled: Recalled) -> bool:
+        """An earlier key of the folder may have been stolen, so its tags count only in its own epochs."""
+        context, digest = self._context, digest_of(recalled.header)
+        return any(
+            hmac.compare_digest(recalled.tag, _tag(secret, digest, recalled.type))
+            for key, secret in context.folder.secrets.items()
+            if key == context.me.key or recalled.stream.epoch <= context.chain.last_with(key).number
+        )
+
+    def hand_back(self, link: Link, frame: Frame) -> None:
+        while link.recalls and frame.room > 0:
+            instance = link.recalls.popleft()
+            slots, types = instance.slots, instance.slots.program.types
+            for candidate in instance.candidates.values():
+                for vote, tag in candidate.votes.items():
+                    if vote // types == slots.rank_of.get(link.peer):
+                        frame.add(Recalled(slots.row.stream.signed, candidate.header, vote % types, tag))
+
+    def fill(self, link: Link, frame: Frame, urgent: bool) -> None:
+        owed, peer = link.votes[urgent], link.peer
+        while owed and frame.room > 0:
+            instance = next(iter(owed))
+            del owed[instance]
+            if (rank := instance.slots.rank_of.get(peer)) is None:
+                continue
+            for digest, kind, ranks in instance.cast[instance.told.get(peer, 0) :]:
+                if ranks >> rank & 1:
+                    candidate = instance.candidates[digest]
+                    form = _DIGEST if candidate.holders & peer.bit else _WHOLE if rank else _HEADER
+                    frame.add(candidate.encoded.get((kind, form)) or self._encode(candidate, kind, form))
+                    candidate.holders |= peer.bit
+                    peer.traffic.votes_sent += 1
+            instance.told[peer] = len(instance.cast)
+
+    def _encode(self, candidate: Candidate, kind: int, form: int) -> bytes:
+        slots, digest, header = candidate.instance.slots, candidate.digest, candidate.header
+        tag = _tag(self._secret, digest, kind) if slots.epoch.has_liars else b""
+        is_small = form == _WHOLE and header.size <= self._context.limits.inline_bytes
+        body = self._body(slots.row, digest, header.slot) if is_small else None
+        data = pack(Vote(kind, digest if form == _DIGEST else header, tag, body or b""))
+        candidate.encoded[kind, form] = data
+        return data
+
+    def _body(self, row: Row, digest: bytes, slot: int) -> bytes | None:
+        if batch := self._cache.at(row, slot).get(digest):
+            return batch.body
+        record = self._history.record(row, slot) if slot < row.at.held else None
+        return self._history.body(row, slot) if record and record.digest == digest else None
