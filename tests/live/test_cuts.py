@@ -1,5 +1,7 @@
 """Live runs of plans whose fault models cut links."""
 
+from itertools import combinations
+
 import pytest
 
 from rbfoundry.core.problem import Problem
@@ -77,3 +79,12 @@ def test_a_lost_site_takes_its_routes_with_it(tmp_path):
     result = run_plans(around_the_ring(BOTH_WAYS)[2:3], problem, folder=tmp_path, proven=True)
     assert result.outcome == "confirmed", result.summary()
     assert [(storm.crashers, storm.cut) for storm in result.storms] == [([1], [(0, 2)])]
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_pair_that_was_partitioned_dials_no_dead_relay(tmp_path, seed):
+    mesh = network(dict.fromkeys("abcde", 1), *(link(*ends) for ends in combinations("abcde", 2)))
+    problem = Problem.on_network(mesh, ["cut:1,crash:1"])
+    flood = "protocol flood\non broadcast: send A to all\non A from all: send A to all, deliver\n"
+    result = run_plans([OriginPlan(problem.ranks, flood)], problem, folder=tmp_path, proven=True, seed=seed)
+    assert result.outcome == "confirmed", result.summary()

@@ -97,6 +97,8 @@ class Actor(Controller):
         """It goes on from the last position that was logged, as one that wants each delivery once does."""
         machine, disk = self.machine, self._setup.disk
         self.links.second_dial_seconds = math.inf
+        # No dial times out here, so one through a dead relay would never end. Plans need only direct links.
+        self.links.router._has_sure_link = lambda *_: True  # type: ignore[method-assign]
         self._lines = machine.voting.lines
         machine.withholds_votes = self._setup.liar and self._setup.steered
         self._log = self._resources.enter_context(self.folder.with_name(LOG).open("a+b"))
