@@ -1,6 +1,6 @@
 # A ledger that was made on a fast clock outranks a later one
 
-Status: fixed for two restores of such a ledger. Otherwise open, and no fix is possible
+Status: fixed in 0.8.0 by [the three rules of identity](../ledger/ledger-identity.md). The rest of this note is about the earlier design
 
 Rank 1. Found by trying a lead from the testing of the ledger, on real processes.
 

@@ -1,6 +1,6 @@
 # One old folder that holds no addresses bars a cold start at a new address
 
-Status: open
+Status: fixed in 0.8.0 by [the three rules of identity](../ledger/ledger-identity.md). The rest of this note is about the earlier design
 
 Rank 3. Found by the testing of the fixes for left addresses. It is new with b7e0ee64, and 2488c30d starts in both ways below.
 

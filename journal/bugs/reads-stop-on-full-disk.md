@@ -1,6 +1,6 @@
 # Reads stopped when the disks were filled to the last byte
 
-Status: fixed. A program that takes whatever becomes free is a limit
+Status: fixed, and [in 0.8.0](../ledger/ledger-identity.md#reads-on-full-disks) also beside a program that takes whatever becomes free
 
 Rank 2. Found by following docs/recovery.md on real processes.
 

@@ -1,6 +1,6 @@
 # Without a quorum, a revoked token reads the cluster's health and its own name
 
-Status: open
+Status: fixed in 0.8.0, where no token is served without a quorum
 
 Rank 2. Found by a review of the documents against the promises. It is what remains of [a wider bug](revoked-token-reads-status.md).
 

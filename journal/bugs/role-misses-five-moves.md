@@ -1,6 +1,6 @@
 # A role that missed the moves of all five replicas was stranded
 
-Status: fixed while a coordinator knows of them, or has run on and hears of them from another role. Otherwise no safe fix is possible
+Status: fixed. [Since 0.8.0](../ledger/ledger-identity.md) the leader calls the coordinators. A command with only dead addresses has no fix
 
 Rank 2. Found by the cluster's fault tests.
 

@@ -1,6 +1,6 @@
 # Lists that differ among the replicas bar every cold start after a refill
 
-Status: partly fixed
+Status: fixed in 0.8.0 by [the three rules of identity](../ledger/ledger-identity.md). The rest of this note is about the earlier design
 
 Rank 2. Found by the [last check of the cluster](../testing/last-check-of-the-cluster.md), with `testbed.recorders.cluster --seed 92101`. 2488c30d is not affected.
 

@@ -1,6 +1,6 @@
 # One folder of a copy that was started outvotes the original ledger
 
-Status: fixed where three disks show that the copy's log lacks their saved entries. Otherwise open
+Status: fixed in 0.8.0 by [the three rules of identity](../ledger/ledger-identity.md). The rest of this note is about the earlier design
 
 Rank 1. Found by trying whether `up`, which saves no addresses, can lose anything.
 

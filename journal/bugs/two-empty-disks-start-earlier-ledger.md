@@ -1,6 +1,6 @@
 # Two empty replicas start the ledger from before a restore
 
-Status: open, and no fix is possible within the promises
+Status: fixed in 0.8.0 by [the three rules of identity](../ledger/ledger-identity.md). The rest of this note is about the earlier design
 
 Rank 1. Found while fixing [the case of one empty disk](empty-disk-joins-earlier-ledger.md).
 

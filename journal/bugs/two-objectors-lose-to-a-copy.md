@@ -1,6 +1,6 @@
 # A folder of a copy outvotes the original if only two disks hold what it lacks
 
-Status: the skipping of views is undone. Still open for a copy that has had more elections than the original, as part of [that bug](started-copy-outvotes-the-original.md)
+Status: fixed in 0.8.0 by [the three rules of identity](../ledger/ledger-identity.md). The rest of this note is about the earlier design
 
 Rank 1. Found by the testing of the fix for copies that were started (`ledger/forks.py`).
 

@@ -18,6 +18,10 @@ def test_seeds_pass_and_reach_every_operation(first):
         assert counts[event] > 5, event
 
 
+def test_an_announcement_that_only_a_client_remembers_outranks_no_later_seat():
+    simulate_operations(1001328)
+
+
 @pytest.mark.parametrize("plant", plants.THE_THREE_RULES)
 def test_records_or_disks_are_lost_without_each_of_the_three_rules(plant, monkeypatch):
     plant(monkeypatch)

@@ -28,7 +28,7 @@ class AddressBook:
         """The seats after a move, which outranks that version and all that is known here."""
         last = self.seats[index]
         left = {*former, self.listed[index], self.route(index), *last.left} - {address}
-        moved = Seat(max(last.version, version) + 1, address, None, tuple(sorted(left)), redirects=True)
+        moved = Seat(max(last.version, version), address, None, tuple(sorted(left)), True, last.announced + 1)
         return (*self.seats[:index], moved, *self.seats[index + 1 :])
 
     def learn(self, seats: Seats) -> None:
@@ -44,7 +44,7 @@ def merge(listed: Sequence[str], known: Seats, told: Seats) -> Seats:
     """A seat that says nothing of the listed address is older than the list, or is a copy's."""
     return tuple(
         new
-        if new.redirects and new.address and address in (new.address, *new.left) and new[:2] > old[:2]
+        if new.redirects and new.address and address in (new.address, *new.left) and new.rank > old.rank
         else old
         for address, old, new in zip(listed, known, told, strict=True)
     )

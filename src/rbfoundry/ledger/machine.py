@@ -152,6 +152,8 @@ class Machine:
         self._campaign: election.Campaign | None = None
         self._found = self.log.last
         """Where the log ended at the start. Every report to this incarnation is younger than that entry."""
+        self._is_back = False
+        """It was interrupted, and has yet to fetch what it missed meanwhile."""
         self._durable = self.log.base
         """What the log had synced when messages last left, less any entries that a leader has replaced."""
         # These belong to the current view.
@@ -182,9 +184,14 @@ class Machine:
         return self._following.basis not in (None, self.basis)
 
     @property
+    def is_behind(self) -> bool:
+        """Whether it has yet to get what its leader held when it came back. No rule rests on this."""
+        return self.diverged or (self._is_back and self.leader not in (None, self.index))
+
+    @property
     def is_current(self) -> bool:
         """Whether it helps a leader to save, as far as it knows. No rule rests on this."""
-        is_of_use = self.leader is not None and not (self.diverged or self._following.is_useless)
+        is_of_use = self.leader is not None and not (self.is_behind or self._following.is_useless)
         return is_of_use and self.status is Status.RECOVERED
 
     @property
@@ -209,7 +216,7 @@ class Machine:
         """Go on as an incarnation that was interrupted, if it has lost nothing. Call it before any input."""
         if memory.is_held_by(self.disk):
             self.incarnation, self.status, self._durable = memory.incarnation, memory.status, memory.synced
-            register = self._register
+            register, self._is_back = self._register, True
             register.claims, register.rival = memory.claims, memory.rival
             register.cold_start, register.electors = memory.cold_start, memory.electors
             self._outbox.clear()
@@ -346,6 +353,7 @@ class Machine:
         if self.leadership is not None:
             self._count_commit(self.leadership)
         synced = self.held
+        self._is_back &= self._target is None or synced < self._target
         self._durable = Position(self.log.view_at(self.log.synced) or 0, self.log.synced)
         if self.status is Status.CATCHING_UP and self._target is not None and synced >= self._target:
             if self.disk.meta.blank:

@@ -35,6 +35,12 @@ class Seat(NamedTuple):
     """The addresses that the seat has moved away from."""
     redirects: bool = False
     """Lists that name one of those lead here. Not once all five have moved together, as a copy does."""
+    announced: int = 0
+    """Counts the announcements since that version, so that the next in the log outranks them all."""
+
+    @property
+    def rank(self) -> tuple[int, int, str]:
+        return self.version, self.announced, self.address
 
 
 Seats = Annotated[tuple[Seat, ...], msgspec.Meta(min_length=REPLICAS, max_length=REPLICAS)]

@@ -514,6 +514,6 @@ class Incarnation:
         return wire.Redirect(None if self._ended or self._leader is None else self.machine.leader)
 
     def _state_name(self) -> str:
-        if self.machine.status is Status.RECOVERED and not self.machine.diverged:
+        if self.machine.status is Status.RECOVERED and not self.machine.is_behind:
             return "follower" if self.machine.leadership is None else "leader"
         return "recovering" if self.machine.status is Status.DOUBTFUL else "catching up"

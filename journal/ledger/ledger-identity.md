@@ -1,0 +1,61 @@
+# Identity is drawn and written down
+
+## The problem
+
+Release 0.7.0 inferred who it was. Clocks ordered ledgers, lists of addresses counted as evidence of left folders, and entries were compared by view and number alone.
+Each rule answered one reported mixture of folders, and the next report found another. Three bugs that lost records were open, and five that stopped the ledger.
+In the simulator, five folders were copied, both ledgers ran, and one or two of the copies were put back: 124 of 200 seeds failed.
+
+## The options
+
+| Option | Result |
+|---|---|
+| More inference: a copy skips views, or three disks must object | Tried in 0.7.0. Skipping made the copy's log the latest, and two objectors could be the copy's own |
+| Membership in the log alone | Not built. A copy has the same members |
+| Three random ids: the ledger's name, a run for each cold start, and a disk id for each seat | Chosen. [The manual](../../docs/internals/ledger.md#identity) has the rules |
+
+Each rule is needed by itself. `tests/ledger/test_operations.py` takes each out, and the simulator then loses records or sound disks. With runs alone, 1,500 seeds of the copies passed, of which 63 waited for the operator.
+
+## Choices within the rules
+
+- **A replica with data and no `ledger.name` writes the file from its folder.** So an upgrade needs no step at the replicas. Nothing else may do so: a client that took the name from whoever answers is the old bug.
+- **`restore` does not write into the credentials.** A trial of a backup on an operator's machine would otherwise point that machine at the trial.
+- **Another ledger's folder is set aside only once three of the told ledger answer.** After a restore it may be the name that is stale, and five restored folders must not all be set aside for that.
+- **A list wins over a seat, unless it names an address that the seat has left.** Preferring the seat would bypass proxies, and would send a copy's messages to the original.
+- **A new disk id is the incarnation's number, and the leader gives it.** Drawing one at each start with a new address would let one mistyped list unseat a disk for good.
+- **A left folder is known by its seat's version,** not by a list of former ids, which would grow with every refill.
+- **`ledger move` stays, as an announcement in memory.** The leader must be told where to send before it can seat anyone.
+- **The `moves` files and saved places of 0.7.0 are not converted.** They differ from disk to disk, and a roster must not.
+
+## Wrong guesses
+
+| Guess | What showed it wrong |
+|---|---|
+| An attestation needs no run, since its era has a random id | 18 of 2,000 seeds waited beside an empty disk of an attested copy, and a disk that was refilled in that era had nothing to be compared by. Attesting now begins a run, and an empty disk yields to any era |
+| Three disks of an earlier era with later logs show that an attested disk is a copy's | 6 of 1,000 storms set a sound disk aside, on reports from just before the attestation. A disk is now judged only by reports that are younger than its last entry |
+| Five folders that move together can forget the addresses that they had left | 2 of 300 seeds lost records to a folder that was left before such a move. They keep the addresses, and only stop redirecting lists |
+| A disk without a seat may vote early like any other elector | Two seated replicas and two unseated ones elected a leader again and again that could save nothing, and so kept a cold start from beginning |
+
+## What it costs
+
+- An empty disk counts only once three *other* disks have saved its seat. Before, it could finish catching up beside two.
+- A cold start saves `meta` once more on each replica.
+- Every machine needs one more file, and a restore must replace it.
+- Seats also hide two planted errors from most seeds, since an emptied voter no longer counts at once. The first seeds that show them are now 1,231 and 1,240.
+
+## A restart beside two lost machines
+
+An earlier design left a note at a stop on purpose, and [was taken out](../bugs/two-lost-and-a-restart.md#why-it-was-taken-out-again) for two losses. The memory is now written before every message, and filed under the folder's path.
+So a process on another folder at that path overwrites it, and one at another path is a twin, which claims and cold starts fence. That ends the second loss.
+
+The first remains, and is the price: a snapshot of a virtual machine with its memory brings back the file and the folder together, even if the replica was stopped. Such a machine must be rebooted before it joins.
+The choice was between that rare, documented step and an outage at every restart beside two lost machines.
+
+## Reads on full disks
+
+An election needs three writes. The promise goes into a file of its own when `meta` cannot be replaced. The log has up to 2 MiB allocated beyond its end, with its length unchanged, so the format is as it was.
+The state is held in memory after a flush has failed. The test uses a real file system of 300 MiB, since the earlier stand-in also failed writes into allocated blocks, as only a file system that copies on write does.
+
+## Checks
+
+CHECKS
