@@ -25,7 +25,7 @@ Each rule is needed by itself. `tests/ledger/test_operations.py` takes each out,
 - **A new disk id is the incarnation's number, and the leader gives it.** Drawing one at each start with a new address would let one mistyped list unseat a disk for good.
 - **A left folder is known by its seat's version,** not by a list of former ids, which would grow with every refill.
 - **`ledger move` stays, as an announcement in memory.** The leader must be told where to send before it can seat anyone.
-- **The `moves` files and saved places of 0.7.0 are not converted.** They differ from disk to disk, and a roster must not.
+- **An earlier release's `moves` file is read as announcements,** which the first roster takes into the log. Without that, an upgrade on old lists would have led to the left folders. Its saved places are dropped.
 
 ## Wrong guesses
 
@@ -34,6 +34,7 @@ Each rule is needed by itself. `tests/ledger/test_operations.py` takes each out,
 | An attestation needs no run, since its era has a random id | 18 of 2,000 seeds waited beside an empty disk of an attested copy, and a disk that was refilled in that era had nothing to be compared by. Attesting now begins a run, and an empty disk yields to any era |
 | Three disks of an earlier era with later logs show that an attested disk is a copy's | 6 of 1,000 storms set a sound disk aside, on reports from just before the attestation. A disk is now judged only by reports that are younger than its last entry |
 | Five folders that move together can forget the addresses that they had left | 2 of 300 seeds lost records to a folder that was left before such a move. They keep the addresses, and only stop redirecting lists |
+| An announcement can simply take the next version | In 1 of about 1,500 seeds, one that only a client remembered tied with a later seat. Announcements are now counted within a version |
 | A disk without a seat may vote early like any other elector | Two seated replicas and two unseated ones elected a leader again and again that could save nothing, and so kept a cold start from beginning |
 
 ## What it costs
@@ -58,4 +59,4 @@ The state is held in memory after a flush has failed. The test uses a real file 
 
 ## Checks
 
-CHECKS
+`python -m testbed.ledger.sweep operations FIRST COUNT` runs the simulator with copies, restores, moves and returning machines, at about 0.17 CPU seconds a seed.

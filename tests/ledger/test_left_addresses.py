@@ -1,7 +1,11 @@
 """Folders that were left behind, and lists that are mistyped or write an address in another way."""
 
+import json
 from contextlib import closing
 
+import pytest
+
+from rbfoundry.ledger.storage.folder import with_checksum
 from testbed.ledger.rig import ALL, read
 from tests.ledger.test_moves import move
 from tests.ledger.test_new_lists import assert_no_start, copy_elsewhere, run_and_stop
@@ -117,3 +121,24 @@ async def test_three_left_folders_that_have_never_run_start_no_rival_beside_an_o
     rig.addresses, rig.folders = first
     rig.wipe(5)
     await assert_no_start(rig, "replicas 1, 2, 3 has no seat")
+
+
+@pytest.mark.parametrize("names_its_ledger", [False, True])
+def test_the_moves_that_an_earlier_release_saved_still_lead_an_old_list(rig, names_its_ledger):
+    async def body(rig, client):
+        listed, moved = list(rig.addresses), rig.new_address()
+        moves = [{"index": 4, "version": 10**18, "address": moved, "former": [listed[4]]}]
+        saved = {"ledger": client.directory.ledger, "moves": moves} if names_its_ledger else moves
+        for folder in rig.folders:
+            (folder / "moves").write_bytes(with_checksum(json.dumps(saved).encode()))
+        rig.start(1, 2, 3, 4), rig.start(5, listening=False)
+        assert await client.settle(PATIENCE)
+        rig.kill(*ALL)
+        for folder in rig.folders:
+            (folder / "moves").unlink()
+        rig.start(1, 2, 3, 4), rig.start(5, listening=False)
+        with closing(rig.client()) as with_the_old_list:
+            assert await with_the_old_list.settle(PATIENCE)
+            assert (await with_the_old_list.health()).replicas[4].address == str(moved)
+
+    trial(body)(rig)

@@ -9,6 +9,7 @@ from rbfoundry.ledger.health import ReplicaStatus
 from rbfoundry.ledger.storage.folder import read_label, write_name
 from rbfoundry.net.credentials import Credentials
 from rbfoundry.net.directory import Directory
+from rbfoundry.replica.earlier_moves import earlier_moves
 from rbfoundry.replica.relay import Relay
 
 _log = logging.getLogger(__name__)
@@ -37,6 +38,8 @@ class Admission:
         elif held and held != directory.ledger:
             self.other_ledger = held
             self.problem = f"its folder holds ledger {held}, and it is told ledger {directory.ledger}"
+        elif held:
+            directory.learn(earlier_moves(self._folder, held))
         if self.problem not in ("", earlier):
             _log.error("the replica waits: %s", self.problem)
         if self.other_ledger and await self._count_holders(relay) >= QUORUM:
