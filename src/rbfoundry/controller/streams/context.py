@@ -80,6 +80,10 @@ class Context:
         counts[self.me] = row.at.count
         return counts
 
+    def in_reach(self, counts: Mapping[Peer, int]) -> dict[Peer, int]:
+        """A peer that is away may be dead, so its count is no reason to wait."""
+        return {peer: count for peer, count in counts.items() if peer.link or peer is self.me}
+
     def stable_counts(self, row: Row) -> dict[Peer, int]:
         """Each as far as its sender also vouches."""
         counts = {peer: min(said.count, said.stable) for peer, said in row.said.items() if peer.answered}
@@ -147,7 +151,8 @@ class Context:
         return stream
 
     def check_header(self, row: Row, digest: bytes, header: Header) -> None:
-        if header.after and (header.slot or header.after.order >= row.stream.order):
+        after = header.after
+        if after and (header.slot or not after.slot or after.order >= row.stream.order):
             raise Malformed("a batch that comes after the wrong place")
         if not self.world.verify(row.stream.signed.key, BATCH, digest, header.signature):
             raise Malformed("a batch that its origin has not signed")

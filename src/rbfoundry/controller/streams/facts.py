@@ -1,6 +1,7 @@
 """Tells health what the rules know: each member's state, and for whom this one waits."""
 
 from rbfoundry.controller.streams import listing
+from rbfoundry.controller.streams.archive import LACKS_ARCHIVE
 from rbfoundry.controller.streams.bundles import bundle_of
 from rbfoundry.controller.streams.health import Facts, Standing, Wait
 from rbfoundry.controller.streams.peers import Peer
@@ -32,7 +33,8 @@ def facts_of(rules: Rules, syncing_since: float) -> Facts:
             f"{context.peers[key].name} {MANY_STREAMS}"
             for (key, epoch), streams in rules.listing.first_hand.items()
             if epoch == now.number and streams > 8 * listing.SLOWING_STREAMS
-        ],
+        ]
+        + [LACKS_ARCHIVE] * rules.archive.is_lacking(context.chain),
         alarms=context.alarms,
         unconfirmed=rules.confirming.unconfirmed,
         unconfirmed_since=rules.confirming.oldest,
@@ -66,7 +68,7 @@ def _standing(rules: Rules, peer: Peer, rows: dict[Row, int]) -> Standing:
         is_byzantine=peer.liar,
         can_vote=bool(said and peer.answered and said.started),
         epoch=said.entered if said else 0,
-        counts={row: min(row.count_of(peer), most) for row, most in rows.items()},
+        counts={row: min(row.count_of(peer), most) for row, most in rows.items() if peer.link},
         unreachable=said.down if said and said.entered == now.number else 0,
     )
 

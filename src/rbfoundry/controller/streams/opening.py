@@ -137,11 +137,8 @@ class Opening:
         """Whether it has delivered the ordinary broadcasts of its name that an honest set in reach has."""
         context = self._context
         lane = context.lanes[context.me.name][0]
-        for row in (row for row in lane.rows.values() if row.stream.epoch >= context.folder.closed):
-            counts = {peer: count for peer, count in context.counts(row).items() if peer.link}
-            if context.believed(row.stream.epoch, counts, row.at.done) > row.at.done:
-                return False
-        return not lane.unfinished
+        rows = (row for row in lane.rows.values() if row.stream.epoch >= context.folder.closed)
+        return not lane.unfinished and all(row.ahead <= row.at.done or row.is_at_rest for row in rows)
 
     def unheard(self) -> list[Peer]:
         context = self._context

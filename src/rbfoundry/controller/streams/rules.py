@@ -10,6 +10,7 @@ from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine.effects import Surroundings
 from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.streams import wire
+from rbfoundry.controller.streams.archive import Archive
 from rbfoundry.controller.streams.ballots import Ballots
 from rbfoundry.controller.streams.batches import Signer, stream_id
 from rbfoundry.controller.streams.bundles import Bundles
@@ -50,6 +51,7 @@ class Rules:
         self.cache = cache = Cache(context)
         self.log = Log(store, history, first_start=first_start)
         self.readers = Readers(self.log, store, world, limits.timing)
+        self.archive = Archive(store, self.log)
         self.bundles = Bundles(context)
         self.confirming = Confirming(context, history)
         self.changing = Changing(context, self.bundles, self.confirming)
@@ -120,12 +122,12 @@ class Rules:
     def close_link(self, link: Link) -> None:
         """What the peer has said still counts, like a message that was slow."""
         context = self.context
-        link.peer.link, context.must_review = None, True
+        link.peer.link = None
         del context.links[link]
         context.busy_links.pop(link, None)
         self.pulling.on_disconnect(link)
         self.serving.on_disconnect(link)
-        self.vouching.on_disconnect()
+        context.recount_all()
 
     def _hang_up(self, link: Link) -> None:
         self.context.effects.hang_up.append(link.peer.key)
@@ -315,6 +317,7 @@ class Rules:
 
     def _review(self) -> None:
         context, opening = self.context, self.opening
+        self.archive.review(context.chain)
         self.review_epochs()
         if opening.review(self.signing.has_waiting):
             for link in context.links:

@@ -161,10 +161,15 @@ class Signing:
         return bool(row.at.signed) or self._is_safe(row, self._after(row))
 
     def _after(self, row: Row) -> Place | None:
-        """The end of what this folder has signed or delivered in the lane's lower streams."""
-        ends = (each.place(max(each.at.signed, each.at.done)) for each in row.lane.rows.values())
-        last = max((end for end in ends if end.slot and end.order < row.stream.order), default=None)
-        return last if last and last.order.epoch >= self._context.folder.forgotten else None
+        """This folder's last batch if that is not yet delivered, or else the highest that is."""
+        forgotten = self._context.folder.forgotten
+        lower = [
+            each
+            for order, each in row.lane.rows.items()
+            if forgotten <= order.epoch and order < row.stream.order
+        ]
+        unfinished = [each.place(each.at.signed) for each in lower if each.at.signed > each.at.done]
+        return max(unfinished or [each.place(each.at.done) for each in lower if each.at.done], default=None)
 
     def _is_safe(self, row: Row, after: Place | None) -> bool:
         """A closing could lose a batch of an earlier epoch, and all that followed would wait for ever."""

@@ -55,7 +55,7 @@ class Vouching:
         """Work out what follows from the peers' counts. It comes before any row of the lane advances."""
         context, at, stream = self._context, row.at, row.stream
         row.stale, counts = False, context.counts(row)
-        row.ahead = context.believed(stream.epoch, counts, at.count)
+        row.ahead = context.believed(stream.epoch, context.in_reach(counts), at.count)
         if (stable := context.entered.reach(QUORUM, counts, at.stable)) > at.stable:
             at.stable = stable
             context.changed(row)
@@ -106,13 +106,7 @@ class Vouching:
         lasting = context.entered.reach(LASTING, counts, 0)
         if epoch.has_liars or context.entered.has_liars:
             counts = {} if context.may_be_split(row.stream) else context.stable_counts(row)
-        return context.believed(epoch.number, {peer: counts[peer] for peer in counts if peer.link}, lasting)
-
-    def on_disconnect(self) -> None:
-        """The peer may have been the reason to wait."""
-        for lanes in self._context.lanes.values():
-            for row in [*lanes[0].unfinished, *lanes[1].unfinished]:
-                self._context.recount(row)
+        return context.believed(epoch.number, context.in_reach(counts), lasting)
 
     def _hold(self, row: Row) -> None:
         """Without liars a slot has one batch, and a member writes it down before it votes for it."""
