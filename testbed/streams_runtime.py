@@ -8,11 +8,14 @@ import math
 from functools import partial
 from random import Random
 
+from rbfoundry.controller import traffic
 from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.detours import draw_detour, neighbours_in
+from rbfoundry.controller.keys import SIGNATURE_BYTES
 from rbfoundry.controller.links import Links
 from rbfoundry.controller.router import Router
-from rbfoundry.controller.streams import member, opening
+from rbfoundry.controller.streams import member, opening, voting, wire
+from rbfoundry.controller.streams.batches import Line
 
 _LOOK_SECONDS = 0.1
 
@@ -62,6 +65,18 @@ class StreamsRouter(Router):
         )
         is_linked = peers[hop].name in self._neighbours(caller)[self._keys.member]
         return self._address_of(peers[hop]) if is_needed and is_linked else None
+
+
+def frame_sizes():
+    """For `traffic.py`. A member tells its count of a lone alarm, and later that it is stable."""
+    slot, digest, stream, tag = 1000, bytes(32), bytes(wire.STREAM_ID_BYTES), bytes(voting._TAG_BYTES)
+    body = wire.pack([Line(bytes(traffic.ALARM_BYTES), slot, 1 << 60)])
+    header = wire.Header(
+        stream, False, slot, digest, len(body), 1, slot, slot, False, None, bytes(SIGNATURE_BYTES)
+    )
+    counts = wire.Counts(stream, False, slot, slot, 0, digest[:8])
+    frames = [], [counts, counts], [wire.Vote(0, digest, tag)], [wire.Vote(0, header, tag, body)]
+    return [*(len(wire.encode(frame)) + traffic._SEAL_BYTES for frame in frames), 0]
 
 
 class StreamsLinks(Links):

@@ -4,7 +4,7 @@ testbed/on_streams/python -m pytest tests/controller/runtime
 RELEASED/bin/python benchmarks/controller/targets.py rate --against testbed/on_streams/python
 """
 
-from rbfoundry.controller import controller
-from testbed.streams_runtime import StreamsController
+from rbfoundry.controller import controller, traffic
+from testbed.streams_runtime import StreamsController, frame_sizes
 
-controller.Controller = StreamsController
+controller.Controller, traffic._frame_sizes = StreamsController, frame_sizes
