@@ -13,7 +13,6 @@ from rbfoundry.controller.controller import Controller, ControllerStopped, Remov
 from rbfoundry.controller.disk import Disk
 from rbfoundry.controller.events import Delivery, Expired, Missed, Replayed
 from rbfoundry.controller.group import Member
-from rbfoundry.controller.machine.positions import Positions
 from rbfoundry.controller.messages import Confirmed
 from rbfoundry.core.errors import InputError
 from testbed.certificates import Operator, unproven
@@ -367,7 +366,7 @@ async def test_whichever_call_meets_a_failed_disk_says_that_the_controller_faile
             "check_position": check_position,
         }
         monkeypatch.setattr(Disk, "get", fail)
-        monkeypatch.setattr(Positions, "find", fail)
+        monkeypatch.setattr(type(node.machine.readers.positions), "find", fail)
         with pytest.raises(ControllerStopped, match="the controller failed: disk I/O error"):
             await calls[call]()
 

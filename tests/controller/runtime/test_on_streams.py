@@ -5,15 +5,18 @@ from random import Random
 
 import pytest
 
+from rbfoundry.controller.client import NodeClient
 from rbfoundry.controller.controller import Removed
 from rbfoundry.controller.detours import draw_detour
-from rbfoundry.controller.events import Delivery, Missed, Replayed
+from rbfoundry.controller.events import Delivery, Missed, NotConfirmed, Replayed
 from rbfoundry.controller.router import Router
+from rbfoundry.controller.streams.bundles import Bundles
 from rbfoundry.controller.streams.health import MISSED, Wait
 from testbed.networks.bundles import square
 from testbed.streams_runtime import StreamsController
 from tests.controller.runtime.network_rig import NetworkRig
 from tests.controller.runtime.rig import Rig, numbered, until
+from tests.controller.runtime.test_confirming import socket_of
 
 BROADCASTS = Delivery, Replayed
 
@@ -122,6 +125,99 @@ async def test_a_removed_member_drains_through_its_removed_neighbours(tmp_path, 
         heal()
         await until(lambda: all(rig.payloads(name, kind=Replayed) == [b"alarm"] for name in "aefg"))
         await have_left(rig, "bcd")
+
+
+async def test_a_removed_member_that_is_gone_stops_though_it_reaches_only_one_member(tmp_path):
+    async with NetworkRig(tmp_path) as rig:
+        await running_plans(rig)
+        await rig.stop("c")
+        rig.nodes["d"].links.blocked.add("b")
+        rig.nodes["d"].links.drop("b")
+        rig.new_epoch("eager", "abc", gone=(rig.key("d"),))
+        await rig.nodes["a"].reconfigure(*rig.files("a"))
+        await have_left(rig, "d")
+
+
+async def test_a_removed_member_is_told_though_its_neighbours_were_removed_while_it_restarted(tmp_path):
+    async with NetworkRig(tmp_path) as rig:
+        await running_plans(rig)
+        await rig.stop("c")
+        old_files = rig.files("c")
+        rig.names, (rig.problem, rig._plans) = list("aefg"), square("aefg")
+        rig.new_plans()
+        for name in "efg":
+            await rig.start(name, first_start=True)
+        await until(lambda: Wait.CLOSING.value + "c" in rig.nodes["a"].health().warnings)
+        await rig.start("c", files=old_files)
+        await have_left(rig, "bcd")
+
+
+async def test_a_relay_closes_the_connections_of_keys_that_have_lost_their_seats(tmp_path):
+    async with NetworkRig(tmp_path) as rig:
+        await running_plans(rig)
+        rig.nodes["b"].links.drop("d")
+        await until(lambda: rig.relays("b", "d"))
+        relay = rig.relays("b", "d")
+        for name in "bd":  # they ignore their removal
+            rig.nodes[name].machine.changing.take_certificate = lambda _: 1
+        rig.new_epoch("eager", "ac", force=True)
+        await rig.nodes[relay].reconfigure(*rig.files(relay))
+        await until(lambda: not rig.relayed_by(relay))
+
+
+async def test_members_on_a_network_dial_only_their_neighbours(tmp_path, monkeypatch):
+    dial, dialled = Router._dial, set()
+
+    async def noting(router, key, route):
+        dialled.add("".join(sorted(map(rig.operator.chain.name_of, (router.relay.key, (*route, key)[0])))))
+        return await dial(router, key, route)
+
+    async with NetworkRig(tmp_path) as rig:
+        await running_plans(rig)
+        for name in rig.names:
+            await rig.stop(name)
+        monkeypatch.setattr(Router, "_dial", noting)
+        for name in rig.names:
+            await rig.start(name)
+        await rig.send("a", payloads := numbered(6, size=1 << 20))
+        await rig.settle()
+        assert (rig.payloads("c"), dialled) == (payloads, {"ab", "bc", "cd", "ad"})
+
+
+async def test_a_link_of_the_running_epoch_is_used_though_the_coming_one_has_a_route(tmp_path, monkeypatch):
+    monkeypatch.setattr(Bundles, "on_fetch", lambda *_: None)  # so that the change stays under way
+    rig = NetworkRig(tmp_path)
+    rig.new_epoch("eager", "abcd", force=True)
+    async with rig:
+        rig.names, (rig.problem, rig._plans) = "abce", square("abce")
+        rig.new_plans()
+        await rig.nodes["a"].reconfigure(*rig.files("a"))
+        await until(lambda: all(node.machine.chain.latest.layout for node in rig.nodes.values()))
+        links = rig.nodes["a"].links
+        dropped = links.channels[rig.key("c")]
+        links.drop("c")
+        await until(lambda: links.channels.get(rig.key("c"), dropped) is not dropped)
+        await rig.send("a", numbered(3))
+        await rig.settle()
+        await until(lambda: rig.relays("a", "c") == "")
+        assert rig.nodes["a"].machine.epoch[0] < rig.operator.group.epoch
+
+
+async def test_callers_are_told_of_a_broadcast_that_will_not_be_confirmed(tmp_path):
+    async with (
+        Rig(tmp_path, "eager", "ab", "crash:1", share=10_000) as rig,
+        socket_of(rig.nodes["a"]) as path,
+    ):
+        await rig.stop("b")
+        node = rig.nodes["a"]
+        first = await node.broadcast(b"first")
+        calls = node.confirmed(first), asyncio.to_thread(NodeClient(path).send, b"second", confirm=True)
+        waiting = asyncio.gather(*calls, return_exceptions=True)
+        await until(lambda: node.health().unconfirmed == 2)
+        await rig.send("a", numbered(40, size=1000))
+        assert [type(each) for each in await waiting] == [NotConfirmed] * 2
+        with pytest.raises(NotConfirmed, match="more than the history"):
+            await node.confirmed(first)
 
 
 async def test_half_a_delivery_is_never_saved(tmp_path):
