@@ -129,6 +129,9 @@ describes the code as it was when the entry was written. The [manual](../README.
 
 - [What the fixes of 0.7.0 cost in speed](controller/cost-of-learning-the-past.md)
 - [Who may say what a group is](controller/certificates.md)
+- [Readers have names, and each batch is labelled once](controller/named-readers.md)
+- [What a controller takes from callers, and shows them](controller/ports-and-pipes.md)
+- [The real runtime on the machine with streams, and the switch](controller/streams-runtime.md)
 - [An exhaustive model of the stream rules](controller/streams-model.md)
 - [Winning back most of an alarm's delay, and not the highest rate](controller/controller-alarm-delay.md)
 - [Bounding a flood without dropping honest messages](controller/controller-bounds.md)

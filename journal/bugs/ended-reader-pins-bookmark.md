@@ -1,6 +1,6 @@
 # After a second reader has run once, the bookmark stops moving
 
-Status: partly fixed; [this](ended-reader-pins-new-tasks.md) is left
+Status: fixed, by [named readers](../controller/named-readers.md)
 
 Rank 2. Found in the testing of the fixes to controllers' starts and clients, by reading the code, and shown on real processes. Release 0.6.0 does not have it.
 

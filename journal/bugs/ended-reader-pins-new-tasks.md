@@ -1,6 +1,6 @@
 # After a second reader has run once, a reader under `wait_for` gets every command again and again
 
-Status: open
+Status: fixed, by [named readers](../controller/named-readers.md)
 
 Rank 2. Found in the testing of the fixes to controllers' readers, by reading the code, and shown on real processes. Release 0.6.0 does not have it.
 

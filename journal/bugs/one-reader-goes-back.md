@@ -1,6 +1,6 @@
 # A lone reader that goes on in another function gets its events again
 
-Status: open
+Status: fixed, by [named readers](../controller/named-readers.md)
 
 Rank 3. Found by the testing of the fixes for controllers, with an embedded member and two real peers ([script](scripts/programs2/one_reader_goes_back.py)). It is the cost of [the fix for a retry](retry-begins-past-the-bookmark.md): commit 2488c30d does not have it.
 

@@ -1,6 +1,6 @@
 # A new reading task can begin past the bookmark
 
-Status: fixed, unless both readers run the same functions, where no fix is possible
+Status: fixed, by [named readers](../controller/named-readers.md)
 
 Rank 2. Found by the testing of the fixes for embedded readers (`scripts/wills/retry_begins_past_the_bookmark.py`).
 

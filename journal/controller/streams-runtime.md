@@ -1,0 +1,55 @@
+# The real runtime on the machine with streams, and the switch
+
+`testbed/streams_runtime.py` puts the real driver, links, relays, socket and `node` command on the new machine, by subclasses. `testbed/on_streams/python` is a Python in which every `Controller` is that subclass, also in child processes.
+So the runtime's tests and the benchmarks run on either machine unchanged. `tests/controller/runtime/test_on_streams.py` runs in CI.
+
+## What real sockets showed
+
+- A member showed `up` before a quorum had listed its stream. Cut off in that moment, it accepted nothing. It is now `recovering` until then.
+- A copy of a folder sent ordinary broadcasts after one peer had answered, because every stream that it saw was its own. It now waits.
+- A cut-off origin signed only a quarter share, so on standard input an alarm's `accepted` waited behind lines that it had passed. Those are now signed up to three quarters of a share.
+- On a sparse network a removed member never left. It used to hand over to one neighbour, but must now hear from a lasting set of the new epoch, with which it may share no certificate. See below.
+
+## Routes for removed members
+
+| Option | Outcome |
+|---|---|
+| Route within the last certificate that lists both | A removed member and a new one have none. |
+| The cheapest route over the links of all open epochs, with the router's record of failures | That record is kept for each certificate, and a second would double it, for routes that last seconds. |
+| **A random route over those links, through members that are connected** | Chosen: `detours.py`. No dead or lying relay is drawn for ever. |
+
+That let the epoch close, but a member whose neighbours were all removed too still never stopped: they had left, or had dropped its relayed connections, before it heard of the closing. So a relay now serves a key that has lost its seat, unless it is
+gone, if the other end has a seat. A removed member also goes on relaying until those connections end, for ten seconds at most. One that is cut off at just that time is told by nobody, and must be stopped by hand.
+
+## The switch
+
+In `src/rbfoundry/controller`:
+
+| File | Change |
+|---|---|
+| `driver.py` | Import `Machine`, `Reader` and `has_run_on` from `streams`. Pass `drained=group.drained or ()` in `_open_machine`. Take `_leave` and `_stays_until` from `StreamsController`. Delete `links_class`, the attribute `has_run_on`, `expiry_of_resent` (also in `daemon.py`) and the call of `expire_unsent`. Take `open_store` from the migration, which has a list of its own. |
+| `controller.py` | Import `Reader` from `streams.readers`. Pass `group.drained or ()` to `machine.reconfigure`, and delete `_give_files`. |
+| `links.py` | Import `Machine` and `MAX_FRAME_BYTES` from `streams`. Delete `router_class`, `_FORMER_PAUSES`, `is_awaited` and every use of `machine.former`. |
+| `router.py` | Take the methods of `StreamsRouter`. Delete `served`, and every use of `machine.leaving` and `machine.former`. Define `Relays` here. |
+| `sending.py` | Import `Machine` and `Turn` from `streams`. `drop_turn` does nothing there, so delete it. |
+| `traffic.py` | Replace `_frame_sizes` with `frame_sizes`, and delete `receipt`. |
+| `machine/` | Move `store.py`, `effects.py` and `quorums.py` up, and delete the rest. |
+| `config.py` | Delete the fields of `Limits` and `Timing` that only the old machine reads. |
+| `channel.py` | Raise `VERSION` if a release has had 8, since the frames differ. |
+
+`live/` and `chaos/controllers/liar.py` use the old machine's insides, and need their own port first. Delete `testbed/streams_runtime.py`, `testbed/on_streams`, `Rig.controller_class`, and the fixture in `test_on_streams.py`.
+
+All other tests in `tests/controller/runtime` pass on the new machine as they are, but for these:
+
+| Tests | Why | Step |
+|---|---|---|
+| Five in `test_leaving.py`: `restarts_with_the_new_files`, `only_one_of_its_neighbours`, `is_told_though`, `hands_over_through`, `a_relay_closes` | A removed member now stays until the closing. | Delete. `test_on_streams.py` has the ports. |
+| `test_half_a_delivery…`, `test_callers_are_told…`, `test_members_dial_only…`, `test_a_link_of_the_running_epoch…` | They use the old machine's insides or limits. | The same. |
+| `test_a_peer_that_was_away…[50000]` | `count` is now a lower bound. | The same: the port checks the range of versions. |
+| The two `…found_no_room` in `test_input.py` | Three quarters of a share hold eight of their lines, not nine, and a removed member also answers the last line. | Expect 9 unconfirmed, 8 accepted and 12 refused, and 22 answers after the removal. |
+| `test_a_member_on_an_abandoned_certificate_follows…` | No number is signed twice any more. A member that holds a rival certificate needs an empty folder. | Delete. `test_edges.py` has that case. |
+| `…links_carry_the_bytes_that_are_reported`, and the test after it | The sizes differ. The report was an upper bound on the link that was examined, but 24% above what it carried, which fails the test's lower bound. | Work out when a count and its stable count share a message, in `spared`. Not done. |
+| `test_confirming.py`, `test_links.py`, `test_programs.py`, `test_turns.py` | They import names from the old machine. | Import `Wait`, `MAX_MESSAGES` and `Again` from `streams`. |
+
+In the manual, `controller-starts.md` is rewritten from the rules, and these change: rounds and `recovering` in `controller.md`, `missed` with `first`, `last` and a `count` that means at least, and in `controller-io.md` an urgent line's
+way past others, which now ends at three quarters of a share.
