@@ -6,6 +6,7 @@ Run it in a mount namespace of its own: unshare -rm python -m testbed.ledger.ful
 import asyncio
 import contextlib
 import os
+import signal
 import subprocess
 import sys
 import threading
@@ -16,16 +17,18 @@ import uvloop
 from rbfoundry.ledger.machine import Machine
 from rbfoundry.ledger.space import Room
 from rbfoundry.ledger.storage.volume import Volume
+from rbfoundry.net.ledger_client import LedgerClient
 from testbed.ledger.rig import ALL, Rig, read, write
 
 PATIENCE = 60
+BLOCK = 4096
 
 
 def hog(file: Path, is_full: threading.Event, is_over: threading.Event) -> None:
     with file.open("wb", buffering=0) as taken:
         while not is_over.is_set():
             try:
-                taken.write(bytes(4096 if is_full.is_set() else 1 << 20))
+                taken.write(bytes(BLOCK if is_full.is_set() else 1 << 20))
             except OSError:
                 is_full.set(), is_over.wait(0.001)
     file.unlink()
@@ -40,19 +43,30 @@ def flush_however_full() -> None:
     )
 
 
+async def fill_the_logs_last_block(rig: Rig, client: LedgerClient) -> None:
+    """So that the next entry needs a new one."""
+    log, overhead = next(rig.folders[0].glob("log-*")), 0
+    while room := -(before := log.stat().st_size) % BLOCK:
+        size = room + BLOCK - overhead
+        await write(client, {b"padding": bytes(size)})
+        assert await client.settle(PATIENCE)
+        overhead = log.stat().st_size - before - size
+
+
 async def lose_two_leaders(rig: Rig, *, fails_a_flush: bool) -> None:
     with contextlib.closing(rig.client()) as client:
         rig.start(*ALL, prepare=flush_however_full if fails_a_flush else None)
         saved = {b"%d" % number: os.urandom(5000) for number in range(20)}
         await write(client, saved)
         assert await client.settle(PATIENCE)
+        await fill_the_logs_last_block(rig, client)
         is_full, is_over = threading.Event(), threading.Event()
         threading.Thread(target=hog, args=(rig.data / "hog", is_full, is_over), daemon=True).start()
         await asyncio.to_thread(is_full.wait)
         await asyncio.sleep(5)  # Each has had two turns to flush.
         for _ in range(2):
             assert await read(client, saved, timeout=PATIENCE) == saved
-            rig.kill(client.leader + 1)
+            rig.send_signal(client.leader + 1, signal.SIGSTOP)  # A kill would free its ballast.
         assert await read(client, saved, timeout=PATIENCE) == saved
         is_over.set()
         assert await write(client, {b"after": b""}) == 1

@@ -20,7 +20,7 @@ from rbfoundry.ledger.storage import folder as layout
 from rbfoundry.ledger.storage.restore import restore
 from rbfoundry.ledger.timing import INSPECT_SECONDS
 from rbfoundry.net import ledger_wire as wire
-from rbfoundry.net.credentials import Credentials, Role
+from rbfoundry.net.credentials import Credentials, Role, ensure_credentials
 from rbfoundry.net.layout import Address
 from rbfoundry.net.ledger_client import LedgerClient
 from rbfoundry.net.transport import Channel, Refused
@@ -346,6 +346,13 @@ async def test_three_folders_of_another_ledger_outvote_nobody(rig, client):
     rig.folders = own
     await start_settled(rig, client, 1, 2, 3)
     assert await read(client, saved) == saved and not list(rig.data.rglob("set-aside-*"))
+
+
+async def test_format_names_its_ledger_to_credentials_that_name_none_and_to_no_others(tmp_path):
+    ensure_credentials(credentials := tmp_path / "credentials")
+    for data in tmp_path / "first", tmp_path / "second":
+        assert (await command("format", "--data", data, "--credentials", credentials)).exit_code == 0
+        assert layout.read_name(credentials) == layout.origin_of(tmp_path / "first") != ""
 
 
 @trial

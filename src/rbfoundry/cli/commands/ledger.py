@@ -1,5 +1,6 @@
 """`rbfoundry ledger`: format, inspect, attest, back up and restore the ledger, and move a replica."""
 
+import contextlib
 import sys
 from pathlib import Path
 from typing import Any
@@ -11,7 +12,8 @@ from rbfoundry.cli.replicas import as_operator, ledger_options
 from rbfoundry.cli.terminal import print_json
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.health import named
-from rbfoundry.ledger.storage.folder import NAME_FILE, format_ledger
+from rbfoundry.ledger.storage.folder import NAME_FILE, format_ledger, read_name, write_name
+from rbfoundry.net.credentials import AUTHORITY_FILE
 from rbfoundry.net.layout import Address
 from rbfoundry.net.ledger_client import LedgerClient
 from rbfoundry.replica import admin, moves
@@ -28,10 +30,19 @@ def command() -> None:
 
 @command.command("format")
 @_data_option
-def format_(data: Path) -> None:
+@folder_option(
+    "--credentials",
+    envvar="RBFOUNDRY_CREDENTIALS",
+    help="Credentials that get the ledger's name, if they have none.",
+)
+def format_(data: Path, credentials: Path | None) -> None:
     """Make a new, empty ledger. Move each replica's folder to its machine afterwards."""
     format_ledger(data)
     click.echo(f"Made an empty ledger in {data}/replica-1 to replica-5")
+    if credentials is not None and (credentials / AUTHORITY_FILE).exists():
+        with contextlib.suppress(OSError):  # They name another ledger, or are for an operator to change.
+            write_name(credentials, read_name(data), replace=False)
+            click.echo(f"Wrote its name into {credentials / NAME_FILE}")
     _say_name(data)
 
 
