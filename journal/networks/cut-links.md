@@ -65,6 +65,9 @@ Under dense faults with cuts, though, the searches hardly improve on a built sta
 | Committees with a cut in each case, which took 22 lines of C | Four of six dense networks gave no start in dozens of tries, since a member that is cut from a site seldom hears a quorum. The other two gained 17% and 30%, but elsewhere the tries held up the first plan. Committees now sit out under cuts. |
 | Eight times as many tries at thinning a built start | At most 12% cheaper, and often no cheaper, for two to three times as long |
 
+Through `rbfoundry search` with five workers and the default time, 14 requests on rings, dual hubs, a chain with cellular links and meshes of 7 to 16 nodes were each `found`
+and confirmed by a live run. On a loaded machine they took 3 to 26 s, and 54 and 57 s for the two meshes under two liars or three crashes, each with a cut.
+
 ## Controllers
 
 A linked pair used only its link, so with the link cut it had no statuses, and could neither confirm nor catch up. Now a link that the models can cut is the first of the
