@@ -4,6 +4,7 @@ The theorems are tried against every verified plan too.
 """
 
 import random
+from dataclasses import replace
 from typing import NamedTuple
 
 from rbfoundry.check import check
@@ -37,10 +38,10 @@ class Result(NamedTuple):
     disagreement: str
 
 
-def walk(seed, networks=drawing):
+def walk(seed, networks=drawing, signed=False):
     """Cases with different keys. An edit is kept unless the twin finds that more placements break it."""
     rng = random.Random(seed)
-    current = case = start(rng, networks)
+    current = case = start(rng, networks, signed)
     results, fewest = {}, None
     for _ in range(EDITS):
         if (key := key_of(case.protocol, case.problem.adversary)) not in results:
@@ -58,6 +59,11 @@ def walk(seed, networks=drawing):
 def routed_walk(seed):
     """The same on networks whose faults cut links."""
     return walk(seed, routed)
+
+
+def signed_walk(seed):
+    """The same for files that rest on the origin's signature. A quarter of the walks have cuts."""
+    return walk(seed, random.Random(f"networks {seed}").choice([drawing] * 3 + [routed]), signed=True)
 
 
 def large_walk(seed):
@@ -122,11 +128,13 @@ def compare(case, key):
         facts += [f"catches {name}" for name in traps if opinion.violating.isdisjoint(tried[name])]
     else:
         price, delay, most_sends, messages, _ = opinion.costs
-        least = lowest_price(problem, delay, most_sends)
-        if least is None or price < least or messages < floors(problem).messages:
+        least = lowest_price(problem, delay, most_sends, protocol.signed)
+        if least is None or price < least or messages < floors(problem, protocol.signed).messages:
             problems.append(
                 f"verified at {opinion.costs}, but the theorems' lowest price for that is {least}"
             )
+        if protocol.signed and check(replace(protocol, signed=False), adversary, key=key).outcome == "failed":
+            facts.append("needs the signature")
         facts += ["meets the lowest price"] * (price == least)
     if any(adversary.liar_sets):
         facts.append(f"with liars, {opinion.outcome}")

@@ -46,6 +46,19 @@ AGAINST_LIARS = (
     at origin+core on B from {a} of origin+core: relay B to all
     on B from {b} of origin+core: deliver""",
 )
+WITH_SIGNATURES = (  # One message proves that the origin has signed its value.
+    """on broadcast: send A to core, deliver
+    at core on A from all: send A to others
+    at others on A from {a} of core: deliver""",
+    """on broadcast: send A to core, deliver
+    at core on A from all: send A to others
+    at core on A from {a} of core: relay A to others
+    at others on A from {b} of core: deliver""",
+    """on broadcast: send A to all
+    on A from all: send A to all
+    on A from {b} of all: relay B to all, deliver
+    on B from {a} of all: relay B to all, deliver""",
+)
 
 
 class Case(NamedTuple):
@@ -57,31 +70,33 @@ class Case(NamedTuple):
         return render(self.protocol)
 
 
-def start(rng, networks=drawing):
+def start(rng, networks=drawing, signed=False):
     """Usually one that the checker passes, since near misses lie beside those.
 
     `networks` is the module that draws the problems and their fault models.
     """
-    n, needs_liars = rng.choice(SIZES), rng.random() < 0.25
+    n, needs_liars = rng.choice(SIZES), rng.random() < 0.25 or signed
     while True:
         problem = networks.draw_problem(rng, n)
         if needs_liars and not any(problem.adversary.liar_sets):
             continue
         for _ in range(TRIES_FOR_A_START):
-            protocol = _textbook(rng, problem)
+            protocol = _textbook(rng, problem, signed)
             if rng.random() < 0.003 or check(protocol, problem.adversary, key="none").outcome == "verified":
                 return Case(problem, protocol)
 
 
-def _textbook(rng, problem):
+def _textbook(rng, problem, signed):
     n, least = problem.n, rng.randint(1, 3)
     shapes = AGAINST_LIARS if any(problem.adversary.liar_sets) else AGAINST_CRASHES
-    rules = rng.choice(shapes).format(
+    rules = rng.choice(shapes + WITH_SIGNATURES * 2 * signed).format(
         first=rng.choice(["core", "others"]), a=least, b=least + rng.randint(0, 1)
     )
     core = rng.randint(1, n - 1)
     roles = f"role core = {core}\n" + "role rest = remaining\n" * (core < n - 1)
-    return parse(f"protocol case\n{roles}{rules}", problem.adversary)
+    return parse(
+        "protocol case\n" + "signed\n" * signed + roles + rules, problem.adversary, may_be_signed=True
+    )
 
 
 def edited(rng, case, networks=drawing):
@@ -106,7 +121,9 @@ def edited(rng, case, networks=drawing):
     rules[index : index + 1] = _edited_rule(rng, protocol, rules[index])
     if not rules:
         raise InputError("no rule is left")
-    return Case(problem, parse(render(replace(protocol, rules=tuple(rules))), problem.adversary))
+    return Case(
+        problem, parse(render(replace(protocol, rules=tuple(rules))), problem.adversary, may_be_signed=True)
+    )
 
 
 def _with_a_role_split(rng, protocol):

@@ -69,7 +69,7 @@ class _Runs:
             if rule.targets and (rule.tests or not value)
         ]
         self.end = len(self.sends)
-        self._sources = {}
+        self._sources, self._is_signed = {}, protocol.signed
         for index, (node, rule, value) in enumerate(self.sends):
             self._add_send(index, node, rule, value)
         for node, rules in enumerate(programs):
@@ -179,9 +179,10 @@ class _Runs:
             self.clauses += [[*excuses, -var[index, self.end], received] for index in sources]
             for then in range(self.end + 1) if sources else [self.end]:
                 self.clauses.append([-var[message, then], received])
-                self.clauses.append(
-                    [-var[message, then], var["lies", sender], *(var[i, then] for i in sources)]
-                )
+                sent = [-var[message, then], *(var[i, then] for i in sources)]
+                self.clauses.append([*sent, var["lies", sender]])
+                if value and self._is_signed:  # Only an origin that lies signs the value 1.
+                    self.clauses.append([*sent, var["lies", 0]])
         return var[message, time if self._sources[message] else self.end]
 
 
