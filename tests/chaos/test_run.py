@@ -449,7 +449,9 @@ def a_run_with_half_its_drills(history: h.History) -> None:
 
 @shows_as(17, "though no liar had a plan")
 def a_fork_that_nobody_made(history: h.History) -> None:
-    planned(history).got.plans[0].proof.live.report.update(faults=["fork"], liars=[])
+    report = planned(history).got.plans[0].proof.live.report
+    for part in report, *report["storms"]:
+        part.update(faults=["fork"], liars=[])
 
 
 @shows_as(8, "it found none in only")

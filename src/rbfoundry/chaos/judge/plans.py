@@ -4,6 +4,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 from functools import cache
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -107,13 +108,14 @@ def _in_plans(request: api.Request) -> Iterator[str]:
             or run.report["drills"] < DRILLS
         ):
             yield "its live run was confirmed without all its drills"
-        elif "fork" in run.report["faults"] and not any(
-            run.report["nodes"][liar] in run.report["prices"]
-            for storm in run.report["storms"]
-            if "fork" in storm["faults"]
-            for liar in storm["liars"]
-        ):
+        elif _has_a_fork_from_nowhere(run.report):
             yield "its live run names a fork, though no liar had a plan"
+
+
+def _has_a_fork_from_nowhere(report: dict[str, Any]) -> bool:
+    forked = [storm for storm in report["storms"] if "fork" in storm["faults"]]
+    planned = [any(report["nodes"][liar] in report["prices"] for liar in storm["liars"]) for storm in forked]
+    return not all(planned) or ("fork" in report["faults"] and not forked)
 
 
 def _after_a_setback(answered: Answered) -> Iterator[str]:
