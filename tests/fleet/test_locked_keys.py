@@ -155,3 +155,12 @@ def test_the_keys_command_locks_what_it_writes_and_carries_it_on(run):
     run("fleet export two/a.keys a.keys", env=SECRET)
     run("fleet export three/a.keys again.keys --key safe/key", env=SECRET)
     assert Keys.load(Path("a.keys")) == Keys.load(Path("again.keys")) == keys
+
+
+def test_locking_removes_the_bare_keys_that_a_killed_unlocking_has_left(run):
+    roll(run, env={})
+    keys = [Path("out/foundry.key"), Path("out/status.key"), *Path("out").rglob("member.keys")]
+    for path in keys:
+        path.with_name(f".{path.name}.0123abcd.tmp").write_bytes(path.read_bytes())
+    run("passphrase out/foundry.key", **TYPED)
+    assert len(keys) > 10 and not list(Path("out").rglob("*.tmp"))

@@ -13,7 +13,7 @@ from rbfoundry.controller.locked_keys import LockedKeys, lock_file, read_locked,
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet import epochs
 from rbfoundry.fleet.status import credential
-from rbfoundry.system.durable import make_folder, write_file
+from rbfoundry.system.durable import make_folder, remove_drafts, write_file
 
 
 def is_signed_with(folder: Path, key: Ed25519PrivateKey) -> bool:
@@ -25,8 +25,12 @@ def is_signed_with(folder: Path, key: Ed25519PrivateKey) -> bool:
 
 
 def convert(folder: Path, key: Ed25519PrivateKey, locks: bool) -> None:
-    """Locks or unlocks every key in such a folder. If that is cut short, each is still whole."""
+    """Locks or unlocks every key in such a folder. If that is cut short, each is still whole.
+
+    A conversion that was cut short may have left a bare key in a draft, so the drafts are removed.
+    """
     convert_members(folder, key, locks)
+    remove_drafts(folder / credential.STATUS_KEY)
     if (folder / credential.STATUS_KEY).exists():
         stored = credential.key_for(folder)
         if isinstance(stored, LockedKeys) and not locks:
@@ -38,6 +42,7 @@ def convert(folder: Path, key: Ed25519PrivateKey, locks: bool) -> None:
 def convert_members(folder: Path, key: Ed25519PrivateKey, locks: bool) -> None:
     pattern = "*.keys" if (folder / GROUP_FILE).exists() else f"*/*epoch-*/*/{epochs.KEYS}"
     for path in folder.glob(pattern):
+        remove_drafts(path)
         (lock_file if locks else unlock_file)(path, key)
 
 

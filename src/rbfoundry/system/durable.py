@@ -7,6 +7,7 @@ draft on any error. An `OSError` means that nothing may count as saved, and that
 
 import errno
 import fcntl
+import glob
 import os
 import shutil
 import tempfile
@@ -54,6 +55,13 @@ def write_file(path: Path, data: bytes, *, secret: bool = False, replace: bool =
     finally:
         draft.unlink(missing_ok=True)
     sync_path(path.parent)
+
+
+def remove_drafts(path: Path) -> None:
+    """Delete what killed processes were writing to `path`. The caller must be its only writer."""
+    for draft in path.parent.glob(f".{glob.escape(path.name)}.{'[0-9a-f]' * 8}.tmp"):
+        draft.unlink()
+        sync_path(path.parent)
 
 
 def _publish_new(draft: Path, path: Path) -> None:

@@ -11,7 +11,7 @@ from rbfoundry.controller.signing_keys import public_path, signing_key, to_pem
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet.epochs import held
 from rbfoundry.fleet.locking import convert, is_signed_with
-from rbfoundry.system.durable import write_file
+from rbfoundry.system.durable import remove_drafts, write_file
 
 
 @click.command()
@@ -32,6 +32,7 @@ def command(file: Path, remove: bool, folders: tuple[Path, ...]) -> None:
         if foreign := [folder for folder in folders if not is_signed_with(folder, key)]:
             raise InputError(f"{foreign[0]} is no folder that {file} has signed")
         write_file(file.resolve(), to_pem(key, "" if remove else _new_passphrase()), secret=True)
+        remove_drafts(file.resolve())
         said = "has no passphrase now" if remove else "has the new passphrase. Its earlier copies do not"
         click.echo(printable(f"{file} {said}."))
         for folder in dict.fromkeys([*[file.parent] * is_signed_with(file.parent, key), *folders]):
