@@ -83,6 +83,8 @@ def test_the_groups_are_confirmed_once_and_a_later_one_is_asked_about(desk, monk
         't="inlineStr"><is><t>3</t></is><v></v>',
         't="str"><v><![CDATA[3]]></v>',
         "><v><![CDATA[3]]></v>",
+        "><v>&#51;</v>",
+        't="inlineStr"><t>3</t>',
     ],
 )
 def test_a_cell_is_read_wherever_its_program_put_the_value(tmp_path, cell):
@@ -97,3 +99,13 @@ def test_a_shared_text_without_a_number_is_not_taken_for_the_first(tmp_path):
     rewritten(path, "xl/worksheets/sheet1.xml", '(<c r="A2" t="s"><v>)\\d+', "\\1A")
     with pytest.raises(InputError, match="cell A2"):
         read(tmp_path, path)
+
+
+@pytest.mark.parametrize("title", ["Rack", "Position"])
+def test_a_skipped_text_may_have_been_merged_over_the_rows_below(tmp_path, title):
+    text = register(title, ["R1", "", "", "", "R9", "", ""])
+    answers = {("codes", title): "values", ("value", title, "R1"): "count", ("value", title, "R9"): "skip"}
+    assert keys(read(tmp_path, text)) == [("codes", title)]
+    assert keys(read(tmp_path, text, answers=answers)) == [key := ("blank", title, "A")]
+    assert sizes(read(tmp_path, text, answers=answers | {key: "skip"})) == {"A": 4}
+    assert sizes(read(tmp_path, text, answers=answers | {key: "count"})) == {"A": 6}

@@ -10,6 +10,7 @@ _UNUSUAL = [
         rb"is>(?<=[/:]is>)(?!\s*</)(?!\s*<(\w+:)?[tr][ >/])",  # Something follows it.
         rb"""t=["']s["'][^>]*+(?<!/)>(?!\s*<(\w+:)?v>\d+<)""",  # A shared text has no plain number.
         rb"<!\[CDATA\[",
+        rb"v>[^<&]*+&#",  # A value has a character reference.
     )
 ]
 
@@ -33,7 +34,7 @@ def _make_usual(cell: Element) -> None:
         elif cell.get("t") == "s" and not value.strip().isdecimal():
             raise ValueError(f"cell {cell.get('r', '')} names no shared text")
         return
-    written = "" if inline is None else _inline_text(inline)
+    written = _inline_text(inline) if inline is not None else cell.findtext("{*}t")
     del cell[:]
     text, cell.text = written or value or cell.text, None
     cell.set("t", "str")

@@ -3,12 +3,14 @@
 import re
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
+from itertools import pairwise
 
 from rbfoundry.fleet import shapes
 from rbfoundry.fleet.grid import Look, fold, quoted
 from rbfoundry.fleet.headers import VALUES, numbers_the_rows
+from rbfoundry.fleet.merged import ask_about_blank, may_be_merged, spanning
 from rbfoundry.fleet.networks import site_key
-from rbfoundry.fleet.reading import Entry, Reading, Table, examples
+from rbfoundry.fleet.reading import OUT, Entry, Reading, Table, examples
 from rbfoundry.fleet.shapes import NO_NAME, NOT_IN_SERVICE, PLACEHOLDER, unknown_words, unnumbered
 from rbfoundry.fleet.titles import IDENTIFIERS, PLACES, ROLES, names_a_place_or_thing, title_words
 
@@ -88,11 +90,26 @@ def check_unread(table: Table, column: int, sort: str, reading: Reading) -> None
             for one in set(values)
             if (reading.interview.known("value", title, one) or "").lower() == "skip"
         }
+    skipping: set[str] = set()
     for entry, value in zip(table.entries, values, strict=True) if asked else ():
         if value in asked:
             text = f"The column {quoted(title)} holds {quoted(value)}."
             words = value if value in meant else ""
+            was_out = entry.fate == OUT
             reading.count_or_skip(("value", title, value), [entry], column, text, words, touched=None)
+            skipping |= {value} if entry.fate == OUT and not was_out else set()
+    if skipping:
+        _ask_about_blanks(table, column, skipping, reading)
+
+
+def _ask_about_blanks(table: Table, column: int, skipping: set[str], reading: Reading) -> None:
+    """A text that leaves its row out may have been merged over the blanks below it."""
+    values = table.columns[column]
+    ends = sum(above in skipping and not below for above, below in pairwise(values))
+    for before, entry in pairwise(table.entries):
+        is_below = entry.fate != OUT and spanning(entry, before, column) in skipping
+        if is_below and may_be_merged(entry, column, ends, reading):
+            ask_about_blank(entry, column, reading)
 
 
 def _unconfirmed_codes(table: Table, column: int, sort: str, reading: Reading) -> set[str]:

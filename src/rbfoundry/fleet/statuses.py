@@ -8,6 +8,7 @@ from itertools import pairwise
 from rbfoundry.fleet import cells
 from rbfoundry.fleet.columns import check_unread
 from rbfoundry.fleet.grid import fold, quoted
+from rbfoundry.fleet.merged import ask_about_blank, may_be_merged, spanning
 from rbfoundry.fleet.reading import OUT, Entry, Reading, Table
 from rbfoundry.fleet.shapes import IN_SERVICE, NOT_IN_SERVICE, PLACEHOLDER, named_in
 from rbfoundry.fleet.titles import sort_of
@@ -52,10 +53,10 @@ def read_statuses(table: Table, groups: set[str], reading: Reading) -> None:
     for index, entry in enumerate(table.entries if columns else ()):
         said = {one: status_of(entry.row.cell(one), one, entry.fate == "group row") for one in columns}
         for column in columns if index else ():
-            cell = said[column] == "silent" and _spanning(entry, table.entries[index - 1], column)
+            cell = said[column] == "silent" and spanning(entry, table.entries[index - 1], column)
             if cell and status_of(cell, column, False) in ("out", "unknown"):
                 said[column] = "spanned"
-                if not _may_be_merged(entry, column, ends[column], reading):
+                if not may_be_merged(entry, column, ends[column], reading):
                     said[column] = "silent"
         entry.is_active = "in" in said.values()
         for column, status in said.items():
@@ -63,26 +64,6 @@ def read_statuses(table: Table, groups: set[str], reading: Reading) -> None:
                 _ask_status(entry, column, status, set(said.values()), groups, reading)
                 if entry.is_in_question or entry.fate == OUT:
                     break
-
-
-def _spanning(entry: Entry, before: Entry, column: int) -> str:
-    """The cell that has ended the row `before`, if it may have been merged over this one too."""
-    if entry.row.cell(column) or before.fate != OUT or not (above := entry.table.may_span(entry, column)):
-        return ""
-    is_heading = above.fate == OUT and "controller" in entry.table.roles and not above["controller"]
-    return "" if is_heading else above.row.cell(column)  # The rows under a heading have their own question.
-
-
-def _may_be_merged(entry: Entry, column: int, ends: int, reading: Reading) -> bool:
-    """Whether to ask about this group. If several `ends` stand above blanks, one question goes first."""
-    title = entry.table.title(column)
-    if reading.interview.known("blank", title, entry.name) or (
-        ends < 2 and not reading.interview.known("spans", title)
-    ):
-        return True
-    text = f"The column {quoted(title)} has blanks below ends, which may have been merged over them."
-    choices = {"none": "no cell of it is merged, so a blank means no end", "values": "ask about each group"}
-    return reading.ask(("spans", title), entry.place(column), text, choices) == "values"
 
 
 def _ask_status(
@@ -99,9 +80,7 @@ def _ask_status(
         text = f"The column {quoted(title)} is blank in some rows, which may not be in service."
         reading.count_or_skip(("blank", title), [entry], column, text, "blank")
     elif status == "spanned" and not said & {"in", "out"}:
-        text = f"The column {quoted(title)} is blank for {quoted(entry.name)}, below an end that may have "
-        text += "been merged over it."
-        reading.count_or_skip(("blank", title, entry.name), [entry], column, text, "")
+        ask_about_blank(entry, column, reading)
     elif status == "unsure" and "out" not in said and skips_planned:
         # That answer is about planned controllers, and this one may have been in service for years.
         text = f"The column {quoted(title)} holds {quoted(cell)}, which may be past, unset or still to come."

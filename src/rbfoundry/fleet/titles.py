@@ -146,7 +146,7 @@ _SORTS = {
     ),
     "describing": _titled("|".join((_MAKE, _RATINGS, _POSITION, _COORDINATES, _NETWORK, _RECORDS))),
 }
-_NAMING = _titled(f"{_MAKE}|{_POSITION}")
+_NAMING = _titled(f"{_MAKE}|{_POSITION}|(rack )?position")
 _GLUED = re.compile(
     "(asset|serial|site|org|group|install|status|change|purchase|replace|warranty|host|device|ip|mac|item"
     "|facility|global|controller|equipment|model)"
