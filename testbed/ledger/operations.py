@@ -245,7 +245,9 @@ class Operator:
         sites, chance = self.sites, self._chance
         self._leave_some_behind_in_the_log(), self.stop()
         self._client.alive, kept, sites.current = False, sites.promises, ()
+        memories = sites.memories
         for _ in range(2):
+            sites.memories = dict(memories)
             sites.promises = copy.copy(kept)
             sites.promises.saved, sites.promises.tickets = list(kept.saved), dict(kept.tickets)
             sites.promises.leaders = {}
@@ -262,7 +264,8 @@ class Operator:
             client.alive = False
             for address in listed:
                 sites.stop(address)
-        sites.promises = kept
+            sites.run(0.5)  # No message outlasts what is undone.
+        sites.promises, sites.memories = kept, memories
         self.start(), self._new_client()
 
     def take_images(self) -> None:

@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 from rbfoundry.ledger.addresses import AddressBook
 from rbfoundry.ledger.claims import Superseded
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, DiskUnusable, Meta
+from rbfoundry.ledger.memory import Memory
 from rbfoundry.ledger.messages import Message, Status
 from rbfoundry.ledger.service import Read
 from rbfoundry.ledger.state import Command, Outcome
@@ -57,6 +58,9 @@ class Sites(Events):
         """The addresses at which copies of it were started."""
         self.current: Sequence[str] = ()
         """Those at which no process may be ended, unless its folder is bad."""
+        self.memories: dict[tuple[str, int], Memory] = {}
+        """What each machine keeps of a replica whose process has ended, until it reboots."""
+        self._reboots = self.chance.choice([1, 1, 0.5, 0.1])
         self._loss = self.chance.choice([0, 0, 0.05])
 
     def start(
@@ -74,6 +78,9 @@ class Sites(Events):
         process = (
             Process(index, name, folder.disk, book) if folder.disk.meta.origin in (None, ledger) else None
         )
+        if process and (memory := self.memories.pop((address, index), None)):
+            process.machine.resume(memory)
+            self.counts["resumed processes"] += process.machine.incarnation == memory.incarnation
         replica = self.running[address] = Replica(book, index, address, folder, process)
         self.after(self.chance.random(), self._tick, replica)
         self._follow(replica, self.chance.choice([4, 40]))
@@ -81,10 +88,13 @@ class Sites(Events):
     def stop(self, address: str) -> None:
         if replica := self.running.pop(address, None):
             replica.alive = False
+            if replica.process and not replica.book.is_local and self.chance.random() >= self._reboots:
+                self.memories[address, replica.index] = replica.process.machine.memory()
             replica.folder.disk = replica.folder.disk.after_power_loss(self.chance)
 
     def _restart(self, replica: Replica) -> None:
         book = replica.book
+        self.stop(replica.address), self.memories.pop((replica.address, replica.index), None)
         self.start(
             replica.index, replica.address, book.ledger, book.listed, replica.folder, is_local=book.is_local
         )
@@ -144,7 +154,7 @@ class Sites(Events):
         if process.disk.meta.origin not in (None, replica.book.ledger):
             raise Violation(f"the empty replica {replica.index} joined another ledger")
         if machine.status is Status.RECOVERED:
-            replica.folder.is_bad = False
+            replica.folder.is_bad &= not machine.is_current
         elif not machine.leadership:
             return  # It applies its own saved entries as it starts, and serves nobody from those.
         if replica.book.ledger == self.ledger and replica.address not in self.of_copies:

@@ -11,12 +11,14 @@ import pytest
 from rbfoundry.ledger import runs
 from rbfoundry.ledger.application import Rejected
 from rbfoundry.ledger.disk import DiskUnusable, History, Position, Run
+from rbfoundry.ledger.messages import Append, Vote
 from testbed.ledger.copies import simulate_copies
 from testbed.ledger.promises import Violation
 from testbed.ledger.rig import ALL, read
 from tests.ledger import plants
 from tests.ledger.test_moves import until_running
 from tests.ledger.test_new_lists import copy_elsewhere, run_and_stop
+from tests.ledger.test_open_limits import goes_on
 from tests.ledger.test_processes import (
     PATIENCE,
     assert_silent,
@@ -27,6 +29,7 @@ from tests.ledger.test_processes import (
     trial,
     until,
 )
+from tests.ledger.test_replaced import Steered
 
 __all__ = ["rig"]
 
@@ -118,6 +121,21 @@ def test_they_fail_if_every_cold_start_goes_on_with_the_same_run(monkeypatch):
         for seed in range(150):
             simulate_copies(seed)
     assert "had not recovered" not in str(caught.value)
+
+
+def test_cold_starts_that_fail_again_and_again_do_not_make_the_voters_forget_a_run():
+    """Only its winner has the first run's entry, and the others know that run only by their votes."""
+    world = Steered(0)
+    world.holds = lambda receiver, message: isinstance(message, Append)
+    while not world.held:
+        world.run(1)
+    world.run(1)
+    world.holds = lambda receiver, message: isinstance(message, Append | Vote)
+    for _ in range(2 * runs.KEPT_VOTES):
+        world.reboot(*range(5)), world.run(5)
+    assert world.disks[4].meta.view > 5 * runs.KEPT_VOTES
+    world.hold_no_more()
+    assert goes_on(world)
 
 
 def test_a_long_history_forgets_only_runs_in_which_no_voters_log_ends():

@@ -14,7 +14,13 @@ from tests.ledger import plants
 def test_seeds_pass_and_reach_every_operation(first):
     counts = sum(map(simulate_operations, range(first, first + 100)), Counter())
     steps = "move", "moves back", "move by the list", "move together", "restore", "start a copy"
-    for event in *steps, "returning machines", "meetings of left folders", "disks of other runs":
+    for event in (
+        *steps,
+        "returning machines",
+        "resumed processes",
+        "meetings of left folders",
+        "disks of other runs",
+    ):
         assert counts[event] > 5, event
 
 
@@ -36,9 +42,10 @@ def test_records_or_disks_are_lost_without_each_of_the_three_rules(plant, monkey
 
 @pytest.mark.parametrize("plant", plants.AROUND_OLD_MACHINES)
 def test_a_planted_error_is_caught(plant, monkeypatch):
+    """The rarest shows in one seed of 300, so the search starts near one."""
     plant(monkeypatch)
     with pytest.raises(Violation):
-        for seed in range(500):
+        for seed in range(270, 1500):
             simulate_operations(seed)
 
 

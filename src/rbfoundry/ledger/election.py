@@ -120,8 +120,9 @@ class Campaign:
     whole quorum held the promise, and from then on no replica can recover without learning it.
     """
 
-    def __init__(self, own: Report, *, cold: bool, run: int) -> None:
-        self.cold, self.run = cold, run
+    def __init__(self, own: Report, *, cold: bool, runs: tuple[int, ...]) -> None:
+        """`runs` are those of its `Elect`."""
+        self.cold, self.runs = cold, runs
         self.round = 0
         self.votes: dict[int, Vote] = {}
         self._own = own

@@ -501,14 +501,15 @@ class Machine:
         views = [r.header.view for r in reports if r.header.identity == self.disk.meta.identity]
         view = election.next_view(self.index, max([self.view, *views]))
         run = random.Random(f"{self.incarnation} {view}").getrandbits(63)
-        self._enter(view, run if cold else None)
-        self._campaign = election.Campaign(self._report(self.incarnation), cold=cold, run=run)
+        ids = (self.disk.meta.history.run_at(self.log.last).id, run) if cold else ()
+        self._enter(view, *ids)
+        self._campaign = election.Campaign(self._report(self.incarnation), cold=cold, runs=ids)
         self._patience.wait(GIVE_UP_TICKS)
         self._reports.clear()
         self._canvass(self._campaign)
 
     def _canvass(self, campaign: election.Campaign) -> None:
-        self._broadcast(Elect(self._header(), self.log.last, campaign.cold, campaign.round, campaign.run))
+        self._broadcast(Elect(self._header(), self.log.last, campaign.cold, campaign.round, campaign.runs))
 
     def _on_elect(self, elect: Elect) -> None:
         candidate = elect.header
@@ -522,7 +523,7 @@ class Machine:
             return
         if candidate.view > self.view:
             is_late_enough = elect.last >= self.log.last
-            self._enter(candidate.view, elect.run if elect.cold and is_late_enough else None)
+            self._enter(candidate.view, *(elect.runs if is_late_enough else ()))
             self._voted_for = candidate.incarnation if is_late_enough else None
             self._patience.wait(DEFER_TICKS if self._voted_for is None else PATIENCE_TICKS)
         granted = candidate.view == self.view and self._voted_for == candidate.incarnation
@@ -552,7 +553,7 @@ class Machine:
         self._campaign = None
         meta, last = self.disk.meta, self.log.last
         if meta.identity and (campaign.cold or meta.attested_at == last):
-            run = Run(campaign.run if campaign.cold else meta.identity.draw, last)
+            run = Run(campaign.runs[-1] if campaign.cold else meta.identity.draw, last)
             history = runs.with_run(meta.history, run, [vote.last for vote in campaign.votes.values()])
             self.disk.save(replace(meta, history=history))
         roster, voters = self.seating.roster, election.by_sender([self._report(self.incarnation)])
@@ -624,10 +625,10 @@ class Machine:
             self._give_up()
             self._patience.wait(DEFER_TICKS)
 
-    def _enter(self, view: int, run: int | None = None) -> None:
-        """`run` is the one that it is about to vote for."""
+    def _enter(self, view: int, *voted_runs: int) -> None:
+        """A vote in a cold start is saved together with its view."""
         if view > self.view:
-            history = self.disk.meta.history if run is None else runs.with_vote(self.disk.meta.history, run)
+            history = runs.with_vote(self.disk.meta.history, *voted_runs)
             self.disk.save(replace(self.disk.meta, view=view, history=history))
             # The save may have taken long, and a report that still says "leaderless" would start a campaign.
             self._outbox = [sent for sent in self._outbox if not isinstance(sent[1], Report)]

@@ -74,8 +74,8 @@ class Elect(_Message, frozen=True):
     last: Position
     cold: bool
     round: int
-    run: int = 0
-    """The id of the run that a cold start would begin."""
+    runs: tuple[int, ...] = ()
+    """In a cold start, the ids of the run in which the candidate's log ends, and of the one to begin."""
 
 
 class Vote(_Message, frozen=True):

@@ -54,8 +54,9 @@ def is_outvoted(disk: Account, others: Collection[Account]) -> bool:
     return disk.last != START and len(strangers) >= QUORUM and any(differing)
 
 
-def with_vote(history: History, run: int) -> History:
-    return History(history.runs, (*history.votes, run)[-KEPT_VOTES:])
+def with_vote(history: History, *ids: int) -> History:
+    """A vote also names the run that the new one continues, which many failed starts must not push out."""
+    return History(history.runs, (*(id for id in history.votes if id not in ids), *ids)[-KEPT_VOTES:])
 
 
 def with_run(history: History, run: Run, voters: Collection[Position]) -> History:

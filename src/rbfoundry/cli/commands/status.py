@@ -16,7 +16,6 @@ from rbfoundry.explain.learning import ADVANTAGE, advantage_in_words, policy_in_
 from rbfoundry.explain.words import counted
 from rbfoundry.launch import local
 from rbfoundry.net.clients import replica_statuses
-from rbfoundry.system import timeouts
 
 ALARMS_SHOWN = 10
 POINTS_SHOWN = 8
@@ -38,12 +37,13 @@ def command(cluster: str | None, data: Path | None, learning: bool, as_json: boo
             f"no cluster is running in {local.data_folder(data)}: `rbfoundry up` starts one"
         )
     with connected(cluster, data) as client:
-        client.patience = timeouts.LEDGER_CALL  # One round hears why there is no quorum.
+        client.patience = 5
         try:
             status = client.status()
-        except Unavailable:
+        except Unavailable as error:
             if cluster is not None:
-                raise
+                hint = "If there is no quorum, no token is served, and `rbfoundry ledger status` says why"
+                raise Unavailable(f"{error}\n{hint}") from error
             status = _without_coordinators(data)
         alarms = client.alarms(ALARMS_SHOWN, whole=as_json) if status.counts and status.counts.alarms else []
     if as_json:
