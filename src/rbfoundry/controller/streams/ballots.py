@@ -1,6 +1,6 @@
 """Writes a member's votes to its links, and hands each peer's own votes back to it.
 
-Among liars each vote has a tag that only its voter can make, so nobody can hand back a false one.
+Under Byzantine faults each vote has a tag that only its voter can make, so none can be handed back falsely.
 """
 
 import hmac

@@ -64,7 +64,7 @@ class Confirming:
             stream.ranked = context.must_review = True
             context.save_stream(stream)
             for row in stream.rows:
-                context.stir(row)
+                context.mark_dirty(row)
 
     def lacks_strong_set(self, members: list[Peer]) -> Epoch | None:
         """The first open epoch, up to the member's own, in which these and the vacant seats are none."""
@@ -146,6 +146,6 @@ class Confirming:
 
     def ask(self, id: str) -> None:
         row, slot = self._find(id)
-        for link in self._context.links if slot >= row.at.judged else ():
-            if row.count_of(link.peer) <= slot:
+        for link in self._context.links:
+            if max(row.at.judged, row.count_of(link.peer)) <= slot:
                 link.say(Ask(row.stream.id, row.urgent, slot + 1))

@@ -42,7 +42,7 @@ class Context:
         self.streams: dict[bytes, StreamState] = {}
         self.links: dict[Link, None] = {}
         self.busy_links: dict[Link, None] = {}
-        self.agenda: dict[Row, None] = {}  # the rows whose rules must run
+        self.dirty: dict[Row, None] = {}  # the rows whose rules must run
         self.untold: dict[Row, None] = {}  # the rows whose counts some peer has yet to be told
         self.uneven: dict[Row, None] = {}  # the rows in which members may differ, for health
         self.must_review = True  # the rules about epochs, peers and this member's own stream must run
@@ -99,7 +99,7 @@ class Context:
         return any(each.force and each.number <= by for each in self.chain.after(epoch))
 
     def may_be_split(self, stream: StreamState) -> bool:
-        """Whether its epoch was closed by force among liars, so that equal counts may hide other batches."""
+        """Whether its epoch was Byzantine and closed by force, so equal counts may hide other batches."""
         has_liars = self.epochs[stream.epoch].has_liars or self.entered.has_liars
         return has_liars and self.is_forced(stream.epoch)
 
@@ -159,13 +159,13 @@ class Context:
 
     # Work that is due.
 
-    def stir(self, row: Row) -> None:
-        self.agenda[row] = None
+    def mark_dirty(self, row: Row) -> None:
+        self.dirty[row] = None
 
     def recount(self, row: Row) -> None:
         """What some member says of the row has changed."""
         row.stale = True
-        self.agenda[row] = None
+        self.dirty[row] = None
 
     def recount_all(self) -> None:
         """A row at rest costs next to nothing, so a connection does not hold up an alarm."""
@@ -174,17 +174,17 @@ class Context:
             for row in stream.rows:
                 row.stale, self.uneven[row] = True, None
                 if not row.is_at_rest:
-                    self.agenda[row] = None
+                    self.dirty[row] = None
 
-    def stir_at(self, row: Row, at: float) -> None:
+    def mark_dirty_at(self, row: Row, at: float) -> None:
         self._timers[row] = min(at, self._timers.get(row, at))
 
-    def stir_due(self) -> None:
+    def fire_timers(self) -> None:
         for row in [row for row, at in self._timers.items() if at <= self.now]:
             del self._timers[row]
-            self.agenda[row] = None
+            self.dirty[row] = None
 
-    def next_stir(self) -> float:
+    def next_timer(self) -> float:
         return min(self._timers.values(), default=math.inf)
 
     def wake(self, at: float) -> None:

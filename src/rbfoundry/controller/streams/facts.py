@@ -48,7 +48,7 @@ def facts_of(rules: Rules, syncing_since: float) -> Facts:
 
 
 def _uneven_rows(rules: Rules) -> dict[Row, int]:
-    """Each with its ceiling. One in which all members in reach agree is left out until it is stirred."""
+    """Each with its ceiling. One in which all members in reach agree is left out until it is dirty."""
     context = rules.context
     peers = [peer for peer in context.entered.bits if peer.link]
     context.uneven = {
@@ -87,6 +87,9 @@ def _waits(rules: Rules) -> dict[Wait, list[str]]:
             context.listers(opening.stream) if opening.stream else context.answered()
         )
     running = [opening.stream] if opening.stream and opening.is_listed else []
+    for row in (row for stream in running for row in stream.rows):
+        if names := rules.signing.awaited(row):
+            waits[Wait.LISTING] = names
     for stream in [*(row.stream for row in confirming.pending), *running]:
         if not stream.ranked and (epoch := confirming.lacks_strong_set(confirming.abreast(stream))):
             waits[Wait.RANKING] = epoch.names_but(confirming.abreast(stream))

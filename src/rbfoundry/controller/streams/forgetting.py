@@ -65,7 +65,7 @@ class Forgetting:
             passed = [row for order, row in lane.rows.items() if lane.mark.order <= order <= mark.order]
             lane.mark, self._stuck_at = mark, -1
             context.save_mark(lane)
-            context.agenda |= dict.fromkeys(passed)
+            context.dirty |= dict.fromkeys(passed)
             for link in context.links:
                 link.marks[lane] = None
                 link.wake()
@@ -108,15 +108,12 @@ class Forgetting:
         for order in sorted(order for order, row in lane.rows.items() if row.at.kept):
             row = lane.rows[order]
             at = row.at
-            stop = self.old_slots(
-                row, min(at.done, at.stable, at.judged if at.judged < at.signed else at.done)
-            )
-            old = [
-                record
-                for record in (history.lowest(row, _AT_ONCE) if stop else ())
-                if record.header.slot < stop
-            ]
-            if old := [record for record in old if record.entry <= min(last_read, log.durable)]:
+            judged = at.judged if at.judged < at.signed else at.done
+            if not (stop := self.old_slots(row, min(at.done, at.stable, judged))):
+                continue
+            read = min(last_read, log.durable)
+            lowest = history.lowest(row, _AT_ONCE)
+            if old := [record for record in lowest if record.header.slot < stop and record.entry <= read]:
                 for record in old:
                     history.delete(row, record)
                     if record.entry:

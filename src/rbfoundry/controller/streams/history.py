@@ -124,7 +124,7 @@ class Cache:
         while self._weights[lane] > max(context.limits.payload_bytes, MAX_BODY_BYTES):
             idle, slots = next(iter(cached.items()))  # What is needed last goes first.
             self._remove(idle, next(iter(slots[max(slots)].values())))
-        context.stir(row)
+        context.mark_dirty(row)
 
     def drop(self, row: Row, slot: int) -> None:
         for batch in list(self.at(row, slot).values()):

@@ -1,8 +1,8 @@
 """Rule 2: a member lists a stream if an honest set does, or on its origin's word, which is paced.
 
-A listing is never taken back while its epoch is open, since votes rest on it. So a liar's streams are held
-down at the door. The pace slows as a key's streams add up, so they grow only with the square root of the
-time, and yet no member is ever refused for good.
+A listing is never taken back while its epoch is open, since votes rest on it. So a Byzantine member's streams
+are held down at the door. The pace slows as a key's streams add up, so they grow only with the square root of
+the time, and yet no member is ever refused for good.
 """
 
 from collections import Counter
@@ -104,7 +104,7 @@ class Listing:
     def overlooked(self, link: Link) -> list[StreamState]:
         """The next streams that the peer should list by now. It may have had no room for the hearsay."""
         context, found = self._context, []
-        for stream in link.unlisted if link.peer.answered else ():
+        for stream in link.unlisted:
             epoch = context.epochs[stream.epoch]
             is_open = stream.epoch >= context.folder.closed
             if any(row.at.count for row in stream.rows) or (

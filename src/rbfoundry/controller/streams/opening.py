@@ -24,7 +24,7 @@ from rbfoundry.controller.streams.wire import MAX_COUNT, NONCE_BYTES, NOWHERE, S
 from rbfoundry.core.errors import InputError
 
 _FIRST_PAUSE = 0.05  # seconds
-MOST_REOPENINGS = 8  # for the blank folders of one peer, so that a liar cannot keep an origin at it
+MOST_REOPENINGS = 8  # for the blank folders of one peer, which may be Byzantine
 
 
 def has_run_on(store: Store, fingerprint: str) -> bool:
@@ -167,9 +167,11 @@ class Opening:
         return context.folder.is_known or stream.epoch < context.chain.last_with(context.me.key).number
 
     def _blanks(self) -> dict[Peer, bytes]:
-        """Without liars nobody abstains, so no stream needs to name them."""
+        """Under crash faults nobody abstains, so no stream needs to name them."""
         context = self._context
-        seated = context.entered.bits if context.entered.has_liars else ()
+        if not context.entered.has_liars:
+            return {}
+        seated = context.entered.bits
         return {peer: peer.standing.blank for peer in seated if peer.standing and peer.standing.blank}
 
     def _open(self, epoch: Epoch) -> None:

@@ -1,8 +1,8 @@
-"""Keeps a liar that broadcasts as fast as it can from using up every processor. It only delays votes.
+"""Keeps a Byzantine origin from using up every processor with its broadcasts. It only delays votes.
 
-Among liars, a lane gets hardly more instances a second than a correct origin can start. While other origins
-broadcast too, it also gets no more broadcasts a second than half again theirs, leaving out the busiest of
-them as far as they may all be liars. Each lane is sure of a rate far above what alarms need.
+Under Byzantine faults, a lane gets hardly more instances a second than a correct origin can start. While
+others broadcast too, it also gets no more broadcasts a second than half again theirs, leaving out the busiest
+of them as far as they may all be Byzantine. Each lane is sure of a rate far above what alarms need.
 Files get only that rate, even in a quiet group, since they fill the links and disks that an alarm will need.
 """
 
@@ -26,13 +26,13 @@ class Pacing:
         self._rates: dict[str, tuple[float, float]] = {}  # by origin: its rate, and when that was measured
 
     def admits(self, row: Row, header: Header) -> bool:
-        """Whether an instance may begin now. If so it is charged, and if not the row is stirred in time."""
+        """Whether an instance may begin now. If so it is charged, and if not the row runs again in time."""
         context, lane = self._context, row.lane
         now, pace = context.now, context.timing.pace * _HASTE
         if not pace:
             return True
         if now < (free_at := self._free_at.get(lane, -math.inf)):
-            context.stir_at(row, free_at)
+            context.mark_dirty_at(row, free_at)
             return False
         bulk = weight_of(header) / _LINE_BYTES
         cost = header.lines + int(bulk)

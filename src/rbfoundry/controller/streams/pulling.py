@@ -52,7 +52,7 @@ class Pulling:
             for slot, digest in enumerate(offers.digests, offers.start):
                 if 0 <= slot - row.at.count < MAX_PULL:
                     slots.setdefault(slot, {})[peer] = digest
-            self._context.stir(row)
+            self._context.mark_dirty(row)
 
     def offered(self, row: Row, slot: int) -> bytes | None:
         """The batch that an honest set offers."""
@@ -99,7 +99,7 @@ class Pulling:
             if context.now < gap.asked_at + context.timing.stall:
                 self._patience[row.lane] = max(self._patience.get(row.lane, 1) // 2, 1)
             gap.source, gap.due = None, context.now + context.timing.retry * min(gap.failures + 1, 8)
-            context.stir(row)
+            context.mark_dirty(row)
 
     def on_answered(self) -> None:
         for gap in self._gaps.values():
@@ -112,7 +112,7 @@ class Pulling:
         for row, gap in self._gaps.items():
             if gap.source is link.peer:
                 gap.source, gap.due = None, self._context.now
-                self._context.stir(row)
+                self._context.mark_dirty(row)
 
     def forget(self, stream: StreamState) -> None:
         for row in stream.rows:
@@ -147,7 +147,7 @@ class Pulling:
             if self._is_in_vain(row):
                 return 0
             self._ask(row, gap, min(max(count, held), at.count + MAX_PULL))
-        context.stir_at(row, gap.due)
+        context.mark_dirty_at(row, gap.due)
         return 0
 
     def _wanted(self, row: Row) -> tuple[int, int]:
@@ -169,7 +169,7 @@ class Pulling:
             source.link.say(Pull(row.stream.id, row.urgent, 0, 0, 0))
 
     def _ask(self, row: Row, gap: _Gap, stop: int) -> None:
-        """One source is asked for the bodies. Among liars, all that are ahead are asked for their offers."""
+        """One source is asked for the bodies. Unless its word is enough, all others are asked for offers."""
         context, at, stream = self._context, row.at, row.stream
         bodies = self._first_lacking(row, stop)
         ahead = self._servers(row, at.count)

@@ -79,7 +79,7 @@ class Rules:
         self.has_heard = False  # a quorum has answered since the start
         self.started = False  # and the member has since been level with an honest set
         self.is_sound = False  # as the peers were last told
-        self._catching_up: dict[Row, int] = {}
+        self._catching_up: list[tuple[Row, int]] = []
         self._seated_for: Chain | None = None
 
     def give(self, chain: Chain, bundle: Bundle, drained: Iterable[Drained]) -> None:
@@ -247,7 +247,7 @@ class Rules:
         """Returns when the next timer is due."""
         context = self.context
         context.due = math.inf
-        context.stir_due()
+        context.fire_timers()
         self.listing.advance()
         while True:
             if context.must_review:
@@ -256,7 +256,7 @@ class Rules:
             self.opening.advance()
             self.changing.drain()
             self.signing.advance()
-            if not context.agenda and not context.must_review:
+            if not context.dirty and not context.must_review:
                 break
         self._note_start()
         if self._is_sound() != self.is_sound:
@@ -267,14 +267,14 @@ class Rules:
         for link in list(context.busy_links):
             self._write(link)
         self.voting.sweep()
-        return min(context.due, context.next_stir())
+        return min(context.due, context.next_timer())
 
     def _advance_rows(self) -> None:
         context = self.context
-        while context.agenda:
-            agenda, context.agenda = context.agenda, {}
-            context.uneven |= agenda
-            rows = [row for row in agenda if row.stream.listed and row.stream.epoch <= context.entered.number]
+        while context.dirty:
+            dirty, context.dirty = context.dirty, {}
+            context.uneven |= dirty
+            rows = [row for row in dirty if row.stream.listed and row.stream.epoch <= context.entered.number]
             for row in rows:
                 if row.stale:
                     self.vouching.recount(row)
@@ -325,7 +325,7 @@ class Rules:
         for stream in [*(row.stream for row in self.confirming.pending), *filter(None, [opening.stream])]:
             self.confirming.rank(stream, opening.is_attested)
         opening.is_attested &= not opening.is_listed
-        context.agenda |= dict.fromkeys(self.confirming.pending)
+        context.dirty |= dict.fromkeys(self.confirming.pending)
         context.save_folder()
         self.statuses.restate(self.is_sound)
         context.must_review = False
@@ -337,14 +337,15 @@ class Rules:
             return
         if not self.has_heard and now.is_quorum(now.mask(context.answered())):
             self.has_heard = True
-            self._catching_up = {row: row.ahead for stream in context.streams.values() for row in stream.rows}
-        self._catching_up = {
-            row: count
-            for row, count in self._catching_up.items()
-            if row.at.count < min(count, row.ahead) and row.at.count < context.ceiling(row)
-        }
+            rows = (row for stream in context.streams.values() for row in stream.rows)
+            self._catching_up = [(row, row.ahead) for row in rows if row.ahead > row.at.count]
+        while self._catching_up:
+            row, count = self._catching_up[-1]
+            if row.at.count < min(count, row.ahead, context.ceiling(row)):
+                return
+            self._catching_up.pop()
         can_send = not self.opening.is_wanted or context.me.key not in now.certificate.index
-        self.started = self.has_heard and not self._catching_up and context.folder.knows_past and can_send
+        self.started = self.has_heard and context.folder.knows_past and can_send
 
     def _is_sound(self) -> bool:
         """Whether it has started, and no lost folder keeps it from voting as a correct member would."""

@@ -9,7 +9,6 @@ from rbfoundry.controller.config import MAX_PAYLOAD, check_payload
 from rbfoundry.controller.streams.batches import LEAST_WEIGHT, Line, line_id, make_batch, weight_of
 from rbfoundry.controller.streams.confirming import Confirming
 from rbfoundry.controller.streams.context import Context
-from rbfoundry.controller.streams.epochs import QUORUM
 from rbfoundry.controller.streams.history import History
 from rbfoundry.controller.streams.opening import Opening
 from rbfoundry.controller.streams.state import Row
@@ -158,7 +157,7 @@ class Signing:
     def _may_sign(self, row: Row) -> bool:
         if not self._opening.is_listed or not (row.urgent or self._context.folder.knows_past):
             return False
-        return bool(row.at.signed) or self._is_safe(row, self._after(row))
+        return not self.awaited(row)
 
     def _after(self, row: Row) -> Place | None:
         """This folder's last batch if that is not yet delivered, or else the highest that is."""
@@ -171,12 +170,18 @@ class Signing:
         unfinished = [each.place(each.at.signed) for each in lower if each.at.signed > each.at.done]
         return max(unfinished or [each.place(each.at.done) for each in lower if each.at.done], default=None)
 
-    def _is_safe(self, row: Row, after: Place | None) -> bool:
-        """A closing could lose a batch of an earlier epoch, and all that followed would wait for ever."""
-        context = self._context
-        if after and context.folder.closed <= after.order.epoch < row.stream.epoch:
-            return context.entered.reach(QUORUM, context.counts(row.lane.rows[after.order]), 0) >= after.slot
-        return True
+    def awaited(self, row: Row) -> list[str]:
+        """The members that lack what the row's first batch comes after, while too few have that.
+
+        A closing could lose a batch of an earlier epoch, and all that followed it would wait for ever.
+        """
+        context, now = self._context, self._context.entered
+        after = None if row.at.signed else self._after(row)
+        if after is None or not context.folder.closed <= after.order.epoch < row.stream.epoch:
+            return []
+        counts = context.counts(row.lane.rows[after.order])
+        past = [peer for peer, count in counts.items() if count >= after.slot]
+        return [] if now.is_quorum(now.mask(past)) else now.names_but(past)
 
     def _sign(self, queue: _Queue, row: Row) -> bool:
         context, unstable = self._context, queue.unstable
@@ -199,7 +204,7 @@ class Signing:
         accepted = ((line.counter, line_id(batch.digest, index)) for index, line in enumerate(lines))
         context.effects.accepted += accepted
         self._confirming.expect(row, batch)
-        context.stir(row)
+        context.mark_dirty(row)
         return True
 
     def _take(self, queue: _Queue, room: int) -> list[_Waiting]:

@@ -125,11 +125,16 @@ class Statuses:
                 link.wake()
             context.untold.clear()
         self._tells_all = False
-        for link in context.links if beats else ():
+        if beats:
+            for link in context.links:
+                self._beat(link)
+
+    def _beat(self, link: Link) -> None:
+        if link.peer.answered:
             for stream in self._listing.overlooked(link):
                 self._show(link, stream)
-            link.beats = True
-            link.wake()
+        link.beats = True
+        link.wake()
 
     # Writing it.
 

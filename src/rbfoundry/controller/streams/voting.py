@@ -6,7 +6,7 @@ It keeps true what the proof assumes of a correct node, and knows nothing of off
   its folder is handed its votes back, and then votes in that slot only for the batch that it had chosen.
 - *Its messages arrive.* The votes of open instances are sent again on each connection, and whenever a peer
   had no room for them. A row's lowest open slot always has room, so each slot gets its turn.
-- *A value is a batch that the origin has signed.* Without liars a voter also holds it, and so can serve it.
+- *A value is a batch that the origin has signed.* Under crash faults a voter also holds it.
 """
 
 import math
@@ -69,7 +69,7 @@ class Voting:
         return slots
 
     def _has_ended(self, stream: StreamState) -> bool:
-        """Without liars, offers finish what an earlier epoch began."""
+        """Under crash faults, offers finish what an earlier epoch began."""
         context = self.context
         has_liars = context.epochs[stream.epoch].has_liars
         return stream.epoch < (context.folder.closed if has_liars else context.entered.number)
@@ -171,7 +171,7 @@ class Voting:
             slots.waiting[instance], slots.swept = None, min(slots.swept, slot)
             self._open[row.stream.origin.key, row.urgent] += 1
             row.instances += 1
-            self.context.stir(row)
+            self.context.mark_dirty(row)
         return instance
 
     def _candidate(self, instance: Instance, digest: bytes, header: Header) -> Candidate:
@@ -309,7 +309,7 @@ class Voting:
     def decide(self, instance: Instance, digest: bytes) -> None:
         if instance.slots.epoch.has_liars:  # The votes that it has acted on must be handed back.
             self._unsaved[instance] = None
-        self.context.stir(instance.slots.row)
+        self.context.mark_dirty(instance.slots.row)
 
     def decision(self, row: Row, slot: int) -> bytes | None:
         slots = self.rows.get(row)

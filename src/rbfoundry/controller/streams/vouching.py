@@ -48,8 +48,10 @@ class Vouching:
                 self._skip(row, skip_to)
         if at.done < at.count:
             self._deliver(row)
+
+    def _unblock(self, row: Row) -> None:
         if self._blocked:
-            context.agenda |= self._blocked.pop((row.lane, row.stream.order), {})
+            self._context.dirty |= self._blocked.pop((row.lane, row.stream.order), {})
 
     def recount(self, row: Row) -> None:
         """Work out what follows from the peers' counts. It comes before any row of the lane advances."""
@@ -66,6 +68,7 @@ class Vouching:
         if is_behind and (safe := self._safe_count(row)) > at.done:
             row.lane.unfinished[row] = safe
         self._voting.recount(row)
+        self._unblock(row)
 
     # Rule 5.
 
@@ -73,10 +76,8 @@ class Vouching:
         """Whether all that is known to be safe of the lane's lower streams is delivered."""
         if not row.at.count and not self._context.takes_in(row.stream):
             return False
-        for lower, safe in row.lane.unfinished.items():
-            if lower.at.done < safe and lower.stream.order < row.stream.order:
-                return not self._waits_for(row, lower.stream.order)
-        return True
+        lower = (each.stream.order for each in row.lane.unfinished if each.stream.order < row.stream.order)
+        return not self._waits_for(row, max(lower, default=None))
 
     def _follows(self, row: Row, header: Header) -> bool:
         """Whether the place that the batch comes after is delivered or missed. Nothing waits across force."""
@@ -100,7 +101,7 @@ class Vouching:
         return bool(lower)
 
     def _safe_count(self, row: Row) -> int:
-        """How far the member is sure to get. Among liars, an honest set's bare counts promise nothing."""
+        """How far the member is sure to get. A Byzantine member may count what it never offers."""
         context, epoch = self._context, self._context.epochs[row.stream.epoch]
         counts = context.counts(row)
         lasting = context.entered.reach(LASTING, counts, 0)
@@ -109,7 +110,7 @@ class Vouching:
         return context.believed(epoch.number, context.in_reach(counts), lasting)
 
     def _hold(self, row: Row) -> None:
-        """Without liars a slot has one batch, and a member writes it down before it votes for it."""
+        """Under crash faults a slot has one batch, and a member writes it down before it votes for it."""
         context, at = self._context, row.at
         while row.stream.epoch == context.entered.number and at.held < row.base + context.limits.slots:
             batch = next(iter(self._cache.at(row, at.held).values()), None)
@@ -128,7 +129,7 @@ class Vouching:
             self._statuses.on_vouched(row, record.header.asks)
         if at.count > before:
             context.changed(row)
-            context.stir(row)
+            context.mark_dirty(row)
             row.stale |= bool(row.said) or context.entered.is_quorum(context.entered.bits.get(context.me, 0))
 
     def _next(self, row: Row) -> Record | None:
@@ -184,6 +185,7 @@ class Vouching:
             at.done, at.counter = at.done + 1, record.header.last + 1
         if at.done > before:
             context.changed(row)
+            self._unblock(row)
             if row.lane.unfinished.get(row, MAX_COUNT) <= at.done:
                 del row.lane.unfinished[row]
         if at.done < at.count and context.untold:

@@ -98,7 +98,7 @@ class Vote(_Message, frozen=True, tag=0):
 
     type: Small
     batch: Hash | Header
-    tag: Tag = b""  # among liars: what lets the voter recognise this vote when it is handed back
+    tag: Tag = b""  # under Byzantine faults: lets the voter recognise this vote when it is handed back
     body: bytes = b""  # a small batch's body rides with its header
 
 
