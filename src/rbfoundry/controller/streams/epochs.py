@@ -61,6 +61,13 @@ class Epoch(Quorums):
         return self._n > 1 and self._n <= 2 * self._most_faults
 
     @cached_property
+    def has_mortal_witnesses(self) -> bool:
+        """Whether some honest set can fail as a whole, because crashes are allowed."""
+        if self._placements:
+            return any(self.is_honest(placement.faulty) for placement in self._placements)
+        return self._most_faults > self._most_liars
+
+    @cached_property
     def _strong(self) -> int:
         faulty = {one.faulty for one in self._placements}
         pairs = combinations_with_replacement(faulty, 2)

@@ -16,7 +16,7 @@ from rbfoundry.controller.streams.wire import MAX_COUNT, MAX_LINES, Place
 from rbfoundry.core.errors import InputError
 
 _LINE_BYTES = 40  # at most, for a line's fields beside its payload
-_SLOWEST_PARTNER = 4096  # bytes a second
+_SLOWEST_PEER = 4096  # bytes a second
 OVERTAKEN = (
     "its stream has ended while it waited, and it would now outrank a later broadcast: "
     "send it again if it still holds"
@@ -67,7 +67,13 @@ class _Queue:
         self.sign_at = -math.inf
         self.row: Row | None = None  # of the running stream
         self.unstable = _Backlog()
-        self.unshared = _Backlog()  # the same, with those that a partner in step still lacks
+        self.unshared = _Backlog()  # the same, with those that a peer in step still lacks
+        self.slack = 0  # how much of that the origin does not wait for
+
+    @property
+    def weight(self) -> int:
+        """Of the backlog that holds up new batches."""
+        return max(self.unstable.weight, self.unshared.weight - self.slack)
 
 
 class Signing:
@@ -103,7 +109,7 @@ class Signing:
 
     def has_room(self, urgent: bool) -> bool:
         queue, limits = self._queues[urgent], self._context.limits
-        lines, weight = len(queue.waiting) + queue.unstable.lines, queue.waiting_bytes + queue.unshared.weight
+        lines, weight = len(queue.waiting) + queue.unstable.lines, queue.waiting_bytes + queue.weight
         return lines < limits.window and weight < min(limits.window_bytes, self._context.share)
 
     def take_turn(self, time_ns: int | None) -> Turn:
@@ -143,13 +149,20 @@ class Signing:
                     context.wake(queue.sign_at)
 
     def _pass(self, queue: _Queue, row: Row) -> None:
-        """Where a quorum is not lasting, as in a pair, the origin also waits for the peers that keep up."""
+        """The origin also waits for connected peers that keep up, so that they miss nothing.
+
+        In a pair it must, since it is a quorum alone. Elsewhere it waits only before their history would run
+        out, and never with alarms, or where a Byzantine peer could hold it back.
+        """
         context, epoch, backlog = self._context, self._context.entered, queue.unshared
         count = row.at.stable
         queue.unstable.pass_to(count, context.now)
-        if backlog.base < count and epoch.has_brief_quorums:
-            deadline = backlog.moved_at + context.timing.overdue + backlog.weight / _SLOWEST_PARTNER
-            if context.now < deadline:
+        if backlog.base < count and (epoch.has_brief_quorums or not (epoch.has_liars or row.urgent)):
+            queue.slack = (
+                0 if epoch.has_brief_quorums else context.limits.history_bytes // (4 * len(epoch.seats))
+            )
+            _, weight = backlog.batches[0] if backlog.batches else (0, 0)
+            if context.now < backlog.moved_at + context.timing.overdue + weight / _SLOWEST_PEER:
                 counts = (row.count_of(peer) for peer in epoch.bits if peer.link)
                 count = min([count, *(each for each in counts if each >= backlog.base)])
         backlog.pass_to(count, context.now)
@@ -191,7 +204,7 @@ class Signing:
         if not (taken := self._take(queue, context.share * 3 // 4 if is_passed else room)):
             return False
         lines = [each.line for each in taken]
-        weight = queue.unshared.weight + max(sum(each.size for each in taken), LEAST_WEIGHT)
+        weight = queue.weight + max(sum(each.size for each in taken), LEAST_WEIGHT)
         is_filling = 2 * (unstable.lines + len(lines)) >= context.limits.window or 2 * weight >= room
         asks = is_filling or any(each.confirm for each in taken)
         after = None if row.at.signed else self._after(row)
@@ -210,7 +223,7 @@ class Signing:
     def _take(self, queue: _Queue, room: int) -> list[_Waiting]:
         """The lines of the next batch. There is room for one more batch until the backlog fills `room`."""
         taken: list[_Waiting] = []
-        left = min(MAX_PAYLOAD, room - queue.unshared.weight)
+        left = min(MAX_PAYLOAD, room - queue.weight)
         while queue.waiting and len(taken) < MAX_LINES and (queue.waiting[0].size if taken else 1) <= left:
             waiting = self._pop(queue)
             try:  # A new certificate may have taken a prefix away.

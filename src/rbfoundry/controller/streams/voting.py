@@ -76,7 +76,7 @@ class Voting:
 
     def _takes_part(self, stream: StreamState) -> bool:
         context, epoch = self.context, self.context.epochs[stream.epoch]
-        is_seated = context.me in epoch.bits and stream.epoch >= context.folder.since
+        is_seated = context.me in epoch.bits and (stream.mine or stream.epoch >= context.folder.since)
         is_same = stream.listed and stream.signed.bundle == epoch.bundle
         return is_seated and is_same and not self._has_ended(stream)
 
@@ -197,7 +197,8 @@ class Voting:
     def _bind(self, instance: Instance) -> None:
         """An origin finishes what its lost folder began. Elsewhere a rival batch may need its vote."""
         if instance.slots.row.stream.origin.key != self.context.me.key:
-            self.bound[instance] = None
+            if instance.node.delivered is None:
+                self.bound[instance] = None
         elif instance.node.broadcast is None:
             instance.node.broadcast = digest = instance.recalled[0]
             if instance.begun:
@@ -309,6 +310,7 @@ class Voting:
     def decide(self, instance: Instance, digest: bytes) -> None:
         if instance.slots.epoch.has_liars:  # The votes that it has acted on must be handed back.
             self._unsaved[instance] = None
+            self.bound.pop(instance, None)
         self.context.mark_dirty(instance.slots.row)
 
     def decision(self, row: Row, slot: int) -> bytes | None:

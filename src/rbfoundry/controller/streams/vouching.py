@@ -46,7 +46,7 @@ class Vouching:
             self._vouch(row)
             if (skip_to := self._pulling.advance(row)) > at.count and self._may_skip(row):
                 self._skip(row, skip_to)
-        if at.done < at.count:
+        if is_due and at.done < at.count:
             self._deliver(row)
 
     def _unblock(self, row: Row) -> None:
@@ -101,12 +101,21 @@ class Vouching:
         return bool(lower)
 
     def _safe_count(self, row: Row) -> int:
-        """How far the member is sure to get. A Byzantine member may count what it never offers."""
-        context, epoch = self._context, self._context.epochs[row.stream.epoch]
+        """How far the member is sure to get.
+
+        A Byzantine member may count what it never offers. Its word counts only while the protocol runs, and
+        only beside that of a member which cannot crash, and so makes all others decide.
+        """
+        context, now, epoch = self._context, self._context.entered, self._context.epochs[row.stream.epoch]
         counts = context.counts(row)
-        lasting = context.entered.reach(LASTING, counts, 0)
-        if epoch.has_liars or context.entered.has_liars:
-            counts = {} if context.may_be_split(row.stream) else context.stable_counts(row)
+        lasting = now.reach(LASTING, counts, 0)
+        has_ended = epoch.number < context.folder.closed
+        if context.may_be_split(row.stream):
+            return lasting
+        if (epoch.has_liars or now.has_liars) and (
+            has_ended or epoch.has_mortal_witnesses or now.has_mortal_witnesses
+        ):
+            counts = context.stable_counts(row)
         return context.believed(epoch.number, context.in_reach(counts), lasting)
 
     def _hold(self, row: Row) -> None:
