@@ -33,10 +33,12 @@ class Bench:
     def key(self, name):
         return self.operator.keys(name).public
 
-    def start(self, name, store=None, bundle=None, **options):
+    def start(self, name, store=None, bundle=None, fingerprint="", **options):
         """On the store that a power cut would leave, unless one is given."""
         store = store or (self.stores[name].copy() if name in self.stores else MemoryStore())
-        world = Surroundings(lambda: self.now, lambda: int(self.now * 1e9), self._random.randbytes)
+        world = Surroundings(
+            lambda: self.now, lambda: int(self.now * 1e9), self._random.randbytes, fingerprint=fingerprint
+        )
         files = self.operator.keys(name), self.operator.chain, bundle or self.bundle
         machine = self.machine_class(*files, store, world, LIMITS, **options)
         self.machines[name], self.stores[name], self.events[name] = machine, store, []
