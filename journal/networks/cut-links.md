@@ -12,7 +12,8 @@ model-checked. The checker and the re-checker were extended apart, each from the
 
 | The contract left open | Decision | Why |
 |---|---|---|
-| Which span a pair depends on, if several entries name it | The last entry's | That entry gives the pair its link. A warning says so when two entries join the same two sites, since one may have been meant only as a change of price. |
+| Which span a pair depends on, if several entries name it | The last entry's | That entry gives the pair its link. A warning says so when two entries join the same two sites. |
+| Whether an exception for some nodes is another fibre | It must say, or is refused | At first it always was one. Marking one node as slower then dropped a route's `via`, or made two fibres of one, and `impossible` became `found`. An exception to a span is refused only under a `cut` term, so that older files keep working. |
 | Which span a route takes, if several join two sites | It depends on all | The file does not say, and any other choice could promise too much. |
 | Whether an entry that is written twice is two fibres | One | Two would turn a slip into redundancy. |
 | Whether `crash:1@site` on a whole site may also leave its routes up | Both are placements | Then the placements that cut nothing are exactly the old ones, so every lower bound carries over, and a trace that needs no final state needs no cut. |

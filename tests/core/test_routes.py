@@ -181,3 +181,23 @@ def test_one_sentence_says_which_links_stay_up(faults, words):
         sentence.startswith("Every link between two correct nodes is assumed to stay up")
         and words in sentence
     )
+
+
+def test_an_exception_to_a_route_must_say_which_way_it_goes():
+    def with_a_slower_node(**way):
+        return network(SIZES, *SPANS, link("a", "c", via=["b"]), link("a1", "c", delay=30, **way))
+
+    with pytest.raises(InputError, match=r"entry 4 .* takes pairs from the route of entry 3 .*via = \[\]"):
+        require_unambiguous(with_a_slower_node())
+    for via, cut in (["b"], ("b1 b2", "a1c1", "a2c1")), ([], ("b1 b2", "a2c1")):
+        require_unambiguous(text := with_a_slower_node(via=via))
+        assert cuts(text, "outage:1@site") == {cut}
+
+
+def test_under_a_cut_term_an_exception_to_a_span_must_say_that_it_is_another_fibre():
+    text = network(SIZES, *SPANS, link("a1", "b", delay=30))
+    require_unambiguous(text)
+    assert not Problem.on_network(text, ["crash:1"]).adversary.cuts_links
+    with pytest.raises(InputError, match=r"entry 3 .* takes pairs from the span of entry 1 .*circuits = 1"):
+        Problem.on_network(text, ["crash:1,cut:1"], ["c1", "a1", "a2", "b1", "b2"])
+    assert ("", "a1b1", "a1b2") in cuts(network(SIZES, *SPANS, link("a1", "b", circuits=1)), "cut:1")

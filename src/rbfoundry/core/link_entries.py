@@ -21,18 +21,31 @@ class End(NamedTuple):
 
 
 class Entry(NamedTuple):
-    """`place` names it in an error. An absent link is None."""
+    """`place` names it in an error. An absent link is None.
+
+    It `states_its_way` if it has `via`, even an empty one, or `circuits`.
+    """
 
     place: str
     ends: tuple[End, End]
     link: Link | None
     via: tuple[str, ...] = ()
     circuits: int = 1
+    states_its_way: bool = False
+
+    @property
+    def number(self) -> str:
+        """Its place, once `links` has been named."""
+        return self.place.removeprefix("links, ")
 
     @property
     def sites(self) -> tuple[str, ...]:
         """From one end to the other."""
         return self.ends[0].site, *self.via, self.ends[1].site
+
+    @property
+    def is_span(self) -> bool:
+        return self.link is not None and not self.via and self.ends[0].site != self.ends[1].site
 
     @property
     def way(self) -> tuple[str, ...]:
@@ -67,7 +80,7 @@ def dependencies(listed: Sequence[Standing]) -> tuple[tuple[Span, ...], dict[str
     spans = [
         (entry, owned)
         for entry, named, owned in listed
-        if entry.link and not entry.via and len(set(entry.sites)) == 2
+        if entry.is_span
         if owned or (not named and last[frozenset(entry.ends)] is entry)
     ]
     joined = {frozenset(entry.sites) for entry, _ in spans}
@@ -93,7 +106,8 @@ def require_no_clash(listed: Sequence[Standing]) -> None:
     """Raises InputError if a later entry would silently replace what an earlier one says of the same link.
 
     A later entry may remove a link, make it worse where two entries cross, or be an exception: one that names
-    only some of the earlier entry's pairs, and leaves it others.
+    only some of the earlier entry's pairs, and leaves it others. An exception to a route must state its way,
+    or a mere change of its figures would turn it into a span that outlasts the sites on the route.
     """
     same_ends: dict[frozenset[End], Entry] = {}
     for entry, _, _ in listed:
@@ -107,6 +121,25 @@ def require_no_clash(listed: Sequence[Standing]) -> None:
             is_exception = owned and not later.named & ~named
             if named & later.owned and not is_exception and _promises_more(later.entry, earlier):
                 raise _clash(earlier, later.entry)
+            if named & later.owned and earlier.via and not later.entry.states_its_way:
+                raise InputError(
+                    f"{later.entry.place} takes pairs from the route of {earlier.number}, but does not say "
+                    "which way they go: repeat the route's `via`, or write via = [] for a fibre of their own"
+                )
+
+
+def doubt_about_spans(listed: Sequence[Standing]) -> str:
+    """Why the spans cannot be counted, if an exception to one may be the same fibre with other figures."""
+    spans = [each for each in listed if each.entry.is_span]
+    for index, (later, pairs, owned) in enumerate(spans):
+        for earlier, named, _ in spans[:index] if owned and not later.states_its_way else ():
+            if named & owned and named & ~pairs:
+                return (
+                    f"{later.place} takes pairs from the span of {earlier.number}. If it is a fibre of its "
+                    "own, say so with circuits = 1. If it is the same fibre, keep one entry, with the worse "
+                    "figures"
+                )
+    return ""
 
 
 def _figures(entry: Entry) -> tuple[Link | None, tuple[str, ...], int]:
@@ -122,7 +155,7 @@ def _promises_more(entry: Entry, than: Entry) -> bool:
 
 def _clash(earlier: Entry, later: Entry) -> InputError:
     return InputError(
-        f"{earlier.place} is overridden by {later.place.removeprefix('links, ')}, which has other figures "
+        f"{earlier.place} is overridden by {later.number}, which has other figures "
         "for the same link. Links work both ways, so keep one entry, with the figures of the worse "
         "direction, and give it `circuits` if there are several fibres. An exception for some nodes goes "
         "after the wider entry"

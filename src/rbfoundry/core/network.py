@@ -37,6 +37,7 @@ class Network:
     """`links[i][j]` is None where there is no link. `domains` includes the built-in `site` and `node`.
 
     `transits` has the pairs that are routed through each site. Only there may a site have no nodes.
+    `doubt_about_spans` says why no `cut` term can be used, if the file leaves open how many fibres there are.
     """
 
     nodes: tuple[str, ...]
@@ -45,6 +46,7 @@ class Network:
     domains: Mapping[str, tuple[int, ...]]
     spans: tuple[Span, ...] = ()
     transits: Mapping[str, Pairs] = field(default_factory=dict)
+    doubt_about_spans: str = ""
 
     @property
     def n(self) -> int:
@@ -78,6 +80,7 @@ class Network:
             {domain: tuple(map(move, units)) for domain, units in self.domains.items()},
             tuple(span._replace(pairs=moved(span.pairs, new_ranks)) for span in self.spans),
             {site: moved(pairs, new_ranks) for site, pairs in self.transits.items()},
+            self.doubt_about_spans,
         )
 
 

@@ -8,7 +8,15 @@ from pathlib import Path
 from typing import Any
 
 from rbfoundry.core.errors import InputError
-from rbfoundry.core.link_entries import End, Entry, Standing, dependencies, require_no_clash, standings
+from rbfoundry.core.link_entries import (
+    End,
+    Entry,
+    Standing,
+    dependencies,
+    doubt_about_spans,
+    require_no_clash,
+    standings,
+)
 from rbfoundry.core.network import MAX_NETWORK_NODES, TO_ONESELF, Link, Network
 from rbfoundry.core.pairs import between, listed
 
@@ -85,7 +93,8 @@ def _read(text: str) -> tuple[Network, list[Standing]]:
         if domain in domains:
             raise InputError(f"[domains] {domain}: this domain is built in, so give yours another name")
         domains[domain] = _units(units, f"[domains] {_name(domain, '[domains]')}", named)
-    return Network(nodes, sites, tuple(map(tuple, links)), domains, *dependencies(standing)), standing
+    (spans, transits), doubt = dependencies(standing), doubt_about_spans(standing)
+    return Network(nodes, sites, tuple(map(tuple, links)), domains, spans, transits, doubt), standing
 
 
 def _toml(text: str) -> dict[str, Any]:
@@ -147,7 +156,9 @@ def _entry(value: Any, place: str, named: dict[str, End]) -> Entry:
     if "absent" not in entry:
         via = _via(entry.get("via", []), f"{place}, via", (one, other), named)
         circuits = _circuits(entry, place, is_span=not via and one.site != other.site)
-        return Entry(place, (one, other), _link(entry, place), via, circuits)
+        return Entry(
+            place, (one, other), _link(entry, place), via, circuits, "via" in entry or "circuits" in entry
+        )
     if entry["absent"] is not True:
         raise InputError(f"{place}: absent is {_shown(entry['absent'])}: expected true, or leave it out")
     if "price" in entry or "delay" in entry:

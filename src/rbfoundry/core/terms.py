@@ -157,6 +157,8 @@ def _term(network: Network, text: str, place: str) -> Term:
             raise InputError(
                 f"{place}: `cut` counts circuits between sites and has no domain, so remove the @"
             )
+        if network.doubt_about_spans:
+            raise InputError(f"{place}, but in the network file, {network.doubt_about_spans}")
         spans = tuple(sorted((span.circuits, listed(span.pairs)) for span in network.spans if span.pairs))
         return CuttingTerm(kind, most, "", (), spans, ())
     if (units := network.domains.get(domain or "node")) is None:
