@@ -120,9 +120,9 @@ async def test_a_stop_leaves_its_answers_in_the_pipe_of_a_reader_that_is_busy(tm
             assert answers(pipe.read()) == list(range(1, 1501))
 
 
-async def cut_off_with_a_full_window(pair, lines):
+async def cut_off_with_a_full_window(pair, lines, *options):
     """Returns once b has answered the urgent line after `lines`."""
-    node, data = await pair.start("--first-start", "--urgent", "ALARM", **PIPES), bytearray()
+    node, data = await pair.start("--first-start", "--urgent", "ALARM", *options, **PIPES), bytearray()
     await read_until(node.stdout.fileno(), data, lambda: b'"b":"up"' in data)
     heal = pair.cut()
     await write(node, [*lines, b"ALARM", b"last"])
@@ -147,9 +147,11 @@ async def test_an_urgent_line_passes_a_full_window_of_ordinary_ones(tmp_path):
 
 async def test_a_stop_answers_every_line_truly_for_as_long_as_the_reader_takes_some(tmp_path):
     async with Pair(tmp_path) as pair:
-        node, data, heal = await cut_off_with_a_full_window(pair, lines := numbered(30_000, "line"))
+        lines = numbered(30_000, "line")
+        node, data, heal = await cut_off_with_a_full_window(pair, lines, "--socket", pair.socket)
         while piece := await asyncio.to_thread(os.read, node.stdout.fileno(), 1 << 16):
             if b'"line":2049,' not in data and b'"line":2049,' in data + piece:
+                await until(lambda: pair.client.health().unconfirmed > len(lines))  # or it may refuse some
                 node.terminate()
             data += piece
             await asyncio.sleep(0.05)
