@@ -116,6 +116,7 @@ class Links(Owner):
         self._closed = True
         for dialer in self._dialers.values():
             dialer.cancel()
+        self.router.close()
         for channel in [*self._dialled, *self.channels.values()]:
             channel.close()
 

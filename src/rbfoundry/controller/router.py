@@ -44,6 +44,7 @@ class Router:
         # When each route failed, by the certificate that it was chosen from. Another's links may not exist.
         self._failed: defaultdict[bytes, dict[tuple[int, Relays], float]] = defaultdict(dict)
         self._unanswered: defaultdict[bytes, set[tuple[int, Relays]]] = defaultdict(set)  # with the peer away
+        self._probes: dict[bytes, asyncio.Task[None]] = {}  # of links that have been given up
         self._slowed: set[bytes] = set()  # a failure took long to notice, so another would too
         self._chosen_from: dict[bytes, Certificate] = {}  # for `routes`
         self._given_up: Counter[bytes] = Counter()  # connections, since the peer was last up
@@ -88,6 +89,8 @@ class Router:
                 self._given_up[key] += 1
                 channel.close()
             if channel.was_dialled and channel.is_open:
+                if self.routes.get(key) and key not in self._probes:
+                    self._probes[key] = asyncio.create_task(self._probe(key))
                 await self._economize(key, now)
         # A relay that hangs up on one end alone has each connection replaced before it is old.
         self._wasted[key] += time.monotonic() - up_at
@@ -95,6 +98,24 @@ class Router:
         if channel.was_dialled and has_failed and route is not None and certificate:
             self._note_failure(key, certificate, route)
             self._note_delay(key, time.monotonic() - self._wasted[key])
+
+    async def _probe(self, key: bytes) -> None:
+        """Dial over the pair's own link beside the route that goes round it, since it may have been mended.
+
+        A cut link may be silent, so this is a task of its own. A failure changes nothing.
+        """
+        try:
+            running = self._certificates(key)[:1]
+            if running and self._links(running[0], key) and await self._dial(key, ()):
+                self._chosen_from[key] = running[0]
+                self._failed[key].clear()
+                self._slowed.discard(key)
+        finally:
+            del self._probes[key]
+
+    def close(self) -> None:
+        for probe in self._probes.values():
+            probe.cancel()
 
     def _is_held_up(self, key: bytes, channel: Channel) -> bool:
         """A relay that lets only a trickle through is not silent, but the peer then seems to lag.

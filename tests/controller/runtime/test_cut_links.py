@@ -2,6 +2,7 @@
 
 import random
 import socket
+from dataclasses import replace
 from functools import cache
 from itertools import combinations, pairwise
 
@@ -20,7 +21,7 @@ from rbfoundry.core.protocol import mask, ranks
 from testbed.networks.bundles import BOTH_WAYS, SQUARE, square
 from testbed.networks.cuts import draw_problem, hub_and_spurs
 from tests.controller.runtime.network_rig import NetworkRig
-from tests.controller.runtime.rig import numbered, until
+from tests.controller.runtime.rig import QUICK, numbered, until
 
 
 @cache
@@ -33,8 +34,8 @@ def square_under_cuts():
 class CuttingRig(NetworkRig):
     """A cut link refuses connections, or with `silently` takes them and carries nothing."""
 
-    def __init__(self, folder, silently):
-        super().__init__(folder, square_under_cuts(), silence_seconds=1)
+    def __init__(self, folder, silently, **limits):
+        super().__init__(folder, square_under_cuts(), silence_seconds=1, **limits)
         self.down = set()
         self.sockets["nowhere"] = self._nowhere = socket.socket()
         self._nowhere.bind(("127.0.0.1", 0))
@@ -80,6 +81,20 @@ async def test_members_deliver_confirm_and_catch_up_round_a_cut_link_and_then_re
             assert rig.payloads(name, "b") == numbered(5, "back")
         rig.down = set()
         await until(lambda: rig.relays("a", "b") == "")
+
+
+@pytest.mark.parametrize("silently", [False, True])
+async def test_a_mended_link_is_used_and_reported_long_before_failed_routes_are_forgotten(tmp_path, silently):
+    async with CuttingRig(tmp_path, silently, timing=replace(QUICK, reroute=3600)) as rig:
+
+        def relayed():
+            return {peer for name in "ab" for peer in rig.nodes[name].links.report().relayed} & set("ab")
+
+        for _ in range(2):
+            rig.cut_link("a", "b")
+            await until(relayed)
+            rig.down = set()
+            await until(lambda: rig.relays("a", "b") == "" and not relayed())
 
 
 @pytest.mark.parametrize("seed", range(30))
