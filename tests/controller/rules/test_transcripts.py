@@ -4,6 +4,7 @@ from rbfoundry.controller.events import Delivery, Replayed
 from rbfoundry.controller.machine.store import MemoryStore
 from rbfoundry.controller.streams import wire
 from rbfoundry.controller.streams.batches import Line, make_batch
+from rbfoundry.controller.streams.health import Wait
 from rbfoundry.controller.streams.member import Machine
 from testbed.certificates import unproven
 from testbed.known import source
@@ -161,3 +162,19 @@ def test_a_vote_for_a_batch_that_its_origin_has_not_signed_convicts_the_voter():
     bench["d"].say(bench.key("b"), wire.Vote(0, forged.header, b"", forged.body))
     bench.run(1)
     assert bench["b"].health().members["d"] == "liar" and "Vote" not in bench.kinds("b", "c")
+
+
+def test_a_vote_that_comes_back_before_its_epochs_bundle_still_binds_the_voter():
+    bench = Bench()
+    for name in "cd":
+        bench.cut("b", name)
+    bench["b"].broadcast(b"undecided")
+    bench.run()
+    bench.bundle = unproven(source("bracha") + "\n# the second\n", 4, [bench.fault])
+    bench.operator.certify("abcd", [bench.fault], bench.bundle)
+    bench["c"].reconfigure(bench.operator.chain, bench.bundle)
+    bench.run(1)
+    bench.start("a", MemoryStore())
+    bench.run(15)
+    assert Wait.OPEN_SLOTS.value + "b" in bench["a"].health().warnings
+    assert bench["c"].health().members["a"] == "recovering"

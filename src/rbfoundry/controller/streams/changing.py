@@ -129,15 +129,14 @@ class Changing:
 
     def seat(self) -> None:
         """A member whose epochs have closed exits once a lasting set knows that. A gone one does at once."""
-        context, now = self._context, self._context.entered
-        epochs = context.open_epochs()
-        for peer in context.peers.values():
+        context, epochs = self._context, self._context.open_epochs()
+        peers, closed = context.peers.values(), context.folder.closed
+        for peer in peers:
             peer.is_seated = any(peer in epoch.bits for epoch in epochs)
         if not context.me.is_seated:
-            told = (
-                peer for peer in now.bits if peer.standing and peer.standing.closed >= context.folder.closed
-            )
-            self.has_exited |= context.me.key in context.chain.gone() or now.is_lasting(now.mask(told))
+            told = [peer for peer in peers if peer.standing and peer.standing.closed >= closed]
+            is_known = any(epoch.is_lasting(epoch.mask(told)) for epoch in epochs)
+            self.has_exited |= is_known or context.me.key in context.chain.gone()
 
     # Draining.
 

@@ -3,13 +3,16 @@
 import math
 from functools import lru_cache
 
+import msgspec
+
+from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.streams import rows
 from rbfoundry.controller.streams.batches import digest_of
 from rbfoundry.controller.streams.epochs import Epoch
 from rbfoundry.controller.streams.peers import Peer
 from rbfoundry.controller.streams.rows import SavedInstance
 from rbfoundry.controller.streams.state import Row
-from rbfoundry.controller.streams.wire import Header
+from rbfoundry.controller.streams.wire import Header, pack
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.step import Node, Program
 
@@ -111,3 +114,15 @@ class Instance:
             candidate.votes, self.candidates[candidate.digest] = votes, candidate
         for digest, kind, ranks in saved.cast:
             self.node.send(kind, digest, ranks)
+
+
+def save_recalled(store: Store, row: Row, header: Header, kind: int) -> None:
+    """Note a vote that has been handed back, in an instance that cannot be opened yet."""
+    key, digest = rows.slot_key(rows.INSTANCE, row.key, header.slot), digest_of(header)
+    data = store.get(key)
+    saved = msgspec.msgpack.decode(data, type=SavedInstance) if data else SavedInstance([], [], [])
+    if digest not in saved.recalled and not any(vote[:2] == (digest, kind) for vote in saved.cast):
+        if all(digest_of(known) != digest for known, _ in saved.candidates):
+            saved.candidates.append((header, {}))
+        saved.recalled.append(digest)
+        store.put(key, pack(saved))

@@ -105,11 +105,10 @@ class Listing:
         """The next streams that the peer should list by now. It may have had no room for the hearsay."""
         context, found = self._context, []
         for stream in link.unlisted:
-            epoch = context.epochs[stream.epoch]
+            epoch, listers = context.epochs[stream.epoch], context.listers(stream)
+            holders = [peer for row in stream.rows for peer, count in context.counts(row).items() if count]
             is_open = stream.epoch >= context.folder.closed
-            if any(row.at.count for row in stream.rows) or (
-                is_open and epoch.is_quorum(epoch.mask(context.listers(stream)))
-            ):
+            if context.is_honest(stream.epoch, holders) or (is_open and epoch.is_quorum(epoch.mask(listers))):
                 found.append(stream)
         return sorted(found, key=lambda stream: stream.order)[:_REPEATS]
 

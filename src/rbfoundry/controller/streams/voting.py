@@ -20,7 +20,7 @@ from rbfoundry.controller.streams.batches import Batch, digest_of
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.epochs import HONEST, QUORUM
 from rbfoundry.controller.streams.history import Cache, History
-from rbfoundry.controller.streams.instance import Candidate, Dropped, Instance, Slots
+from rbfoundry.controller.streams.instance import Candidate, Dropped, Instance, Slots, save_recalled
 from rbfoundry.controller.streams.pacing import Pacing
 from rbfoundry.controller.streams.peers import Link, Peer
 from rbfoundry.controller.streams.serving import Serving
@@ -184,9 +184,13 @@ class Voting:
         """A vote of this member's. If the folder lacks it, the member is bound to its batch."""
         header, digest = recalled.header, digest_of(recalled.header)
         row = stream.rows[header.urgent]
-        if header.slot < row.at.stable or not (slots := self.slots(row)):
+        if header.slot < row.at.stable:
             return
         self.context.check_header(row, digest, header)
+        if (slots := self.slots(row)) is None:  # It may be about to get the epoch's bundle.
+            save_recalled(self.context.store, row, header, recalled.type)
+            self._on_disk.add(row.key)
+            return
         instance = self._instance(slots, header.slot)
         self._candidate(instance, digest, header)
         if (recalled.type, digest) not in instance.node.sent and digest not in instance.recalled:
