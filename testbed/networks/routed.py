@@ -31,7 +31,7 @@ def network_text(rng, n):
             entries.append(_entry(rng, ends, via=_way(rng, sites, spans, *ends)))
     for node, other in (rng.sample(nodes, 2) for _ in range(rng.choice([0, 0, 1, 2]))):
         way = node[0] != other[0] and rng.random() < 0.4 and _way(rng, sites, spans, node[0], other[0])
-        entries.append(_entry(rng, (node, other), **({"via": way} if way else {})))
+        entries.append(_entry(rng, (node, other), **({} if node[0] == other[0] else {"via": way or []})))
     vendors = [nodes[::2], nodes[1::2]]
     listed = "".join(f"{site} = {json.dumps(members)}\n" for site, members in sites.items())
     return (

@@ -19,6 +19,7 @@ from rbfoundry import api
 from rbfoundry.cli.commands import export as export_command
 from rbfoundry.cli.main import cli
 from rbfoundry.core.model import Model
+from rbfoundry.explain.claims import RELIES_ON_SIGNATURES
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
 from rbfoundry.proof.prove import prove
@@ -335,6 +336,7 @@ def test_spin_lets_a_cut_pair_lose_its_messages(tmp_path, back, expected):
     assert spin(tmp_path) == expected
 
 
+SIGNED = [json.loads(line) for line in (DATA / "signed-answers.jsonl").read_text().splitlines()]
 FORWARDING = "protocol forward\n{}on broadcast: send A to others, deliver\nat others on A from all: deliver\n"
 
 
@@ -346,6 +348,15 @@ def test_spin_lets_a_liar_forge_only_unsigned_values(tmp_path, declared, expecte
     assert not parser.parse(files["Broadcast.tla"].encode()).root_node.has_error
     write_folder(tmp_path, files)
     assert spin(tmp_path) == expected
+
+
+@needs_cadical
+def test_a_signed_file_is_exported_with_what_it_relies_on(tmp_path):
+    case = next(case for case in SIGNED if case["verdict"] == "verified" and "network" not in case)
+    (file := tmp_path / "signed.rbp").write_text(case["source"])
+    assert export(file, "--n", case["n"], "--fault", case["fault"], "--out", tmp_path / "out").exit_code == 0
+    assert RELIES_ON_SIGNATURES in (tmp_path / "out/README.md").read_text()
+    assert sat(tmp_path / "out") == PASSED
 
 
 PAIR = [networks.FOLDER / "pair-8.json", "--network", networks.FOLDER / "pair-8.toml"]

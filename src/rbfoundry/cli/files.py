@@ -148,13 +148,15 @@ def fit_plan(
         return Fitting(ranked, parse(plan.source, ranked.adversary, may_be_signed=may_be_signed))
 
 
-def read_fitting_plans(path: Path, problem: Problem, has_ranks: bool) -> Iterator[tuple[str, Problem]]:
+def read_fitting_plans(
+    path: Path, problem: Problem, has_ranks: bool, *, may_be_signed: bool = False
+) -> Iterator[tuple[str, Problem]]:
     """Each text, with the problem in its ranks. A plan that does not fit is bad input."""
     plans, unserved = read_plan_file(path)
     if unserved:
         click.echo(f"warning: {lack_in_words(path, unserved)}", err=True)
     for plan in plans:
-        if isinstance(fit := fit_plan(path, plan, problem, has_ranks), Misfit):
+        if isinstance(fit := fit_plan(path, plan, problem, has_ranks, may_be_signed=may_be_signed), Misfit):
             with naming(f"{path}: from {(plan.ranks or problem.ranks)[0][:64]}"):
                 raise InputError(fit.detail)
         yield plan.source, fit.problem

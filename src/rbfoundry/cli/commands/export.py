@@ -163,9 +163,9 @@ def _require_room(folder: Path) -> None:
 
 def _prove_file(path: str, n: int, faults: tuple[str, ...], seconds: float) -> list[_Result]:
     first, *others = models = list(dict.fromkeys(Model.parse(n, fault) for fault in faults))
-    text, protocol = read_protocol(path, first)
+    text, protocol = read_protocol(path, first, may_be_signed=True)
     for model in others:
-        if canonical(parse(text, model)).key(first) != canonical(protocol).key(first):
+        if canonical(parse(text, model, may_be_signed=True)).key(first) != canonical(protocol).key(first):
             raise InputError(
                 f"{path!r} is a different protocol under {first.fault} and {model.fault}, as f differs. "
                 "Write its counts as numbers, or export each model by itself"
@@ -174,7 +174,7 @@ def _prove_file(path: str, n: int, faults: tuple[str, ...], seconds: float) -> l
 
 
 def _prove_plans(path: str, problem: Problem, seconds: float, *, has_ranks: bool) -> list[_Result]:
-    plans = list(read_fitting_plans(Path(path), problem, has_ranks))
+    plans = list(read_fitting_plans(Path(path), problem, has_ranks, may_be_signed=True))
     with naming(path):
         if len({ranked.ranks[0] for _, ranked in plans}) < len(plans):
             raise InputError("two plans have the same origin")
@@ -184,7 +184,7 @@ def _prove_plans(path: str, problem: Problem, seconds: float, *, has_ranks: bool
 def _plan_evidence(
     text: str, problem: Problem, result: PlanVerdict, report: KeyReport | None = None
 ) -> _Result:
-    words = _in_words(text, problem.adversary) | claims.review_plan(problem.adversary)
+    words = _in_words(text, problem.adversary)
     plan = OnNetwork(problem.network_text, problem.faults, problem.ranks)
     fields = result.verdict.to_json() | result.charges._asdict()
     return result.verdict, Evidence(
@@ -256,10 +256,11 @@ def _sound(saved: Verdict, checked: str, text: str, model: Faults) -> Verdict:
 
 
 def _in_words(text: str, faults: Faults) -> dict[str, list[str]]:
-    return {"The protocol in plain words": protocol_in_words(parse(text, faults))}
+    protocol = parse(text, faults, may_be_signed=True)
+    return {"The protocol in plain words": protocol_in_words(protocol)} | claims.review(protocol, faults)
 
 
 def _evidence(text: str, verdict: Verdict, report: KeyReport | None = None) -> _Result:
     model = verdict.model
-    words = _in_words(text, model) | claims.review(parse(text, model), model)
+    words = _in_words(text, model)
     return verdict, Evidence(text, model.fault, verdict.to_json(), words, msgspec.to_builtins(report))
