@@ -51,3 +51,8 @@ The three agreed on the verdict and all five costs of 59,597 cases. In 52,838 of
 | Faults on the first members of each role, though cuts tell them apart | 430 |
 
 An earlier run of 11,378 cases had 16 disagreements, all from [one bug](../proof/recheck-cuts-and-signatures.md#what-the-comparison-found).
+
+## With the origin's signature
+
+`--signed 50000 --seed 1` took 1,929 CPU seconds. The three agreed on all of 51,130 cases, of which 17,981 are verified. 8,851 of those fail without the `signed` line, and 12,088 cases have cuts too. No theorem ruled out a verified plan.
+Both runs came before a file had to say whether an exception to a span is a fibre of its own. The drawing now says so, and the same seeds give the same networks.
