@@ -133,6 +133,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [What a controller takes from callers, and shows them](controller/ports-and-pipes.md)
 - [The real runtime on the machine with streams, and the switch](controller/streams-runtime.md)
 - [An exhaustive model of the stream rules](controller/streams-model.md)
+- [A simulator and a judge for the machine of streams](controller/streams-judge.md)
 - [Winning back most of an alarm's delay, and not the highest rate](controller/controller-alarm-delay.md)
 - [Bounding a flood without dropping honest messages](controller/controller-bounds.md)
 - [Ending an epoch, and handing over what it has left](controller/controller-epochs.md)

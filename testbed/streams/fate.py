@@ -29,6 +29,7 @@ class Fate:
         limits = replace(limits, slots=random.choice((2, 4, limits.slots)))
         self.world = world = World(seed, share, limits, **options)
         world.gives_first_start, world.shuffles_plans = random.random() < 0.6, random.random() < 0.5
+        world.record.has_even_links = len(world.network.latencies) == 1
         world.pins_bundles = random.random() < 0.85
         world.network.latencies = random.choice(((0.001,), (0.001,), (0.001, 0.002, 0.02)))
         self.counts = Counter()
@@ -86,13 +87,14 @@ class Fate:
         faults.hero = None
 
     def _burst(self):
-        """More than a share at once, with no fault. In a pair the link is slow besides."""
+        """More than a share at once, with no fault. Without liars, some links are slow besides."""
         world, random = self.world, self.random
         world.rest()
         if world.record.share == SMALL_SHARE:
             origin = random.choice(world.correct())
-            if not world.record.newest.faults.quorums_last:
-                world.slow_down([origin], world.roster, 2 * world.limits.progress_bytes)
+            if not world.record.newest.faults.has_liars:
+                slow = random.choice((world.roster, world.roster[-1:]))
+                world.slow_down(world.roster, slow, 2 * world.limits.progress_bytes)
             for _ in range(random.choice((8, 16))):
                 world.send(
                     origin, SMALL_SHARE // 5, urgent=random.random() < 0.1, wait=random.choice((0, 0.01))

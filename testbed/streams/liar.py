@@ -70,10 +70,15 @@ class Liar(Device):
     def _send(self, pipe, frame):
         messages = wire.decode(frame)
         self.world.tap.listen(self, messages)
+        messages = [message for message in messages if not self._contradicts(pipe.receiver.name, message)]
         if self.bend:
             bent = (self.bend(pipe.receiver.name, message) for message in messages)
             messages = [message for message in bent if message]
         self._put(pipe, messages)
+
+    def _contradicts(self, name, message):
+        """The puppet must not take back a count that the liar has claimed."""
+        return type(message) is wire.Counts and (name, message.stream, message.urgent) in self.offered
 
     def _put(self, pipe, messages):
         """Keeps to the wire's grammar, so as not to be found out by mistake."""

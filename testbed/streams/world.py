@@ -302,8 +302,9 @@ class World:
         self.network.drop = condition
 
     def slow_down(self, senders, receivers, bytes_per_second):
-        """Where one member is a quorum, the origin must wait for a slow peer, so this is no fault there."""
-        if self.record.newest.faults.quorums_last or bytes_per_second < self.limits.progress_bytes:
+        """A slow link is no fault, unless it is too slow to count as progress."""
+        self.record.has_even_links = False
+        if bytes_per_second < self.limits.progress_bytes:
             self.disturb()
         self.note(f"links from {' '.join(senders)} to {' '.join(receivers)} carry {bytes_per_second} B/s")
         for sender, receiver in product(senders, receivers):

@@ -37,7 +37,7 @@ def _burst(design):
     world = World.running(design, **CRAMPED)
     world.send("a", wait=1)
     world.slow_down(world.roster, world.roster, 80_000)
-    calls = [world.send("a", FILE) for _ in range(40)]
+    calls = [world.send("a", FILE, wait=0.01) for _ in range(40)]
     world.run(3 * A_WHILE)
     assert all(is_confirmed(world, call) for call in calls)
     assert not any(map(world.missed, world.roster))
@@ -54,6 +54,18 @@ def a_burst_of_files_in_a_pair():
 
 def a_burst_of_files_where_half_may_fail():
     _burst("two-crashes-4")
+
+
+def a_burst_of_files_beside_one_slower_member():
+    """A quorum could run ahead of it. It is connected and makes progress, and nobody may lie about that."""
+    world = World.running("crash-3", **CRAMPED)
+    world.send("a", wait=1)
+    world.slow_down("ab", "c", 80_000)
+    for _ in range(40):
+        world.send("a", FILE)
+    world.run(3 * A_WHILE)
+    assert not world.missed("c")
+    world.rest()
 
 
 def a_stalled_partner_does_not_stop_its_pair():
@@ -76,6 +88,20 @@ def catching_up_is_slower_than_the_origin():
             world.split(*["ab"] if number == 20 else ["abc"])
         world.send("a", wait=0.02)
     assert len(payloads(world, "c")) >= 600 - 8
+    world.rest()
+
+
+def votes_outrun_a_small_window():
+    """Every vote is needed, and two members have room for only two slots. No offer can help."""
+    world = World()
+    world.certify("abcd", "liar-4")
+    for label in "bc":
+        world[label].limits = replace(world.limits, slots=2)
+    world.network.latencies = (0.02,)
+    world.kill("d")
+    world.rest()
+    for _ in range(12):
+        world.send("a", wait=0.006)
     world.rest()
 
 

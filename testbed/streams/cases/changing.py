@@ -6,6 +6,7 @@ from testbed.streams.cases.stage import (
     A_WHILE,
     all_data,
     all_vote,
+    data_of,
     data_to,
     idle_and_denying,
     is_confirmed,
@@ -126,6 +127,26 @@ def a_mistaken_certificate_is_passed_over():
     assert is_confirmed(world, alarm)
     world.rest()
     assert world.closed == 3
+
+
+def the_old_epoch_runs_until_a_quorum_of_the_new_is_ready():
+    world = World.running("crash-3")
+    world.certify("ade")
+    world.give_files("a")
+    call = world.send("a", wait=A_WHILE)
+    assert is_confirmed(world, call) and world["a"].epoch == 1
+    world.rest()
+
+
+def a_removed_member_stays_until_its_signature_has_arrived():
+    """It is the last to drain, so it alone knows of the closing."""
+    world = World.running("crash-3")
+    world.drop(lambda sender, _, message: sender == "c" and type(message) is wire.HasDrained)
+    world.change("abd")
+    world.run(A_WHILE)
+    assert world["a"].health().closed == 1
+    world.rest()
+    assert world.closed == 2
 
 
 def a_device_that_never_worked_is_replaced():
@@ -254,6 +275,26 @@ def another_folder_drains_in_its_name():
     later = world.send("a")
     world.rest()
     assert is_confirmed(world, later)
+
+
+def a_copy_drains_while_a_broadcast_is_unfinished():
+    """The closing loses that broadcast. One that the first copy is given meanwhile may not follow it."""
+    world = World.running("liar-4")
+    first = world["a"]
+    old = world.tap.stream_of(world.send("a", wait=1))
+    world.crash("d")
+    world.drop(data_of(world, old))
+    world.send("a", wait=1)
+    world.change(via="abc")
+    world.run(1)
+    later = world.send("a", wait=1)
+    world.cut("a")
+    world.start_twin("a")
+    world.start("d")
+    world.run(A_WHILE)
+    assert world["b"].health().closed == 2
+    world.rest()
+    assert world["a"] is first and world.who_has(later.payload) == "abcd"
 
 
 def _lone_count_in_a_closed_epoch():

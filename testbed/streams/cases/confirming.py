@@ -50,6 +50,27 @@ def a_lone_decision_and_then_all_restart():
     world.rest()
 
 
+def a_vote_is_no_receipt_for_a_body_that_has_not_come():
+    """Under `uniform`, the origin would deliver on those votes, and the file would die with it."""
+    world = World.running("uniform-3")
+    world.drop(lambda _sender, _receiver, message: is_offer(message))
+    call = world.send("a", 3000, wait=1)
+    assert call.id
+    world.kill("a")
+    world.rest()
+
+
+def written_off_members_are_not_waited_for():
+    """Three of seven are dead. Two are gone, and the third keeps the old epoch open."""
+    world = World.running("three-crashes-7")
+    world.kill("efg")
+    world.change("abcdhij", gone="fg")
+    world.run(1)
+    call = world.send("a", wait=A_WHILE)
+    assert is_confirmed(world, call) and world["a"].health().closed == 1
+    world.rest()
+
+
 def the_only_holders_die():
     """Two of four are a quorum. The origin has only its own copy of what they delivered."""
     world = World.running("two-crashes-4", source=RELAYED_TWICE)

@@ -169,7 +169,12 @@ def a_liar_fills_one_instance():
     set_moods(world, lies.idle)
     liar = world["g"]
     stream = listed_stream(world, liar)
-    _stops_growing(world, "a", lambda: [liar.vote("a", liar.forge(stream), ECHO) for _ in range(50)])
+    before = world["a"].store.size
+    for _ in range(600):
+        liar.vote("a", liar.forge(stream), ECHO)
+    liar.vote("a", liar.forge(stream), INIT)
+    all_vote(world, liar.forge(stream), "bcdef")  # Their votes make a act, and so save the instance.
+    assert world.tap.votes_of("a") and world["a"].store.size - before < 20_000
     _is_heard(world, "a")
 
 

@@ -2,15 +2,10 @@
 
 import pytest
 
-from testbed.streams.cases.stage import A_WHILE, data_to, is_confirmed, payloads
+from testbed.streams.cases.stage import A_WHILE, data_of, data_to, is_confirmed, payloads
 from testbed.streams.judge.record import Violation
 from testbed.streams.tap import is_data
 from testbed.streams.world import World
-
-
-def _data_of(world, stream):
-    """A filter for the votes, offers and bodies of one stream."""
-    return lambda *sent: is_data(sent[-1]) and (world.tap.header_of(sent[-1]) or sent[-1]).stream == stream
 
 
 def _reversal(again, first="abcdef"):
@@ -22,7 +17,7 @@ def _reversal(again, first="abcdef"):
     world.run(A_WHILE)
     closing = world.send(origin, wait=A_WHILE)
     assert is_confirmed(world, opening) and is_confirmed(world, closing)
-    is_opening = _data_of(world, world.tap.stream_of(opening))
+    is_opening = data_of(world, world.tap.stream_of(opening))
     world.drop(lambda sender, receiver, message: receiver == "g" and is_opening(sender, receiver, message))
     world.split("abcdef", first + "g")
     world.run(A_WHILE)
@@ -63,6 +58,19 @@ def commands_are_reversed_among_liars():
     world.run(A_WHILE)
     world.rest()
     assert all(payloads(world, label) == [opening.payload, closing.payload] for label in "abcde")
+
+
+def an_old_image_is_told_of_a_command_that_is_not_yet_known_to_be_stable():
+    """Two of four have decided it, so it will reach all, though their counts have not yet crossed."""
+    world = World.running("liar-4")
+    world.send("a", wait=A_WHILE)
+    image = world["a"].backup()
+    world.split("acd")
+    opening = world.send("a", confirm=True, wait=0.1)
+    world.restore("a", image)
+    closing = world.send("a", wait=0.5)
+    world.rest()
+    assert is_confirmed(world, opening) and payloads(world, "a")[1:] == [opening.payload, closing.payload]
 
 
 def an_empty_folder_sends_only_alarms_until_it_knows_its_past():
@@ -107,7 +115,7 @@ def a_folder_follows_its_own_broadcast_and_not_only_its_copys():
     world.end_twin("a")
     stream = world.tap.stream_of(next(iter(world.record.calls.values())))
     world.mend()
-    world.drop(_data_of(world, stream))
+    world.drop(data_of(world, stream))
     world.run(1)
     later = world.send(first, wait=1)
     world.rest()

@@ -66,19 +66,24 @@ def one_liar_and_one_empty_folder():
     world.rest()
 
 
-def _forget_a_stable_slot(is_slow):
-    """b and c hold the slot to be stable, so they have no vote to hand back. d and e have not heard of it."""
+def _forget_a_stable_slot(is_slow, stable_at="bc"):
+    """The liar lets some members hold the slot to be stable. d and e have not heard of it."""
     world = World.running("mixed-6", liars="f")
     opening, closing = _rivals(world, "f")
     image = world["a"].backup()
     world.split("abcf", "adef")
-    world.drop(lambda _, receiver, message: receiver in "de" and is_data(message))
+    unreached = "de" if "c" in stable_at else "cde"  # by the votes of a
+
+    def is_lost(sender, receiver, message):
+        return is_vote(message) and receiver in unreached if sender == "a" else False
+
+    world.drop(lambda *sent: is_lost(*sent) or (sent[1] in "de" and is_data(sent[2])))
     all_vote(world, opening, "abc", "abc", "abc")
-    world["f"].offer("bc", opening)
+    world["f"].offer(stable_at, opening)
     world.run(A_WHILE)
-    assert world.who_has(payload_of(opening)) == "abc"
+    assert world.who_has(payload_of(opening)).startswith("ab")
     world.crash("a")
-    world.drop(lambda sender, _, message: is_slow and sender in "bc" and is_data(message))
+    world.network.drop = lambda sender, _, message: is_slow and sender in "bc" and is_data(message)
     return world, image, closing
 
 
@@ -92,6 +97,20 @@ def _is_not_persuaded(world, closing):
 
 def an_emptied_member_hears_all_and_has_yet_to_fetch_a_stable_slot():
     world, _, closing = _forget_a_stable_slot(is_slow=True)
+    world.restore("a")
+    _is_not_persuaded(world, closing)
+
+
+def an_emptied_member_forgets_a_slot_that_a_quorum_knows_to_be_stable():
+    """No instance is left to hand its vote back."""
+    world, _, closing = _forget_a_stable_slot(is_slow=True, stable_at="abc")
+    world.restore("a")
+    _is_not_persuaded(world, closing)
+
+
+def an_emptied_member_forgets_a_slot_that_its_only_witness_holds_to_be_stable():
+    """One member's word that it is stable could be a lie, so that member must still have the vote."""
+    world, _, closing = _forget_a_stable_slot(is_slow=True, stable_at="b")
     world.restore("a")
     _is_not_persuaded(world, closing)
 
@@ -298,6 +317,21 @@ def a_new_key_on_an_empty_folder_does_not_vote_twice():
     all_vote(world, closing, "ade", "ade", "ade")
     assert "a" not in _voters(world, closing)
     set_moods(world, lies.true)
+    world.rest()
+
+
+def votes_are_handed_back_before_the_old_protocol_is_fetched():
+    """The emptied member has only the newest files, whose protocol is another than the open epoch's."""
+    world = World.running("mixed-6", liars="f")
+    opening, closing = _rivals(world, "f")
+    all_vote(world, opening, "abc")
+    world.shuffles_plans = True
+    world.change(via="abcde")
+    world.run(1)
+    world.restore("a")
+    world.run(A_WHILE)
+    all_vote(world, closing, "ade", "ade", "ade")
+    assert world["a"].health().closed == 1 and "a" not in _voters(world, closing)
     world.rest()
 
 

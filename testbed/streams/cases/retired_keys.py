@@ -44,6 +44,7 @@ def _retire_g():
     world.rest()
     assert world["g"].run.exited and "g" in world.record.retired
     world.corrupt("g").hides_certificates = True
+    set_moods(world, lies.mute)
     return world, world.tap.stream_of(true)
 
 
@@ -78,6 +79,21 @@ def a_retired_key_forges_at_an_old_image():
     _forge(world, "d", "a", world.tap.stream_of(true))
     world.unrecovered.clear()  # The image is a second fault in the old epoch, but no harm may come of it.
     world.rest()
+
+
+def a_retired_key_and_an_old_image_are_no_quorum():
+    """Under crash:3 one member's word is enough, but only in an epoch that a quorum shows as open."""
+    world = World.running("three-crashes-7")
+    image = world["a"].backup()
+    world.change("abcdefh")
+    world.rest()
+    world.corrupt("g").hides_certificates = True
+    set_moods(world, lies.mute)
+    world.split("ag")
+    world.restore("a", image, old_files=True)
+    stream = world["g"].open_stream(1)
+    _forge(world, "g", "a", stream)
+    assert "a" in world["g"].links and not any(map(world.who_has, world.record.lies))
 
 
 def a_gone_key_forges_at_a_member_that_was_down():

@@ -18,6 +18,15 @@ def data_to(names):
     return lambda _, receiver, message: receiver in names and is_data(message)
 
 
+def data_of(world, stream):
+    """A filter for the votes, offers and bodies of one stream."""
+
+    def is_lost(_sender, _receiver, message):
+        return is_data(message) and (world.tap.header_of(message) or message).stream == stream
+
+    return is_lost
+
+
 def all_data(_sender, _receiver, message):
     return is_data(message)
 

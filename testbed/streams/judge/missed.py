@@ -51,11 +51,17 @@ def _find_fault(record, gap, calls, versions):
         text = f"{gap.run.label} misses {call}"
         if not is_pushed_out(record, call, gap.at, versions):
             return f"{text}, though less than a share has followed it"
-        if record.is_peaceful(call.at, gap.at):
+        if record.is_peaceful(call.at, gap.at) and not _may_be_outrun(record, call):
             return f"{text}, with no fault since it was sent"
         if call.confirmed_at <= gap.at and _every_quorum_has_it(record):
             return f"{text}, though every quorum has it"
     return None
+
+
+def _may_be_outrun(record, call):
+    """An origin may not wait for a member on a slower link if a liar could play that part, nor may alarms."""
+    faults = record.certificates[call.epoch or record.newest.number].faults
+    return not record.has_even_links and (faults.has_liars or (call.urgent and faults.quorums_last))
 
 
 def _every_quorum_has_it(record):

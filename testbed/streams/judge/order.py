@@ -94,4 +94,4 @@ def _could_tell(record, call, peers):
     """Whether an honest set of the peers had the call when it was confirmed, and still has its folders."""
     sound = {label for label in call.holders & peers if not record.has_forgotten_since(label, call.at)}
     epochs = [terms for terms in record.certificates.values() if terms.number >= call.epoch]
-    return all(terms.faults.is_honest(sound - record.liars.keys()) for terms in epochs)
+    return all(terms.faults.is_honest(sound - record.liars.keys() - record.twins) for terms in epochs)

@@ -17,11 +17,12 @@ def judge(record, rest):
 
 
 def _judge_closing(record, rest, members):
-    """Epochs close once all their seats' keys run, and removed members then exit."""
+    """Epochs close once all their seats' keys run or have exited, and removed members then exit."""
     newest, present = record.newest, {run.label for run in rest.runs}
     closed = max(rest.healths[run.label].closed for run in members)
     earlier = [terms for terms in record.certificates.values() if closed <= terms.number < newest.number]
     awaited = {record.seat_holder(label) for terms in earlier for label in terms.roster} - {None}
+    awaited -= {run.label for run in record.runs if run.exited}
     is_lasting = newest.faults.is_lasting(present)
     need(not (earlier and is_lasting and awaited <= present), "closing", f"epoch {closed} stays open")
     for run in members:
@@ -43,7 +44,8 @@ def waiting_runs(record, rest):
     present = {run.label for run in rest.runs} - newest.gone
     closed = max(health.closed for health in rest.healths.values())
     epochs = [terms for terms in record.certificates.values() if terms.number >= closed]
-    is_strong = all(terms.faults.is_strong(terms.seats(present) | newest.gone) for terms in epochs)
+    vacant = {label for label in newest.gone if record.seat_holder(label) is None}
+    is_strong = all(terms.faults.is_strong(terms.seats(present) | vacant) for terms in epochs)
     absent = {label[0] for terms in epochs for label in terms.roster - terms.seats(present)}
     for run in rest.runs:
         if run.label in newest.roster:
@@ -90,7 +92,7 @@ def _names_one(health, names):
 
 
 def _judge_same_set(record, rest, members):
-    versions, due = record.versions(), _due(record, rest, members)
+    versions, due = record.versions(), _due(record, rest)
     for run in members:
         had = {event.payload for event in run.folder.log}
         gaps = [event for event in run.folder.log if event.kind == MISSED]
@@ -102,10 +104,10 @@ def _judge_same_set(record, rest, members):
                 need(is_missed, "same set", f"{run.label} lacks {show(payload)} of {origin}, {why}")
 
 
-def _due(record, rest, members):
+def _due(record, rest):
     """The payloads that every member must have, each with its origin and the reason."""
     due, had = {}, {}
-    folders = {run.folder: run.label for run in members}
+    folders = {run.folder: run.label for run in rest.runs if _is_correct(record, run)}
     folders |= {run.folder: run.label for run in record.runs if run.exited and _is_correct(record, run)}
     is_uniform = all(terms.faults.uniform for terms in record.certificates.values())
     for folder in record.folders:
@@ -151,7 +153,7 @@ def _survives(record, payload, events):
     by_faults = (
         event.by_a_fault or record.has_forgotten_since(event.run.label, event.at) for _, event in events
     )
-    return epoch == record.newest.number or not all(by_faults)
+    return epoch == record.newest.number or record.certificates[epoch].faults.uniform or not all(by_faults)
 
 
 def _signer(record, payload):

@@ -169,6 +169,7 @@ class Rest(NamedTuple):
 class Record:
     share: int
     is_roomy: bool = True  # no member's limit on history is ever reached
+    has_even_links: bool = True  # no link has been slower than another
     certificates: dict[int, Terms] = field(default_factory=dict)
     runs: list[Run] = field(default_factory=list)
     calls: dict[bytes, Call] = field(default_factory=dict)  # by payload, in the order of their times

@@ -1,0 +1,213 @@
+"""Each clause of the nine rules, taken out of the real machine, with the written case that then fails.
+
+A patch replaces a piece of one method, as `ast.unparse` prints it. With no piece, it puts a statement first.
+If a change to the machine has removed the piece, planting fails, and the patch must be written anew.
+"""
+
+from typing import NamedTuple
+
+
+class Mutant(NamedTuple):
+    case: str  # empty if no run is known to catch it
+    patches: tuple[tuple[str, str, str], ...]  # the method, the piece, and what replaces it
+
+
+MUTANTS = {}
+
+
+def _add(name, case, *patches):
+    MUTANTS[name] = Mutant(case, tuple(zip(patches[::3], patches[1::3], patches[2::3], strict=True)))
+
+
+_OPENING, _LISTING, _SIGNING = "opening:Opening.", "listing:Listing.", "signing:Signing."
+_VOTING, _VOUCHING, _CONFIRMING = "voting:Voting.", "vouching:Vouching.", "confirming:Confirming."
+_FORGETTING, _PULLING, _CHANGING = "forgetting:Forgetting.", "pulling:Pulling.", "changing:Changing."
+_CONTEXT = "context:Context."
+
+# fmt: off
+_add("1 a stream has no random id", "an_old_image_meets_the_members_that_never_heard_of_it",
+     _OPENING + "_open", "context.world.random_bytes(NONCE_BYTES)", "bytes(16)",
+     _OPENING + "_open", "blanks, met)", "blanks, ())")
+_add("1 ranks ignore other folders", "a_copy_is_outranked_and_confirms_nothing",
+     _OPENING + "on_shown", "not stream.mine", "False")
+_add("1 it stays below a higher stream", "a_copy_is_outranked_and_confirms_nothing",
+     _OPENING + "_has_ended", "if stream.order < folder.rival:", "if False:",
+     _OPENING + "_has_ended", "return stream.order < folder.rival", "return False")
+_add("1 two copies race", "twins_use_up_the_streams",
+     _OPENING + "review", "self.is_wanted or has_waiting", "True")
+_add("1 no stream follows another", "a_folder_follows_its_own_broadcast_and_not_only_its_copys",
+     _SIGNING + "_after", "", "return None")
+_add("1 it does not wait for its own tail", "a_copy_drains_while_a_broadcast_is_unfinished",
+     _SIGNING + "awaited", "", "return []")
+_add("1 no new stream for a blank folder", "an_emptied_member_votes_in_new_streams_beside_a_silent_liar",
+     _OPENING + "_has_ended", "self._reopenings[peer] < MOST_REOPENINGS", "False")
+_add("1 any number of streams for blank folders", "a_liar_shows_new_blank_folders_for_ever",
+     _OPENING + "_has_ended", "self._reopenings[peer] < MOST_REOPENINGS", "True")
+_add("1 an empty folder sends at once", "an_empty_folder_sends_only_alarms_until_it_knows_its_past",
+     _SIGNING + "_may_sign", "self._context.folder.knows_past", "True")
+_add("1 an empty folder does not fetch its past", "an_empty_folder_is_told_of_its_past_and_then_cut_off",
+     _OPENING + "_has_past", "", "return True")
+
+_add("2 streams are not checked for signatures", "a_liar_signs_for_a_correct_origin",
+     _CONTEXT + "take_stream", "not self.world.verify(", "False and (")
+_add("2 a stream may be of any epoch", "a_stream_of_an_epoch_without_its_key",
+     _CONTEXT + "take_stream", " or signed.key not in self.epochs[signed.epoch].certificate.index", "",
+     _CONTEXT + "add_stream", "certificate.members[certificate.index[signed.key]]",
+     "self.chain.last_with(signed.key).entry(signed.key)")
+_add("2 only the origin's word is taken", "a_lost_folder_reverses_commands",
+     _LISTING + "consider", "", "return")
+_add("2 the origin's word is not paced", "liars_pass_the_limit_on_streams",
+     _LISTING + "_take_word", "allowance < 1", "False")
+_add("2 empty streams outlive a closing", "liars_pass_the_limit_on_streams",
+     _LISTING + "on_closing", "", "return")
+_add("2 closed epochs are trusted", "a_closed_epoch_forges_at_a_new_member",
+     _CHANGING + "trust", "context.open_epochs() if epoch.number >= first", "context.epochs.values()")
+_add("2 an epoch is trusted before a quorum shows it as open", "a_retired_key_and_an_old_image_are_no_quorum",
+     _CHANGING + "trust", " if epoch.number >= first", "")
+_add("2 the files' closing is ignored", "a_retired_key_forges_at_a_quorum_of_new_folders",
+     "rules:Rules.give", "in drained", "in ()")
+
+_add("3 it signs before a quorum lists", "a_lone_start_is_lost_with_its_folder",
+     _OPENING + "review", "home.is_quorum(home.mask(context.answered()))", "True",
+     _SIGNING + "_may_sign", "not self._opening.is_listed or ", "")
+_add("3 the backlog outgrows the share", "a_burst_of_files_with_no_fault",
+     _SIGNING + "_take", "", "room = 1 << 40",
+     _SIGNING + "has_room", "", "return True")
+_add("3 a pair does not wait for its partner", "a_burst_of_files_in_a_pair",
+     _SIGNING + "_pass", "epoch.has_brief_quorums or not (epoch.has_liars or row.urgent)", "False")
+_add("3 only a pair waits for a slower member", "a_burst_of_files_beside_one_slower_member",
+     _SIGNING + "_pass", "not (epoch.has_liars or row.urgent)", "False")
+_add("3 a pair waits for ever", "a_stalled_partner_does_not_stop_its_pair",
+     _SIGNING + "_pass", "context.timing.overdue", "1e9")
+
+_add("4 batches are not checked for signatures", "a_liar_signs_for_a_correct_origin",
+     _CONTEXT + "check_header", "", "return")
+_add("4 it votes before it has caught up", "an_old_image_hears_only_a_liar",
+     _VOTING + "may_begin", "instance.slot < slots.open_from", "False")
+_add("4 it votes where an honest set shows the slot as stable",
+     "an_emptied_member_forgets_a_slot_that_a_quorum_knows_to_be_stable",
+     _VOTING + "recount", "epoch.reach(HONEST, stable, row.at.stable)", "0")
+_add("4 an instance ends before a quorum knows it to be stable",
+     "an_emptied_member_forgets_a_slot_that_its_only_witness_holds_to_be_stable",
+     _VOTING + "recount", "min(epoch.reach(QUORUM, stable, 0), row.at.stable)", "row.at.stable")
+_add("4 votes are not saved", "a_restart_keeps_its_vote",
+     _VOTING + "save", "", "self._unsaved.clear()")
+_add("4 it votes without holding", "a_vote_is_no_receipt_for_a_body_that_has_not_come",
+     _VOTING + "may_begin", "instance.slot < row.at.held", "True")
+_add("4 it votes in an ended epoch without liars", "a_straggler_does_not_deliver_alone",
+     _VOTING + "_has_ended", "context.entered.number", "context.folder.closed",
+     _VOUCHING + "_hold", "row.stream.epoch == context.entered.number and ", "")
+_add("4 it stops voting in an open epoch among liars", "a_change_overtakes_an_accepted_broadcast",
+     _VOTING + "_has_ended", "context.folder.closed", "context.entered.number")
+_add("4 votes are not handed back", "one_liar_and_two_disks_lost_in_turn",
+     _VOTING + "on_recalled", "", "return")
+_add("4 any vote that is handed back is believed", "a_liar_hands_back_a_vote_that_was_never_cast",
+     "ballots:Ballots.is_own", "", "return True")
+_add("4 blank folders vote", "one_liar_and_one_empty_folder",
+     _VOTING + "may_begin", "folder.blank not in row.stream.signed.blanks", "False")
+_add("4 a new key votes in its name's old epochs", "a_new_key_on_an_empty_folder_does_not_vote_twice",
+     _VOTING + "_takes_part", "stream.epoch >= context.folder.since", "True",
+     _VOTING + "may_begin", "folder.blank not in row.stream.signed.blanks", "False")
+_add("4 a new key has no seat", "a_renewal_of_keys_silences_an_origin",
+     _VOTING + "_takes_part", "context.me in epoch.bits", "context.me.key in epoch.certificate.index")
+_add("4 a peer votes for any number of batches", "a_liar_fills_one_instance",
+     _VOTING + "_admit", "instance.batches_of(rank) >= slots.most_batches", "False")
+_add("4 a key has any number of instances", "a_liar_opens_every_slot_of_many_streams",
+     _VOTING + "is_crowded", "", "return False")
+_add("4 early votes are lost", "votes_outrun_a_small_window",
+     "voting:_note", "", "return")
+_add("4 votes are not repeated", "a_change_overtakes_an_accepted_broadcast",
+     "ballots:owe", "", "return")
+
+_add("5 offers count for nothing", "a_liar_that_serves_slowly_delays_nobody_for_long",
+     _PULLING + "offered", "", "return None")
+_add("5 any one offer is followed", "an_old_image_hears_only_a_liar",
+     _PULLING + "offered", "self._context.is_honest(", "(")
+_add("5 a stream does not wait for its predecessor",
+     "a_folder_follows_its_own_broadcast_and_not_only_its_copys",
+     _VOUCHING + "_follows", "", "return True")
+_add("5 a predecessor outlives a forced closing", "a_liar_follows_a_slot_that_force_has_cut_off",
+     _VOUCHING + "_follows", "self._context.is_forced(", "not (")
+_add("5 lower streams do not go first", "a_stream_that_has_begun_waits_for_a_lower_one",
+     _VOUCHING + "_safe_count", "", "return 0")
+_add("5 a held and stable batch is not vouched for", "the_only_holders_die",
+     _VOUCHING + "_next", "slot < at.stable or ", "")
+_add("5 a held batch of an ended epoch is not vouched for", "a_change_overtakes_an_accepted_broadcast",
+     _VOUCHING + "_next", " or row.stream.epoch < context.entered.number", "")
+_add("5 a removed member takes in later epochs", "only_a_removed_member_hears_a_new_one",
+     _CONTEXT + "takes_in", "", "return True")
+
+_add("6 it delivers alone in an earlier epoch", "a_liar_seconds_a_lone_count_of_a_closed_epoch",
+     _VOUCHING + "_deliver", "now.reach(size, context.backed(row), at.done)", "at.count")
+_add("6 bare counts do in an earlier epoch", "confirmed_is_lost_over_two_changes",
+     _CONTEXT + "backed", "", "return self.counts(row)")
+_add("6 uniform delivers alone", "a_uniform_broadcast_dies_with_its_deliverer",
+     _VOUCHING + "_deliver", "epoch.uniform or epoch.has_liars", "False")
+_add("6 uniform trusts a decision among liars", "a_liar_gives_one_member_the_body",
+     _VOUCHING + "_deliver", "not (epoch.uniform and epoch.has_liars)", "True")
+
+_add("7 a quorum ranks a stream", "an_old_image_meets_the_members_that_never_heard_of_it",
+     _CONFIRMING + "lacks_strong_set", "each.is_strong(", "each.is_quorum(")
+_add("7 only the newest epoch ranks", "an_old_image_returns_to_the_old_group",
+     _CONFIRMING + "lacks_strong_set", "epoch.number <= context", "epoch.number == context")
+_add("7 it waits for gone keys", "written_off_members_are_not_waited_for",
+     _CONFIRMING + "lacks_strong_set", " | each.vacant", "")
+_add("7 any quorum holds", "half_of_a_pair_delivers_and_does_not_confirm",
+     _CONFIRMING + "advance", "now.is_lasting(", "now.is_quorum(")
+_add("7 peers in other epochs count", "a_straggler_is_not_confirmed",
+     _CONFIRMING + "abreast", "peer.standing.entered == context.entered.number", "True")
+_add("7 other folders are ignored", "a_copy_is_outranked_and_confirms_nothing",
+     _CONFIRMING + "_failure", "row.stream.order < folder.rival", "False",
+     _CONFIRMING + "rank", "stream.order < context.folder.rival", "False")
+_add("7 a batch outlives its closing", "a_forced_closing_cuts_off_a_broadcast",
+     _CONFIRMING + "_failure", "row.stream.epoch < folder.forgotten or ", "")
+_add("7 a skip is a receipt", "a_member_that_was_away_misses_only_what_is_old",
+     _CONFIRMING + "holders", "marks.get(peer, NOWHERE) <= place", "True",
+     _CONFIRMING + "_failure", "row.place(row.at.judged) < row.lane.mark", "False")
+_add("7 it waits below its mark", "a_member_that_was_away_misses_only_what_is_old",
+     _CONFIRMING + "_failure", "row.place(row.at.judged) < row.lane.mark", "False")
+_add("7 attest does nothing", "a_restart_beside_two_dead",
+     _OPENING + "attest", "", "return")
+
+_add("8 it never deletes", "a_member_that_was_away_misses_only_what_is_old",
+     _FORGETTING + "_prune", "", "return False")
+_add("8 it deletes by its own mark", "",
+     _FORGETTING + "_prune", "self.old_slots(row, ",
+     "(lambda row, count: min(count, row.lane.mark.slot * (row.lane.mark.order >= order)))(row, ")
+_add("8 marks come before a share", "a_member_that_was_away_misses_only_what_is_old",
+     _FORGETTING + "_horizon", "self._context.share", "self._context.share // 2")
+_add("8 marks are not echoed", "a_member_skips_during_a_change",
+     _FORGETTING + "echo", "", "return")
+_add("8 any one mark is echoed", "liars_cannot_make_a_member_skip",
+     _FORGETTING + "echo", "epoch.reach(HONEST,", "epoch.reach(lambda *_: True,")
+_add("8 it skips on an honest set's marks", "",
+     _FORGETTING + "old_slots", "reach(QUORUM,", "reach(HONEST,")
+_add("8 it skips what it could fetch", "a_roomy_history_serves_more_than_its_share",
+     _PULLING + "_skip_to", "gap.failures >= _FAILURES_TO_SKIP", "True")
+_add("8 it never skips", "a_member_that_was_away_misses_only_what_is_old",
+     _PULLING + "_skip_to", "", "return 0")
+
+_add("9 it enters before a quorum has the certificate",
+     "the_old_epoch_runs_until_a_quorum_of_the_new_is_ready",
+     _CHANGING + "enter", "self._bundles.is_agreed(each)", "each.bundle")
+_add("9 epochs close at once", "a_change_overtakes_an_accepted_broadcast",
+     _CHANGING + "close", "closed_before(context.chain, self.signed, folder.closed)",
+     "context.chain.latest.number")
+_add("9 it drains to any quorum", "a_pair_replaces_its_only_holder",
+     _CHANGING + "drain", "now.reach(LASTING, context.backed", "now.reach(QUORUM, context.backed")
+_add("9 it owes only what it has delivered", "a_change_overtakes_an_accepted_broadcast",
+     _CHANGING + "_debt", "", "count = min(count, row.at.done)")
+_add("9 it owes all of a closed epoch", "a_forced_closing_cuts_off_a_broadcast",
+     _CHANGING + "_debt", "", "return count")
+_add("9 it owes no marks", "",
+     _CHANGING + "drain", "self._owed_marks.items()", "()")
+_add("9 a predecessor outlives a closing without it", "another_folder_drains_in_its_name",
+     _CHANGING + "close", "folder.drained < closed", "False")
+_add("9 it exits before others know", "a_removed_member_stays_until_its_signature_has_arrived",
+     _CHANGING + "seat", "is_known or", "True or")
+
+_add("every stream is newer than every start", "an_unnoticed_restore_does_not_repeat_a_command",
+     "meetings:Meetings.signed_since", "", "return 1 << 30")
+_add("a stream names no process", "an_alarm_from_a_restart_beside_a_dead_member_is_new",
+     "meetings:Meetings.on_answered", "", "return")
+# fmt: on
