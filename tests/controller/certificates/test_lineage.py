@@ -106,6 +106,22 @@ async def test_a_folder_that_kept_only_a_digest_refuses_another_group(sign, rele
 
 
 @BEFORE_KEY_SETS
+@pytest.mark.parametrize("key_set", ["0" * 32, ""], ids=["other keys", "signed as by 0.6.0"])
+@pytest.mark.parametrize("keys", [None, "next/c.keys", "new.keys"])
+async def test_such_a_folder_is_bound_to_its_group_however_it_is_converted(sign, release, key_set, keys):
+    unpack(release)
+    sign("other", key_set=key_set, epoch=7)
+    sign("next")
+    if keys:
+        run("enrol", "c", "--keys", keys, "--data", "c")
+    with pytest.raises(InputError, match="another group"):
+        await start("other")
+    await start("next")
+    with pytest.raises(InputError, match="another group"):
+        await start("other")
+
+
+@BEFORE_KEY_SETS
 async def test_such_a_folder_that_missed_an_epoch_goes_on_at_the_operators_word(sign, release):
     unpack(release)
     sign("next", key_set="0" * 32, epoch=7)

@@ -17,7 +17,15 @@ from rbfoundry.controller.events import Delivery, Missed, Replayed
 from rbfoundry.controller.upgrade import folder as upgrading
 from rbfoundry.controller.upgrade.folder import upgrade_folder
 from rbfoundry.controller.upgrade.history import Damaged, redo_records
-from tests.controller.certificates.test_upgrade import LATER, alone, every_release, history, recorded, unpack
+from tests.controller.certificates.test_upgrade import (
+    LATER,
+    alone,
+    enrol,
+    every_release,
+    history,
+    recorded,
+    unpack,
+)
 from tests.controller.machine.rig import Rig as MachineRig
 from tests.controller.runtime.rig import Rig, until
 
@@ -54,7 +62,7 @@ async def test_what_0_3_0_delivered_and_had_not_confirmed_keeps_the_ids_that_it_
     unpack("0.3.0-unconfirmed")
     accepted = json.loads(Path("accepted.json").read_text())
     for name, count in {"a": 4, "b": 3, "c": 1}.items():
-        upgrade_folder(Path(name), name, resend=True)
+        enrol(name, name)
         async with alone(name, name) as node:
             events, _ = await history(node)
         assert [event.id for event in events[:count]] == accepted[:count]
@@ -80,7 +88,7 @@ async def test_a_history_that_0_3_0_kept_whole_is_not_pruned_under_the_same_limi
 
 async def test_a_broadcast_that_is_sent_again_is_a_delivery_once_at_each_member():
     unpack("0.3.0-unconfirmed")
-    resent = sum(upgrade_folder(Path(name), name, resend=True).resent for name in "abc")
+    resent = sum(enrol(name, name).resent for name in "abc")
     rig = Rig(Path(), "eager", "abc", "crash:1", epoch=LATER)
 
     def new(name):
@@ -108,7 +116,7 @@ async def test_a_broadcast_that_is_sent_again_is_a_delivery_once_at_each_member(
 async def test_a_broadcast_that_is_sent_again_comes_under_no_second_id():
     unpack("0.3.0-unconfirmed")
     accepted = json.loads(Path("accepted.json").read_text())
-    upgrade_folder(Path("a"), "a", resend=True)
+    enrol("a", "a")
     async with alone("a", "a") as node:
         await history(node)
         events, _ = await history(node, last=b"later")
@@ -118,14 +126,14 @@ async def test_a_broadcast_that_is_sent_again_comes_under_no_second_id():
 
 @every_release
 async def test_a_broadcast_that_is_sent_again_keeps_its_time_and_its_rank(release, monkeypatch):
-    def read_backwards(*arguments, read=upgrading._read):
+    def read_backwards(*arguments, read=upgrading.read_history):
         """A folder lists them by lane, which need not be the order in which they were accepted."""
         found = read(*arguments)
         return found._replace(unconfirmed=found.unconfirmed[::-1])
 
-    monkeypatch.setattr(upgrading, "_read", read_backwards)
+    monkeypatch.setattr(upgrading, "read_history", read_backwards)
     unpack(release)
-    upgrade_folder(Path("a"), "a", resend=True)
+    enrol("a", "a")
     async with alone("a", "a") as node:
         await history(node)
         events, _ = await history(node, last=b"later")

@@ -27,6 +27,7 @@ from rbfoundry.controller.config import Limits
 from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.disk import OLDEST_FORMAT, format_of
 from rbfoundry.controller.events import Delivery, Missed, Replayed
+from rbfoundry.controller.files import write_json
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.controller.upgrade import folder as upgrading
 from rbfoundry.controller.upgrade.folder import upgrade_folder
@@ -51,11 +52,25 @@ def recorded(name, file="events.json"):
     return json.loads(Path(file).read_text())[name]
 
 
+def enrol(folder, name, group="group"):
+    """Convert the folder for the key that `alone` and the rigs give that member."""
+    return upgrade_folder(Path(folder), name, resend=True, key=Operator(name=group).keys(name).public)
+
+
+class Vouched(Controller):
+    """A folder from before 0.4.0 goes on in a group of other members only at the operator's word."""
+
+    def open_store(self, folder):
+        if format_of(folder / "history.db") < 3:
+            upgrade_folder(folder, self._keys.member, key=self._keys.public)
+        return super().open_store(folder)
+
+
 def alone(folder, name, group="group", share=DEFAULT_SHARE, **options):
     """A member whose peers are all away."""
     operator, bundle = Operator(name=group, share=share), unproven(source("eager"), 1, ["crash:0"])
     operator.certify([name], ["crash:0"], bundle, addresses={name: "127.0.0.1:0"}, number=LATER)
-    return Controller(bundle, operator.group, operator.keys(name), Path(folder), **options)
+    return Vouched(bundle, operator.group, operator.keys(name), Path(folder), **options)
 
 
 async def history(node, after=0, last=b"the end"):
@@ -118,8 +133,8 @@ async def test_a_broadcast_of_0_3_0_gets_the_version_that_0_4_0_gave_it():
     named = []
     for archive in "0.3.0-running", "0.3.0-then-0.4.0":
         unpack(archive)
-        upgrade_folder(Path("c"), "c", resend=True)
-        async with alone("c", "c", json.loads(Path("epoch-1/group.json").read_text())["name"]) as node:
+        enrol("c", "c", group := json.loads(Path("epoch-1/group.json").read_text())["name"])
+        async with alone("c", "c", group) as node:
             old = (await history(node))[0][: len(recorded("c"))]
         named.append([(each.id, each.version, each.payload) for each in old])
         shutil.rmtree("c")
@@ -131,7 +146,7 @@ async def test_a_broadcast_of_0_3_0_gets_the_version_that_0_4_0_gave_it():
 async def test_positions_and_ids_stay_as_the_program_has_saved_them(archive, name):
     unpack(archive)
     before = recorded(name)
-    upgrade_folder(Path(name), name, resend=True)
+    enrol(name, name)
     async with alone(name, name) as node:
         events, _ = await history(node)
     assert [
@@ -186,6 +201,7 @@ async def test_unconfirmed_broadcasts_are_refused_or_sent_again_once(release):
     for _ in range(2):
         with pytest.raises(InputError, match=r"3 of its broadcasts are unconfirmed.*enrol a .* --resend"):
             await alone("a", "a").__aenter__()
+    write_json(Path("a.keys"), Operator().keys("a"), secret=True)
     assert "3 broadcasts to send again" in run("enrol", "a", "--keys", "a.keys", "--data", "a", "--resend")
     assert "needs no conversion" in run("enrol", "a", "--keys", "a.keys", "--data", "a", "--resend")
     async with alone("a", "a") as node:
@@ -230,7 +246,7 @@ def _convert_until(steps):
     try:
         for name in "fsync", "fdatasync", "rename", "unlink", "rmdir":
             setattr(os, name, counted(getattr(os, name)))
-        upgrade_folder(Path("copy"), "b")
+        enrol("copy", "b")
     finally:
         os._exit(0)
 

@@ -21,7 +21,6 @@ from rbfoundry.controller.machine.batches import FORMER_BYTES
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.holdings import is_believed
 from rbfoundry.controller.machine.lane import Lane
-from rbfoundry.controller.machine.lineage import Lineage
 from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.outbox import FRAME_BYTES, Link, Peer
 from rbfoundry.controller.machine.wire import (
@@ -71,7 +70,6 @@ def _digest(event: Replayed, urgent: bool) -> bytes:
 
 class Imported:
     def __init__(self, context: Context, log: Log) -> None:
-        rows.read_note(context.store, "lineage", Lineage, Lineage()).check(context.chain.first)
         self._context, self._log = context, log
         self._saved = rows.read_note(context.store, "levelling", _Saved, _Saved())
         self._readings: dict[Peer, _Reading] = {}

@@ -58,6 +58,7 @@ from rbfoundry.controller.machine.voting import Voting
 from rbfoundry.controller.machine.vouching import Vouching
 from rbfoundry.controller.machine.wills import Wills
 from rbfoundry.controller.machine.wire import Ref
+from rbfoundry.controller.upgrade.lineage import Lineage
 
 
 class Parts:
@@ -74,6 +75,8 @@ class Parts:
         first_start: bool,
     ) -> None:
         empty = not store.scan(rows.NOTE, limit=1)
+        if not store.scan(rows.CERTIFICATE, limit=1):  # which bind the folder to its group from then on
+            rows.read_note(store, "lineage", Lineage, Lineage()).check(given, bundle)
         chain = stored_chain(store, given)
         identity = load_identity(store, keys, chain, world, first_start)
         context = self.context = Context(keys, chain, store, world, limits)

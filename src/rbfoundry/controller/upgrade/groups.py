@@ -6,7 +6,6 @@ from pathlib import Path
 
 import msgspec
 
-from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.certificate import Certificate, Entry
 from rbfoundry.controller.changes import check_change
 from rbfoundry.controller.files import format_of, read_json
@@ -54,22 +53,6 @@ def key_sets(group: Group | EarlierGroup | None) -> tuple[str, ...]:
     if not isinstance(group, EarlierGroup) or not group.key_set:
         return ()
     return (*(each.key_set for each in group.earlier), group.key_set)[-_MOST_KEY_SETS:]
-
-
-def follows_digest(digest: bytes, epoch: int, group: Group, bundle: Bundle) -> bool:
-    """Whether these files go on with the members, faults and protocol that 0.3.0 ran under earlier keys."""
-    first = group.chain.first
-    models = [
-        {"n": each.n, "liars": each.liars, "crashes": each.crashes, "uniform": each.uniform}
-        for each in sorted(first.models)
-    ]
-    return any(
-        sha256(msgspec.msgpack.encode((first.name, epoch, key_set, first.names, models, rules)))
-        .digest()
-        .startswith(digest)
-        for rules in {plan.protocol.rules for plan in bundle.plans(group.certificate)}
-        for key_set in first.follows
-    )
 
 
 def check_upgrade(

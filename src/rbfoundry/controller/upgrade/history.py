@@ -1,17 +1,20 @@
-"""What an earlier release's data folder holds, whichever format it has."""
+"""What a data folder of a release before 0.6.0 holds, whichever format it has."""
 
 import struct
 import zlib
 from collections.abc import Callable, Iterator
+from hashlib import sha256
 from pathlib import Path
 from typing import NamedTuple
 
 from rbfoundry.controller.events import Delivery, Missed, Replayed
-from rbfoundry.controller.machine.lineage import Lineage
-from rbfoundry.controller.machine.log import FormerLane
+from rbfoundry.controller.upgrade.lineage import Lineage
 
 TAG_BYTES = 24  # every id began with the time of acceptance, the origin's run, and a number in that run
 
+_INLINE_BYTES = 512
+_HASH_BYTES = 20
+_LAST_TIME = (1 << 63) - 1
 _REDO_HEADER = struct.Struct("!QII")  # the round, the record's length and its checksum
 _REDO_HALF = 1 << 20
 
@@ -53,12 +56,9 @@ class History(NamedTuple):
     handled: int  # the program has finished with the entries up to this one
     offsets: list[tuple[int, int]]  # after which entry the positions lie how far above the entries' numbers
     undelivered: dict[str | None, int]  # by origin: values that still waited for their turn
-    unconfirmed: list[tuple[bytes, bool, bytes]]  # each own payload, whether it is urgent, and its tag
+    unconfirmed: list[Broadcast]  # the member's own
     lineage: Lineage = Lineage()
-    pruned: tuple[tuple[FormerLane, bytes], ...] = ()  # the highest id that is gone from each lane
-    digest: bytes = (
-        b""  # of its last group and protocol, which is all that releases before 0.4.0 kept of them
-    )
+    pruned: tuple[tuple[tuple[str, bool], bytes], ...] = ()  # the highest id that is gone from each lane
 
 
 def events_of(history: History) -> Iterator[tuple[Delivery | Replayed | Missed, bool]]:
@@ -94,6 +94,15 @@ def _pruned(history: History, after: int, last: int) -> Iterator[tuple[Missed, b
 
 def position_of(history: History, entry: int) -> int:
     return entry + next((offset for last, offset in reversed(history.offsets) if entry > last), 0)
+
+
+def broadcast_of(origin: str, tag: bytes, payload: bytes, urgent: bool, time: int | None = None) -> Broadcast:
+    """With the id and version that 0.4.0 and 0.5.0 would give it. The time is by default the tag's."""
+    time = min(int.from_bytes(tag[:8]), _LAST_TIME) if time is None else time
+    size, body = (len(payload), sha256(payload).digest()) if len(payload) > _INLINE_BYTES else (0, payload)
+    named = b"%c%b\0%b%d\0%b" % (urgent, origin.encode(), tag, size, body)
+    full_id = tag + sha256(named).digest()[:_HASH_BYTES]
+    return Broadcast(0, origin, full_id.hex(), version_of(time, full_id), time, payload, True, False, urgent)
 
 
 def version_of(time: int, full_id: bytes) -> str:

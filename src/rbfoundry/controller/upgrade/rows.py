@@ -6,17 +6,14 @@ of a large one that was stored in parts. A value in the third lane wrapped a slo
 
 import sqlite3
 import struct
-import zlib
 from collections import Counter
 from collections.abc import Iterator
 from hashlib import sha256
-from heapq import merge
 from pathlib import Path
-from typing import Any
 
 from msgspec.msgpack import decode
 
-from rbfoundry.controller.machine.lineage import Lineage
+from rbfoundry.controller.upgrade.database import Rows
 from rbfoundry.controller.upgrade.history import (
     TAG_BYTES,
     Blank,
@@ -24,13 +21,13 @@ from rbfoundry.controller.upgrade.history import (
     Damaged,
     Gap,
     History,
-    redo_records,
+    broadcast_of,
     version_of,
 )
+from rbfoundry.controller.upgrade.lineage import Lineage
 
-_NOTE, _STREAM, _VALUE, _PART, _ENTRY, _PENDING, _ROUND = b"n", b"s", b"v", b"b", b"l", b"p", b"\0"
+_STREAM, _VALUE, _PART, _ENTRY, _PENDING = b"s", b"v", b"b", b"l", b"p"
 _FLOW = b"f"  # a lane and its origin
-_LARGE = _VALUE + _PART + _PENDING  # these are in the table "large"
 _NEW, _UNSURE, _REPLAYED, _MISSED, _BLANK = range(5)
 _URGENT, _WRAPPED = 1, 2  # lanes
 _STREAM_ID = struct.Struct("!IQB")  # epoch, generation and lane; the origin's name follows
@@ -38,48 +35,8 @@ _VALUE_HEADER_BYTES = 9
 _PART_BYTES = 16 << 10
 
 
-class _Rows:
-    """The database with its redo file laid over it."""
-
-    def __init__(self, db: sqlite3.Connection, path: Path, version: int) -> None:
-        self._db, self._columns = db, "key, value, sum" if version > 3 else "key, value, NULL"
-        self._has_sums = version > 3
-        self._redone: dict[bytes, bytes | None] = {}
-        named = self.get(_ROUND)
-        for round_ in (int.from_bytes(named), int.from_bytes(named) + 1) if named else ():
-            for record in redo_records(path, round_, strict=True):
-                self._redone |= decode(record, type=dict[bytes, bytes | None])
-
-    def _select(self, start: bytes, stop: bytes) -> Iterator[tuple[bytes, bytes]]:
-        table = "large" if start[0] in _LARGE else "small"
-        query = f"SELECT {self._columns} FROM {table} WHERE key >= ? AND key < ? ORDER BY key"
-        return ((key, value) for key, value, _ in self._db.execute(query, (start, stop)))
-
-    def check(self) -> None:
-        """Every row, since one whose key is damaged would go unseen."""
-        for table in ("small", "large") if self._has_sums else ():
-            for key, value, checksum in self._db.execute(f"SELECT {self._columns} FROM {table}"):
-                if zlib.crc32(value, zlib.crc32(key)) != checksum:
-                    raise Damaged("a row does not match its checksum")
-
-    def get(self, key: bytes) -> bytes | None:
-        if key in self._redone:
-            return self._redone[key]
-        return next((value for _, value in self._select(key, key + b"\0")), None)
-
-    def scan(self, table: bytes) -> Iterator[tuple[bytes, bytes]]:
-        stored = (row for row in self._select(table, bytes([table[0] + 1])) if row[0] not in self._redone)
-        redone = sorted((key, value) for key, value in self._redone.items() if key[:1] == table and value)
-        return ((key[1:], value) for key, value in merge(stored, redone))
-
-    def note(self, name: str, default: Any) -> Any:
-        data = self.get(_NOTE + name.encode())
-        return default if data is None else decode(data)
-
-
 def read_rows(db: sqlite3.Connection, path: Path, version: int) -> History:
-    rows = _Rows(db, path, version)
-    rows.check()
+    rows = Rows(db, path, version)
     owner, undelivered = rows.note("epoch", None), Counter[str | None]()
     for stream, data in rows.scan(_STREAM):
         _, _, delivered, taken, *_ = decode(data)
@@ -91,7 +48,7 @@ def read_rows(db: sqlite3.Connection, path: Path, version: int) -> History:
         handled=rows.note("bookmark", [0])[0],
         offsets=[(entry, offset) for entry, offset in rows.note("offsets", [])],
         undelivered=+undelivered,
-        unconfirmed=[(decode(data)[1], key[0] == _URGENT, key[1:]) for key, data in rows.scan(_PENDING)],
+        unconfirmed=[_pending(owner[1], key, data) for key, data in rows.scan(_PENDING)],
         lineage=_lineage(rows, owner[2]) if owner else Lineage(),
         pruned=tuple(
             ((flow[1:].decode(), flow[0] == _URGENT), decode(data)[2])
@@ -101,7 +58,12 @@ def read_rows(db: sqlite3.Connection, path: Path, version: int) -> History:
     )
 
 
-def _lineage(rows: _Rows, epoch: int) -> Lineage:
+def _pending(member: str, key: bytes, data: bytes) -> Broadcast:
+    time, payload, *_ = decode(data)
+    return broadcast_of(member, key[1:], payload, key[0] == _URGENT, time)
+
+
+def _lineage(rows: Rows, epoch: int) -> Lineage:
     """Both releases kept the group files of the epochs that they still ran, and 0.5.0 a list of all."""
     groups, rosters = [saved[0] for saved in rows.note("epochs", [])], rows.note("rosters", [])
     key_sets = tuple(dict.fromkeys(each["key_set"] for each in rosters + groups))
@@ -114,7 +76,7 @@ def _origin(stream: bytes) -> str | None:
     return None if _STREAM_ID.unpack_from(stream)[2] == _WRAPPED else stream[_STREAM_ID.size :].decode()
 
 
-def _entries(rows: _Rows) -> Iterator[Broadcast | Gap | Blank]:
+def _entries(rows: Rows) -> Iterator[Broadcast | Gap | Blank]:
     replayed, unsure = rows.note("replayed", 0), rows.note("unsure", 0)
     for key, data in rows.scan(_ENTRY):
         entry, (kind, stream, slot, full_id, late) = int.from_bytes(key), decode(data)
@@ -131,7 +93,7 @@ def _entries(rows: _Rows) -> Iterator[Broadcast | Gap | Blank]:
             )
 
 
-def _content(rows: _Rows, stream: bytes, slot: int) -> tuple[str, int, bytes, bool]:
+def _content(rows: Rows, stream: bytes, slot: int) -> tuple[str, int, bytes, bool]:
     """The origin, the time, the payload, and whether it was urgent."""
     place = stream + b"\0" + slot.to_bytes(8)
     _, time, payload, size, *_ = decode((rows.get(_VALUE + place) or b"")[_VALUE_HEADER_BYTES:])

@@ -7,28 +7,24 @@ members agree whichever releases they have been through.
 import sqlite3
 from collections import Counter
 from collections.abc import Iterator
-from hashlib import sha256
 from itertools import chain
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
-from rbfoundry.controller.machine.lineage import Lineage
 from rbfoundry.controller.upgrade.history import (
     TAG_BYTES,
     Blank,
     Broadcast,
     Gap,
     History,
+    broadcast_of,
     redo_records,
-    version_of,
 )
+from rbfoundry.controller.upgrade.lineage import Lineage
 
 _NEW, _LATE, _REPLAYED, _REPEAT, _MISSED, _UNSURE = range(6)
-_INLINE_BYTES = 512
-_HASH_BYTES = 20
-_LAST_TIME = (1 << 63) - 1
 
 
 def read_tables(db: sqlite3.Connection, path: Path, version: int) -> History:
@@ -52,23 +48,23 @@ def read_tables(db: sqlite3.Connection, path: Path, version: int) -> History:
             elif kind == _MISSED:
                 yield Gap(entry, origin, int(payload))
             else:
-                time = min(int.from_bytes(tag[:8]), _LAST_TIME)
                 is_new = kind != _REPLAYED and entry > notes.get("replayed", 0)
-                later_version = version_of(time, _full_id(origin, tag, payload))
-                yield Broadcast(entry, origin, tag.hex(), later_version, time, payload, is_new, kind == _LATE)
+                yield _broadcast(origin, tag, payload)._replace(
+                    entry=entry, is_new=is_new, late=kind == _LATE
+                )
 
     pruned = notes.get("pruned", {}) if version > 1 else _pruned_bounds(db)
+    group, member, epoch, digest, *_ = notes.get("epoch", ("", "", 0, b""))
     return History(
-        owner=(notes["epoch"][0], notes["epoch"][1]) if "epoch" in notes else None,
+        owner=(group, member) if member else None,
         entries=entries,
         last=redone[-1][0] if redone else last,
         handled=notes.get("bookmark", [0])[0],
         offsets=[],
         undelivered=Counter(origin for (origin,) in held),
-        unconfirmed=[(payload, False, tag) for tag, payload in sorted(map(tuple, outgoing))],
-        lineage=Lineage(notes["epoch"][2] if "epoch" in notes else 0),
+        unconfirmed=[_broadcast(member, tag, payload) for tag, payload in sorted(map(tuple, outgoing))],
+        lineage=Lineage(epoch, digest=digest),
         pruned=tuple(((origin, False), tag) for origin, tag in pruned.items()),
-        digest=notes["epoch"][3] if "epoch" in notes else b"",
     )
 
 
@@ -84,6 +80,5 @@ def _pruned_bounds(db: sqlite3.Connection) -> dict[str, bytes]:
     }
 
 
-def _full_id(origin: str, tag: bytes, payload: bytes) -> bytes:
-    size, body = (len(payload), sha256(payload).digest()) if len(payload) > _INLINE_BYTES else (0, payload)
-    return tag + sha256(b"\0%b\0%b%d\0%b" % (origin.encode(), tag, size, body)).digest()[:_HASH_BYTES]
+def _broadcast(origin: str, tag: bytes, payload: bytes) -> Broadcast:
+    return broadcast_of(origin, tag, payload, urgent=False)._replace(id=tag.hex())
