@@ -35,6 +35,7 @@ Each rule is needed by itself. `tests/ledger/test_operations.py` takes each out,
 | Three disks of an earlier era with later logs show that an attested disk is a copy's | 6 of 1,000 storms set a sound disk aside, on reports from just before the attestation. A disk is now judged only by reports that are younger than its last entry |
 | Five folders that move together can forget the addresses that they had left | 2 of 300 seeds lost records to a folder that was left before such a move. They keep the addresses, and only stop redirecting lists |
 | A vote need not name the run that it continues | A disk keeps its last 16 votes, so that many failed starts pushed out a run whose entry only its winner had, and the ledger waited for the operator |
+| Claims need no change when stopped processes go on | In 1 of 400 seeds a left machine passed claims from before a cold start to a starting replica, which carried them past it and displaced a current one. A replica that did not vote now drops them |
 | An announcement can simply take the next version | In 1 of about 1,500 seeds, one that only a client remembered tied with a later seat. Announcements are now counted within a version |
 | A disk without a seat may vote early like any other elector | Two seated replicas and two unseated ones elected a leader again and again that could save nothing, and so kept a cold start from beginning |
 

@@ -57,6 +57,11 @@ class Storm:
         if slow_appliers:
             self._stall_applying()
 
+    @property
+    def _is_first_start(self) -> bool:
+        """That needs four disks with data."""
+        return self._world.is_new and not self._world.promises.saved
+
     def end(self) -> None:
         self._raging = False
         self._world.weather = Weather()
@@ -119,7 +124,7 @@ class Storm:
             world.fail_disk(index)
         else:
             world.crash(index)
-        if chance.random() < spoil and len(world.bad | {index}) <= MAX_BAD_DISKS:
+        if chance.random() < spoil and len(world.bad | {index}) <= MAX_BAD_DISKS - self._is_first_start:
             world.bad.add(index)
             wiped = chance.random() < 0.3
             world.counts["wiped disks" if wiped else "old disks"] += 1
@@ -191,7 +196,7 @@ class Storm:
         world = self._world
         current = [p for p in world.processes if p.alive and p.machine.index not in world.bad]
         current = [process for process in current if process.paused_until <= world.now]
-        if len(current) >= QUORUM and self._chance.random() < 0.3:
+        if len(current) >= QUORUM and not self._is_first_start and self._chance.random() < 0.3:
             chosen = self._chance.sample(current, QUORUM)
             world.identity = Identity(world.identity.origin, world.identity.era + 1, next(world._serial))
             world.bad = set(EVERYONE) - {process.machine.index for process in chosen}
@@ -214,9 +219,10 @@ def simulate(
     second_chances: bool = False,
     cramped: bool = False,
     follower_reads: bool = False,
+    is_new: bool = False,
 ) -> Counter[str]:
     """Run one seed, and return counts of what happened in it. Raises Violation."""
-    world = World(seed, upgraded=upgraded)
+    world = World(seed, upgraded=upgraded, is_new=is_new)
     world.cramped, world.follower_reads = cramped, follower_reads
     storm = Storm(world, slow_appliers, twins, second_chances)
     world.run(STORM_TICKS)

@@ -82,6 +82,16 @@ class Operator:
         before = len(self.sites.promises.tickets)
         self._until(lambda: len(self.sites.promises.tickets) > before, "the ledger had not recovered")
 
+    def require_every_record(self) -> None:
+        self._client.alive, promises = False, self.sites.promises
+        processes = [self.sites.running[place].process for place in self.places]
+        self._until(
+            lambda: all(p.machine.commit == len(promises.saved) for p in processes),
+            "the ledger had not recovered",
+        )
+        for process in processes:
+            promises.ends_with(process.table)
+
     def _new_client(self) -> None:
         """Its list is one of the replicas', if that still has a present address."""
         listed = self._chance.choice(self.lists)
@@ -145,6 +155,37 @@ class Operator:
             self.sites.run(chance.random() * 4), self.start()
             for index in moving:
                 self.announce(index)
+
+    def move_three_at_once(self) -> None:
+        """Nothing may be saved until they go back, or the operator says that their old folders are gone."""
+        sites, chance = self.sites, self._chance
+        moving = chance.sample(EVERYONE, QUORUM)
+        before, left = [self._machine(index) for index in moving], self._left
+        for index in moving:
+            self.send(
+                index, self.new_address(), self.folders[index].copy(chance) if index == moving[0] else None
+            )
+        sites.run(2), self.start(chance.choice([moving, EVERYONE]))
+        saved = len(sites.promises.saved)
+        for index in moving:
+            self.announce(index)
+        sites.run(4)
+        if len(sites.promises.saved) > saved:
+            raise Violation("the ledger ran with three replicas that had no seats")
+        self._left = left
+        if chance.random() < 0.5:
+            sites.running[self.places[moving[0]]].book.is_vouched = True
+            self._left = [*left, *before[1:]]
+            return
+        self.stop(moving)
+        for machine in before:
+            self.places[machine.index], self.folders[machine.index] = machine.address, machine.folder
+        sites.displaced = moving
+        self.start(moving)
+        for index in moving:
+            self.announce(index)
+        self.settle(), sites.run(3), self.settle()
+        sites.displaced = ()
 
     def move_by_the_list(self) -> None:
         """During a stop, and one list may be left as it was."""
@@ -277,10 +318,14 @@ def simulate_operations(seed: int) -> Counter[str]:
     operator = Operator(sites := Sites(seed))
     steps = [operator.move, operator.move, operator.move_by_the_list, operator.move_by_restarts_in_turn]
     steps += [operator.move_together, operator.start_a_copy, operator.start_a_copy, operator.restore]
-    steps += [operator.lose_disks, operator.lose_disks, operator.meet_old_machines]
+    steps += [
+        operator.lose_disks,
+        operator.lose_disks,
+        operator.meet_old_machines,
+        operator.move_three_at_once,
+    ]
     for step in *sites.chance.choices(steps, k=STEPS), operator.leave_it_to_old_machines:
         operator.take_images(), step(), operator.settle()
         sites.counts[step.__name__.replace("_", " ")] += 1
-    leader = next(r.process for r in sites.running.values() if r.process.machine.serving)
-    sites.promises.ends_with(leader.table)
+    operator.require_every_record()
     return sites.counts

@@ -12,7 +12,8 @@ from dataclasses import dataclass, field
 
 from rbfoundry.ledger.addresses import AddressBook
 from rbfoundry.ledger.claims import Superseded
-from rbfoundry.ledger.disk import QUORUM, REPLICAS, DiskUnusable, Meta
+from rbfoundry.ledger.disk import QUORUM, REPLICAS, DiskUnusable, Meta, Position
+from rbfoundry.ledger.machine import Machine
 from rbfoundry.ledger.memory import Memory
 from rbfoundry.ledger.messages import Message, Status
 from rbfoundry.ledger.service import Read
@@ -61,6 +62,10 @@ class Sites(Events):
         self.memories: dict[tuple[str, int], Memory] = {}
         """What each machine keeps of a replica whose process has ended, until it reboots."""
         self._reboots = self.chance.choice([1, 1, 0.5, 0.1])
+        self.displaced: Sequence[int] = ()
+        """Replicas whose numbers another process has claimed, so that one which goes on must start anew."""
+        self._disks: list[list[MemoryDisk]] = [[] for _ in range(REPLICAS)]
+        """All on which each replica has run, outside the copies."""
         self._loss = self.chance.choice([0, 0, 0.05])
 
     def start(
@@ -81,6 +86,8 @@ class Sites(Events):
         if process and (memory := self.memories.pop((address, index), None)):
             process.machine.resume(memory)
             self.counts["resumed processes"] += process.machine.incarnation == memory.incarnation
+        if address not in self.of_copies:
+            self._disks[index].append(folder.disk)
         replica = self.running[address] = Replica(book, index, address, folder, process)
         self.after(self.chance.random(), self._tick, replica)
         self._follow(replica, self.chance.choice([4, 40]))
@@ -128,7 +135,8 @@ class Sites(Events):
         try:
             action(*arguments)
         except (Superseded, DiskUnusable) as error:
-            if replica.address in self.current and not replica.folder.is_bad:
+            is_displaced = isinstance(error, Superseded) and replica.index in self.displaced
+            if replica.address in self.current and not (replica.folder.is_bad or is_displaced):
                 raise Violation(f"the current replica {replica.index} was ended: {error}") from error
             if isinstance(error, DiskUnusable):
                 self.counts["disks of other runs"] += 1
@@ -161,8 +169,21 @@ class Sites(Events):
             if machine.leadership is not None:
                 self.promises.leads(machine)
             if machine.commit > process.checked:
-                self.promises.commits(machine, process.checked, [process.disk] * QUORUM, range(QUORUM))
+                self.promises.commits(machine, process.checked, self._holders(machine), ())
                 process.checked = machine.commit
+
+    def _holders(self, machine: Machine) -> list[MemoryDisk]:
+        """A disk for each replica that has one with the last saved entry. So three seats must hold it."""
+        saved = Position(machine.log.view_at(machine.commit) or 0, machine.commit)
+        holding = (
+            (
+                disk
+                for disk in reversed(disks)
+                if disk.meta.origin == self.ledger and disk.durably_holds(saved)
+            )
+            for disks in self._disks
+        )
+        return list(filter(None, (next(disks, None) for disks in holding)))
 
     def _deliver(self, address: str, message: Message) -> None:
         if (replica := self.running.get(address)) and replica.process:
@@ -203,6 +224,8 @@ class Sites(Events):
             if replica.process and replica.process.machine.leadership:
                 if is_of_copy != (replica.address in self.of_copies):
                     raise Violation("a ledger and its copy shared a client")
+                if replica.folder.disk.meta.origin != client.book.ledger:
+                    raise Violation(f"a client of {client.book.ledger} was served by another ledger")
                 service = replica.process.service
                 if payload is None:
                     self._give(replica, service.query, Read(b"count", "worker", respond, may_wait=False))

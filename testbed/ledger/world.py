@@ -90,15 +90,16 @@ class Events:
 
 
 class World(Events):
-    def __init__(self, seed: int, *, upgraded: bool = False) -> None:
-        """If they were just `upgraded`, the disks' states have different bases."""
+    def __init__(self, seed: int, *, upgraded: bool = False, is_new: bool = False) -> None:
+        """If they were just `upgraded`, the disks' states have different bases. `is_new` means no roster."""
         super().__init__(seed)
         self.weather = Weather()
         self.promises = Promises()
         self.counts: Counter[str] = Counter()
         self.identity = Identity("simulated")
         self.disks = [MemoryDisk(Meta(self.identity, blank=False)) for _ in range(REPLICAS)]
-        for disk in self.disks:  # It has run before, so three disks with data can start it.
+        self.is_new = is_new
+        for disk in () if is_new else self.disks:
             disk.checkpoint.write({ROSTER_KEY: Roster(self.identity.origin).entry()})
         for disk in self.disks if upgraded else ():
             note_upgrade(disk.checkpoint, self.chance.randrange(4))

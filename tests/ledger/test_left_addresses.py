@@ -25,7 +25,7 @@ async def test_left_folders_that_were_once_filled_again_start_no_ledger_beside_a
     await run_and_stop(rig, saved)
     rig.addresses, rig.folders = first
     rig.put_back_old_disk(4), rig.wipe(5)
-    await assert_no_start(rig)
+    await assert_no_start(rig, "replica 1 was left behind")
 
 
 async def start_once_with_a_wrong_list(rig, client, wrong) -> None:

@@ -7,11 +7,14 @@ import shutil
 import signal
 import socket
 from contextlib import asynccontextmanager, closing, suppress
+from functools import partial
 from unittest.mock import patch
 
 import pytest
 
 from rbfoundry.catalog.application import Catalog
+from rbfoundry.chaos.conditions import set_conditions, watch
+from rbfoundry.chaos.disks import Disk
 from rbfoundry.coordinator.process import Coordinator
 from rbfoundry.coordinator.service import Service
 from rbfoundry.core.errors import InputError
@@ -22,7 +25,7 @@ from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Credentials, Role, ensure_credentials
 from rbfoundry.net.directory import Directory
 from rbfoundry.net.layout import Address, Layout, listen
-from rbfoundry.net.ledger_client import LedgerClient
+from rbfoundry.net.ledger_client import LedgerClient, LedgerUnavailable
 from rbfoundry.net.transport import Channel, Unreachable
 from rbfoundry.replica.moves import require_reachable
 from rbfoundry.system.tasks import beside
@@ -457,3 +460,24 @@ async def test_a_move_that_was_reported_saved_outlasts_a_power_cut_with_the_old_
     rig.kill(*ALL), rig.start(1, 2, 3, 4), start_elsewhere(rig, 5, address)
     with closing(rig.client()) as with_the_old_list:
         assert await read(with_the_old_list, saved) == saved
+
+
+@trial
+async def test_a_move_is_not_saved_while_two_of_the_other_disks_fail(rig, client):
+    disks = [Disk(folder) for folder in rig.folders[1:3]]
+    for number, disk in enumerate(disks, 2):
+        rig.start(number, prepare=partial(watch, disk.notes, disk.conditions))
+    await start_settled(rig, client, 1, 4, 5)
+    saved = await fill(client, "saved", 5)
+    rig.kill(1)
+    await until(client, lambda health: health.available and health.leader != 1)
+    for disk in disks:
+        set_conditions(disk.conditions, failing_syncs=True)
+    result = await move(rig, 1, start_elsewhere(rig, 1))
+    assert result.exit_code or "saves the move as soon as" in result.output, result.output
+    with pytest.raises(LedgerUnavailable):
+        await write(client, {b"probe": b""}, timeout=3)
+    assert not (await client.health()).replicas[0].recovered
+    for disk in disks:
+        set_conditions(disk.conditions)
+    assert await client.settle(PATIENCE) and await read(client, saved) == saved

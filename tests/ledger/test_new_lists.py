@@ -5,7 +5,14 @@ import shutil
 from contextlib import closing
 
 from testbed.ledger.rig import ALL, read
-from tests.ledger.test_moves import move, replace_machine, start_elsewhere, until_listening, until_running
+from tests.ledger.test_moves import (
+    move,
+    replace_machine,
+    start_elsewhere,
+    tell_no_moves,
+    until_listening,
+    until_running,
+)
 from tests.ledger.test_processes import (
     PATIENCE,
     assert_silent,
@@ -38,8 +45,9 @@ async def run_and_stop(rig, saved: dict[bytes, bytes]) -> dict[bytes, bytes]:
     return saved
 
 
-async def assert_no_start(rig, words: str = "") -> None:
-    rig.start(*ALL)
+async def assert_no_start(rig, words: str) -> None:
+    """Left folders are kept in reach, so that only the rule of a cold start stands in their way."""
+    rig.start(*ALL, prepare=tell_no_moves if "left behind" in words else None)
     with closing(rig.client()) as told:
         await asyncio.gather(*(until_listening(rig, address) for address in rig.addresses))
         await assert_silent(told)
@@ -79,7 +87,7 @@ async def test_three_folders_that_were_left_one_by_one_with_no_move_start_no_led
         saved = await run_and_stop(rig, saved)
     last, (rig.addresses, rig.folders) = (rig.addresses, rig.folders), first
     rig.wipe(4, 5)
-    await assert_no_start(rig)
+    await assert_no_start(rig, "replicas 1, 2 was left behind")
     rig.kill(*ALL)
     rig.addresses, rig.folders = last
     await run_and_stop(rig, saved)
@@ -138,7 +146,7 @@ async def test_an_old_disk_neither_helps_left_folders_to_start_nor_holds_up_the_
         saved = await run_and_stop(rig, saved)
     last, (rig.addresses, rig.folders) = (rig.addresses, rig.folders), first
     rig.put_back_old_disk(4), rig.wipe(5)
-    await assert_no_start(rig)
+    await assert_no_start(rig, "replica 1 was left behind")
     rig.kill(*ALL)
     rig.addresses, rig.folders = last
     await run_and_stop(rig, saved)

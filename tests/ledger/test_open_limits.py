@@ -13,7 +13,7 @@ from testbed.ledger.promises import Violation
 from testbed.ledger.rig import ALL, read
 from testbed.ledger.world import World
 from tests.catalog.bench import Bench, evidence
-from tests.ledger.test_moves import move, start_elsewhere, tell_no_moves
+from tests.ledger.test_moves import move, start_elsewhere, tell_no_moves, under_load
 from tests.ledger.test_processes import PATIENCE, assert_silent, fill, rig, start_settled, trial, until
 from tests.ledger.test_storage import with_no_floor
 
@@ -62,8 +62,24 @@ def test_with_two_machines_lost_the_process_of_a_third_may_restart(rig, signal_n
     trial(body)(rig)
 
 
+@pytest.mark.parametrize("empty", ALL[:3])
+def test_five_processes_restart_under_load_with_one_old_disk_and_one_empty(rig, empty):
+    async def body(rig, client):
+        await start_settled(rig, client, *ALL)
+        rig.kill(old := empty + 1, reboots=False), rig.copy_disk(old)
+        await start_settled(rig, client, old)
+        async with under_load(rig):
+            rig.kill(5, reboots=False)
+            saved = await fill(client, "saved", 20)
+            rig.kill(1, 2, 3, 4, reboots=False), rig.wipe(empty), rig.put_back_old_disk(old)
+            await start_settled(rig, client, *ALL)
+        assert await read(client, saved) == saved
+
+    trial(body)(rig)
+
+
 @trial
-async def test_but_not_on_an_old_copy_of_its_folder(rig, client):
+async def test_a_process_does_not_go_on_with_an_old_copy_of_its_folder(rig, client):
     await start_settled(rig, client, *ALL)
     rig.kill(3, reboots=False), rig.copy_disk(3)
     await start_settled(rig, client, 3)

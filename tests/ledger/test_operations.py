@@ -1,9 +1,12 @@
 """Moves, copies, restores and old machines in the simulator, and the errors that it must catch."""
 
+import re
 from collections import Counter
 
 import pytest
 
+from rbfoundry.ledger.addresses import AddressBook
+from rbfoundry.ledger.seats import FIRST_SEATS, Seat
 from testbed.ledger.operations import Operator, simulate_operations
 from testbed.ledger.promises import Violation
 from testbed.ledger.sites import Folder, Sites
@@ -13,7 +16,15 @@ from tests.ledger import plants
 @pytest.mark.parametrize("first", [0, 100])
 def test_seeds_pass_and_reach_every_operation(first):
     counts = sum(map(simulate_operations, range(first, first + 100)), Counter())
-    steps = "move", "moves back", "move by the list", "move together", "restore", "start a copy"
+    steps = (
+        "move",
+        "moves back",
+        "move by the list",
+        "move together",
+        "move three at once",
+        "restore",
+        "start a copy",
+    )
     for event in (
         *steps,
         "returning machines",
@@ -25,7 +36,11 @@ def test_seeds_pass_and_reach_every_operation(first):
 
 
 def test_an_announcement_that_only_a_client_remembers_outranks_no_later_seat():
-    simulate_operations(1001328)
+    client = AddressBook("ledger", [f"home:{index}" for index in range(5)])
+    for address in "b:1", "z:1", "z:1":
+        client.learn(client.announcement(0, address))
+    client.learn((Seat(1, "a:1", 7, ("home:0",), redirects=True), *FIRST_SEATS[1:]))
+    assert client.route(0) == "a:1"
 
 
 @pytest.mark.parametrize("plant", plants.THE_THREE_RULES)
@@ -36,7 +51,7 @@ def test_records_or_disks_are_lost_without_each_of_the_three_rules(plant, monkey
             try:
                 simulate_operations(seed)
             except Violation as violation:
-                if "had not recovered" not in str(violation):
+                if not re.search("had not recovered|had no seats", str(violation)):
                     raise
 
 

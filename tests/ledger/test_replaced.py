@@ -5,6 +5,7 @@ from collections import Counter
 
 import pytest
 
+from rbfoundry.ledger.claims import NO_CLAIMS, Claim, Register
 from rbfoundry.ledger.disk import Meta
 from rbfoundry.ledger.messages import Append, Elect, Message, Report, Status
 from testbed.ledger.memory import MemoryDisk
@@ -177,6 +178,13 @@ def test_a_cold_start_that_outdated_reports_began_takes_no_status_from_three_tha
     world.crash(TWIN), world.crash(0)
     assert all(process.machine.status is Status.RECOVERED for process in world.processes)
     assert goes_on(world)
+
+
+def test_a_starting_process_carries_no_claim_from_before_a_cold_start_into_it():
+    register = Register(0, 0)
+    register.merge((*NO_CLAIMS[:4], Claim(99, 1)))
+    register.hear_of_cold_start(5, (None, 2, 3, 4, 5), is_doubtful=True)
+    assert register.claims == NO_CLAIMS
 
 
 def test_seeds_pass_with_replaced_processes_that_wake_at_any_time():

@@ -20,6 +20,12 @@ def test_seeds_pass_and_reach_every_kind_of_recovery(first):
         assert counts[event] > 10
 
 
+@pytest.mark.parametrize("upgraded", [False, True])
+def test_seeds_pass_with_a_first_start_in_the_storm(upgraded):
+    counts = sum((simulate(seed, is_new=True, upgraded=upgraded) for seed in range(60)), Counter())
+    assert counts["wiped disks"] > 10
+
+
 def test_seeds_pass_with_followers_that_apply_slowly():
     counts = sum((simulate(seed, slow_appliers=True) for seed in range(100)), Counter())
     assert counts["overtaken logs"] > 10

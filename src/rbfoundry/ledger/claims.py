@@ -60,6 +60,10 @@ class Register:
             if not is_doubtful:
                 raise self.superseded()
             self.cold_start, self.electors = view, electors
+            if electors[self._index] != self.own.incarnation:
+                # What it has heard from old machines would outrank the electors' claims, which are all new.
+                own, self.claims = self.own, NO_CLAIMS
+                self._note(self._index, own)
 
     def superseded(self) -> Superseded:
         return Superseded(f"another process has taken its place as replica {self._index + 1}")
