@@ -75,7 +75,7 @@ An alarm takes the same rounds in both. The extra 8% of bytes is mostly the vote
 
 ## What remains before the switch
 
-1. Run 100,000 new seeds on the final rules, and fix what they find. Sweeps of a few thousand still ended with about one failure in 500, some of them the judge's own.
+1. Run 100,000 new seeds on the final rules, and fix what they find. [The judge's entry](streams-judge.md) has the sweeps so far.
 2. Put the longer life of instances into `testbed/streams/model/votes.py`, which has no stable counts. Only written cases cover it. No model has *after*, listing or pulling.
 3. Port `live/` and the Byzantine member of `chaos/`. `Machine.voting_class` and `Machine.follows_offers` are their hooks. A live run with no relays must also override `Voting.may_begin`, which waits for a quorum's statuses.
 4. Port the scripts for known losses, and run them on this machine.
