@@ -132,6 +132,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [Readers have names, and each batch is labelled once](controller/named-readers.md)
 - [What a controller takes from callers, and shows them](controller/ports-and-pipes.md)
 - [The real runtime on the machine with streams, and the switch](controller/streams-runtime.md)
+- [Moving data folders to the machine with streams](controller/streams-migration.md)
 - [An exhaustive model of the stream rules](controller/streams-model.md)
 - [A simulator and a judge for the machine of streams](controller/streams-judge.md)
 - [Winning back most of an alarm's delay, and not the highest rate](controller/controller-alarm-delay.md)

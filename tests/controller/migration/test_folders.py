@@ -206,3 +206,10 @@ async def test_a_folder_that_enrol_converted_and_that_never_ran_keeps_what_it_wa
         events = await logged(node)
     assert_as_printed(events, before)
     assert {each.id for each in unconfirmed} <= {id for _, id, _, _ in broadcasts(events)}
+
+
+def test_a_folder_offers_the_archive_what_it_holds_and_has_not_delivered():
+    unpack("0.7.0")
+    with read_only(path := Path("uneven/b", DATABASE)) as db:
+        held = [each.payload for each in read_contents(db, path, "b", "group").undelivered()]
+    assert held == [b"unconfirmed", b"ALARM unconfirmed"]
