@@ -79,8 +79,8 @@ found worse than the seeds did: three of the four splits came from written cases
 ## Mutants
 
 `mutants.py` takes 80 clauses out of the real machine, one at a time, and names the written case that then fails. A crash does not count.
-Every rule has mutants that are caught. Three clauses survive every written case: deleting by the member's own mark, skipping on an honest
-set's marks, and draining without marks. The last two also survived in the prototype.
+79 are caught. The survivor drains without its marks, and also survived in the prototype. A member now skips only below its own mark, so the
+counts that a drain waits for may imply the marks. That is not proved, and the clause stays.
 
 ## Not simulated
 

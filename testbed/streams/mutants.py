@@ -171,7 +171,7 @@ _add("7 attest does nothing", "a_restart_beside_two_dead",
 
 _add("8 it never deletes", "a_member_that_was_away_misses_only_what_is_old",
      _FORGETTING + "_prune", "", "return False")
-_add("8 it deletes by its own mark", "",
+_add("8 it deletes by its own mark", "a_mark_that_only_one_member_reaches_deletes_nothing",
      _FORGETTING + "_prune", "self.old_slots(row, ",
      "(lambda row, count: min(count, row.lane.mark.slot * (row.lane.mark.order >= order)))(row, ")
 _add("8 marks come before a share", "a_member_that_was_away_misses_only_what_is_old",
@@ -180,7 +180,7 @@ _add("8 marks are not echoed", "a_member_skips_during_a_change",
      _FORGETTING + "echo", "", "return")
 _add("8 any one mark is echoed", "liars_cannot_make_a_member_skip",
      _FORGETTING + "echo", "epoch.reach(HONEST,", "epoch.reach(lambda *_: True,")
-_add("8 it skips on an honest set's marks", "",
+_add("8 it skips on an honest set's marks", "a_mark_that_only_one_member_reaches_deletes_nothing",
      _FORGETTING + "old_slots", "reach(QUORUM,", "reach(HONEST,")
 _add("8 it skips what it could fetch", "a_roomy_history_serves_more_than_its_share",
      _PULLING + "_skip_to", "gap.failures >= _FAILURES_TO_SKIP", "True")

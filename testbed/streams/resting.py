@@ -22,7 +22,7 @@ def rest(world, away=(), busy=(), meanwhile=None):
     for label in busy:
         _keep_sending(world, label, load)
     try:
-        while waiting := _wait(world, began + LOAD_SECONDS * bool(busy), meanwhile):
+        while waiting := _wait(world, began, began + LOAD_SECONDS * bool(busy), meanwhile):
             _attest(world, waiting, away)
     finally:
         load.clear()
@@ -76,7 +76,7 @@ def _keep_sending(world, label, load):
         world.timeline.after(LOAD_SECONDS, _keep_sending, world, label, load)
 
 
-def _wait(world, since, meanwhile):
+def _wait(world, repaired, since, meanwhile):
     """Returns the runs that wait for the operator, once nothing else is lacking and they have had time."""
     began, step = world.now, 0.25
     while True:
@@ -90,7 +90,8 @@ def _wait(world, since, meanwhile):
         healths = {device.label: device.health() for device in devices}
         try:
             need(world.now > since, "load", "the load has only begun")
-            waiting = judge_at_rest(world.record, Rest(since, tuple(each.run for each in devices), healths))
+            runs = tuple(device.run for device in devices)
+            waiting = judge_at_rest(world.record, Rest(since, runs, healths, repaired))
         except Violation:
             if waited < REST_SECONDS:
                 continue

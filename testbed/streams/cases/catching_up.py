@@ -8,11 +8,15 @@ from testbed.streams.cases.stage import (
     A_WHILE,
     CRAMPED,
     SHARE,
+    all_vote,
+    idle_and_denying,
     is_confirmed,
     is_ready,
+    listed_stream,
     payloads,
     set_moods,
 )
+from testbed.streams.liar import payload_of
 from testbed.streams.tap import is_offer, is_vote
 from testbed.streams.world import World
 
@@ -148,6 +152,32 @@ def a_liar_lets_one_member_run_ahead():
     assert len(payloads(world, "a")) > len(payloads(world, "b"))
     set_moods(world, lies.mute)
     world.rest()
+
+
+def a_mark_that_only_one_member_reaches_deletes_nothing():
+    """Only a decides the liar's last batch, a whole share. A newcomer later needs a for the first."""
+    world = World.running("liar-4", liars="d", **CRAMPED)
+    set_moods(world, idle_and_denying)
+    liar = world["d"]
+    stream = listed_stream(world, liar)
+    all_vote(world, first := liar.forge(stream, size=FILE), "abc", "abc", "abc")
+    world.rest()
+    world.change()
+    world.run(A_WHILE)
+    world.drop(lambda _, receiver, message: receiver in "bc" and is_ready(message))
+    all_vote(world, liar.forge(stream, 1, size=SHARE), "abc", "abc", "a")
+    liar.call_old("a", stream, 1)
+    world.run(A_WHILE)
+    liar.claim_to_have_drained("abc")
+    world.run(1)
+    world.rest()
+    world.certify("abce", gone="d")
+    world.rest(away="e")
+    world["e"].give_files(world.files._replace(drained=world.drained, closed=world.closed))
+    world.corrupt("c")
+    set_moods(world, lies.mute)
+    world.rest()
+    assert payloads(world, "e") == [payload_of(first)]
 
 
 def a_member_that_has_skipped_gives_no_receipt():

@@ -49,7 +49,7 @@ def waiting_runs(record, rest):
     absent = {label[0] for terms in epochs for label in terms.roster - terms.seats(present)}
     for run in rest.runs:
         if run.label in newest.roster:
-            may_wait = not is_strong and not _is_attested(run, newest)
+            may_wait = not is_strong and not _is_attested(record, rest, run)
             waits = _judge_acceptance(record, rest, run, may_wait)
             if newest.faults.is_lasting(present):
                 waits |= _judge_verdicts(record, rest, run, may_wait)
@@ -59,8 +59,10 @@ def waiting_runs(record, rest):
     return waiting
 
 
-def _is_attested(run, terms):
-    return any(at >= terms.at for at in run.attested)
+def _is_attested(record, rest, run):
+    """The operator's word is for one stream, which a new epoch or another folder's higher stream ends."""
+    since = rest.began if record.has_forgotten(run.label[0]) else record.newest.at
+    return any(at >= since for at in run.attested)
 
 
 def _judge_acceptance(record, rest, run, may_wait):

@@ -163,6 +163,7 @@ class Rest(NamedTuple):
     since: float
     runs: tuple[Run, ...]  # of the correct members that run, removed ones included
     healths: dict[str, Health]
+    began: float = 0  # when the network was repaired
 
 
 @dataclass
