@@ -21,6 +21,18 @@ So the runtime's tests and the benchmarks run on either machine unchanged. `test
 That let the epoch close, but a member whose neighbours were all removed too still never stopped: they had left, or had dropped its relayed connections, before it heard of the closing. So a relay now serves a key that has lost its seat, unless it is
 gone, if the other end has a seat. A removed member also goes on relaying until those connections end, for ten seconds at most. One that is cut off at just that time is told by nobody, and must be stopped by hand.
 
+## The scripts of earlier bugs
+
+The 32 scripts about the controller's losses and its programs, all but the one about upgrades, were run once on the new machine, as real processes. None showed its bug, and 21 passed with a verdict that counts. The rest gave none:
+
+| Scripts | Why |
+|---|---|
+| `false_totals_fill_disks`, `one_hole_skips_history`, `last_round_kills_pair`, `redialling_liar_stops_lane`, `half_held_branch_splits` | Their Byzantine members are built on the old machine. The last says "ok" of a run in which nothing was delivered. |
+| `new_key_overtakes_old` | `keys --new-key` does not yet write `gone`. With `gone`, the case passes in `test_on_streams.py`. |
+| `removal_takes_confirmed` | It waits for a confirmation beside a dead member of three, which now takes `--gone` or `attest`. |
+| `blank_member_counts_itself`, `start_gives_up_its_past` | They need libfaketime, which the machine lacked. |
+| `added_member_warns_for_ever`, `site_survivor_shown_as_covered` | They timed out on a loaded machine. Both begin with a search. |
+
 ## The switch
 
 In `src/rbfoundry/controller`:
@@ -36,6 +48,8 @@ In `src/rbfoundry/controller`:
 | `machine/` | Move `store.py`, `effects.py` and `quorums.py` up, and delete the rest. |
 | `config.py` | Delete the fields of `Limits` and `Timing` that only the old machine reads. |
 | `channel.py` | Raise `VERSION` if a release has had 8, since the frames differ. |
+
+`keys` and `fleet` must write `gone` and `force` from the same commit on. Without `gone`, an old key keeps its seat as a dead member, so a renewal beside one stopped member confirms nothing.
 
 `live/` and `chaos/controllers/liar.py` use the old machine's insides, and need their own port first. Delete `testbed/streams_runtime.py`, `testbed/on_streams`, `Rig.controller_class`, and the fixture in `test_on_streams.py`.
 

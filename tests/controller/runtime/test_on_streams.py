@@ -88,6 +88,21 @@ async def test_a_removed_member_runs_until_every_old_member_has_drained(tmp_path
         await have_left(rig, "b")
 
 
+async def test_a_new_key_confirms_beside_a_stopped_member_and_follows_the_old_keys_broadcasts(tmp_path):
+    async with Rig(tmp_path) as rig:
+        await rig.stop("c")
+        settings = numbered(21)
+        await rig.nodes["d"].confirmed((await rig.send("d", settings[:-1]))[-1])
+        await rig.stop("d")
+        old_key, _ = rig.key("d"), rig.operator.replace_key("d")
+        rig.new_epoch("bracha", "abcd", gone=(old_key,))
+        await rig.start("d")
+        await rig.nodes["d"].confirmed(await rig.nodes["d"].broadcast(settings[-1], confirm=True))
+        await rig.start("c")
+        await rig.settle()
+        assert rig.payloads("c", kind=BROADCASTS) == settings
+
+
 async def test_a_removed_member_drains_through_its_one_neighbour(tmp_path):
     async with NetworkRig(tmp_path) as rig:
         await running_plans(rig)
