@@ -8,6 +8,7 @@ So the runtime's tests and the benchmarks run on either machine unchanged. `test
 - A member showed `up` before a quorum had listed its stream. Cut off in that moment, it accepted nothing. It is now `recovering` until then.
 - A copy of a folder sent ordinary broadcasts after one peer had answered, because every stream that it saw was its own. It now waits.
 - A cut-off origin signed only a quarter share, so on standard input an alarm's `accepted` waited behind lines that it had passed. Those are now signed up to three quarters of a share.
+- Behind a satellite link a member fell ever further behind a load of 16%. The shortest round trip came from a body's short last piece, so every full piece looked queued, and one was sent at a time. The allowed queue is now a quarter of the round trip, as in the old machine: 75 of 75 records in time, against 53.
 - On a sparse network a removed member never left. It used to hand over to one neighbour, but must now hear from a lasting set of the new epoch, with which it may share no certificate. See below.
 
 ## Routes for removed members
@@ -21,9 +22,19 @@ So the runtime's tests and the benchmarks run on either machine unchanged. `test
 That let the epoch close, but a member whose neighbours were all removed too still never stopped: they had left, or had dropped its relayed connections, before it heard of the closing. So a relay now serves a key that has lost its seat, unless it is
 gone, if the other end has a seat. A removed member also goes on relaying until those connections end, for ten seconds at most. One that is cut off at just that time is told by nobody, and must be stopped by hand.
 
+## Speed and traffic against 0.7.0
+
+Two things are worse, and open:
+
+| What | 0.7.0 | Streams | Cause |
+|---|---|---|---|
+| An origin's urgent alarm beside its own 256 KiB setting, on an uplink of 2 Mbit/s (`benchmarks.controller.links --n 7`, one run each): median and worst | 96 and 244 ms | 373 and 1,147 ms | The least window is one piece of 16 KiB on each of six links. With `piece_bytes=2048` it is 99 and 304 ms. Pieces should start small and grow. The old machine then needed to tell a stall from a queue, or a busy member kept them small. |
+| The reported bytes of a lone alarm on all links of `ring-15` (an upper bound) | 46,931 | 63,760 | A count names its stream in 24 bytes, and may be told twice: once reached, and once stable. |
+
 ## The scripts of earlier bugs
 
-The 32 scripts about the controller's losses and its programs, all but the one about upgrades, were run once on the new machine, as real processes. None showed its bug, and 21 passed with a verdict that counts. The rest gave none:
+The 32 scripts about the controller's losses and its programs, all but the one about upgrades, were run once on the new machine, as real processes. One showed its bug, which is now fixed (`satellite_link_starves`, above), and 20 more passed. A first run of ten of them was void,
+since their rig replaces `PYTHONPATH` and so ran the old machine. Take that out of the rig to repeat this. The other eleven gave no verdict:
 
 | Scripts | Why |
 |---|---|
@@ -39,7 +50,7 @@ In `src/rbfoundry/controller`:
 
 | File | Change |
 |---|---|
-| `driver.py` | Import `Machine`, `Reader` and `has_run_on` from `streams`. Pass `drained=group.drained or ()` in `_open_machine`. Take `_leave` and `_stays_until` from `StreamsController`. Delete `links_class`, the attribute `has_run_on`, `expiry_of_resent` (also in `daemon.py`) and the call of `expire_unsent`. Take `open_store` from the migration, which has a list of its own. |
+| `driver.py` | Import `Machine`, `Reader` and `has_run_on` from `streams`. Pass `drained=group.drained or ()` in `_open_machine`. Take `_leave` and `_stays_until` from `StreamsController`. Delete `links_class`, the attribute `has_run_on`, `expiry_of_resent` (also in `daemon.py`) and the call of `expire_unsent`. [The migration](streams-migration.md) has further steps here and in `disk.py`. |
 | `controller.py` | Import `Reader` from `streams.readers`. Pass `group.drained or ()` to `machine.reconfigure`, and delete `_give_files`. |
 | `links.py` | Import `Machine` and `MAX_FRAME_BYTES` from `streams`. Delete `router_class`, `_FORMER_PAUSES`, `is_awaited` and every use of `machine.former`. |
 | `router.py` | Take the methods of `StreamsRouter`. Delete `served`, and every use of `machine.leaving` and `machine.former`. Define `Relays` here. |
@@ -47,7 +58,7 @@ In `src/rbfoundry/controller`:
 | `traffic.py` | Replace `_frame_sizes` with `frame_sizes`, and delete `receipt`. |
 | `machine/` | Move `store.py`, `effects.py` and `quorums.py` up, and delete the rest. |
 | `config.py` | Delete the fields of `Limits` and `Timing` that only the old machine reads. |
-| `channel.py` | Raise `VERSION` if a release has had 8, since the frames differ. |
+| `channel.py` | Raise `VERSION`. Otherwise members of the two machines connect, and take each other for Byzantine. |
 
 `keys` and `fleet` must write `gone` and `force` from the same commit on. Without `gone`, an old key keeps its seat as a dead member, so a renewal beside one stopped member confirms nothing.
 

@@ -14,7 +14,8 @@ from rbfoundry.controller.streams.peers import Frame, Link
 from rbfoundry.controller.streams.state import Row
 from rbfoundry.controller.streams.wire import MAX_PULL, Header, Offers, Piece, Pull, Pulled, Received
 
-_QUEUE_SECONDS = 0.03  # that pieces may add to a link's delay
+_QUEUE_SECONDS = 0.03  # that pieces may add to a link's delay, or a quarter of a long round trip
+_LONGEST_TRIP_SECONDS = 2.0  # which bounds the queue that a peer can gain by feigning distance
 _ANSWER_BYTES = 2 << 20  # of bodies, after which an answer takes no more batches
 
 
@@ -68,7 +69,8 @@ class Serving:
         while flow.sent_at and flow.acknowledged < pieces:
             delay = context.now - flow.sent_at.popleft()
             flow.acknowledged, flow.least_delay = flow.acknowledged + 1, min(flow.least_delay, delay)
-            change = 1 if delay < flow.least_delay + _QUEUE_SECONDS else -0.5
+            allowed = max(_QUEUE_SECONDS, min(flow.least_delay, _LONGEST_TRIP_SECONDS) / 4)
+            change = 1 if delay < flow.least_delay + allowed else -0.5
             flow.window = max(1, min(flow.window + change, _ANSWER_BYTES / context.limits.piece_bytes))
         link.wake()
 
