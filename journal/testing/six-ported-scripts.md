@@ -10,4 +10,12 @@ Each original waits for something that a fix has removed on purpose, so it ends 
 | `interrupted_rollout_unchanged` | A change is signed although no controller answers | It gives `--offline` |
 | `long_lines_interleave`, `rotated_events_lost` | A node takes a FIFO as its input by default | They give `--one-writer` |
 
-Since `node` reads standard input only with `--one-writer`, [a second patch](../bugs/scripts/one-writer.patch), applied after the first, adds that option to three rigs and four scripts. It changes nothing else.
+The same patch holds the ports that the upgrade steps of 0.8.0 need. Apply it with `patch -p1` in a copy of the scripts' folder.
+
+| Change | Scripts | The port |
+|---|---|---|
+| `node` reads standard input only with `--one-writer` | Three rigs and four scripts | They give that option |
+| An option takes one value | `fleetlib` | It leaves out its own `--time` if the caller gives one |
+| Every role is told its ledger | `token_key_is_file_bytes` | Its second credentials folder also gets `ledger.name` and `metrics.token` |
+
+It also holds [the ports of the ledger's scripts](ledger-ported-scripts.md).
