@@ -41,6 +41,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [Listing and cancelling all that workers do](requests/tasks.md)
 - [What it costs that trouble never becomes an answer](requests/trouble-costs-time.md)
 - [What a request waits for once its search is over](requests/waiting-for-proofs.md)
+- [One pipeline for sizes and networks](requests/one-pipeline.md)
 - [When and where a winner is run](requests/winners-live-run.md)
 
 ## Search
@@ -110,6 +111,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [Nothing that the ledger does grows with what it holds](ledger/bounded-replies.md)
 - [Damage that nobody reads](ledger/continuous-scrub.md)
 - [Followers answer the costly queries](ledger/follower-reads.md)
+- [One converter for earlier formats](ledger/one-converter.md)
 - [Keeping batches off the leader](ledger/ledger-bulk.md)
 - [Failed syncs, rot that only a copy shows, and attesting](ledger/ledger-disk-faults.md)
 - [The index of keys](ledger/ledger-index.md)

@@ -22,14 +22,16 @@ MIXES = Path(__file__).parent.parent / "mixes.py"
 DESIGNS = {
     "product": [],
     # Every find is proved as soon as it is reported.
-    "prove-all": [("coordinator/candidates.py", "owed=resized,", "owed=True,")],
+    "prove-all": [("coordinator/candidates.py", "    owed: bool = False", "    owed: bool = True")],
     # Finds are still proved while a request waits for its live run, and may cost it its winner.
-    "moving-front": [("coordinator/family.py", "any(other.needs.closing for", "any(False for")],
+    "moving-front": [("coordinator/size_search.py", "any(other.is_closing for", "any(False for")],
     # A winner is run only when its search has ended, or early however many problems there are.
-    "late-live": [("coordinator/threshold_search.py", "left <= roomy * timing.HEAD_START", "left <= 0")],
+    "late-live": [("coordinator/size_search.py", "left > moment.roomy * policy.HEAD_START", "left > 0")],
     "always-early": [("coordinator/searches.py", "ROOMY_WORKERS = 8", "ROOMY_WORKERS = 0")],
     # A problem that is far from its bound gets no more time than any other.
-    "short-stretch": [("coordinator/time_limits.py", "min(wanted, longest)", "timing.TIME_LIMIT")],
+    "short-stretch": [("coordinator/policy.py", "TIME_LIMIT + TIME_LIMIT_GROWTH * gap", "TIME_LIMIT")],
+    # On a crowded cluster, every size is searched by itself, and none waits for a smaller one's search.
+    "no-following": [("coordinator/size_search.py", "if may_follow and", "if False and")],
     # Every engineer gets the same share, however long their requests have run.
     "equal-shares": [("coordinator/shares.py", "AGE_FACTOR = 3", "AGE_FACTOR = 1")],
     # Each request is a command of its own.

@@ -14,6 +14,6 @@ Rank 3. Found by the testing of the cluster and its clients, by reading the code
 
 **Fix.** Every shrinking is now expected to take the fewest steps that the theorems allow, which is a true lower bound. The ledger's rules use the estimate, so this came with format 8.
 
-**Cost.** A request waits for the shrinking of more of the larger texts, once for each text and size.
+**Cost.** The first fix had every request wait for nearly every larger text to be shrunk. Now a shrinking that the old estimate would have passed over is tried only for a request whose winner it could beat. So a request without a limit on steps may lack a quicker protocol on its front, but never a cheaper winner.
 
 **Test.** `tests/catalog/test_quicker_when_shrunk.py`.

@@ -1,8 +1,11 @@
 """A text that loses its slowest listener may take fewer steps."""
 
+import pytest
+
+from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import Indexed
-from rbfoundry.catalog.resizing import resizes
+from rbfoundry.catalog.resizing import needed_by, resizes
 from rbfoundry.core.model import Model
 from rbfoundry.language.cost import cost
 from rbfoundry.language.parse import parse
@@ -36,3 +39,15 @@ def test_a_request_with_a_limit_on_steps_gets_the_shrunk_text():
     world.submit("r", faults=("crash:1",), n=4, seconds=0, max_steps=2)
     world.run(1)
     assert world.costs("r") == [(6, 2)]
+
+
+@pytest.mark.parametrize(
+    ("options", "waits"),
+    [({}, False), ({"max_steps": 4}, False), ({"max_steps": 3}, True), ({"prefer": "fastest"}, True)],
+)
+def test_only_a_request_whose_winner_it_could_beat_waits_for_a_shrinking_that_is_unlikely_to_gain(
+    options, waits
+):
+    own = [Indexed("own", (40, 4), 1)]
+    hopeful = resizes((Model(8, liars=1),), own, {9: [Indexed("larger", (45, 4), 1, savings=(3, 3))]})
+    assert bool(needed_by(api.Question(8, ("byzantine:1",), 99, **options), hopeful, own)) == waits

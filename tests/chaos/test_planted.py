@@ -157,8 +157,8 @@ AFTER_SETBACKS = {
     ),
     "hiding a failed pricing": Bug(
         "coordinator/search.py",
-        'what = "the pricing of the atlas\'s plans"',
-        "return",
+        "isinstance(job, PolishJob) or (",
+        "isinstance(job, PolishJob | PriceJob) or (",
         "kill",
         17,
         "does not say that their pricing failed",

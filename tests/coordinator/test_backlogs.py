@@ -30,9 +30,9 @@ def test_a_coordinator_is_not_deposed_for_the_workers_that_wait_while_it_reads()
 
 
 def test_a_review_looks_at_few_of_many_requests_and_all_are_answered(monkeypatch):
-    world, looked, review, prove = Networked(), [], PlanSearch.review, PlanSearch._prove_for
+    world, looked, review, prove = Networked(), [], PlanSearch.review, PlanSearch._assess
     monkeypatch.setattr(PlanSearch, "review", lambda *given: looked.append([]) or review(*given))
-    monkeypatch.setattr(PlanSearch, "_prove_for", lambda *given: looked[-1].append(1) or prove(*given))
+    monkeypatch.setattr(PlanSearch, "_assess", lambda *given: looked[-1].append(1) or prove(*given))
     one = submission("r", "ada", api.Question(faults=FAULTS, network=PAIR, seconds=2))
     for number in range(300):
         world.do(replace(one, id=f"r{number}"))

@@ -1,36 +1,46 @@
-"""The order in which a problem's unproven protocols are proved."""
+"""The order in which a problem's unproven texts are proved."""
 
-from rbfoundry.coordinator.candidates import MOST_PROOFS, Candidates
+from rbfoundry.coordinator.candidates import ADAPTED, SLOW_SECONDS, Candidate, Candidates, owe
 from rbfoundry.net.messages import Find
 
 
-def proved(candidates):
-    return [one.source for one in candidates.to_prove(roomy=False)]
-
-
-def test_a_resized_text_waits_for_a_cheaper_one_only_if_that_proof_is_limited_too():
+def queue(*finds, found_at=0.0):
     candidates = Candidates()
-    large = [f"large {steps}" for steps in range(MOST_PROOFS)]
-    for steps, text in enumerate(large):
-        candidates.add(Find(text, (140 - steps, 3 + steps), checked=False), [])
-    candidates.owe()
-    assert proved(candidates) == large[::-1]
-    candidates.add(Find("resized", (144, 9), checked=False), [], resized=True)
-    candidates.add(Find("resized and dearer", (150, 9), checked=False), [], resized=True)
-    assert set(proved(candidates)) == {*large, "resized"}
+    for find in finds:
+        candidates.add(Candidate.of(find, found_at), [])
+    owe(candidates)
+    return candidates
+
+
+def started(candidates, roomy=False):
+    for candidate in (chosen := candidates.to_start(roomy)):
+        candidate.job = candidate.source
+    return [candidate.source for candidate in chosen]
 
 
 def test_spare_workers_prove_unchecked_finds_of_a_few_costs_at_once():
-    candidates = Candidates()
-    for number, messages in enumerate([390, 390, 393, 397, 404, 415]):
-        candidates.add(Find(f"text {number}", (messages, 6), checked=False), [])
-    candidates.owe()
-    assert proved(candidates) == ["text 0"]
-    assert [one.entry.cost for one in candidates.to_prove(roomy=True)] == [390, 393, 397, 404]
+    costs = enumerate([390, 390, 393, 397, 404, 415])
+    candidates = queue(*(Find(f"text {number}", (messages, 6)) for number, messages in costs))
+    assert started(candidates) == ["text 0"]
+    assert started(candidates, roomy=True) == ["text 2", "text 3", "text 4"]
 
 
-def test_a_resized_text_that_the_search_had_found_too_is_awaited_as_a_resized_one():
-    candidates = Candidates()
-    candidates.add(Find("text", (40, 4), checked=True), [])
-    candidates.add(Find("text", (40, 4)), [], resized=True)
-    assert [(one.resized, one.owed) for one in candidates] == [(True, True)]
+def test_a_checked_find_does_not_wait_behind_the_slow_proof_of_a_cheaper_one():
+    candidates = queue(Find("slow", (30, 2), True), Find("from the atlas", (40, 2), True), found_at=ADAPTED)
+    assert started(candidates) == ["slow"]
+    candidates.advance(next(iter(candidates)), SLOW_SECONDS, is_on_shards=False)
+    assert started(candidates) == ["from the atlas"]
+
+
+def test_a_find_that_replaces_another_is_owed_to_the_same_requests():
+    candidates = queue(Find("early", (40, 2), True))
+    candidates.add(Candidate.of(Find("late", (30, 2), True), 9.0), [])
+    assert [(one.source, one.owed, one.found_at) for one in candidates] == [("late", True, 0.0)]
+
+
+def test_a_text_from_the_atlas_gives_way_only_to_what_is_proven():
+    candidates = queue(Find("from the atlas", (40, 2), True), found_at=ADAPTED)
+    candidates.add(better := Candidate.of(Find("it may fail", (30, 2), True), 0.0), [])
+    assert len(candidates) == 2
+    candidates.prune([better.entry], 0)
+    assert not candidates

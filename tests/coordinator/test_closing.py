@@ -6,9 +6,9 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import LiveJob, ProveJob, ResizeJob
+from rbfoundry.coordinator import policy
 from rbfoundry.core.model import MAX_NODES, Model
 from rbfoundry.core.problem import Problem
-from rbfoundry.net import timing
 from rbfoundry.net.messages import Find, Work
 from testbed.known import source
 from tests.catalog.bench import LIAR, committee, evidence, proved
@@ -40,7 +40,7 @@ def test_an_optimal_front_closes_a_request_with_no_wait(options):
 def test_a_front_above_the_bound_is_improved_for_a_short_time_limit_once():
     world = asked()
     world.find(BRACHA)
-    world.run(timing.LONG_TIME_LIMIT - TICK)
+    world.run(policy.LONG_TIME_LIMIT - TICK)
     world.find(FAIR)
     assert world.costs("r") is None
     world.run(TICK)
@@ -69,12 +69,12 @@ def test_finds_that_are_beaten_before_anyone_needs_them_are_not_proved_unless_th
     )
     for text in (BRACHA, TWO_STEP, padded, padded):
         world.find(text)
-    world.run(timing.LONG_TIME_LIMIT)
+    world.run(policy.LONG_TIME_LIMIT)
     assert {job.source for job in world.finished(ProveJob) if not job.grown} == {TWO_STEP, padded}
     assert world.request("r").answer.simplest.source == TWO_STEP
 
 
-@pytest.mark.parametrize(("workers", "seconds"), [(2, timing.PATIENCE), (64, timing.YOUNG)])
+@pytest.mark.parametrize(("workers", "seconds"), [(2, policy.PATIENCE), (64, policy.YOUNG)])
 def test_an_open_budget_waits_only_while_the_search_is_young(workers, seconds):
     world = asked(workers, budget=20)
     world.find(FAIR)
@@ -92,11 +92,11 @@ def test_an_open_budget_waits_only_while_the_search_is_young(workers, seconds):
 
 def test_an_open_budget_waits_longer_while_the_search_gains():
     world = asked(64, budget=20)
-    world.run(timing.YOUNG - 1)
+    world.run(policy.YOUNG - 1)
     world.find(FAIR)
     world.run(2)
     assert world.costs("r") is None
-    world.run(timing.YOUNG)
+    world.run(policy.YOUNG)
     assert world.costs("r") == []
 
 
@@ -109,7 +109,7 @@ def test_a_protocol_of_another_size_is_resized_before_any_answer(size, options):
     world.submit("r", **options)
     world.run(0)
     assert world.costs("r") == [(18, 2)]
-    assert world.finished(ProveJob)[0].problem.models == (LIAR,)
+    assert world.proved[0][1] == LIAR.n
 
 
 def test_a_protocol_that_cannot_be_resized_is_tried_once():
@@ -137,17 +137,17 @@ def test_a_request_for_the_ledger_alone_waits_for_a_worker_to_resize_and_says_so
 def test_idle_workers_resize_a_protocol_to_every_larger_size():
     world = asked()
     world.find(OPTIMAL)
-    world.run(3 * timing.CALM)
+    world.run(3 * policy.CALM)
     cells = world.ask(c.GetAtlas(None)).cells
     assert [(cell.n, cell.gap) for cell in cells] == [(n, 0) for n in range(7, MAX_NODES + 1)]
-    assert len(world.finished(ProveJob)) == len(cells)
+    assert len(world.proved) == len(cells)
     assert len(world.finished(LiveJob)) == 1
 
 
 def test_the_winner_is_run_before_the_search_ends_and_the_run_of_a_beaten_one_is_stopped():
     world = asked(quick=(ProveJob, ResizeJob), seconds=5)
     world.find(BRACHA)
-    world.run(5 - timing.HEAD_START - TICK)
+    world.run(5 - policy.HEAD_START - TICK)
     assert not world.holders(LiveJob)
     world.run(TICK)
     assert [world.text_of(world.job(name, LiveJob)) for name in world.holders(LiveJob)] == [BRACHA]
@@ -160,9 +160,9 @@ def test_the_front_stands_still_while_a_request_waits_for_its_live_run():
     world = asked(quick=(ProveJob, ResizeJob))
     world.submit("long", "bob", seconds=99)
     world.find(TWO_STEP)
-    world.run(timing.LONG_TIME_LIMIT)
+    world.run(policy.LONG_TIME_LIMIT + TICK)
     world.find(FAIR)
-    world.run(3 * timing.SAVE)
+    world.run(3 * policy.SAVE)
     world.quick = EVERYTHING
     world.run(TICK)
     assert world.costs("r") == [(48, 2)]
@@ -236,7 +236,7 @@ def test_a_decision_that_a_dispute_overtakes_closes_nothing(options):
 def test_idle_workers_improve_an_open_problem_yield_at_once_and_back_off():
     world = asked()
     world.find(TWO_STEP)
-    world.run(timing.LONG_TIME_LIMIT + 2 * timing.CALM)
+    world.run(policy.LONG_TIME_LIMIT + 2 * policy.CALM)
     assert world.request("r").closed
     assert world.sizes().keys() == {7}
 
@@ -245,7 +245,7 @@ def test_idle_workers_improve_an_open_problem_yield_at_once_and_back_off():
     assert world.sizes().keys() == {9}
     world.do(c.Cancel("other", api.Engineer("ada")))
 
-    world.run(2 * timing.CALM)
+    world.run(2 * policy.CALM)
     world.find(FAIR)
     busy = [world.run(30)[7] > 15 for _ in range(14)]
     assert world.request("r").cheaper.messages == 30
@@ -271,97 +271,15 @@ def test_a_request_waits_for_the_proof_of_its_only_protocol_past_its_time():
     assert world.costs("r") == [(30, 2)]
 
 
-def test_a_sharded_proof_of_a_slight_gain_does_not_hold_up_an_answer():
-    world = asked()
-    world.find(committee(7, core=5))
-    world.run(timing.SAVE)
-    world.quick, world.on_shards = (LiveJob,), True
-    world.finds["byzantine:1/07"] = (Find("# slow\n" + BRACHA, (29, 3)),)
-    world.run(timing.LONG_TIME_LIMIT - timing.SAVE + timing.SLIGHT_GRACE)
-    assert world.costs("r") == [(30, 2)]
-
-
-@pytest.mark.parametrize(
-    ("messages", "options", "grace"), [(27, {}, 2), (24, {}, 4), (27, {"seconds": 3.5}, 10)]
-)
-def test_a_sharded_proof_is_awaited_for_as_long_as_its_gain_is_worth(messages, options, grace):
+@pytest.mark.parametrize(("messages", "options"), [(29, {}), (24, {}), (27, {"seconds": 3.5})])
+def test_a_proof_on_shards_does_not_hold_up_an_answer_which_names_it(messages, options):
     world = asked(**options)
     world.find(FAIR)
-    world.run(timing.SAVE)
+    world.run(policy.SAVE)
     world.quick, world.on_shards = (LiveJob,), True
     world.finds["byzantine:1/07"] = (Find("# slow\n" + BRACHA, (messages, 3)),)
-    world.run(timing.LONG_TIME_LIMIT - timing.SAVE + grace - TICK)
-    assert world.costs("r") is None
-    world.run(2 * TICK)
-    assert world.costs("r") == [(30, 2)]
-    assert world.holders(ProveJob)
-
-
-def test_the_winner_so_far_is_run_while_a_slow_proof_is_awaited():
-    world = asked(quick=(ProveJob,))
-    world.find(FAIR)
-    world.run(timing.SAVE)
-    world.quick = ()
-    world.finds["byzantine:1/07"] = (Find("# slow\n" + BRACHA, (24, 3), checked=True),)
-    world.run(timing.LONG_TIME_LIMIT - timing.SAVE)
-    assert not world.holders(LiveJob)
-    world.run(timing.SLOW_PROOF)
-    assert world.text_of(world.job(*world.holders(LiveJob), LiveJob)) == FAIR
-    assert world.holders(ProveJob)
-
-
-def closing_beside_a_tight_request(**options):
-    """`r` awaits its live run when a slight gain appears that another request of its family needs."""
-    world = asked(workers=16, quick=(ProveJob, ResizeJob))
-    world.find(FAIR)
-    world.submit("tight", "bob", budget=29, **options)
-    world.run(timing.LONG_TIME_LIMIT + 2 * timing.TOGETHER)
-    world.quick = ()
-    world.finds["byzantine:1/07"] = (Find("# slight\n" + BRACHA, (29, 3), checked=True),)
-    world.run(0)
-    return world
-
-
-def test_a_slight_gain_is_proved_as_soon_as_an_earlier_request_has_closed():
-    world = closing_beside_a_tight_request()
-    assert not world.holders(ProveJob)
-    world.live(world.job(*world.holders(LiveJob), LiveJob).key, "confirmed")
-    world.run(0)
-    assert (world.costs("r"), world.costs("tight")) == ([(30, 2)], None)
-    assert world.holders(ProveJob)
-
-
-def test_a_request_that_cannot_close_holds_a_proof_back_only_once_and_briefly():
-    world = closing_beside_a_tight_request()
-    world.run(timing.HELD - TICK)
-    assert not world.holders(ProveJob)
-    for _ in range(20):
-        world.run(TICK)
-        assert world.holders(ProveJob)
-
-
-@pytest.mark.parametrize("options", [{"first": True}, {"seconds": 4.5}])
-def test_first_and_timed_requests_proofs_are_never_held_back(options):
-    world = closing_beside_a_tight_request(**options)
-    world.run(2 * TICK)
-    assert world.holders(ProveJob)
-    assert not world.request("r").closed
-
-
-def test_a_proof_that_is_no_longer_awaited_stops_until_its_request_has_closed():
-    world = asked(quick=(ProveJob,))
-    world.find(FAIR)
-    world.run(timing.SAVE)
-    world.quick, world.on_shards = (), True
-    world.finds["byzantine:1/07"] = (Find("# slow\n" + BRACHA, (29, 3), checked=True),)
-    world.run(timing.LONG_TIME_LIMIT - timing.SAVE + timing.SLIGHT_GRACE - TICK)
-    assert world.holders(ProveJob)
-    world.run(TICK)
-    assert not world.holders(ProveJob)
-    world.live(world.job(*world.holders(LiveJob), LiveJob).key, "confirmed")
-    world.run(0)
-    assert world.costs("r") == [(30, 2)]
-    world.run(timing.CALM)
+    world.run(policy.LONG_TIME_LIMIT - policy.SAVE + TICK)
+    assert (world.costs("r"), world.request("r").unproven) == ([(30, 2)], api.Unproven(messages, 3))
     assert world.holders(ProveJob)
 
 
@@ -369,14 +287,14 @@ def test_a_crowded_cluster_gives_each_problem_the_short_time_limit():
     world = asked()
     world.submit("other", "bob", ("byzantine:2",), seconds=99)
     world.find(FAIR)
-    world.run(timing.CROWDED_TIME_LIMIT)
+    world.run(policy.CROWDED_TIME_LIMIT)
     assert world.costs("r") == [(30, 2)]
 
 
 def test_after_a_restore_idle_workers_search_the_problems_that_were_asked_about():
     world = asked()
     world.find(TWO_STEP)
-    world.run(timing.LONG_TIME_LIMIT + 2 * timing.CALM)
+    world.run(policy.LONG_TIME_LIMIT + 2 * policy.CALM)
     assert world.request("r").closed
     world.do(c.Restored("origin"), "operator")
     for job in world.jobs:
@@ -395,7 +313,7 @@ def test_after_a_restore_a_request_has_its_problems_own_protocols_proved_again_f
 
 
 def test_a_grown_text_is_resized_while_the_atlas_lacks_its_source():
-    """A find is resized while it is being proved, so what grew from it can be saved first, or alone."""
+    """Release 0.7.0 resized a find during its proof, and may have saved only what grew from it."""
     world = World(2, EVERYTHING)
     world.offer(proved(committee(8), Model(8, liars=1)), grown=True)
     world.submit("r", n=10, seconds=1)

@@ -10,12 +10,13 @@ from msgspec.structs import replace
 
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import Aim, LiveJob, PriceJob, ProveJob
+from rbfoundry.coordinator import policy
 from rbfoundry.coordinator.backlog import Kind
 from rbfoundry.coordinator.holding import MOST_IN_A_TURN, Holding
+from rbfoundry.coordinator.phases import Phase
+from rbfoundry.coordinator.policy import MOST_GROUPS, for_better_plan
 from rbfoundry.coordinator.queues import KeyedQueue
-from rbfoundry.coordinator.search import Phase
 from rbfoundry.coordinator.shares import SWAPS_A_SECOND, Claim, Shares
-from rbfoundry.coordinator.time_limits import MOST_GROUPS, is_ripe
 from rbfoundry.core.model import Model
 from rbfoundry.net import timing
 from rbfoundry.net.messages import JobReport
@@ -24,6 +25,10 @@ from tests.coordinator.test_closing import EVERYTHING, FAIR, TWO_STEP
 from tests.coordinator.test_networks import DEAR, GOOD, LOCAL, PAIR, SPREAD, Networked, everywhere, price
 from tests.coordinator.test_trouble import die
 from tests.coordinator.world import TICK, World, at_once
+
+
+def is_ripe(aim, *given, **named):
+    return not for_better_plan(aim, *given, **named).left(aim)
 
 
 def reviews_of(world):
@@ -39,7 +44,7 @@ def fleet(world, groups):
     networks = {}
     for number in range(groups):
         world.search(f"r{number}", network := PAIR.replace("price = 20", f"price = {20 + number}"))
-        networks[world.scheduler.searches.requests[f"r{number}"].searches[0].id] = network
+        networks[next(iter(world.scheduler.searches.requests[f"r{number}"].waiters))] = network
     return networks
 
 
@@ -96,8 +101,8 @@ def test_a_request_that_has_stood_in_line_is_still_searched_for_its_cpu_time():
             if text := {TICK: DEAR, 1.5: GOOD}.get(spent[problem_id]):
                 world.find_plan(text, LOCAL, networks[problem_id])
         world.run(TICK)
-    assert list(spent) == list(networks) and world.now > timing.PATIENCE
-    assert 1.5 < min(spent.values()) <= max(spent.values()) < timing.PLAN_TIME_LIMIT
+    assert list(spent) == list(networks) and world.now > policy.PATIENCE
+    assert 1.5 < min(spent.values()) <= max(spent.values()) < policy.PLAN_TIME_LIMIT
     for number, network in enumerate(networks.values()):
         assert world.prices(f"r{number}") == everywhere(price(GOOD, network=network))
 
@@ -118,7 +123,7 @@ def test_under_a_backlog_only_the_last_plan_of_a_search_is_proved():
 def test_under_a_backlog_a_cheaper_unchecked_find_is_still_waited_for(found_at):
     world = Networked(1)
     fleet(world, 20)
-    report, slow_until = world.report, timing.PLAN_TIME_LIMIT + 2
+    report, slow_until = world.report, policy.PLAN_TIME_LIMIT + 2
 
     def slowly(name, order):
         is_slow = isinstance(order.job, ProveJob) and order.job.source == GOOD and world.now < slow_until
@@ -138,16 +143,16 @@ def test_a_search_is_owed_more_for_more_groups_and_for_a_wider_gap():
         return next(aim.cpu_seconds for aim in aims if is_ripe(aim, 16, groups, gap, 99))
 
     assert (
-        owed(1 / 16, 0.01) == timing.TIME_LIMIT_CPU < owed(1 / 16, 0.3) < owed(1 / 16, 0.5) < owed(1 / 4, 0.3)
+        owed(1 / 16, 0.01) == policy.TIME_LIMIT_CPU < owed(1 / 16, 0.3) < owed(1 / 16, 0.5) < owed(1 / 4, 0.3)
     )
     assert (
-        owed(1, 0.9) == timing.MOST_PLAN_CPU < owed(20, 0.5) < owed(9999, 0.9) == MOST_GROUPS * owed(1, 0.9)
+        owed(1, 0.9) == policy.MOST_PLAN_CPU < owed(20, 0.5) < owed(9999, 0.9) == MOST_GROUPS * owed(1, 0.9)
     )
 
 
 @pytest.mark.parametrize(("cores", "times"), [(1, 1), (0.5, 1.6), (0.2, 2)])
 def test_a_search_on_a_contended_host_gets_up_to_twice_the_time(cores, times):
-    world, usual = Networked(), timing.PLAN_TIME_LIMIT * (8 / timing.PLAN_NODES) ** 2
+    world, usual = Networked(), policy.PLAN_TIME_LIMIT * (8 / policy.PLAN_NODES) ** 2
     poll, began = world.poll, world.now
     world.poll = lambda name, cpu_seconds=0: poll(name, cores * cpu_seconds)
     world.search("r")
@@ -158,7 +163,7 @@ def test_a_search_on_a_contended_host_gets_up_to_twice_the_time(cores, times):
 
 
 def test_a_stalled_search_ends_after_its_origins_share_of_the_least_effort():
-    stalled = Aim(2, timing.STALLED_CPU / 4, found_at=0, gained_at=1)
+    stalled = Aim(2, policy.STALLED_CPU / 4, found_at=0, gained_at=1)
     assert is_ripe(stalled, 16, 1 / 4, 0.3, 2)
     assert not is_ripe(stalled, 16, 1, 0.3, 2)
     assert not is_ripe(replace(stalled, gained_at=5), 16, 1 / 4, 0.3, 2)
@@ -174,7 +179,7 @@ def test_a_search_whose_finds_were_all_lost_with_a_coordinator_gets_its_time_aga
         world.find_plan(text)
         world.run(2.25)
         assert text == GOOD or world.scheduler.searches.requests["r0"].phase is Phase.SEARCHING
-    world.run(timing.PLAN_TIME_LIMIT)
+    world.run(policy.PLAN_TIME_LIMIT)
     assert world.prices("r0") == everywhere(price(GOOD))
 
 
@@ -191,7 +196,7 @@ def test_no_origin_is_given_up_with_less_cpu_time_than_it_would_get_alone():
     while world.counts.open_requests:
         world.run(5)
     assert (
-        min(world.request(f"r{number}").effort.cpu_seconds for number in range(4)) >= 3 * timing.PATIENCE_CPU
+        min(world.request(f"r{number}").effort.cpu_seconds for number in range(4)) >= 3 * policy.PATIENCE_CPU
     )
 
 
@@ -286,7 +291,7 @@ def test_plans_of_one_step_a_stage_keep_the_indexes_right_and_answer_everything(
         staff = {name: search.workers for name, search in scheduler.searches.active.items() if search.workers}
         assert staff == Counter(worker.orders.search.problem_id for worker in ready if worker.orders.search)
     world.stalled, world.frozen, world.setbacks, world.quick = set(), set(), {}, EVERYTHING
-    for _ in range(3 * round(timing.PATIENCE)):
+    for _ in range(3 * round(policy.PATIENCE)):
         world.run(1 if world.scheduler.searches.requests else 0)
     assert not world.scheduler.searches.requests
 
@@ -340,7 +345,7 @@ def test_an_answer_holds_a_plan_whose_proof_is_slow_though_another_proof_has_out
     world.find_plan(large, LOCAL, network, checked=False)
     world.quick = (PriceJob, LiveJob)
     world.find_plan(GOOD, LOCAL, network, checked=False)
-    latest = world.now + timing.PLAN_TIME_LIMIT
+    latest = world.now + policy.PLAN_TIME_LIMIT
     while world.sizes():
         world.run(TICK)
         assert world.now <= latest

@@ -18,6 +18,7 @@ from rbfoundry.catalog.records import (
     plan_digest,
 )
 from rbfoundry.check import check
+from rbfoundry.coordinator import policy
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
@@ -46,7 +47,7 @@ LOCAL, SPREAD = (
 )
 GOOD, DEAR = committee(8), committee(8, core=4)
 WRONG = "protocol naive\non broadcast: send A to all\non A from origin: deliver\n"
-LONG = timing.PATIENCE + 5
+LONG = policy.PATIENCE + 5
 
 
 @cache
@@ -258,7 +259,7 @@ def test_a_plan_over_the_budget_is_saved_for_the_next_request():
     world = Networked()
     world.search("tight", budget=price(GOOD) - 1)
     world.find_plan(GOOD)
-    world.run(timing.PATIENCE - 2)
+    world.run(policy.PATIENCE - 2)
     assert not world.request("tight").closed
     world.run(5)
     request = world.request("tight")
@@ -281,7 +282,7 @@ def test_an_origin_without_a_plan_is_unserved_and_gets_the_others_as_starts():
     world, uneven = Networked(), PAIR.replace('"a4"]', '"a4", "a5"]')
     world.search("r", uneven, origins=("b1", "a1"))
     world.find_plan(committee(9), ("a1", "a2", "a3", "a4", "a5", "b1", "b2", "b3", "b4"), uneven)
-    world.run(timing.PLAN_TIME_LIMIT + 0.75)
+    world.run(policy.PLAN_TIME_LIMIT + 0.75)
     orders = {
         orders.search.problem.ranks[0]: orders.search for orders in world.orders.values() if orders.search
     }

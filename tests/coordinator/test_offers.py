@@ -7,9 +7,9 @@ import pytest
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import OffersJob, encode
+from rbfoundry.coordinator import policy
 from rbfoundry.coordinator.intake import Intake
 from rbfoundry.ledger.application import MAX_COMMAND_BYTES, Rejected
-from rbfoundry.net import timing
 from tests.catalog.bench import LIAR, Bench, committee, proved
 from tests.coordinator.test_closing import EVERYTHING
 from tests.coordinator.test_networks import DEAR, GOOD, Networked, price
@@ -24,7 +24,7 @@ def test_offers_outlast_a_coordinator_and_give_a_finished_search_a_new_start():
     world = World(2, quick=EVERYTHING)
     world.submit("earlier")
     world.find(committee(7, core=6))
-    world.run(timing.LONG_TIME_LIMIT + 1)
+    world.run(policy.LONG_TIME_LIMIT + 1)
     assert world.submit("known").closed and not world.submit("r", offered=OFFERED).closed
     world.time_up("r")
     world.fail_over()
@@ -36,7 +36,7 @@ def test_offers_outlast_a_coordinator_and_give_a_finished_search_a_new_start():
     world.run(0.5)
     assert not world.request("r").closed
     assert any((MINE, 7, ()) in one.search.advice.seeds for one in world.orders.values() if one.search)
-    world.run(timing.LONG_TIME_LIMIT + 1)
+    world.run(policy.LONG_TIME_LIMIT + 1)
     assert (world.request("r").answer.winner.offered, world.request("r").offers) == (True, PROVEN)
 
 

@@ -2,8 +2,8 @@
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
+from rbfoundry.coordinator import policy
 from rbfoundry.coordinator.retries import LONGEST_RETRY_SECONDS
-from rbfoundry.net import timing
 from tests.catalog.bench import evidence
 from tests.coordinator.test_closing import EVERYTHING
 from tests.coordinator.test_tasks import with_a_find_left_out
@@ -30,6 +30,6 @@ def test_an_answer_names_a_cheaper_find_whose_proof_needs_shards_until_that_is_p
     assert world.submit("at-once", seconds=0).unproven == api.Unproven(30, 2)
     assert world.submit("too-slow", seconds=0, max_steps=1).unproven is None
     world.quick = EVERYTHING
-    world.run(timing.CALM + TICK)
+    world.run(policy.CALM + TICK)
     assert (world.request("r").unproven, world.request("r").cheaper.messages) == (None, 30)
     assert world.costs("r") == [(48, 2)]

@@ -5,8 +5,8 @@ import pytest
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import LiveJob, task_id
+from rbfoundry.coordinator import policy
 from rbfoundry.ledger.application import Rejected
-from rbfoundry.net import timing
 from tests.coordinator.test_networks import DEAR, GOOD, LOCAL, PAIR, Networked, everywhere, price
 
 
@@ -54,7 +54,7 @@ def test_equal_answers_share_a_run_but_other_links_or_origins_get_their_own():
         ("one", PAIR, ("a1",)),
     ):
         world.search(name, network, origins=origins)
-        world.run(timing.PLAN_TIME_LIMIT + 2)
+        world.run(policy.PLAN_TIME_LIMIT + 2)
         assert world.outcomes(name) == {None}
         world.end_run()
         assert world.outcomes(name) == {"confirmed"} and world.request(name).closed
@@ -100,7 +100,7 @@ def test_the_run_follows_an_answer_that_did_not_wait_and_is_repeated_after_a_res
     world.search("quick", first=True)
     world.find_plan(GOOD)
     for _ in range(2):
-        world.run(timing.OVERDUE + 2)
+        world.run(policy.OVERDUE + 2)
         assert world.request("quick").closed and world.outcomes("quick") == {None}
         world.end_run()
         assert world.outcomes("quick") == {"confirmed"}

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from rbfoundry.catalog.records import LiveJob, PolishJob
-from rbfoundry.net import timing
+from rbfoundry.coordinator import policy
 from rbfoundry.search.tidy import annealing, oracle
 from tests.coordinator.test_closing import EVERYTHING, FAIR, asked
 from tests.coordinator.test_time_limits import seconds_until_closed
@@ -40,14 +40,14 @@ def test_a_find_is_shortened_during_the_time_limit_and_only_the_short_text_is_ru
 def test_a_slow_polish_holds_up_no_answer_and_serves_the_next():
     world = asked(8)
     world.find(LONG)
-    world.run(timing.LONG_TIME_LIMIT - timing.HEAD_START - TICK)
+    world.run(policy.LONG_TIME_LIMIT - policy.HEAD_START - TICK)
     assert len(world.holders(PolishJob)) == 1
     world.run(TICK)
     assert not world.holders(PolishJob)
-    assert seconds_until_closed(world) == timing.LONG_TIME_LIMIT
+    assert seconds_until_closed(world) == policy.LONG_TIME_LIMIT
 
     world.quick = (*EVERYTHING, PolishJob)
-    world.run(3 * timing.CALM + timing.SAVE)
+    world.run(3 * policy.CALM + policy.SAVE)
     assert world.submit("next").closed
     assert (winner(world, "r").source, world.request("r").cheaper) == (LONG, None)
     assert len(winner(world, "next").source) < len(LONG)
@@ -59,4 +59,4 @@ def test_a_text_that_cannot_be_shortened_is_tried_only_a_few_times(monkeypatch):
     world = asked(8, (*EVERYTHING, PolishJob))
     world.find(LONG)
     world.run(20)
-    assert [job.seconds for job in world.finished(PolishJob)] == list(timing.POLISH)
+    assert [job.seconds for job in world.finished(PolishJob)] == list(policy.POLISH)

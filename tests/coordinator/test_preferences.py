@@ -4,8 +4,8 @@ import pytest
 
 from rbfoundry import api
 from rbfoundry.catalog.records import LiveJob, ProveJob
+from rbfoundry.coordinator import policy
 from rbfoundry.core.errors import InputError
-from rbfoundry.net import timing
 from testbed.known import source
 from tests.catalog.bench import LIAR, Bench, committee, proved
 from tests.coordinator.test_closing import EVERYTHING
@@ -60,10 +60,10 @@ def test_fewer_steps_are_searched_for_until_a_theorem_rules_them_out():
     world = World(2, quick=EVERYTHING)
     world.submit("r", prefer="fastest", budget=40)
     world.find(SLOW)
-    world.run(timing.LONG_TIME_LIMIT + 2)
+    world.run(policy.LONG_TIME_LIMIT + 2)
     assert targets(world) == {(40, 2)} and not world.request("r").closed
     world.find(FAST)
-    world.run(timing.LONG_TIME_LIMIT + 2)
+    world.run(policy.LONG_TIME_LIMIT + 2)
     assert world.request("r").answer.winner.source == FAST
 
 
@@ -71,7 +71,7 @@ def test_a_vain_search_for_fewer_steps_ends_and_is_not_repeated():
     world = World(2, quick=(ProveJob, LiveJob))
     world.submit("r", prefer="fastest", budget=40)
     world.find(SLOW)
-    world.run(timing.PATIENCE + 2)
+    world.run(policy.PATIENCE + 2)
     assert world.costs("r") == [(18, 3)]
     assert world.submit("again", prefer="fastest", budget=40).closed
 
@@ -82,7 +82,7 @@ def test_on_a_network_a_lower_delay_is_searched_for_although_the_price_has_had_i
     world.search("r", prefer="fastest")
     assert {slow.delay, slow.delay - 1} <= {limits.max_delay for limits in targets(world)}
     world.find_plan(GOOD)
-    world.run(timing.PLAN_TIME_LIMIT + 2)
+    world.run(policy.PLAN_TIME_LIMIT + 2)
     assert world.request("r").closed and {plan.delay for plan in world.request("r").plans} == {slow.delay - 1}
 
 

@@ -11,7 +11,7 @@ from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.origins import submission
 from rbfoundry.catalog.records import LiveJob, ProveJob, ReproveJob, ResizeJob
-from rbfoundry.coordinator.search import Phase
+from rbfoundry.coordinator.phases import Phase
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.cost import cost
 from rbfoundry.language.parse import parse

@@ -7,7 +7,7 @@ import pytest
 from rbfoundry.catalog import changes
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import AuditJob, CheckJob, LiveJob, ProveJob, ResizeJob
-from rbfoundry.coordinator import shares
+from rbfoundry.coordinator import policy, shares
 from rbfoundry.core.model import Model
 from rbfoundry.net import timing
 from rbfoundry.net.messages import BorrowHosts, Find
@@ -156,7 +156,7 @@ def test_a_run_that_nobody_waits_for_yields_to_requests_but_not_for_ever():
     world = World(4)
     world.offer(evidence("bracha"))
     world.submit("answered", first=True)
-    for number in range(round(timing.OVERDUE) + 1):
+    for number in range(round(policy.OVERDUE) + 1):
         assert not world.holders(LiveJob)
         world.submit(f"busy-{number}", faults=(f"crash:{number + 1}",), n=20, seconds=0.5)
         world.run(1 - TICK * (number == 0))

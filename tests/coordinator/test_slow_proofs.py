@@ -4,6 +4,7 @@ import pytest
 
 from rbfoundry import api
 from rbfoundry.catalog.records import LiveJob, ProveJob
+from rbfoundry.coordinator import policy
 from rbfoundry.coordinator.workers import SLOW_JOB_SECONDS
 from rbfoundry.net import timing
 from rbfoundry.net.messages import BorrowHosts, Find
@@ -35,11 +36,11 @@ def test_a_cheaper_find_is_in_the_answer_though_its_proof_is_slow(options, check
     world.run(2)
     world.quick = (LiveJob,)
     world.find(FAIR, checked=checked)
-    world.run(2 * timing.GAIN_GRACE)
+    world.run(2 * policy.LONG_PROOF)
     if takeover:
         world.fail_over()
         world.find(FAIR, checked=checked)
-    world.run(10 * timing.GAIN_GRACE)
+    world.run(10 * policy.LONG_PROOF)
     assert "30 messages" in world.overview().delays["byzantine:1/07"]
     world.quick = EVERYTHING
     world.run(TICK)
@@ -50,7 +51,7 @@ def with_unchecked_finds(*finds):
     """A default request has 48 messages, and its search has just ended. These finds' proofs do not end."""
     world = asked(8)
     world.find(TWO_STEP)
-    world.run(timing.LONG_TIME_LIMIT - 1)
+    world.run(policy.LONG_TIME_LIMIT - 1)
     world.quick, world.finds["byzantine:1/07"] = (LiveJob,), finds
     world.run(1 + TICK)
     return world
@@ -58,7 +59,7 @@ def with_unchecked_finds(*finds):
 
 def test_a_default_request_awaits_the_slow_proof_of_a_slightly_cheaper_find_until_that_needs_shards():
     world = with_unchecked_finds(Find(SLOW.source, (47, 3)))
-    world.run(5 * timing.GAIN_GRACE)
+    world.run(5 * policy.LONG_PROOF)
     assert not world.request("r").closed
     world.on_shards = True
     world.run(1)
@@ -72,7 +73,7 @@ def test_a_default_answer_holds_a_cheaper_find_that_one_worker_can_prove(takeove
     if takeover:
         world.fail_over()
         world.find(FAIR, checked=False)
-    world.run(2 * timing.GAIN_GRACE)
+    world.run(2 * policy.LONG_PROOF)
     world.quick = EVERYTHING
     world.run(1)
     assert world.costs("r") == [(30, 2)]
@@ -86,7 +87,7 @@ def test_a_request_that_needs_no_search_is_not_held_up_by_the_slow_proof_of_idle
     world.finds["byzantine:1/07"] = (SLOW,)
     world.run(20)
     world.submit("again")
-    world.run(timing.GAIN_GRACE)
+    world.run(policy.LONG_PROOF)
     assert world.costs("again") == [(30, 2)]
 
 
@@ -96,7 +97,7 @@ def test_the_only_worker_searches_beside_a_slow_proof_that_nobody_needs():
     world.submit("easy", "bob", ("crash:2",), n=9, seconds=1)
     world.run(SLOW_JOB_SECONDS + 3)
     assert world.request("easy").closed
-    world.run(timing.GAIN_GRACE)
+    world.run(policy.LONG_PROOF)
     assert world.costs("again") == [(30, 2)]
 
 
@@ -107,26 +108,6 @@ def test_the_only_worker_searches_beside_the_slow_proof_of_a_requests_only_proto
     assert not world.run(SLOW_JOB_SECONDS - TICK)
     world.run(1)
     assert (world.sizes(), world.holders(ProveJob)) == ({9: 1}, ["w0"])
-
-
-def test_the_allowance_of_a_restarted_proof_does_not_begin_where_its_old_try_ended():
-    world = with_a_background_proof(2)
-    world.submit("again", seconds=1)
-    world.run(timing.GAIN_GRACE)
-    assert world.costs("again") is None
-    world.run(2)
-    assert world.costs("again") == [(30, 2)]
-
-
-def test_a_try_that_is_lost_uses_up_none_of_the_next_ones_allowance():
-    world = with_a_background_proof(3)
-    world.submit("again", seconds=1)
-    world.run(timing.GAIN_GRACE - 1)
-    world.silent = set(world.holders(ProveJob))
-    world.run(timing.GAIN_GRACE - 1)
-    assert world.costs("again") is None
-    world.run(timing.SILENT + 2)
-    assert world.costs("again") == [(30, 2)]
 
 
 @pytest.mark.parametrize("has_protocol", [True, False])
@@ -140,7 +121,8 @@ def test_a_proof_that_other_checks_leave_no_host_holds_up_only_a_request_with_no
     world.check("k", "bob")
     world.run(SLOW_JOB_SECONDS + 2)
     proof = world.job("w0", ProveJob)
-    for _ in range(round((timing.GAIN_GRACE + 2) / timing.ASK_AGAIN)):
+    world.on_shards = True  # A worker reports that while it waits for hosts, too.
+    for _ in range(round((policy.LONG_PROOF + 2) / timing.ASK_AGAIN)):
         assert world.scheduler.lend(BorrowHosts("w0", 9, "k", "check"), world.now)
         assert not world.scheduler.lend(BorrowHosts("w0", 9, proof.id, "proof"), world.now)
         world.computed.clear()

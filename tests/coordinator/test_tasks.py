@@ -12,9 +12,8 @@ from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog import tasks
 from rbfoundry.catalog.records import AuditJob, CheckJob, LiveJob, ProveJob, ReproveJob, ResizeJob
-from rbfoundry.coordinator import process, service
+from rbfoundry.coordinator import policy, process, service
 from rbfoundry.ledger.application import Rejected
-from rbfoundry.net import timing
 from rbfoundry.net.messages import BorrowHosts
 from tests.catalog.bench import LIAR, evidence, proved
 from tests.coordinator.test_closing import EVERYTHING, FAIR, OPTIMAL, TWO_STEP, asked
@@ -55,7 +54,7 @@ def with_a_find_left_out():
     world.run(2)
     world.quick, world.on_shards = (LiveJob,), True
     world.find(FAIR)
-    world.run(2 * timing.GAIN_GRACE)
+    world.run(2 * policy.LONG_PROOF)
     assert world.costs("r") == [(48, 2)]
     return world
 
@@ -80,27 +79,27 @@ def test_a_cancelled_proof_stays_stopped_until_a_request_needs_it(takeover):
         world.fail_over()
         world.find(FAIR)
     for _ in range(40):
-        world.run(timing.FIRST_REST / 10)
+        world.run(policy.FIRST_REST / 10)
         assert not world.sizes()
         assert all(world.job(worker, ProveJob).problem.n != 7 for worker in world.holders(ProveJob))
     assert cancel(world, name).cancelled
     world.quick = EVERYTHING
     world.submit("again")
-    world.run(timing.GAIN_GRACE)
-    assert world.costs("again") == [(30, 2)]
+    world.run(policy.LONG_PROOF)
+    assert world.submit("later", seconds=0).front[0].messages == 30
     assert world.sizes()
 
 
 def test_background_work_that_has_given_way_to_a_request_is_still_cancelled():
     world = asked(seconds=1)
     world.find(FAIR)
-    world.run(1 + 3 * timing.CALM)
+    world.run(1 + 3 * policy.CALM)
     name = task_for(world, "searching").id
     world.submit("other", "bob", ("byzantine:2",), 40, 9, seconds=2)
     world.run(1)
     assert name not in [task.id for task in overview(world).tasks]
     assert cancel(world, name, BOB) == api.Cancellation(name, "atlas", True)
-    world.run(timing.OVERDUE)
+    world.run(policy.OVERDUE)
     assert list(world.sizes()) == [9]
 
 
@@ -119,12 +118,12 @@ def test_one_cancel_ends_the_resizing_to_all_other_sizes():
     world = asked(seconds=1)
     world.find(FAIR)
     world.run(1)
-    world.quick = (LiveJob, ResizeJob)
-    world.run(2 * timing.CALM)
-    (task,) = (task for task in overview(world).tasks if "proving" in task.workers)
+    world.quick = (LiveJob,)
+    world.run(2 * policy.CALM)
+    (task,) = (task for task in overview(world).tasks if "resizing" in task.workers)
     cancel(world, task.id, BOB)
-    world.run(timing.OVERDUE)
-    assert not world.holders(ProveJob)
+    world.run(policy.OVERDUE)
+    assert not world.holders(ResizeJob)
     world.quick = EVERYTHING
     world.submit("larger", n=9, seconds=0)
     world.run(TICK)
@@ -135,14 +134,14 @@ def test_work_for_the_atlas_is_listed_while_it_waits_for_a_worker():
     world = asked(seconds=1)
     world.find(FAIR)
     world.run(1)
-    world.quick = (LiveJob, ResizeJob)
-    world.run(2 * timing.CALM)
-    (name,) = (task.id for task in overview(world).tasks if "proving" in task.workers)
+    world.quick = (LiveJob,)
+    world.run(2 * policy.CALM)
+    (name,) = (task.id for task in overview(world).tasks if "resizing" in task.workers)
     world.silent.update(world.stamps)
-    world.run(timing.OVERDUE)
+    world.run(policy.OVERDUE)
     assert {task.id: task.workers for task in overview(world).tasks}[name] == {}
     cancel(world, name, BOB)
-    world.run(timing.OVERDUE)
+    world.run(policy.OVERDUE)
     assert name not in [task.id for task in overview(world).tasks]
 
 
@@ -182,14 +181,14 @@ def test_only_an_operator_cancels_what_guards_the_answers(kind):
         world.submit("r", seconds=0)
     elif kind is ReproveJob:
         world.do(c.Withdraw(piece.verdict.build, "root"))
-    world.run(2 * timing.CALM)
+    world.run(2 * policy.CALM)
     (task,) = (task for task in overview(world).tasks if task.kind != "atlas")
     assert world.holders(kind)
     with pytest.raises(Rejected, match="only an operator"):
         cancel(world, task.id, ADA)
     cancel(world, task.id)
     world.fail_over()
-    world.run(2 * timing.OVERDUE)
+    world.run(2 * policy.OVERDUE)
     assert not world.holders(kind)
 
 
@@ -222,7 +221,7 @@ def test_cancelling_all_that_is_listed_idles_every_worker(seed):
     world.quick = ()
     for _ in range(100):
         world.run(TICK)
-        world.run(0 if overview(world).tasks else 2 * timing.OVERDUE)
+        world.run(0 if overview(world).tasks else 2 * policy.OVERDUE)
         orders, seen = world.orders.values(), overview(world)
         assert sum(task.workers.get("searching", 0) for task in seen.tasks) == world.sizes().total()
         assert sum(sum(task.workers.values()) for task in seen.tasks) >= sum(bool(o.jobs) for o in orders)
@@ -279,7 +278,7 @@ def test_the_shards_of_a_proof_that_leaves_the_queue_for_a_moment_are_kept(event
         world.run(0)
         world.scheduler.lend(BorrowHosts("w0", 9, proof.id, "space"), world.now)
     else:
-        monkeypatch.setattr("rbfoundry.coordinator.family.Member.jobs", lambda *_: ())
+        monkeypatch.setattr("rbfoundry.coordinator.size_search.SizeSearch.jobs", lambda *_: ())
     for _ in range(20):
         world.run(TICK)
         assert (world.scheduler.backlog.get(proof.id), told_to_drop(world)) == (None, {""})

@@ -5,8 +5,9 @@ import pytest
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import LiveJob, ProveJob, ResizeJob
+from rbfoundry.coordinator import policy
+from rbfoundry.coordinator.candidates import SLOW_SECONDS
 from rbfoundry.core.model import Model
-from rbfoundry.net import timing
 from rbfoundry.net.messages import Find
 from tests.catalog.bench import committee, proved
 from tests.coordinator.test_closing import BRACHA, EVERYTHING, FAIR, TWO_STEP, asked
@@ -19,13 +20,13 @@ MUCH_LONGER = LONGER + "at core on INIT from origin: send Y to core\n"
 
 def seconds_until_closed(world, request_id="r"):
     while world.costs(request_id) is None:
-        assert world.now < timing.PATIENCE
+        assert world.now < policy.PATIENCE
         world.run(TICK)
     return world.now
 
 
 @pytest.mark.parametrize(
-    ("budget", "seconds"), [(30, 0.5), (33, 1.5), (37, 2.5), (100, timing.LONG_TIME_LIMIT)]
+    ("budget", "seconds"), [(30, 0.5), (33, 1.5), (37, 2.5), (100, policy.LONG_TIME_LIMIT)]
 )
 def test_a_tight_budget_waits_less_than_a_loose_one(budget, seconds):
     world = asked(budget=budget)
@@ -38,7 +39,7 @@ def test_a_budget_that_a_gain_makes_loose_waits_for_more():
     world.find(TWO_STEP)
     world.run(TICK)
     world.find(FAIR)
-    assert seconds_until_closed(world) == timing.LONG_TIME_LIMIT
+    assert seconds_until_closed(world) == policy.LONG_TIME_LIMIT
 
 
 def test_a_tight_request_leaves_the_full_time_limit_to_a_later_loose_one():
@@ -51,7 +52,7 @@ def test_a_tight_request_leaves_the_full_time_limit_to_a_later_loose_one():
 def test_a_slow_machine_is_given_the_least_cpu_time_however_tight_the_budget():
     world = asked(workers=1, budget=30)
     world.find(FAIR)
-    assert seconds_until_closed(world) == timing.TIME_LIMIT_CPU
+    assert seconds_until_closed(world) == policy.TIME_LIMIT_CPU
 
 
 def test_a_size_as_near_its_bound_as_a_searched_one_needs_no_time_limit():
@@ -80,7 +81,7 @@ def test_a_size_that_stays_further_from_its_bound_than_the_searched_one_has_its_
     world.submit("larger", n=12)
     world.run(0)
     world.find(committee(12) + MUCH_LONGER, Model(12, liars=1))
-    world.run(timing.TIME_LIMIT)
+    world.run(policy.TIME_LIMIT)
     assert world.sizes().keys() == {12}
 
 
@@ -96,12 +97,12 @@ def crowded(sizes):
 
 def test_on_a_crowded_cluster_one_search_serves_the_large_sizes_and_nothing_is_proved_before_its_end():
     world = crowded([9, 12, 14])
-    spent = world.run(timing.TIME_LIMIT - TICK)
+    spent = world.run(policy.TIME_LIMIT - TICK)
     assert (spent.keys(), world.finished(ProveJob)) == ({9}, [])
     seconds_until_closed(world, "r9")
     gaps = [world.costs(f"r{n}")[0][0] - 3 * (n - 1) for n in (9, 12, 14)]
     assert gaps == [gaps[0]] * 3
-    assert [job.grown for job in world.finished(ProveJob)] == [False, True, True]
+    assert [grown for *_, grown in world.proved] == [False, True, True]
 
 
 def test_a_size_that_follows_another_is_searched_itself_once_that_one_has_no_request():
@@ -109,36 +110,6 @@ def test_a_size_that_follows_another_is_searched_itself_once_that_one_has_no_req
     world.do(c.Cancel("r9", api.Engineer("engineer-9")))
     assert world.run(TICK).keys() <= {9, 12}
     assert world.sizes().keys() == {12}
-
-
-def test_a_find_is_resized_while_it_is_being_proved():
-    world = World(16, (ResizeJob,))
-    world.submit("r", n=9, first=True)
-    world.submit("larger", n=12, first=True)
-    world.run(0)
-    world.find(committee(9), Model(9, liars=1))
-    proving = {world.job(name, ProveJob).problem.n for name in world.holders(ProveJob)}
-    assert proving == {9, 12}
-
-
-def test_a_slow_resized_text_holds_up_no_later_one():
-    world = asked(workers=16, quick=(ResizeJob,), n=12, seconds=99)
-    world.offer(proved(committee(9) + LONGER, Model(9, liars=1)))
-    world.run(0)
-    world.offer(proved(committee(9), Model(9, liars=1)))
-    world.run(0)
-    assert len(world.finished(ResizeJob)) == 2
-
-
-def test_idle_workers_run_a_new_winner_of_a_problem_that_was_asked_about():
-    world = asked()
-    world.find(TWO_STEP)
-    seconds_until_closed(world)
-    world.run(2 * timing.CALM)
-    world.find(FAIR)
-    world.run(timing.SAVE + 2 * timing.CALM)
-    assert [world.text_of(job) for job in world.finished(LiveJob)] == [TWO_STEP, FAIR]
-    assert world.submit("again").closed
 
 
 @pytest.mark.parametrize("max_steps", [None, 3])
@@ -154,14 +125,35 @@ def test_a_size_too_small_for_the_best_voters_leads_no_other(faults, smallest, m
     assert world.sizes().keys() == {smallest, 15}
 
 
+def test_a_size_has_one_resizing_at_a_time_unless_that_is_slow():
+    world = asked(workers=16, quick=(), n=12, seconds=99)
+    for text in committee(9) + LONGER, committee(9):
+        world.offer(proved(text, Model(9, liars=1)))
+        world.run(0)
+    assert len(world.holders(ResizeJob)) == 1
+    world.run(SLOW_SECONDS + TICK)
+    assert len(world.holders(ResizeJob)) == 2
+
+
+def test_idle_workers_run_a_new_winner_of_a_problem_that_was_asked_about():
+    world = asked()
+    world.find(TWO_STEP)
+    seconds_until_closed(world)
+    world.run(2 * policy.CALM)
+    world.find(FAIR)
+    world.run(policy.SAVE + 2 * policy.CALM)
+    assert [world.text_of(job) for job in world.finished(LiveJob)] == [TWO_STEP, FAIR]
+    assert world.submit("again").closed
+
+
 def test_a_budget_that_is_nearly_met_is_given_up_later_than_a_hopeless_one():
     world = asked(64, budget=29)
     world.submit("hopeless", budget=20)
     world.find(FAIR)
-    assert seconds_until_closed(world, "hopeless") <= timing.YOUNG + TICK
+    assert seconds_until_closed(world, "hopeless") <= policy.YOUNG + TICK
     assert world.submit("hopeless-again", budget=27).closed
     assert not world.submit("near-again", budget=28).closed
-    assert seconds_until_closed(world) == pytest.approx(timing.NEAR_CPU / 64, abs=1)
+    assert seconds_until_closed(world) == pytest.approx(policy.NEAR_CPU / 64, abs=1)
     assert world.submit("again", budget=29).answer.outcome == "none-found"
 
 
@@ -171,7 +163,7 @@ def test_slight_gains_keep_only_a_budget_that_is_within_reach_waiting(is_first_l
     world.submit("far", budget=20)
     if not is_first_late:
         world.find(FAIR + LONGER)
-    world.run(timing.YOUNG - 1)
+    world.run(policy.YOUNG - 1)
     world.find(FAIR)
     world.run(1 + 2 * TICK)
     assert (world.request("r").closed, world.request("far").closed) == (False, not is_first_late)
@@ -184,7 +176,7 @@ def test_a_searched_problem_that_gets_no_worker_on_a_crowded_cluster_still_ends_
     monkeypatch.setattr("rbfoundry.coordinator.scheduler.Scheduler._searchers", lambda _: 0)
     world.submit("open", budget=20)
     world.submit("timed", n=8, seconds=1)
-    world.run(timing.PATIENCE - timing.LONG_TIME_LIMIT + TICK)
+    world.run(policy.PATIENCE - policy.LONG_TIME_LIMIT + TICK)
     assert (world.costs("open"), world.costs("timed")) == ([], None)
 
 

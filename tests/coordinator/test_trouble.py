@@ -7,13 +7,11 @@ from rbfoundry import api
 from rbfoundry.catalog import changes
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import Aim, AuditJob, CheckJob, LiveJob, ProveJob, ResizeJob, text_digest
-from rbfoundry.coordinator import retries
-from rbfoundry.coordinator.candidates import SLOW_SECONDS, Candidates
+from rbfoundry.coordinator import policy, retries
 from rbfoundry.coordinator.search import SUSPECT_LOSSES
 from rbfoundry.core.model import Model
 from rbfoundry.language.resize import resized
 from rbfoundry.net import timing
-from rbfoundry.net.messages import Find
 from tests.catalog.bench import LIAR, committee, evidence, proved
 from tests.coordinator.test_closing import EVERYTHING, FAIR, TWO_STEP, asked
 from tests.coordinator.world import TICK, World
@@ -32,14 +30,14 @@ def test_a_request_waits_for_the_proof_of_its_only_protocol_however_long(options
     assert world.costs("r") is None
     assert not world.submit("later", budget=31).closed
     world.quick = EVERYTHING
-    world.run(timing.LONG_TIME_LIMIT)
+    world.run(policy.LONG_TIME_LIMIT)
     assert world.costs("r") == world.costs("later") == [(30, 2)]
 
 
 def test_a_cheaper_protocols_allowance_is_not_used_up_while_its_proof_waits():
     world = asked(workers=2)
     world.find(TWO_STEP)
-    world.run(timing.SAVE)
+    world.run(policy.SAVE)
     world.live(world.request("r").front[0].key, "confirmed")
     world.frozen = set(world.stamps)
     world.find(FAIR)
@@ -50,27 +48,17 @@ def test_a_cheaper_protocols_allowance_is_not_used_up_while_its_proof_waits():
     assert world.costs("r") == world.costs("later") == [(30, 2)]
 
 
-def test_a_checked_find_does_not_wait_behind_the_slow_proof_of_a_cheaper_one():
-    candidates = Candidates()
-    candidates.add(Find("slow", (30, 2), checked=True), [])
-    candidates.add(Find("resized", (40, 2), checked=True), [], resized=True)
-    candidates.owe()
-    assert [one.source for one in candidates.to_prove(roomy=False)] == ["slow"]
-    candidates.advance(text_digest("slow"), SLOW_SECONDS)
-    assert [one.source for one in candidates.to_prove(roomy=False)] == ["slow", "resized"]
-
-
 @pytest.mark.parametrize("options", [{}, {"seconds": 2}])
 def test_a_find_that_is_lost_with_its_coordinator_and_worker_is_searched_for_again(options):
     world = asked(quick=(), **options)
     world.find(FAIR, checked=False)
-    world.run(timing.PATIENCE + 1)
+    world.run(policy.PATIENCE + 1)
     world.fail_over()
     world.run(5)
     assert (world.costs("r"), world.sizes().keys()) == (None, {7})
     world.quick = EVERYTHING
     world.find(FAIR)
-    world.run(timing.LONG_TIME_LIMIT)
+    world.run(policy.LONG_TIME_LIMIT)
     assert world.costs("r") == [(30, 2)]
 
 
@@ -79,13 +67,13 @@ def test_a_lost_find_that_never_comes_again_holds_no_request_for_ever():
     world.find(FAIR, checked=False)
     world.run(2)
     world.fail_over()
-    world.run(timing.PATIENCE + 1)
+    world.run(policy.PATIENCE + 1)
     assert world.costs("r") == []
 
 
 def test_a_search_that_has_had_little_cpu_time_is_not_given_up():
     world = asked(workers=1)
-    for _ in range(round(2 * timing.PATIENCE / TICK)):
+    for _ in range(round(2 * policy.PATIENCE / TICK)):
         world.now += TICK
         world.round(TICK / 10)
     assert world.costs("r") is None
@@ -233,7 +221,7 @@ def test_one_engineers_long_checks_hold_up_no_other_check_audit_or_promised_run(
     world.check("bob-0", "bob")
     world.submit("r", "bob", first=True)
     world.do(c.StartAudit("a"))
-    world.run(timing.OVERDUE + 1)
+    world.run(policy.OVERDUE + 1)
     held = [order.job for orders in world.orders.values() for order in orders.jobs]
     assert {type(job) for job in held} == {CheckJob, AuditJob, LiveJob}
     assert "bob-0" in {job.id for job in held}
@@ -285,9 +273,9 @@ def test_a_resized_text_that_needs_shards_is_served_though_idle_workers_met_it_f
     world.too_large = {7}
     world.offer(proved(committee(5), Model(5, liars=1)))
     world.submit("small", n=5)
-    world.run(3 * timing.CALM)
+    world.run(3 * policy.CALM)
     jobs = len(world.done)
-    world.run(10 * timing.CALM)
+    world.run(10 * policy.CALM)
     assert len(world.done) == jobs
     if takeover:
         world.fail_over()
@@ -301,7 +289,7 @@ def test_a_resized_text_that_was_too_large_bars_no_later_find_of_it():
     world.too_large = {7}
     world.offer(proved(committee(5), Model(5, liars=1)))
     world.submit("small", n=5)
-    world.run(3 * timing.CALM)
+    world.run(3 * policy.CALM)
     world.submit("r")
     world.run(0)
     world.find(resized(committee(5), 5, (LIAR,))[0].source)

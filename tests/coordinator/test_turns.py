@@ -9,11 +9,10 @@ import pytest
 from rbfoundry.api import Audit, CheckQuestion, Engineer
 from rbfoundry.catalog.commands import Cancel
 from rbfoundry.catalog.records import CheckJob, LiveJob, ReproveJob, Stamp
-from rbfoundry.coordinator import backlog
+from rbfoundry.coordinator import backlog, policy
 from rbfoundry.coordinator.placing import MOST_JOBS, Placing
 from rbfoundry.coordinator.workers import SLOW_JOB_SECONDS, WorkerRecord, Workers
 from rbfoundry.core.problem import Problem
-from rbfoundry.net import timing
 from rbfoundry.net.messages import JobReport, Poll
 from tests.catalog.bench import LIAR, proof_job
 from tests.coordinator.test_closing import TWO_STEP
@@ -37,7 +36,7 @@ class Queue:
 
     def store(self, jobs=(), audits=()):
         self.backlog.update(
-            SimpleNamespace(fresh=False, withdrawn=(), jobs=dict(jobs), audits=dict(audits)), -timing.OVERDUE
+            SimpleNamespace(fresh=False, withdrawn=(), jobs=dict(jobs), audits=dict(audits)), -policy.OVERDUE
         )
 
     def add(self, kind, engineer):

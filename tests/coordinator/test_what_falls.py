@@ -9,7 +9,7 @@ from rbfoundry.catalog.records import ResizeJob, text_digest
 from rbfoundry.catalog.verdicts import admission
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
-from rbfoundry.worker.jobs import _resize
+from rbfoundry.worker.rewriting import _resize
 from tests.catalog.bench import LIAR, Bench, altered, committee, evidence, proved, rebuilt
 from tests.coordinator.test_networks import DEAR, FAULTS, GOOD, LOCAL, Networked, everywhere, listed, price
 from tests.coordinator.test_outcomes_last import hold, tariff
@@ -65,7 +65,7 @@ def test_after_a_restore_the_answers_for_every_tariff_come_back_unasked():
     world.search("second", tariff(30), seconds=0)
     world.do(c.Restored("backup"))
     assert not world.request("second").plans
-    for job in (job for job in world.jobs if getattr(job, "models", ())):
+    for job in (job for job in world.jobs if job.problem.is_threshold):
         world.offer(proved(job.source, *job.problem.models), job=job.id)
     world.run(10)
     assert world.prices("second") == everywhere(price(GOOD, network=tariff(30)))

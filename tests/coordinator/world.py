@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
+from rbfoundry.catalog.preferences import beats
 from rbfoundry.catalog.records import CheckJob, LiveJob, PolishJob, ProveJob, ResizeJob
 from rbfoundry.coordinator.overview import overview
 from rbfoundry.coordinator.scheduler import Scheduler
@@ -14,7 +15,7 @@ from rbfoundry.core.problem import Problem
 from rbfoundry.language.cost import cost
 from rbfoundry.language.parse import parse
 from rbfoundry.net.messages import Find, JobReport, Lead, Orders, Poll, Work
-from rbfoundry.worker.jobs import _polish, _resize
+from rbfoundry.worker.rewriting import _polish, _resize
 from tests.catalog.bench import LIAR, Bench, proved
 
 TICK = 0.25
@@ -43,7 +44,7 @@ class World(Bench):
         self.now, self.silent, self.quorum, self.unsaved, self.quick = 0.0, set(), True, None, quick
         self.stalled, self.setbacks, self.tries, self.finds, self.done = set(), {}, [], {}, {}
         self.frozen, self.computed, self.still, self.too_large = set(), Counter(), Counter(), set()
-        self.on_shards = False
+        self.on_shards, self.proved = False, []
         self.ledgers, self.identity = {}, self.ask(c.GetChanges(None)).ledger
         self.stamps = {f"w{i}": self.do(c.Join(f"w{i}", "life")) for i in range(workers)}
         self.do(c.Report(self.epoch, (self.stamp,)))
@@ -119,24 +120,37 @@ class World(Bench):
                 order.handed, awaited=order.awaited, computed=self.computed[own], still=self.still[own]
             )
             return replace(report, progress={"shards": 2}) if self.on_shards else report
-        if isinstance(job, ProveJob) and job.local and job.problem.n in self.too_large:
-            self.done[order] = JobReport(order.handed, True, undecided=True)
-        if isinstance(job, ResizeJob):
-            stored = [(self.ask(c.GetText(digest)), n) for digest, n in job.stored]
-            grown = {one.source for one in self.finished(ProveJob) if one.grown and not self.round_trips}
-            job = replace(job, sources=tuple(one for one in (*job.sources, *stored) if one[0] not in grown))
         if order not in self.done:
-            version, finds = 0, _resize(job) if isinstance(job, ResizeJob) else ()
-            if isinstance(job, PolishJob):
+            version, finds = 0, ()
+            if isinstance(job, ResizeJob):
+                version, finds = self.resize(job)
+            elif isinstance(job, PolishJob):
                 finds = _polish(replace(job, seconds=min(job.seconds, 0.3)))
             elif isinstance(job, ProveJob):
-                version = self.offer(
-                    *(proved(job.source, m) for m in job.problem.models), grown=job.grown
-                ).version
+                version = self.prove(job.source, job.problem, job.grown).version
             elif isinstance(job, LiveJob):
                 self.live(job.key, "confirmed", job.attempt)
             self.done[order] = JobReport(order.handed, True, None, version, finds)
         return self.done[order]
+
+    def prove(self, text, problem, grown):
+        self.proved.append((text, problem.n, grown))
+        return self.offer(*(proved(text, model) for model in problem.models), grown=grown)
+
+    def resize(self, job):
+        sources = *job.sources, *((self.ask(c.GetText(digest)), n) for digest, n in job.stored)
+        grown = {text for text, _, is_grown in self.proved if is_grown and not self.round_trips}
+        finds = _resize(
+            replace(job, id="", bars=(), sources=tuple(one for one in sources if one[0] not in grown))
+        )
+        bars, version, too_large = list(job.bars), 0, []
+        for find in (find for find in finds if not any(beats(bar, find.costs) for bar in bars)):
+            if job.problem.n in self.too_large:
+                too_large.append(find)
+                continue
+            receipt = self.prove(find.source, job.problem, find.grown)
+            bars, version = bars + [find.costs] * receipt.proven, receipt.version
+        return version, tuple(too_large)
 
     def find(self, text, model=LIAR, checked=True):
         messages, steps = cost(parse(text, model), model)

@@ -20,7 +20,7 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.records import Leader, ReproveJob, Stamp, decode, encode
+from rbfoundry.catalog.records import AnyJob, Leader, LiveJob, ReproveJob, Stamp, decode, encode
 from rbfoundry.ledger.disk import DiskUnusable
 from rbfoundry.ledger.storage.folder import FORMAT_VERSION, read_label
 from rbfoundry.ledger.storage.restore import restore
@@ -32,6 +32,7 @@ from rbfoundry.net.layout import Layout
 from rbfoundry.net.transport import Refused
 from rbfoundry.replica import admin
 from rbfoundry.upgrade import UpgradingCatalog
+from rbfoundry.upgrade.earlier import rows
 from rbfoundry.upgrade.earlier.rows import StoredJob
 from testbed.ledger.rig import ALL, Rig
 from tests.catalog.bench import altered, proved
@@ -71,6 +72,15 @@ class ChangesThen(msgspec.Struct, array_like=True):
     leases: list[Stamp]
 
 
+async def as_job_then(catalog: CatalogClient, job: AnyJob) -> StoredJob:
+    """Formats 1 to 3 had no networks."""
+    if isinstance(job, LiveJob):
+        (text,), (model,) = job.texts, job.problem.thresholds
+        assert (text.key, text.ranks, job.request) == (job.key, (), "")
+        return rows.LiveJob(job.id, job.key, await catalog.query(c.GetText(text.digest)), model, job.attempt)
+    return rows.ReproveJob(job.id, job.source, job.problem.thresholds) if isinstance(job, ReproveJob) else job
+
+
 async def same_as_then(catalog: CatalogClient, query: c.Query, answer: bytes) -> None:
     now = await catalog.query(query, timeout=120)
     if isinstance(query, c.ListRequests):
@@ -83,9 +93,7 @@ async def same_as_then(catalog: CatalogClient, query: c.Query, answer: bytes) ->
         then = decode(answer, ChangesThen)
         for field in ("leader", "counts", "generation", "withdrawn", "revoked", "leases"):
             assert getattr(now, field) == getattr(then, field), field
-        assert {name: type(job).__name__ for name, job in now.jobs.items()} == {
-            name: type(job).__name__ for name, job in then.jobs.items()
-        }
+        assert {name: await as_job_then(catalog, job) for name, job in now.jobs.items()} == then.jobs
         assert (now.fresh, [*now.audits.values()]) == (then.whole, then.audits)
         assert [as_then(await catalog.query(c.GetRequest(name))) for name in now.requests] == then.requests
     elif isinstance(query, c.ShowKey):

@@ -7,11 +7,16 @@ testbed/upgrade/record_logs.py recorded the logs from 0.4.0 (4f8a40f), 0.5.0 (b6
 import msgspec
 import pytest
 
+from rbfoundry import api
+from rbfoundry.api import Rigour
+from rbfoundry.catalog import commands as c
+from rbfoundry.catalog.records import encode
 from rbfoundry.ledger.disk import Entry
-from rbfoundry.ledger.state import State
+from rbfoundry.ledger.state import Outcome, State
 from rbfoundry.upgrade import UpgradingCatalog
 from testbed.ledger.memory import MemoryTable
 from testbed.upgrade import record_answers
+from tests.upgrade.test_answers import is_settled_by_the_upgrade
 
 REWORDED = {
     "ledger holds no proven protocol within these bounds": "atlas held no protocol within these limits",
@@ -44,20 +49,50 @@ def without_new_fields(now: object, then: object, is_record: bool = False) -> ob
     return then if isinstance(then, str) and now == reworded(then) else now
 
 
+def acknowledged(outcome: Outcome) -> list[dict]:
+    """The requests, checks and audits that an entry's result showed. Other results only repeat its rows."""
+    result = unpacked(outcome.answer)
+    is_batch = isinstance(result, list) and len(result) == 2 and isinstance(result[1], list)
+    return [
+        said
+        for said in (result[1] if is_batch else [result])
+        if isinstance(said, dict) and "id" in said and "kind" not in said
+    ]
+
+
+def reads_as_acknowledged(state: State, said: dict) -> bool:
+    """Raises if a client would now read something else. False if the upgrade is meant to change it."""
+    kind = c.GetAudit if "audited" in said else c.GetCheck if "verdict" in said else c.GetRequest
+    if "audited" not in said and "question" not in said:
+        return False
+    if kind is c.GetRequest:
+        request = msgspec.convert(said, api.Request)
+        runs = (proof.live for found in request.front for proof in found.proofs if proof.live)
+        lacks_drills = any(run.rigour is Rigour.NO_DRILLS for run in runs)
+        if request.question.refusal or is_settled_by_the_upgrade(request) or lacks_drills:
+            return False
+    now = unpacked(record_answers.answer(state, encode(kind(said["id"]))))
+    assert without_new_fields(now, said) == said
+    return True
+
+
 def table_of(key: bytes) -> bytes:
     return key.partition(b"/")[0]
 
 
 @pytest.mark.parametrize("version", [4, 5, 6, 7])
-def test_the_logs_of_an_earlier_format_replay_to_the_same_refusals_and_rows(version):
+def test_the_logs_of_an_earlier_format_replay_to_the_same_answers_and_rows(version):
     logs = record_answers.logs(version)
     old_tables = {table_of(key) for *_, rows in logs for key in rows}
     assert len(logs) >= 70
+    compared = 0
     for name, bodies, outcomes, rows in logs:
         state = State(table := MemoryTable(), UpgradingCatalog())
         for op, (body, then) in enumerate(zip(bodies, outcomes, strict=True), 1):
             (now,), _ = state.apply(Entry(1, body))
             assert (now.rejection is None) == (then.rejection is None), (name, op)
+            for said in acknowledged(then):
+                compared += reads_as_acknowledged(state, said)
         assert {key for key in table.pairs if table_of(key) in old_tables} == rows.keys(), name
         for key, stored in rows.items():
             if not key.startswith(b"\0"):
@@ -66,3 +101,4 @@ def test_the_logs_of_an_earlier_format_replay_to_the_same_refusals_and_rows(vers
                     name,
                     key,
                 )
+    assert compared >= 40

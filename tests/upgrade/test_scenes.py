@@ -107,6 +107,9 @@ def test_a_request_for_uniform_against_liars_alone_gets_the_refusal_and_no_plans
     assert request.answer.outcome == "none-found"
     assert "ask for both byzantine:1 and crash:1,uniform" in request.answer.reason
     assert world.request("sound").plans and not world.counts.open_requests and not world.sizes()
+    world.search("new", seconds=0)
+    served = {plan.key for plan in world.request("new").plans}
+    assert served and served.isdisjoint(world.request("r").answer.retracted)
 
 
 @pytest.mark.parametrize("scene", ["plans with few faults", "one storm"])

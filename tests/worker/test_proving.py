@@ -22,7 +22,7 @@ from rbfoundry.language.parse import parse
 from rbfoundry.net.messages import CountHosts, JobOrder
 from rbfoundry.net.transport import Unreachable
 from rbfoundry.shard.progress import Progress
-from rbfoundry.worker import jobs, pace, proving
+from rbfoundry.worker import jobs, pace, proving, rewriting
 from rbfoundry.worker.jobs import _for_caller
 from rbfoundry.worker.offload import ChildFailed, Offload, OutOfTime, Unable
 from rbfoundry.worker.process import _Job
@@ -391,7 +391,7 @@ def lack_a_thread(job):
 def test_a_resizing_that_failed_is_not_taken_as_tried(
     monkeypatch, tmp_path, caplog, resize, give_up, setback
 ):
-    monkeypatch.setattr(jobs, "_resize", lambda job, _: resize(job))
+    monkeypatch.setattr(rewriting, "_resize", lambda job, _: resize(job))
     order = JobOrder(
         ResizeJob("resize/x", (), Problem.of_models((Model(4, liars=1),))), 1, give_up, awaited=True
     )

@@ -7,6 +7,7 @@ from dataclasses import replace
 import pytest
 from msgspec import structs
 
+from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.commands import Offer, Receipt
 from rbfoundry.catalog.records import Indexed, ResizeJob, Stamp
 from rbfoundry.catalog.resizing import resizes
@@ -26,6 +27,7 @@ from testbed.known import source
 from testbed.records import RECORDS
 from tests.catalog.bench import committee, evidence, order_for, proof_job
 from tests.coordinator.test_networks import FAULTS, PAIR
+from tests.worker.test_setbacks import Catalog
 
 
 class Ledger:
@@ -111,14 +113,22 @@ async def test_a_search_with_nothing_left_to_find_still_uses_up_its_time_unless_
     assert search.take_work().effort.cpu_seconds < 0.09
 
 
-def test_a_protocol_is_resized_and_then_proved_at_its_new_size():
-    ledger, models = Ledger(), (Model(9, liars=1),)
-    best = do(ledger, ResizeJob("r", ((committee(5), 5),), Problem.of_models(models))).finds[0]
-    assert (best.costs[0], best.grown, best.checked) == (24, True, False)
-    do(ledger, proof_job("p", best.source, *models, grown=True, local=True))
-    assert [(piece.verdict.model, piece.recheck.outcome) for piece in ledger.offers[0]] == [
-        (*models, "verified")
+@pytest.mark.parametrize(("bars", "proved"), [((), [24]), (((25, 2),), [24]), (((24, 2),), [])])
+def test_one_job_resizes_protocols_and_proves_those_that_nothing_beats(bars, proved):
+    catalog, model = Catalog(), Model(9, liars=1)
+    sources = (committee(7, core=5), 7), (committee(5), 5)
+    report = catalog.work(ResizeJob("r", sources, problem := Problem.of_models((model,)), bars=bars))
+    state = catalog.ask(c.GetChanges(None, (problem.family,))).problems.get(problem.id)
+    assert [(one.entry.cost, one.entry.grown) for one in (state.front if state else ())] == [
+        (cost, True) for cost in proved
     ]
+    assert (report.done, report.finds, catalog.counts.proven) == (True, (), len(proved))
+
+
+def test_a_resized_text_whose_proof_needs_shards_is_handed_to_the_coordinator(monkeypatch):
+    monkeypatch.setattr("rbfoundry.worker.proving.LOCAL_STATES", 1)
+    report = Catalog().work(ResizeJob("r", ((source("bracha"), 7),), Problem.of_models((Model(7, liars=1),))))
+    assert report.done and not report.undecided and (90, 3) in [find.costs for find in report.finds]
 
 
 @pytest.mark.parametrize("quick", [False, True])

@@ -1,4 +1,4 @@
-"""Turns a question on a network into the command that saves it. It may compute for seconds."""
+"""Turns a question into the command that saves it. On a network that may compute for seconds."""
 
 from collections.abc import Hashable, Iterable
 from dataclasses import dataclass, field
@@ -18,6 +18,7 @@ from rbfoundry.language.parse import parse
 from rbfoundry.language.plan_bounds import floors, lowest_price
 from rbfoundry.language.refusal import impossible_plans
 from rbfoundry.language.tariff import Limits
+from rbfoundry.language.theorems import impossible_together
 
 
 def origins_of(question: api.Question, problem: Problem) -> list[Problem]:
@@ -28,6 +29,9 @@ def origins_of(question: api.Question, problem: Problem) -> list[Problem]:
 
 def submission(request_id: str, engineer: str, question: api.Question) -> Submit:
     """Raises InputError."""
+    if not question.is_on_network:
+        reason = impossible_together(question.models(), question.most_messages, question.max_steps)
+        return Submit(request_id, engineer, question, reason)
     problem, limits = question.askable_problem(), question.limits
     origins, warnings = origins_of(question, problem), problem.warnings
     installed = _fitting(question, problem, warnings)

@@ -6,7 +6,8 @@ The catalog asks before it closes a request, and the scheduler to know what to t
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
-from rbfoundry.catalog.preferences import bounds, is_beaten
+from rbfoundry.api import Question
+from rbfoundry.catalog.preferences import bounds, is_beaten, winner_of
 from rbfoundry.catalog.records import Costs, Indexed, Models
 
 
@@ -16,6 +17,8 @@ class Resize(NamedTuple):
     costs: Costs
     n: int
     digest: str
+    is_likely: bool = True
+    """If not, it improves the front only if it happens to lose its slowest nodes, which is rare."""
 
     @property
     def name(self) -> str:
@@ -45,7 +48,8 @@ def resizes(models: Models, own: Sequence[Indexed], held: Mapping[int, Sequence[
     for n, entries in held.items():
         for entry in (entry for entry in entries if not (entry.grown and n < size and has_source(entry, n))):
             if (least := _least(models, entry, n)) and not is_beaten(least, own):
-                hopeful.append(Resize(least, n, entry.digest))
+                is_likely = not is_beaten((least[0], _likely_steps(entry, n - size)), own)
+                hopeful.append(Resize(least, n, entry.digest, is_likely))
     return hopeful
 
 
@@ -65,6 +69,31 @@ def _least(models: Models, entry: Indexed, n: int) -> Costs | None:
     if len(entry.savings) < n - size:
         return None
     return entry.cost - sum(entry.savings[: n - size]), fewest_steps
+
+
+def _likely_steps(entry: Indexed, lost: int) -> int:
+    """A smaller ring may be quicker, and the last step may have been the listeners' alone."""
+    if lost <= 0:
+        return entry.time
+    return entry.time - (lost if entry.savings is None else len(entry.savings) == lost)
+
+
+def needed_by(question: Question, hopeful: Iterable[Resize], own: Sequence[Indexed]) -> list[Resize]:
+    """Those that a request waits for. An unlikely one counts only if it could beat the request's winner."""
+    winner = winner_of(question, own)
+
+    def could_win(resize: Resize) -> bool:
+        if winner is None:
+            return True
+        return resize.costs[0] < winner.cost or (
+            question.prefer == "fastest" and resize.costs[1] < winner.time
+        )
+
+    return [
+        resize
+        for resize in hopeful
+        if question.admits(*resize.costs) and (resize.is_likely or could_win(resize))
+    ]
 
 
 def _each(models: Models) -> int:

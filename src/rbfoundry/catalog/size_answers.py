@@ -24,7 +24,7 @@ from rbfoundry.catalog.records import (
     aim_of,
     text_digest,
 )
-from rbfoundry.catalog.resizing import untried
+from rbfoundry.catalog.resizing import needed_by, untried
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.catalog.withdrawals import reproof_id
 from rbfoundry.language.theorems import lower_bound
@@ -52,7 +52,7 @@ def needs_no_search(tables: Tables, fronts: Fronts, question: api.Question) -> b
 
 def may_close(tables: Tables, fronts: Fronts, question: api.Question) -> bool:
     search = problems.load(tables, question.problem().id)
-    hopeful = [resize for resize in fronts.resizes(question.problem()) if question.admits(*resize.costs)]
+    hopeful = needed_by(question, fronts.resizes(question.problem()), fronts.front(question.problem().id))
     if untried(hopeful, set(search.resized)) or _proofs_of_simpler(tables, fronts, question):
         return False
     if (winner := _winner(fronts, question)) is None:

@@ -8,19 +8,17 @@ from typing import Any, NoReturn
 import click
 import msgspec
 
-from rbfoundry.api import PREFERENCES, Found, Gain, Question, Request
+from rbfoundry.api import PREFERENCES, Gain, Question, Request
 from rbfoundry.cli.connect import Command
-from rbfoundry.cli.offers import from_option, print_offers, read_sources
+from rbfoundry.cli.offers import from_option, read_sources
 from rbfoundry.cli.options import group_faults_option, network_option, problem_of, size_option
-from rbfoundry.cli.plan_answers import print_plans
-from rbfoundry.cli.terminal import bullets, heading, listing, paragraph, print_json, printable, status_line
+from rbfoundry.cli.printed_answers import print_answer
+from rbfoundry.cli.terminal import print_json, printable, status_line
 from rbfoundry.client import Client
 from rbfoundry.core.errors import InputError
 from rbfoundry.explain import answers, steering
-from rbfoundry.explain.words import counted
 
 EXIT_CODES = {"found": 0, "impossible": 10, "none-found": 20, None: 30}
-_OTHERS = {"cheapest": ", with fewer steps", "fastest": ", with fewer messages", "simplest": ""}
 
 # Both only bound the time between progress reports. A request's end cuts either wait short.
 _WATCHED_WAIT_SECONDS = 0.25
@@ -153,64 +151,6 @@ def finish(request: Request, as_json: bool, out: Path | None = None) -> NoReturn
             raise InputError(f"cannot create {out}: {error.strerror}") from error
     if as_json:
         print_json(answers.answer_json(request))
-    elif request.question.is_on_network:
-        print_plans(request)
     else:
-        _print_answer(request)
+        print_answer(request)
     sys.exit(EXIT_CODES[answer.outcome if answer else None])
-
-
-def _print_answer(request: Request) -> None:
-    answer, asked = request.answer, answers.question_in_words(request.question)
-    if answer is None:
-        click.echo(f"OPEN: {asked}: {answers.progress_in_words(request)}")
-        return
-    if winner := answer.winner:
-        count, best = counted(len(answer.protocols), "proven protocol"), request.question.preference
-        verdict = f"{count} for {asked}; this answer's {best} takes {answers.cost_in_words(winner)}."
-        verdict += f" {answers.merit(winner, request.question, answer.lower_bound)}"
-    elif answer.outcome == "impossible":
-        verdict = f"{answer.reason}."
-    else:
-        verdict = f"this request got no protocol for {asked}."
-    colour = {"found": "green", "impossible": "red", "none-found": "yellow"}[answer.outcome]
-    click.echo(f"{click.style(answer.outcome.upper(), fg=colour, bold=True)}: {verdict}")
-    if answer.outcome == "none-found":
-        paragraph(" ".join(answers.none_found(request)))
-    elif request.warnings:
-        paragraph(" ".join(request.warnings))
-    if cheaper := answers.cheaper_in_words(request):
-        paragraph(cheaper)
-    if unproven := answers.unproven_in_words(request):
-        paragraph(unproven)
-    for key in answer.retracted:
-        paragraph(
-            f"Key {key[:12]} was once part of this answer, and is now disputed or withdrawn, or awaits a "
-            "new proof. Do not use it."
-        )
-    print_offers(request.offers)
-    if winner is None:
-        return
-    click.echo()
-    _print_protocol(winner, request.question, is_winner=True)
-    if answer.simplest and answer.simplest != winner:
-        _print_protocol(
-            answer.simplest,
-            request.question,
-            is_winner=False,
-            title="The shortest text in the atlas that fits, ",
-        )
-    if others := [found for found in answer.protocols if found != winner]:
-        lines = [f"{answers.cost_in_words(found)}: `rbfoundry show {found.key[:12]}`" for found in others]
-        bullets(f"Also proven{_OTHERS[request.question.preference]}", lines)
-
-
-def _print_protocol(found: Found, question: Question, is_winner: bool, title: str = "") -> None:
-    models = question.models()
-    heading(f"{title}{answers.cost_in_words(found)}: {answers.against_textbook(found.messages, models)}")
-    listing(found.source)
-    explained = answers.explain(found.source, models)
-    if is_winner:
-        bullets("In plain words", explained.words)
-    bullets("Easy to miss", explained.facts)
-    bullets("Evidence", [answers.proof_in_words(proof) for proof in found.proofs])

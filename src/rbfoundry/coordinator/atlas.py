@@ -2,15 +2,15 @@
 
 import math
 from collections.abc import Container, Iterable, Iterator
-from typing import Any
 
 from rbfoundry.catalog.commands import Changes
 from rbfoundry.catalog.problems import RECENT_FAMILIES
-from rbfoundry.coordinator.family import Family, Member
+from rbfoundry.coordinator import policy
+from rbfoundry.coordinator.phases import Moment
 from rbfoundry.coordinator.queues import KeyedQueue
-from rbfoundry.coordinator.search import Moment, Search
+from rbfoundry.coordinator.search import Search
+from rbfoundry.coordinator.size_search import Family, SizeSearch
 from rbfoundry.core.problem import FamilyId, Problem, is_on_network
-from rbfoundry.net import timing
 
 MOST_IMPROVED = 16
 """Problems that idle workers search at a time."""
@@ -21,12 +21,12 @@ class Atlas:
         self.families: dict[FamilyId, Family] = {}
         self.unloaded: dict[FamilyId, None] = {}
         self._generation = 0
-        self._recent: dict[FamilyId, list[Member]] = {}
+        self._recent: dict[FamilyId, list[SizeSearch]] = {}
         """The latest last, each with the problems that its last survey found worth improving."""
         self._cancelled: set[str] = set()
         """The ids of background work that is not to be done."""
         self._surveys = KeyedQueue[FamilyId]()
-        self._improving: list[Member] | None = None
+        self._improving: list[SizeSearch] | None = None
 
     def update(self, changes: Changes, is_doubted: bool) -> None:
         """Once something `is_doubted`, any protocol may have gone."""
@@ -42,27 +42,27 @@ class Atlas:
         for name in self._recent if changes.cancelled else ():
             self.survey_soon(name)
 
-    def learn(self, changes: Changes) -> Iterator[Iterable[Member]]:
+    def learn(self, changes: Changes) -> Iterator[Iterable[SizeSearch]]:
         """Yields, step by step, the searches for which there is news."""
         changed = dict.fromkeys(changes.families)
         for problem_id, state in changes.problems.items():
             if is_on_network(problem_id):
                 continue
             family = self.families.get((problem := Problem.named(problem_id)).family)
-            if family and (family.loaded or family.name in changed):
+            if family and (family.is_loaded or family.name in changed):
                 search, changed[family.name] = family.search(problem), None
-                known = search.unsaved or search.record.effort.seconds > state.record.effort.seconds
-                search.learn(state.front, None if family.loaded or known else state.record, self._generation)
-                search.reserve, search.brief = state.reserve, state.brief
+                known = (
+                    search.progress.is_unsaved or search.record.effort.seconds > state.record.effort.seconds
+                )
+                search.learn(state, self._generation, not (family.is_loaded or known))
                 yield ()
         for family in filter(None, map(self.families.get, changed)):
-            family.loaded = True
-            family.front_changed()
+            family.note_loaded()
             self.unloaded.pop(family.name, None)
             self.survey_soon(family.name)
             yield family.searches.values()
 
-    def search(self, problem: Problem) -> Member:
+    def search(self, problem: Problem) -> SizeSearch:
         return self._family(problem.family).search(problem)
 
     def _family(self, name: FamilyId) -> Family:
@@ -78,8 +78,8 @@ class Atlas:
             self._improving = None
             self._forget(oldest, active)
 
-    def note_over(self, search: Search[Any], active: Container[str]) -> None:
-        if isinstance(search, Member):
+    def note_over(self, search: Search, active: Container[str]) -> None:
+        if isinstance(search, SizeSearch):
             search.depths.clear()
             if search.family.name not in self._recent:
                 self._forget(search.family.name, active)
@@ -93,20 +93,20 @@ class Atlas:
         if name in self._recent:
             self._surveys.put(name, -math.inf)
 
-    def survey(self, now: float, moment: Moment) -> Iterator[list[Member]]:
+    def survey(self, now: float, moment: Moment) -> Iterator[list[SizeSearch]]:
         """Nobody waits, so resize protocols for other sizes. Yields each family's searches that have jobs."""
         for name in self._surveys.take(now):
-            if name in self._recent and (family := self.families[name]).loaded:
-                self._surveys.put(name, now + timing.CALM)
-                asked = [one for one in family.searches.values() if one.record.aims and not one.is_cancelled]
+            if name in self._recent and (family := self.families[name]).is_loaded:
+                self._surveys.put(name, now + policy.CALM)
+                asked = [one for one in family.searches.values() if one.record.aims and one.is_wanted]
                 self._recent[name] = [one for one in asked if not one.is_optimal and _is_awake(one, now)]
                 self._improving = None
-                searches = [*asked, *(one for one in family.larger() if not one.is_cancelled)]
+                searches = [*asked, *(one for one in family.larger() if one.is_wanted)]
                 for search in searches:
-                    family.resize_unasked(search)
+                    search.resize_unasked()
                 yield [one for one in searches if one.resizing or one.spare_jobs(moment)]
 
-    def improving(self) -> list[Member]:
+    def improving(self) -> list[SizeSearch]:
         """The open problems that idle workers should search."""
         if self._improving is None:
             searches = [search for own in self._recent.values() for search in own]
@@ -115,9 +115,9 @@ class Atlas:
         return self._improving
 
 
-def _is_awake(search: Member, now: float) -> bool:
+def _is_awake(search: SizeSearch, now: float) -> bool:
     """Ends a round of idle search that has brought nothing."""
     if (barren := search.barren_seconds) >= search.round_end:
-        rest = timing.FIRST_REST * (barren / timing.FIRST_ROUND) ** 2
-        search.rest_until, search.round_end = now + min(rest, timing.LONGEST_REST), 2 * barren
+        rest = policy.FIRST_REST * (barren / policy.FIRST_ROUND) ** 2
+        search.rest_until, search.round_end = now + min(rest, policy.LONGEST_REST), 2 * barren
     return now >= search.rest_until

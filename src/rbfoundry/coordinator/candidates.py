@@ -1,136 +1,123 @@
-"""The unproven protocols that may improve one problem's front, and which of them to prove. Pure.
+"""The unproven texts that may improve one problem's front, and which of them to prove. Pure.
 
 A search improves on its own finds many times a second, so most are beaten before anyone needs them. Only the
 ones that are `owed` to a request, or due for saving, get a proof, and each gets one.
 """
 
+import math
 from collections import deque
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Collection, Iterable, Iterator, Sequence
+from dataclasses import dataclass
 
-from rbfoundry.catalog.preferences import is_beaten
-from rbfoundry.catalog.records import Indexed, text_digest
+from rbfoundry.catalog.preferences import beats, is_beaten
+from rbfoundry.catalog.records import Indexed, Order, ProveJob, text_digest
 from rbfoundry.net.messages import Find
 
-MOST_CANDIDATES = 32
+MOST_CANDIDATES = MOST_REJECTED = 64
 MOST_PROOFS, MOST_ROOMY_PROOFS = 4, 12
 """Of one problem at a time. With workers to spare, a whole front is proved in one round."""
 MOST_RACING = 4
 """With workers to spare, unchecked finds of this many costs are proved at once. Any of them may be slow."""
-MOST_REJECTED = 64
-MOST_TRIES = 16
-"""Of one proof, that are remembered."""
-_HOSTLESS = -1
-"""Stands for a try: the time for which a proof that needs shards was left no host."""
 SLOW_SECONDS = 1.0
 """Once a proof has been computed for this long, no text that a request counts on waits behind it."""
 BRIEFER = 1.5
-"""A find is worth proving for its brevity alone if all that beat its cost have this many times its lines."""
+"""A protocol is worth proving for its brevity alone if all that beat it have this many times its lines."""
+ADAPTED = -math.inf
+"""The time of finding of a text that was made from one in the atlas."""
+
+Name = tuple[str, Order]
+"""The digest of a text, and a plan's ranks."""
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class Candidate:
     entry: Indexed
     source: str
     checked: bool
     """The search's own check has passed it, so its proof is all but certain."""
-    resized: bool
-    """It was made from a protocol of another size."""
+    note: bytes | None
+    found_at: float
+    """A request that has an answer waits only for what was found before its search ended."""
+    pinned: bool = False
+    """It is proved whatever beats it."""
     owed: bool = False
     large: bool = False
     """Its proof has outgrown one worker. It may then take days, and still decide nothing."""
-    started: bool = False
-    held: bool = False
-    """Its proof waits, so that an earlier request can close."""
-    held_since: float | None = None
-    saved_at: int | None = None
-    """The version of the catalog that shows what came of its proof."""
+    job: ProveJob | None = None
+    """Its proof, while that is under way."""
     computed: float = 0.0
     """The seconds of computing that its proof has had, in the try that got furthest."""
-    tries: dict[int, float] = field(default_factory=dict)
-    """The same for each of its latest tries."""
-    note: bytes | None = b""
+    saved_at: int | None = None
+    """The version of the catalog that shows what came of its proof."""
 
-    def computed_since(self, earlier: Mapping[int, float]) -> float:
-        """The most that any one try has gained on those `tries`."""
-        return max(
-            (seconds - earlier.get(handed, 0.0) for handed, seconds in self.tries.items()), default=0.0
-        )
+    @classmethod
+    def of(cls, find: Find, found_at: float) -> "Candidate":
+        lines = len(find.source.splitlines())
+        entry = Indexed(text_digest(find.source), find.costs, lines, find.order, grown=find.grown)
+        return cls(entry, find.source, find.checked, find.note, found_at)
+
+    @property
+    def name(self) -> Name:
+        return self.entry.digest, self.entry.order
 
     def is_beaten_by(self, other: Indexed) -> bool:
         own = self.entry
-        same = own.costs == other.costs
-        briefer = self.checked and (own.lines < other.lines if same else own.lines * BRIEFER <= other.lines)
-        return other.cost <= own.cost and other.time <= own.time and not briefer
+        is_briefer = (
+            own.lines < other.lines if own.costs == other.costs else own.lines * BRIEFER <= other.lines
+        )
+        is_kept = self.pinned or (is_briefer and self.checked and not own.order)
+        return beats(other.costs, own.costs) and not is_kept
 
     def may_overtake(self, better: "Candidate") -> bool:
         """Whether its proof could well end first. Finds of one cost are mostly one protocol, reworded."""
-        is_limited = better.checked or better.resized or self.resized
-        return not is_limited and better.entry.cost < self.entry.cost
+        return not better.checked and better.entry.cost < self.entry.cost
 
 
 class Candidates:
-    """`rejected` are the digests of those whose proofs failed."""
+    """`rejected` names those whose proofs failed."""
 
     def __init__(self) -> None:
-        self.rejected: deque[str] = deque(maxlen=MOST_REJECTED)
-        self._all: dict[str, Candidate] = {}
+        self.rejected: deque[Name] = deque(maxlen=MOST_REJECTED)
+        self._all: dict[Name, Candidate] = {}
 
     def __iter__(self) -> Iterator[Candidate]:
         return iter(self._all.values())
 
-    def __bool__(self) -> bool:
-        return bool(self._all)
+    def __len__(self) -> int:
+        return len(self._all)
 
-    def add(self, find: Find, front: Sequence[Indexed], resized: bool = False) -> bool:
-        """Returns whether it is news."""
-        lines = len(find.source.splitlines())
-        entry = Indexed(text_digest(find.source), find.costs, lines, grown=find.grown)
-        new = Candidate(entry, find.source, find.checked, resized, owed=resized, note=find.note)
-        sure = [*front, *(other.entry for other in self if other.checked and not resized)]
-        if known := self._all.get(entry.digest):
-            known.resized |= resized
-            known.owed |= resized
-        if known or entry.digest in self.rejected or any(map(new.is_beaten_by, sure)):
+    def add(self, new: Candidate, front: Sequence[Indexed]) -> bool:
+        """Returns whether it is news. A text from the atlas gives way only to what is proven."""
+        if known := self._all.get(new.name):
+            known.found_at, known.pinned = min(known.found_at, new.found_at), known.pinned or new.pinned
             return False
-        for other in list(self) if new.checked else ():
-            if other.is_beaten_by(entry) and not (other.started or other.resized):
-                new.owed |= self._all.pop(other.entry.digest).owed
-                new.held_since = other.held_since if new.held_since is None else new.held_since
-        self._all[entry.digest] = new
-        if len(spare := [one for one in self if not (one.started or one.resized)]) > MOST_CANDIDATES:
-            del self._all[max(spare, key=lambda one: (not one.checked, _cost(one))).entry.digest]
+        sure = [*front, *(other.entry for other in self if other.checked and new.found_at != ADAPTED)]
+        if new.name in self.rejected or any(map(new.is_beaten_by, sure)):
+            return False
+        for other in list(self):
+            if new.checked and other.is_beaten_by(new.entry) and not other.job and other.found_at != ADAPTED:
+                del self._all[other.name]
+                new.owed, new.found_at = new.owed or other.owed, min(new.found_at, other.found_at)
+        self._all[new.name] = new
         return True
 
-    def owe(self, wanted: Callable[[int, int], bool] = lambda messages, steps: True) -> None:
-        for one in self:
-            one.owed |= wanted(one.entry.cost, one.entry.time)
+    def drop_worst(self, wanted: Collection[Candidate]) -> None:
+        spare = (one for one in self if not (one.job or one.found_at == ADAPTED or one in wanted))
+        if worst := max(spare, key=lambda one: (not one.checked, _cost(one)), default=None):
+            del self._all[worst.name]
 
-    def advance(self, digest: str, computed: float, handed: int = 0, on_shards: bool = False) -> None:
-        """`handed` names the try. One that proves to need shards goes back in line if several have them."""
-        if one := self._all.get(digest):
-            if on_shards and not one.large:
-                one.started &= sum(other.started and other.large for other in self) < MOST_PROOFS
-            one.computed, one.large = max(one.computed, computed), one.large or on_shards
-            one.tries[handed] = max(one.tries.pop(handed, 0.0), computed)
-            if len(one.tries) > MOST_TRIES:
-                del one.tries[next(iter(one.tries))]
-
-    def wait_for_hosts(self, digest: str, seconds: float) -> None:
-        """That counts as computing: it has outgrown a worker, and the checks ahead may last for hours."""
-        if one := self._all.get(digest):
-            self.advance(digest, one.tries.get(_HOSTLESS, 0.0) + seconds, _HOSTLESS, True)
-
-    def saved(self, digest: str, version: int) -> None:
-        if digest in self._all:
-            self._all[digest].saved_at = version
-
-    def too_large(self, digest: str, awaited: bool) -> None:
-        """A resized text has not failed, but needs shards. If it is `awaited`, it goes on as a find would."""
-        if (one := self._all.pop(digest, None)) and awaited:
-            self._all[digest] = Candidate(
-                one.entry, one.source, one.checked, False, True, True, computed=one.computed, tries=one.tries
-            )
+    def advance(self, candidate: Candidate, computed: float, is_on_shards: bool) -> None:
+        """One that proves to need shards goes back in line if several have them."""
+        if (
+            is_on_shards
+            and not candidate.large
+            and sum(bool(one.job and one.large) for one in self) >= MOST_PROOFS
+        ):
+            candidate.job = None
+        candidate.computed, candidate.large = (
+            max(candidate.computed, computed),
+            candidate.large or is_on_shards,
+        )
 
     def reconsider(self) -> None:
         """Something has been doubted, and a proof may have been turned down only for its build."""
@@ -140,41 +127,37 @@ class Candidates:
 
     def prune(self, front: Sequence[Indexed], version: int) -> None:
         """Drop what the ledger has or beats, as of `version`, and what it has turned down."""
-        for digest, one in list(self._all.items()):
+        for one in list(self):
             if any(map(one.is_beaten_by, front)):
-                del self._all[digest]
+                del self._all[one.name]
             elif one.saved_at is not None and one.saved_at <= version:
-                del self._all[digest]
+                del self._all[one.name]
                 if not is_beaten(one.entry.costs, front):
-                    self.rejected.append(digest)
+                    self.rejected.append(one.name)
 
-    def in_line(self, roomy: bool, sole: Collection[str] = ()) -> list[Candidate]:
-        """Those under way, and owed ones that need not wait to see whether a better one passes.
+    def to_start(self, roomy: bool, sole: Collection[Candidate] = ()) -> list[Candidate]:
+        """The owed ones that need not wait to see whether a better one passes.
 
-        The `sole` ones would be some request's only protocol.
+        The `sole` ones would be some request's only answer.
         """
-        chosen = [one for one in self if one.started]
+        begun, chosen = [one for one in self if one.job], list[Candidate]()
         most = MOST_ROOMY_PROOFS if roomy else MOST_PROOFS
-        for one in sorted((one for one in self if one.owed and not (one.started or one.held)), key=_cost):
-            # Requests wait for resized texts, whose proofs have a limit. Unchecked finds may take minutes.
-            ahead = [other for other in chosen if other.resized or other.checked or not one.resized]
-            if not one.large:  # Those on shards may take days.
-                ahead = [other for other in ahead if not other.large]
-            if one.checked or one.entry.digest in sole:
+        for one in sorted((one for one in self if one.owed and not one.job), key=_cost):
+            ahead = [other for other in (*begun, *chosen) if one.large or not other.large]
+            if one.checked or one in sole:
                 ahead = [other for other in ahead if other.computed < SLOW_SECONDS]
-            rivals = [other for other in ahead if other.checked or not one.checked]
+            rivals = (other for other in ahead if other.checked or not one.checked)
             better = [other for other in rivals if one.is_beaten_by(other.entry)]
             may_race = roomy and len(better) < MOST_RACING and all(map(one.may_overtake, better))
             if len(ahead) < most + one.checked and (may_race or not better):
                 chosen.append(one)
         return chosen
 
-    def to_prove(self, roomy: bool, sole: Collection[str] = ()) -> list[Candidate]:
-        for one in (chosen := self.in_line(roomy, sole)):
-            one.started = True
-        return [one for one in chosen if one.saved_at is None]
+
+def owe(candidates: Iterable[Candidate]) -> None:
+    for candidate in candidates:
+        candidate.owed = True
 
 
-def _cost(candidate: Candidate) -> tuple[int, int, bool, int]:
-    entry = candidate.entry
-    return entry.cost, entry.time, not candidate.checked, entry.lines
+def _cost(candidate: Candidate) -> tuple[object, ...]:
+    return candidate.entry.costs, not candidate.checked, candidate.entry.lines

@@ -8,15 +8,13 @@ or reach a new coordinator later than its shards do. Meanwhile its search is the
 """
 
 import math
-from typing import Any
 
 from rbfoundry.catalog.records import AnyJob
 from rbfoundry.coordinator.backlog import Backlog
-from rbfoundry.coordinator.family import Member
-from rbfoundry.coordinator.search import Search
+from rbfoundry.coordinator.search import Search, problem_of_proof
 from rbfoundry.coordinator.searches import Searches
 from rbfoundry.coordinator.workers import WorkerRecord, Workers
-from rbfoundry.core.problem import Problem
+from rbfoundry.core.problem import Problem, is_on_network
 
 
 class Hosting:
@@ -24,24 +22,22 @@ class Hosting:
         self._workers, self._backlog, self._searches = workers, backlog, searches
         self._kept: set[str] = set()
         """The jobs whose shards a worker has been allowed to keep."""
-        self._inherited: dict[str, Search[Any] | None] = {}
+        self._inherited: dict[str, Search | None] = {}
         """While this coordinator is new, the search that may bring each job back. None once that has."""
         self.inherits_until = math.inf
 
-    def owner(self, job_id: str) -> AnyJob | Search[Any] | None:
+    def owner(self, job_id: str) -> AnyJob | Search | None:
         if known := self._backlog.get(job_id) or self.proving(job_id):
             return known
         if (search := self._inherited.get(job_id)) is None:
             return None
         search = self._searches.active.get(search.id, search)
-        return search if (not search.is_cancelled if isinstance(search, Member) else search.waiters) else None
+        return search if search.is_wanted else None
 
-    def proving(self, job_id: str) -> Member | None:
+    def proving(self, job_id: str) -> Search | None:
         """The search that still wants that proof, even if it is put off for now."""
-        search = self._searches.active.get(Member.problem_of_proof(job_id))
-        if isinstance(search, Member) and not search.is_cancelled:
-            return search if job_id in map(search.proof_id, search.candidates) else None
-        return None
+        search = self._searches.active.get(problem_of_proof(job_id))
+        return search if search and search.wants_proof(job_id) else None
 
     def to_drop(self, worker: WorkerRecord) -> str:
         """The subject of its last shard, if that has no owner. A stray director could hand it out again."""
@@ -72,13 +68,10 @@ class Hosting:
             if worker.orders.drop_shard == subject:
                 self._workers.changed(worker)
 
-    def _search_of(self, job_id: str) -> Search[Any] | None:
-        match job_id.split("/"):
-            case ["prove", _, *_]:
-                problem_id = Member.problem_of_proof(job_id)
-                search = self._searches.atlas.search(Problem.named(problem_id))
-                self._searches.stir(search)
-                return search
-            case ["plan", ending, _]:
-                return next((one for one in self._searches.active.values() if one.id.endswith(ending)), None)
-        return None
+    def _search_of(self, job_id: str) -> Search | None:
+        if not job_id.startswith("prove/"):
+            return None
+        if is_on_network(problem_id := problem_of_proof(job_id)):
+            return self._searches.active.get(problem_id)
+        self._searches.stir(search := self._searches.atlas.search(Problem.named(problem_id)))
+        return search

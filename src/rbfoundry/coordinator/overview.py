@@ -10,9 +10,9 @@ from typing import Any
 
 from rbfoundry.api import WorkerStatus
 from rbfoundry.catalog.records import AuditJob, is_background
-from rbfoundry.coordinator.family import Member
+from rbfoundry.coordinator.phases import Phase
 from rbfoundry.coordinator.scheduler import Scheduler
-from rbfoundry.coordinator.search import SUSPECT_LOSSES, Phase, Search
+from rbfoundry.coordinator.search import SUSPECT_LOSSES, Search
 from rbfoundry.coordinator.slices import Steps
 from rbfoundry.coordinator.tasks import Tasks
 from rbfoundry.coordinator.workers import WorkerRecord
@@ -37,7 +37,7 @@ def overview(scheduler: Scheduler, now: float) -> Steps[Overview]:
         len(present) - len(scheduler.workers.usable),
         Tasks(searches, backlog, scheduler.reservations, scheduler.hosting),
     )
-    listed, running, staffed = list[WorkerStatus](), dict[str, dict[str, Any]](), dict[str, Search[Any]]()
+    listed, running, staffed = list[WorkerStatus](), dict[str, dict[str, Any]](), dict[str, Search]()
     for worker in present:
         if search := searches.active.get(worker.search) if worker.search else None:
             staffed[search.id] = search
@@ -100,7 +100,7 @@ def _of_requests(
         for source in backlog.sources(job_id)
     }
     for request in filter(None, map(scheduler.searches.requests.get, list(scheduler.searches.requests))):
-        own, is_closing = request.searches, request.phase > Phase.SEARCHING
+        own, is_closing = scheduler.searches.of(request), request.phase > Phase.SEARCHING
         name = (
             f"request/{request.record.id}" if request.record.question.is_on_network or not own else own[0].id
         )
@@ -108,8 +108,13 @@ def _of_requests(
             staff[name] = workers
         if is_closing:
             closing.append(request.record.id)
-            if own and isinstance(own[0], Member) and (entry := own[0].long_proof()):
-                held_up[name] = f"a find of {entry.cost:,} messages is being proved, which takes long"
+            for entry in filter(None, (search.long_proof() for search in own)):
+                what = (
+                    f"a plan at a price of {entry.cost:,}"
+                    if entry.order
+                    else f"a find of {entry.cost:,} messages"
+                )
+                held_up[name] = f"{what} is being proved, which takes long"
         for source in by_source.keys() & {name, *(search.id for search in own)} if by_source else ():
             held_up[name] = by_source[source]
         if not scheduler.workers.fit:
@@ -159,11 +164,11 @@ def _named(job_id: str) -> str:
     return f"the live run of {rest[:12]}" if kind == "live" else f"the job {job_id[:80]}"
 
 
-def _subject(search: Search[Any]) -> str:
+def _subject(search: Search) -> str:
     return search.title if is_on_network(search.id) else search.id
 
 
-def _doing(worker: WorkerRecord, search: Search[Any] | None, is_host: bool) -> str:
+def _doing(worker: WorkerRecord, search: Search | None, is_host: bool) -> str:
     tasks = [f"search {search.title}"] if search else []
     tasks += [type(order.job).__name__.removesuffix("Job").lower() for order in worker.jobs.values()]
     tasks += ["shard"] if is_host else []

@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable, Iterator
 from itertools import chain, count, islice
 
 from rbfoundry.catalog.records import AnyJob, ProblemJob, is_background, may_be_given_up
+from rbfoundry.coordinator import policy
 from rbfoundry.coordinator.backlog import Backlog, Kind, Lane
 from rbfoundry.coordinator.retries import Retries
 from rbfoundry.coordinator.workers import SLOW_JOB_SECONDS, Load, WorkerRecord, Workers
@@ -168,7 +169,7 @@ class Placing:
             return backlog.running(Kind.CHECK, Kind.AUDIT) < (quarter if searching else workers)
 
         def is_due(lane: Lane) -> bool:
-            return self._waited(lane.waiting.first) >= (timing.CALM if calm else timing.OVERDUE)
+            return self._waited(lane.waiting.first) >= (policy.CALM if calm else policy.OVERDUE)
 
         def for_head(lane: Lane) -> Iterable[WorkerRecord]:
             if lane.running or (lane.kind is Kind.RUN and not is_due(lane)):
@@ -245,7 +246,7 @@ class Placing:
             self._backlog.rest(job.id, now + REST_SECONDS)
             return
         worker, is_awaited = self._workers[name], lane.kind is Kind.AWAITED
-        is_urgent = is_awaited or (lane.kind is Kind.RUN and self._waited(job.id) >= timing.OVERDUE)
+        is_urgent = is_awaited or (lane.kind is Kind.RUN and self._waited(job.id) >= policy.OVERDUE)
         worker.job_at = now if is_awaited else worker.job_at
         self._give(worker, JobOrder(job, next(self._numbers), fault, is_urgent))
         self._backlog.start(job.id)

@@ -1,4 +1,4 @@
-"""The search of one problem on a network, and the phase of each request that waits for it. Pure.
+"""The search of one problem on a network. Pure.
 
 Alike origins share it, within a request and across requests. Plans are known by their `Order`, which holds no
 name, so requests whose nodes have other names share it too. A request's best plans are starts for its other
@@ -7,597 +7,339 @@ origins. The search ends with its last request: idle workers do not go on with i
 
 import math
 from collections import Counter
-from collections.abc import Iterable, Iterator
-from dataclasses import dataclass, field
-from itertools import islice
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass
+from itertools import chain, islice
 
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from rbfoundry.api import Effort
+from rbfoundry.api import Effort, Question
 from rbfoundry.catalog.changes import LONGEST_SEED
 from rbfoundry.catalog.commands import ProblemState
-from rbfoundry.catalog.preferences import beats
-from rbfoundry.catalog.problems import current
-from rbfoundry.catalog.records import (
-    Aim,
-    AnyJob,
-    Order,
-    Origin,
-    PriceJob,
-    ProblemJob,
-    ProveJob,
-    RequestRecord,
-    aim_of,
-    costs_of,
-    in_order,
-    text_digest,
-)
-from rbfoundry.coordinator import time_limits
-from rbfoundry.coordinator.lost_finds import Costs, LostFinds
-from rbfoundry.coordinator.search import ADVICE_A_SECOND, Moment, Phase, Request, Search, Waiter
+from rbfoundry.catalog.plan_answers import ranked
+from rbfoundry.catalog.preferences import rank_of
+from rbfoundry.catalog.records import Aim, Costs, Indexed, PriceJob, ProblemJob, ProveJob, aim_of
+from rbfoundry.coordinator import policy
+from rbfoundry.coordinator.candidates import ADAPTED, MOST_REJECTED, Candidate, Name
+from rbfoundry.coordinator.phases import Moment, Phase, Request, Waiter
+from rbfoundry.coordinator.search import Errand, Search, Targets
 from rbfoundry.coordinator.shares import Claim
-from rbfoundry.core.problem import Problem, ProblemId
-from rbfoundry.language.tariff import Charges, Limits
-from rbfoundry.net import timing
-from rbfoundry.net.messages import Advice, Find, JobReport, SearchOrder, Seed, Work
+from rbfoundry.core.problem import ProblemId
+from rbfoundry.net.messages import Find, JobReport, SearchOrder, Seed
 
-MOST_CANDIDATES = MOST_AIMS = MOST_REJECTED = 64
 MOST_SEEDS = 24
-MOST_REVIEWED = 128
-"""Of a search's requests, in one review, which is one step of the coordinator's loop."""
 MOST_PRICED = 16
 """Of one engineer's requests for one problem, at a time."""
-GAIN = 0.01
-"""A price must fall by this share for the search to count as gaining."""
 LEAST_GAIN = 0.15
 """However near its bound a plan is, its search counts for this much of one that has no plan."""
 
-Spelling = tuple[str, Order]
-"""A plan's text and ranks."""
-
 
 @dataclass(slots=True)
-class Candidate:
-    """`charges` are None for an installed plan, which is put in the index whatever it costs."""
+class _Starts:
+    """What a request has tried before it closes: the atlas's best plan for it, and its installed plans."""
 
-    source: str
-    order: Order
-    charges: Charges | None
-    checked: bool = False
-    found_at: float = -math.inf
-    job: ProveJob | None = None
-    saved_at: int | None = None
-    """The version of the catalog that shows what came of its job."""
-    is_on_shards: bool = False
-    note: bytes | None = b""
-
-
-@dataclass(slots=True, eq=False)
-class PlanWaiter(Waiter):
-    request: Request
-    origins: list[Origin]
-    """Those of the request that have this problem."""
-    limits: Limits
-    aim: int
-    pricing: PriceJob | None
-    installed: list[Candidate] = field(default_factory=list)
-    """These are put in the index whatever beats them, and so is the simplest start if that is preferred."""
-    start: Spelling | None = None
+    pricing: Errand | None
+    installed: list[Errand]
+    chosen: Name | None = None
     passed_over: tuple[str, ...] = ()
     """What its pricing chose, and the digests of the earlier choices, which got no proof."""
-    finds_until: float | None = None
-    """Once its search is over, the time of the last find that it waits for."""
-    owed: tuple[Costs, ...] = ()
-    """The finds whose proofs it waits for."""
-    review: int = 0
-    reviewed_at: float = -math.inf
-    """The number and the time of the last review that looked at it."""
-
-    @property
-    def within(self) -> Limits:
-        """The best plan is saved even if it is over the budget, since its search is not repeated."""
-        return Limits(None, *self.limits[1:])
-
-    @property
-    def share(self) -> float:
-        """Of its request's origins."""
-        return len(self.origins) / len(self.record.origins.each) if self.record.origins else 1.0
-
-    @property
-    def wants_speed(self) -> bool:
-        return self.record.question.prefer == "fastest"
-
-    def owe_installed(self) -> None:
-        sources = {plan.ranks[0]: plan.source for plan in self.record.question.installed or ()}
-        owed = {(one.source, one.order) for one in self.installed}
-        own = ((sources[one.name], one.installed[1]) for one in self.origins if one.installed)
-        self.installed += [Candidate(*spelling, None, note=None) for spelling in own if spelling not in owed]
-
-    def fits(self, *costs: int) -> bool:
-        return self.limits.admit(Charges(*costs))
-
-    def rank(self, charges: Charges | None) -> tuple[bool, int, int]:
-        """Whether a plan is outside the limits, then the cost to lower, then the other."""
-        price, delay = rank(charges) if charges else (0, 0)
-        fits = charges is None or self.limits.admit(charges)
-        return (False, delay, price) if fits and self.wants_speed else (not fits, price, delay)
 
 
-class PlanSearch(Search[PlanWaiter]):
-    def __init__(self, problem_id: ProblemId) -> None:
+class PlanSearch(Search):
+    goes_on = False
+
+    def __init__(self, problem_id: ProblemId, others: Mapping[ProblemId, Search]) -> None:
+        """It has its `problem` from its first request. A worker's finds may come before that."""
         super().__init__(problem_id)
-        self.problem: Problem | None = None
-        """In canonical order, with the names of the first request. A worker's finds may come before any."""
-        self.opened_by, self.floor, self._least_delay = "", 0, 0
-        self.front: list[tuple[Charges, Spelling]] | None = None
-        """None until the ledger has told of it. Nothing is decided before."""
-        self.best: list[tuple[Charges, Spelling]] = []
-        """The front, cheapest first, if every checked candidate is proved."""
-        self.rejected: list[Spelling] = []
-        self._offered: list[tuple[Charges, float]] = []
-        """Those of the front that came from engineers' files, each with its arrival."""
-        self._advice = Advice()
-        self._candidates: dict[Spelling, Candidate] = {}
-        self._prices: dict[int, int] = {}
-        """By aim, the price or delay at its last gain."""
-        self._aims: set[int] = set()
-        """Those that are being searched for."""
-        self._reviews = self._news_after = 0
+        self._others, self._opened_by, self._floor, self._least_delay = others, "", 0, 0
+        self._starts: dict[str, _Starts] = {}
         self._proved_at = Effort()
         self._staffed = Effort()
         """The seconds that workers were given to it, and the CPU time that they got in those."""
-        self._outgrown: list[Charges] = []
+        self._outgrown: list[Costs] = []
         """Of the finds whose proofs were too large for one worker."""
-        self._is_known = self._has_begun = self._was_begun = False
+        self._groups = 0.0
+        self.is_known = self._has_begun = self._was_begun = False
 
     @property
     def title(self) -> str:
-        problem = self.problem
+        problem = self._opened_by and self.problem
         return (
             f"{'+'.join(problem.faults)} at n={problem.n} from {problem.ranks[0]}" if problem else "a network"
         )
 
-    @property
-    def is_timed(self) -> bool:
-        """A proof that changes no front brings no news when the catalog's version reaches it."""
-        reviewed = () if self.front is None else self.waiters.values()
-        return (
-            self.running
-            or any(w.review <= self._news_after or (w.finds_until or 0.0) > w.reviewed_at for w in reviewed)
-            or any(one.saved_at is not None for one in self._all_candidates())
-        )
-
-    def searching(self) -> list[PlanWaiter]:
-        return [waiter for waiter in self.waiters.values() if waiter.phase is Phase.SEARCHING]
-
     # What goes in
 
-    def stir(self, now: float) -> None:
-        super().stir(now)
-        self._news_after = self._reviews
-
     def join(self, request: Request) -> None:
-        record, question, inherited = request.record, request.record.question, request.inherited
-        each = record.origins.each if record.origins else ()
-        origins = [origin for origin in each if origin.problem_id == self.id]
-        pricing = self._pricing(record, origins)
-        if self.problem is None:
-            self.problem, self.opened_by = pricing.problem, record.id
+        super().join(request)
+        waiter = self.waiters[request.record.id]
+        if not self._opened_by:
+            self.problem, self._opened_by = ranked(waiter.record, waiter.origins[0].nodes), waiter.record.id
         # Sites are no part of a problem, so alike origins can have unequal bounds. Each of them holds.
-        self.floor = max(self.floor, *(origin.lower_bound or 0 for origin in origins))
-        self._least_delay = max(self._least_delay, *(origin.least_delay for origin in origins))
-        began = self.record.effort if self._is_known and not inherited else origins[0].began
-        waiter = PlanWaiter(
-            record, began, inherited, request, origins, question.limits, aim_of(question), pricing
-        )
-        self.waiters[record.id] = waiter
-        waiter.owe_installed()
+        self._floor = max(self._floor, *(origin.lower_bound or 0 for origin in waiter.origins))
+        self._least_delay = max(self._least_delay, *(origin.least_delay for origin in waiter.origins))
+        self._begin_starts(waiter, "")
 
-    def _pricing(self, record: RequestRecord, origins: list[Origin], again: str = "") -> PriceJob:
-        question, nodes = record.question, record.origins.nodes if record.origins else ()
-        own = Problem(question.n, question.faults, question.network or "", origins[0].nodes)
+    def leave(self, request_id: str) -> None:
+        super().leave(request_id)
+        del self._starts[request_id]
+
+    def _begin_starts(self, waiter: Waiter, again: str) -> None:
+        sources = {plan.ranks[0]: plan.source for plan in waiter.question.installed or ()}
+        plans = {(sources[o.name], o.installed[1]) for o in waiter.origins if o.installed}
+        finds = (Find(source, (), order=order, note=None) for source, order in sorted(plans))
+        jobs = (Search._proof_of(self, Candidate.of(find, ADAPTED)) for find in finds)
+        installed = [Errand(replace(job, id=f"{job.id}-installed{again.replace('/', '-')}")) for job in jobs]
+        self._starts[waiter.record.id] = _Starts(self._pricing(waiter, again), installed)
+
+    def _pricing(self, waiter: Waiter, again: str, rejected: tuple[str, ...] = ()) -> Errand:
+        record, origins, nodes = waiter.record, waiter.origins, waiter.record.origins.nodes
         rotations = tuple(
             tuple(map(origin.nodes.index, nodes[(at := nodes.index(origin.name)) :] + nodes[:at]))
             for origin in origins
         )
-        names = tuple(origin.name for origin in origins)
-        bare = replace(question, origins=names, network="", installed=UNSET, offered=UNSET)
-        return PriceJob(f"price/{record.id}/{self.id[-16:]}{again}", self.id, own, bare, rotations)
+        names, job_id = tuple(origin.name for origin in origins), f"price/{record.id}/{self.id[-16:]}{again}"
+        bare = replace(record.question, origins=names, network="", installed=UNSET, offered=UNSET)
+        return Errand(PriceJob(job_id, self.id, ranked(record, origins[0].nodes), bare, rotations, rejected))
 
-    def _price_again(self, waiter: PlanWaiter, generation: int, passed_over: tuple[str, ...]) -> None:
-        job = self._pricing(waiter.record, waiter.origins, f"/{generation}/{len(passed_over)}")
-        waiter.pricing, waiter.start, waiter.passed_over = (
-            replace(job, rejected=passed_over),
-            None,
-            passed_over,
-        )
-
-    def learn(self, state: ProblemState, generation: int) -> None:
-        self.front = [(Charges(*one.entry.costs), (one.source, one.entry.order)) for one in state.front]
-        self._offered = [
-            (Charges(*one.entry.costs), one.entry.arrival) for one in state.front if one.entry.offered
-        ]
-        if self._is_known and generation != self.record.generation:  # Any start may have gone.
+    def learn(self, state: ProblemState, generation: int, is_first: bool) -> None:
+        if not is_first and generation != self.record.generation:  # Any start may have gone.
             for waiter in self.waiters.values():
-                waiter.owe_installed()
-                self._price_again(waiter, generation, ())
-        self.record = current(self.record if self._is_known else state.record, generation)
-        if not self._is_known:  # If all that a search had found was lost unproven, it starts again.
+                self._begin_starts(waiter, f"/{generation}")
+        super().learn(state, generation, is_first)
+        if is_first:  # If all that a search had found was lost unproven, it starts again.
             aims = {name: aim for name, aim in self.record.aims.items() if self.front or aim.found_at is None}
-            goes_on = any(waiter.request.inherited for waiter in self.waiters.values())
-            self.record = replace(self.record, aims=aims, given_up=self.record.given_up if goes_on else ())
-            self._lost = LostFinds(self.record)
-        self._was_begun |= not self._is_known and state.record.effort.cpu_seconds > 0
-        self._is_known = True
+            is_resumed = any(waiter.inherited for waiter in self.waiters.values())
+            self.progress.record = replace(
+                self.record, aims=aims, given_up=self.record.given_up if is_resumed else ()
+            )
+            self._was_begun = state.record.effort.cpu_seconds > 0
+        self.is_known = self.is_loaded = True
 
-    def doubt(self) -> None:
-        """Any of its plans may have gone, and a proof may have been turned down only for its build."""
-        self.front, self.best, self.rejected, self._prices = None, [], [], {}
-        self._aims = set()
-        for waiter in self.waiters.values():
-            waiter.phase = Phase.LOADING
-        for one in self._all_candidates():
-            one.saved_at = None
-
-    def spend(self, effort: Effort) -> None:
-        if self.front is None:
-            return
+    def _spend(self, effort: Effort) -> None:
+        super()._spend(effort)
         self._staffed += Effort(effort.seconds * self.workers, effort.cpu_seconds)
-        aims = dict(self.record.aims)
-        for name in self._aims:
-            aim = aims.pop(name, Aim())
-            seconds, cpu = aim.seconds + effort.seconds, aim.cpu_seconds + effort.cpu_seconds
-            aims[name] = replace(aim, seconds=seconds, cpu_seconds=cpu)
-        latest = dict(list(aims.items())[-max(MOST_AIMS, len(self.waiters)) :])
-        self.change(effort=self.record.effort + effort, aims=latest)
-
-    def heard(self, worker: str, work: Work, clock: float) -> bool:
-        self.spend(work.effort)
-        new = [find.costs for find in work.finds if self._add(find, clock)]
-        if new and self.front is not None and self.waiters:  # The effort may be saved before the next review.
-            self._save_unproven([*self.record.unproven, *new], ())
-        return bool(new)
-
-    def _add(self, find: Find, now: float) -> bool:
-        spelling = find.source, find.order
-        if spelling in self.rejected:
-            return False
-        if known := self._candidates.get(spelling):
-            known.found_at = min(known.found_at, now)
-            return False
-        if is_beaten(Charges(*find.costs), (charges for charges, _ in self.front or ())):
-            return False
-        self._candidates[spelling] = Candidate(
-            *spelling, Charges(*find.costs), find.checked, now, note=find.note
-        )
-        if len(spare := [one for one in self._candidates.values() if not one.job]) > MOST_CANDIDATES:
-            wanted = [one for waiter in self.waiters.values() for one in self._fitting(waiter)[:1]]
-            if worst := max(
-                (one for one in spare if one not in wanted),
-                key=lambda one: (not one.checked, _rank(one)),
-                default=None,
-            ):
-                del self._candidates[worst.source, worst.order]
-        return True
 
     def reported(self, job: ProblemJob, report: JobReport) -> None:
-        if not report.done:
-            for one in (one for one in self._candidates.values() if one.job == job and not one.checked):
-                one.is_on_shards |= report.phase == "sharded"
-            return
-        for waiter in (waiter for waiter in self.waiters.values() if waiter.pricing == job):
-            waiter.pricing = None
-            for find in report.finds:
-                waiter.start = find.source, find.order
-                if waiter.record.question.prefer == "simplest" and waiter.start not in self.rejected:
-                    waiter.installed.append(
-                        Candidate(*waiter.start, Charges(*find.costs), checked=True, note=find.note)
-                    )
+        """A local proof that needs shards gets them only if it may be somebody's only plan."""
+        super().reported(job, report)
+        for request_id, starts in self._starts.items():
+            if starts.pricing and starts.pricing.job == job and report.done:
+                starts.pricing = None
+                for find in report.finds:
+                    candidate = Candidate.of(find, ADAPTED)
+                    candidate.pinned = self.waiters[request_id].question.prefer == "simplest"
+                    starts.chosen = candidate.name
+                    self._add(candidate)
+        if report.undecided and not report.why and isinstance(job, ProveJob) and job.local:
+            for one in (one for one in self.candidates if one.job == job):
+                if one.checked and not all(map(self._has_answer, self.waiters.values())):
+                    one.job, one.saved_at, one.checked = None, None, False
                 else:
-                    self._add(find, -math.inf)
-        is_cut_short = report.undecided and not report.why and isinstance(job, ProveJob) and job.local
-        for one in (one for one in self._all_candidates() if one.job == job):
-            if is_cut_short and one.checked and not all(map(self._has_plan, self.waiters.values())):
-                one.job, one.checked = None, False  # It may be somebody's only plan, and so gets shards.
-            else:
-                one.saved_at = report.version
-                if is_cut_short and one.charges:
-                    self._outgrown = [*self._outgrown, one.charges][-MOST_REJECTED:]
+                    self._outgrown = [*self._outgrown, one.entry.costs][-MOST_REJECTED:]
+
+    # Reviews
+
+    def _begin_review(self, moment: Moment) -> None:
+        super()._begin_review(moment)
+        self._has_begun |= self.running
+        self._groups = sum(len(w.origins) / len(w.record.origins.each) for w in self.waiters.values())
+        for starts in self._starts.values():
+            starts.installed = [errand for errand in starts.installed if not errand.is_over(moment.version)]
+
+    def _assess(self, waiter: Waiter, moment: Moment) -> None:
+        starts, question = self._starts[waiter.record.id], waiter.question
+        if starts.chosen and starts.chosen in self.candidates.rejected:  # It hid the next best.
+            starts.passed_over, starts.chosen = (*starts.passed_over, starts.chosen[0]), None
+            again = f"/{self.record.generation}/{len(starts.passed_over)}"
+            starts.pricing = self._pricing(waiter, again, starts.passed_over)
+        super()._assess(waiter, moment)
+        left_out = (*self._outgrown, *(one.entry.costs for one in self.candidates if one.large))
+        if not (waiter.goals or waiter.awaited) and any(
+            question.admits(*costs) and self._improves(question, costs) for costs in left_out
+        ):
+            self.progress.note_given_up("the proof of a find was too large for one worker")
+
+    def _goals(self, waiter: Waiter, moment: Moment) -> Iterator[tuple[Question, float]]:
+        """Also notes whether the search has had its allowance under the request's limits."""
+        question, best = waiter.question, self._best_for(waiter.question)
+        is_met, wants_speed = self._is_met(question), question.prefer == "fastest"
+        cost = best.time if best and wants_speed else self._price(question, any_budget=True) or 0
+        aim, left = (
+            self.progress.aim(aim_of(question), best if is_met or not wants_speed else None, cost),
+            math.inf,
+        )
+        if question.seconds is None and is_met:
+            gap, waited = (
+                1.0 if wants_speed else 1 - self._floor / max(1, cost),
+                moment.clock - waiter.joined_at,
+            )
+            cores = self._staffed.cpu_seconds / self._staffed.seconds if self._staffed.seconds else 1.0
+            left = policy.for_better_plan(aim, question.n, self._groups, gap, waited, cores).left(aim)
+            aim = replace(aim, ripe=aim.ripe or not left)
+        elif question.seconds is None and aim.seconds >= policy.PATIENCE:
+            lacking = sum(search._price(question) is None for search in self._siblings(waiter))
+            aim = replace(
+                aim, spent=aim.spent or not policy.for_first_plan(lacking, moment.workers).left(aim)
+            )
+        if question.seconds != 0 and aim != Aim():
+            self.progress.save_aim(aim_of(question), aim)
+        yield question, left
+
+    def _is_optimal_for(self, goal: Question) -> bool:
+        best = self._best_for(goal)
+        return (
+            best is not None
+            and best.cost <= self._floor
+            and (goal.prefer != "fastest" or best.time <= self._least_delay)
+        )
+
+    def _left_for_lost(self, waiter: Waiter) -> float:
+        """A new request's `--time` is all its own, so it has lost nothing with an earlier search's finds."""
+        return super()._left_for_lost(waiter) if waiter.question.seconds is None or waiter.inherited else 0.0
+
+    def _flush_seconds(self, waiter: Waiter) -> float:
+        is_content = waiter.question.first or self._is_optimal_for(waiter.question)
+        return policy.FLUSH if waiter.searched and not is_content else 0.0
+
+    def _hopeful(self, waiter: Waiter) -> list[Candidate]:
+        """The best plan is saved even if it is over the budget, since its search is not repeated."""
+        question, chosen = waiter.question, self._starts[waiter.record.id].chosen
+        hopeful = (
+            one
+            for one in self.candidates
+            if (one.pinned and one.name == chosen)
+            or (question.in_time(*one.entry.costs[1:]) and self._improves(question, one.entry.costs))
+        )
+        return sorted(hopeful, key=lambda one: (rank_of(question, one.entry.costs), not one.checked))
+
+    def _improves(self, question: Question, costs: Costs) -> bool:
+        proven = (entry.costs for entry in self.entries if question.in_time(*entry.costs[1:]))
+        return all(rank_of(question, costs) < rank_of(question, other) for other in proven)
+
+    def _due(self, waiter: Waiter, hopeful: list[Candidate], moment: Moment) -> Iterable[Candidate]:
+        """An unchecked find may take days to prove, so the best checked one is proved beside it."""
+        awaited, question = waiter.awaited, waiter.question
+        best = {*awaited[:1], *islice((one for one in awaited if one.checked), 1)}
+        pinned = [one for one in awaited if one.pinned]
+        if not waiter.goals:
+            return [*pinned, *best]
+        since = self.record.effort - self._proved_at
+        may_wait = moment.has_backlog and question.seconds is None and all(one.checked for one in awaited[:1])
+        is_worth_saving = not policy.Allowance(
+            policy.SAVE, policy.BACKLOG_SAVE_CPU if may_wait else policy.SAVE_CPU
+        ).left(since)
+        has_none = not any(question.in_time(*entry.costs[1:]) for entry in self.entries)
+        busy = {one.checked for one in self.candidates if one.owed and not one.large}
+        due = [
+            one
+            for one in best
+            if one.checked not in busy and (is_worth_saving or (has_none and not may_wait))
+        ]
+        self._proved_at = self.record.effort if due else self._proved_at
+        return [*pinned, *due]
+
+    def _is_adapting(self, waiter: Waiter) -> bool:
+        starts = self._starts[waiter.record.id]
+        return bool(starts.pricing or starts.installed)
+
+    def _runs_unstaffed(self, searching: list[Waiter]) -> bool:
+        """Time in line counts only for a `--time`, once that has had a worker."""
+        return self.running and any(waiter.question.seconds for waiter in searching)
+
+    def _best_for(self, question: Question) -> Indexed | None:
+        entries = (text.entry for text in self.best if question.in_time(*text.entry.costs[1:]))
+        return min(entries, key=lambda entry: rank_of(question, entry.costs), default=None)
+
+    def _price(self, question: Question, any_budget: bool = False) -> int | None:
+        """The lowest that has been found within its limits, proven or not."""
+        known = (entry.costs for entry in (*self.entries, *(one.entry for one in self.candidates)))
+        return min(
+            (costs[0] for costs in known if question.admits(0 if any_budget else costs[0], *costs[1:])),
+            default=None,
+        )
+
+    def _siblings(self, waiter: Waiter) -> Iterator["PlanSearch"]:
+        """All the searches of its request."""
+        searches = map(self._others.get, waiter.record.origins.by_problem())
+        return (search for search in searches if isinstance(search, PlanSearch))
 
     # What comes out
 
-    def review(self, moment: Moment) -> float:
-        """The clock runs while it has a worker. For a `--time`, it runs on from the first."""
-        if self.front is None:
-            return math.inf
-        now = moment.clock
-        if any(one.saved_at is not None for one in self._all_candidates()):
-            self._news_after = self._reviews
-        self._prune(moment.version)
-        self._reviews += 1
-        self._has_begun |= self.running
-        groups = sum(waiter.share for waiter in self.waiters.values())
-        proven = [costs_of(charges) for charges, _ in self.front]
-        is_patient = self.record.unproven and not all(map(self._has_plan, self.waiters.values()))
-        self._forget_lost(
-            [*proven, *(costs_of(one.charges) for one in self._candidates.values() if one.charges)],
-            timing.PATIENCE if is_patient else timing.LONG_TIME_LIMIT,
-        )
-        for waiter in self._to_review():
-            waiter.review, waiter.reviewed_at = self._reviews, now
-            if waiter.start and waiter.start in self.rejected:  # It hid the next best.
-                passed_over = *waiter.passed_over, text_digest(waiter.start[0])
-                self._price_again(waiter, self.record.generation, passed_over)
-            if self._needs_search(waiter, moment, groups):
-                waiter.phase, waiter.searched, waiter.finds_until = Phase.SEARCHING, True, None
-            elif waiter.finds_until is None:
-                is_content = waiter.record.question.first or self._is_optimal(waiter)
-                waiter.finds_until = now + timing.FLUSH * (waiter.searched and not is_content)
-            owed = self._prove_for(waiter, moment)
-            waiter.owed = tuple(costs_of(one.charges) for one in owed if one.charges)
-            if waiter.finds_until is not None:
-                waits = owed or waiter.pricing or waiter.installed or now < waiter.finds_until
-                waiter.phase = Phase.PROVING if waits else Phase.READY
-        if self.waiters:
-            self._save_unproven((costs for waiter in self.waiters.values() for costs in waiter.owed), proven)
-        searching = self.searching()
-        self._aims = {waiter.aim for waiter in searching}
-        is_timed = self.running and any(waiter.record.question.seconds for waiter in searching)
-        self.running = bool(searching and (self.workers or is_timed))
-        ends = ((waiter.finds_until or 0.0) - now for waiter in self.waiters.values())
-        return min((left for left in ends if left > 0), default=math.inf)
-
-    def _to_review(self) -> list[PlanWaiter]:
-        """Of each engineer's, as many as of any other's: those that have gone longest without a review."""
-        if len(self.waiters) <= MOST_REVIEWED:
-            return list(self.waiters.values())
-        by_engineer: dict[str, list[PlanWaiter]] = {}
-        for waiter in sorted(self.waiters.values(), key=lambda waiter: waiter.review):
-            by_engineer.setdefault(waiter.record.engineer, []).append(waiter)
-        each = max(1, MOST_REVIEWED // len(by_engineer))
-        return [waiter for own in by_engineer.values() for waiter in own[:each]]
-
-    def _prove_for(self, waiter: PlanWaiter, moment: Moment) -> list[Candidate]:
-        """Returns the candidates that might yet improve its answer.
-
-        A find that was too large for the search's own check may take days to prove. So the best checked one
-        is proved beside it, and it gets shards, and is waited for on them, only while there is no other plan.
-        """
-        proven = [charges for charges, _ in self.front or () if waiter.within.admit(charges)]
-        has_plan, until = any(map(waiter.limits.admit, proven)), math.inf
-        if has_plan and waiter.finds_until is not None:
-            until = -math.inf if waiter.record.question.first else waiter.finds_until
-        hopeful = [
-            one
-            for one in self._fitting(waiter)
-            if one.found_at <= until
-            and all(waiter.rank(one.charges) < waiter.rank(charges) for charges in proven)
-        ]
-        left_out = [one for one in hopeful if has_plan and one.is_on_shards]
-        hopeful = [one for one in hopeful if one not in left_out]
-        if (
-            waiter.finds_until is not None
-            and not hopeful
-            and any(
-                one
-                and waiter.limits.admit(one)
-                and all(waiter.rank(one) < waiter.rank(other) for other in proven)
-                for one in (*self._outgrown, *(one.charges for one in left_out))
-            )
-        ):
-            self._note_given_up("the proof of a find was too large for one worker")
-        since = self.record.effort - self._proved_at
-        is_default = waiter.record.question.seconds is None
-        may_wait = moment.has_backlog and is_default and all(one.checked for one in hopeful[:1])
-        least = timing.BACKLOG_SAVE_CPU if may_wait else timing.SAVE_CPU
-        is_worth_saving = since.seconds >= timing.SAVE and since.cpu_seconds >= least
-        is_due = waiter.finds_until is not None or not (proven or may_wait) or is_worth_saving
-        for checked in True, False:
-            best = next((one for one in hopeful if one.checked or not checked), None)
-            is_busy = any(one.job and one.checked == checked for one in self._candidates.values())
-            if (
-                best
-                and best.checked == checked
-                and not best.job
-                and is_due
-                and (waiter.finds_until is not None or not is_busy)
-            ):
-                self._proved_at = self.record.effort
-                self._start(best, local=any(waiter.limits.admit(charges) for charges, _ in self.best))
-        for one in (one for one in waiter.installed if not one.job):
-            self._start(one, local=one.checked)
-        return hopeful
-
-    def _has_plan(self, waiter: PlanWaiter) -> bool:
-        return any(waiter.limits.admit(charges) for charges, _ in self.front or ())
-
-    def jobs(self, moment: Moment) -> Iterator[tuple[AnyJob, bool]]:
+    def _errands(self) -> Iterator[Errand]:
         """A search that waits in line is priced when its turn comes. The atlas has more to offer by then.
 
         One that an earlier coordinator had begun is priced again only when it ends.
         """
         priced = Counter[str]()
-        for waiter in (waiter for waiter in self.waiters.values() if waiter.pricing):
-            is_new = self._has_begun and not (waiter.request.inherited and self._was_begun)
-            is_due = is_new or waiter.phase is Phase.PROVING or waiter.record.question.first
-            if waiter.pricing and is_due and priced[waiter.record.engineer] < MOST_PRICED:
-                priced[waiter.record.engineer] += 1
-                yield waiter.pricing, True
-        for one in self._all_candidates() if self.waiters else ():
-            if one.job and one.saved_at is None:
-                yield one.job, True
+        for request_id, starts in self._starts.items():
+            if starts.pricing and priced[(waiter := self.waiters[request_id]).record.engineer] < MOST_PRICED:
+                is_new = self._has_begun and not (waiter.inherited and self._was_begun)
+                if is_new or waiter.phase is Phase.PROVING or waiter.question.first:
+                    priced[waiter.record.engineer] += 1
+                    yield starts.pricing
+            yield from starts.installed
+
+    def _proof_of(self, candidate: Candidate) -> ProveJob:
+        """A proof ends with its requests, so it takes shards only while one of them has no other plan."""
+        job = super()._proof_of(candidate)
+        is_local = candidate.checked or all(
+            self._is_met(w.question) for w in self.waiters.values() if candidate in w.awaited
+        )
+        return replace(job, id=f"{job.id}-local", local=True) if is_local else job
 
     def claim(self) -> Claim | None:
         """Default searches stand in line. Most is to be gained with no plan, or one far above the bound."""
         claim, waiters = super().claim(), self.searching()
-        if claim is None or any(waiter.record.question.seconds for waiter in waiters):
+        if claim is None or any(waiter.question.seconds for waiter in waiters):
             return claim
-        prices = map(self._price, {waiter.limits for waiter in waiters})
-        gain = max(1.0 if price is None else (1 - self.floor / max(1, price)) / 2 for price in prices)
+        prices = map(self._price, {waiter.question.limits: waiter.question for waiter in waiters}.values())
+        gain = max(1.0 if price is None else (1 - self._floor / max(1, price)) / 2 for price in prices)
         return replace(claim, place=min(w.record.number for w in waiters), gain=max(gain, LEAST_GAIN))
 
-    def order(self, now: float) -> SearchOrder | None:
+    def order(self, now: float, *name: str) -> SearchOrder | None:
         """The id names the request that opened the search, so a worker forgets finds that ended unproven."""
+        return super().order(now, self._opened_by) if self._opened_by else None
+
+    def _hints(self) -> tuple[Iterable[Seed], Targets]:
         waiters = self.searching()
-        unlike = {(waiter.limits, waiter.aim): waiter for waiter in waiters}.values()
-        targets = tuple(dict.fromkeys(limits for waiter in unlike for limits in self._targets(waiter)))
-        if now >= self.advised_at + self.workers / ADVICE_A_SECOND or targets != self._advice.targets:
-            seeds = [
-                *(spelling for _, spelling in self.best),
-                *(s for w in waiters[:MOST_SEEDS] for s in self._seeds(w)),
-            ]
-            self.advised_at = now
-            self._advice = Advice(
-                tuple(costs_of(charges) for charges, _ in self.best),
-                tuple(
-                    dict.fromkeys(
-                        Seed(text, len(order), order)
-                        for text, order in seeds
-                        if 0 < len(text) <= LONGEST_SEED
-                    )
-                )[:MOST_SEEDS],
-                targets,
-                tuple(text_digest(source)[:16] for source, _ in self.rejected),
-            )
-        return self._order(self.problem, self._advice, self.opened_by) if self.problem else None
+        unlike = {(waiter.question.limits, aim_of(waiter.question)): waiter.question for waiter in waiters}
+        targets = (limits for question in unlike.values() for limits in self._targets(question))
+        return self._seeds(waiters[:MOST_SEEDS]), tuple(dict.fromkeys(targets))
 
-    def _targets(self, waiter: PlanWaiter) -> list[Limits]:
+    def _targets(self, question: Question) -> Targets:
         """For speed, those are the lowest delay so far, any lower one, and the lowest that could be."""
-        if (
-            not waiter.wants_speed
-            or (best := self._best_for(waiter)) is None
-            or not waiter.limits.admit(best)
-        ):
-            return [waiter.limits]
-        delays = (best.delay or 0), (best.delay or 0) - 1, self._least_delay
-        return [waiter.limits._replace(max_delay=delay) for delay in delays if delay >= self._least_delay]
-
-    def _best_for(self, waiter: PlanWaiter) -> Charges | None:
-        return min((one for one, _ in self.best if waiter.within.admit(one)), key=waiter.rank, default=None)
-
-    def _seeds(self, waiter: PlanWaiter) -> Iterator[Spelling]:
-        """Its cheapest find if that is unchecked, the installed plans, and the other origins' best."""
-        nodes, within = waiter.origins[0].nodes, waiter.within
-        yield from ((one.source, one.order) for one in self._fitting(waiter)[:1] if not one.checked)
-        for plan in waiter.record.question.installed or ():
-            if plan.ranks[0] == nodes[0] and sorted(plan.ranks) == sorted(nodes):
-                yield plan.source, tuple(map(nodes.index, plan.ranks))
-        for other in waiter.request.searches:
-            if other is not self and isinstance(other, PlanSearch):
-                theirs = other.waiters[waiter.record.id].origins[0].nodes
-                for source, order in islice((plan for cost, plan in other.best if within.admit(cost)), 1):
-                    yield source, tuple(nodes.index(theirs[place]) for place in order)
-
-    def _needs_search(self, waiter: PlanWaiter, moment: Moment, groups: float) -> bool:
-        question, request = waiter.record.question, waiter.request
-        met = any(waiter.limits.admit(charges) for charges, _ in self.best)
-        if question.seconds == 0 or (met and question.first) or self._is_optimal(waiter):
-            return False
-        earlier = self.record.aims.get(name := waiter.aim, Aim())
-        cost = self._price(waiter.within)
-        if waiter.wants_speed:
-            cost = best.delay if met and (best := self._best_for(waiter)) else None
-        arrivals = (
-            at for charges, at in self._offered if question.offered and charges == self._best_for(waiter)
+        best = self._best_for(question)
+        if question.prefer != "fastest" or best is None or not question.admits(*best.costs):
+            return (question.limits,)
+        delays = best.time, best.time - 1, self._least_delay
+        return tuple(
+            question.limits._replace(max_delay=delay) for delay in delays if delay >= self._least_delay
         )
-        aim = self._with_gain(name, Aim() if self._predates(earlier, arrivals) else earlier, cost)
-        if question.seconds is None and met:
-            waited = moment.clock - request.joined_at
-            gap = 1.0 if waiter.wants_speed else 1 - self.floor / max(1, cost or 0)
-            cores = self._staffed.cpu_seconds / self._staffed.seconds if self._staffed.seconds else 1.0
-            is_ripe = time_limits.is_ripe(aim, question.n, groups, gap, waited, cores)
-            aim = replace(aim, ripe=aim.ripe or is_ripe)
-        elif question.seconds is None and aim.seconds >= timing.PATIENCE:
-            lacking = sum(
-                isinstance(one, PlanSearch) and one._price(waiter.limits) is None for one in request.searches
+
+    def _seeds(self, waiters: list[Waiter]) -> Iterator[Seed]:
+        own = (Seed(text.source, self.problem.n, text.entry.order) for text in self.best)
+        seeds = dict.fromkeys(chain(own, *map(self._seeds_for, waiters)))
+        yield from islice((seed for seed in seeds if 0 < len(seed.source) <= LONGEST_SEED), MOST_SEEDS)
+
+    def _seeds_for(self, waiter: Waiter) -> Iterator[Seed]:
+        """Its best find if that is unchecked, the installed plans, and the other origins' best."""
+        question, nodes = waiter.question, waiter.origins[0].nodes
+        yield from (
+            Seed(one.source, len(nodes), one.entry.order)
+            for one in self._hopeful(waiter)[:1]
+            if not one.checked
+        )
+        for plan in question.installed or ():
+            if plan.ranks[0] == nodes[0] and sorted(plan.ranks) == sorted(nodes):
+                yield Seed(plan.source, len(nodes), tuple(map(nodes.index, plan.ranks)))
+        for other in self._siblings(waiter):
+            theirs = other.waiters[waiter.record.id].origins[0].nodes
+            fitting = (
+                text for text in other.best if other is not self and question.in_time(*text.entry.costs[1:])
             )
-            aim = replace(aim, spent=aim.spent or time_limits.is_spent(aim, lacking, moment.workers))
-        if aim != earlier:
-            self.change(aims=self.record.aims | {name: aim})
-        # A new request's `--time` is all its own, so it has lost nothing with an earlier search's finds.
-        has_lost = question.seconds is None or request.inherited
-        if has_lost and self._lost.seconds_left(question, waiter.fits, met, self.record.effort.seconds):
-            return True
-        if question.seconds is not None:
-            return self._time_left(waiter, question.seconds, met) > 0
-        return not (aim.spent or (met and aim.ripe))
-
-    def _with_gain(self, name: int, aim: Aim, price: int | None) -> Aim:
-        if price is None:
-            return aim
-        if aim.found_at is None:
-            aim = replace(aim, found_at=aim.seconds, gained_at=aim.cpu_seconds)
-        if price < (1 - GAIN) * self._prices.setdefault(name, price):
-            aim, self._prices[name] = replace(aim, gained_at=aim.cpu_seconds), price
-        return aim
-
-    def _price(self, limits: Limits) -> int | None:
-        """The lowest that has been found, proven or not."""
-        known = [*(charges for charges, _ in self.best), *(one.charges for one in self._candidates.values())]
-        return min((charges.price for charges in known if charges and limits.admit(charges)), default=None)
-
-    def _is_optimal(self, waiter: PlanWaiter) -> bool:
-        if (best := self._best_for(waiter)) is None:
-            return False
-        return best.price <= self.floor and not (waiter.wants_speed and (best.delay or 0) > self._least_delay)
-
-    def _fitting(self, waiter: PlanWaiter) -> list[Candidate]:
-        """Best first."""
-        limits = waiter.within
-        fitting = (one for one in self._candidates.values() if one.charges and limits.admit(one.charges))
-        return sorted(fitting, key=lambda one: (*waiter.rank(one.charges), not one.checked))
-
-    def _start(self, one: Candidate, local: bool) -> None:
-        if self.problem:
-            name = f"plan/{self.id[-16:]}/{text_digest(f'{one.source}{one.order}{one.charges}{local}')[:32]}"
-            one.job = ProveJob(
-                name,
-                one.source,
-                in_order(self.problem, one.order),
-                one.order,
-                local,
-                note=one.note,
-                problem_id=self.id,
-            )
-
-    def _prune(self, version: int) -> None:
-        proven = [charges for charges, _ in self.front or ()]
-        for spelling, one in list(self._candidates.items()):
-            if one.charges and is_beaten(one.charges, proven):
-                del self._candidates[spelling]
-            elif one.saved_at is not None and one.saved_at <= version:
-                del self._candidates[spelling]
-                self._reject(one)
-        for waiter in self.waiters.values():
-            for one in [
-                one for one in waiter.installed if one.saved_at is not None and one.saved_at <= version
-            ]:
-                waiter.installed.remove(one)
-                if one.charges and not is_beaten(one.charges, proven):
-                    self._reject(one)
-        checked = [
-            (one.charges, name) for name, one in self._candidates.items() if one.checked and one.charges
-        ]
-        self.best = []
-        for charges, spelling in sorted([*(self.front or ()), *checked], key=lambda plan: rank(plan[0])):
-            if not is_beaten(charges, (other for other, _ in self.best)):
-                self.best.append((charges, spelling))
-
-    def _reject(self, one: Candidate) -> None:
-        self.rejected = [*self.rejected, (one.source, one.order)][-MOST_REJECTED:]
-
-    def _all_candidates(self) -> list[Candidate]:
-        return [*self._candidates.values(), *(one for w in self.waiters.values() for one in w.installed)]
-
-
-def rank(charges: Charges) -> tuple[int, int]:
-    return charges.price, charges.delay or 0
-
-
-def is_beaten(charges: Charges, others: Iterable[Charges]) -> bool:
-    return any(beats(costs_of(other), costs_of(charges)) for other in others)
-
-
-def _rank(candidate: Candidate) -> tuple[int, int]:
-    return rank(candidate.charges) if candidate.charges else (0, 0)
+            for text in islice(fitting, 1):
+                yield Seed(
+                    text.source, len(nodes), tuple(nodes.index(theirs[place]) for place in text.entry.order)
+                )

@@ -42,6 +42,9 @@ LARGE = 500
 _SENDERS = {
     m.Poll: Role.WORKER,
     m.OldPoll: Role.WORKER,
+    m.OldPoll2: Role.WORKER,
+    m.OldPoll3: Role.WORKER,
+    m.OldPoll4: Role.WORKER,
     m.AwaitLead: Role.WORKER,
     m.BorrowHosts: Role.WORKER,
     m.CountHosts: Role.WORKER,

@@ -5,7 +5,7 @@ Theory of operation
 An event marks the searches, jobs and workers that it concerns, and a timer marks those that time alone can
 change. `plan` looks only at what is marked:
 
-1. A marked search is reviewed (searches.py). That gives each of its requests a phase (search.py), and says
+1. A marked search is reviewed (searches.py). That gives each of its requests a phase (phases.py), and says
    which jobs it needs and whether it claims workers. Workers report what they find and prove nothing unasked.
 2. A marked worker or job is looked at. A job that nobody needs any more is taken away, and one that does not
    advance is queued again (placing.py).
@@ -36,13 +36,15 @@ from rbfoundry.catalog.records import (
     ProveJob,
     Staff,
     Stamp,
-    text_digest,
 )
+from rbfoundry.coordinator import policy
 from rbfoundry.coordinator.backlog import Backlog, Kind
 from rbfoundry.coordinator.hosting import Hosting
+from rbfoundry.coordinator.phases import Phase
 from rbfoundry.coordinator.placing import Placing
 from rbfoundry.coordinator.reservations import Reservations
 from rbfoundry.coordinator.roster import Roster
+from rbfoundry.coordinator.search import Search
 from rbfoundry.coordinator.searches import Searches
 from rbfoundry.coordinator.shares import Shares
 from rbfoundry.coordinator.slices import Limit, Steps
@@ -248,9 +250,6 @@ class Scheduler:
         if len(hosts) < ask.least and not self.workers.lendable:  # It stays queued, and its director drains.
             for director in list(self.placing.holders.get(ask.job, ())):
                 self.placing.take(director, ask.job)
-        is_refused = ask.most and not hosts and any(worker.lent_to for worker in usable)
-        if is_refused and isinstance(job, ProveJob) and (search := self.hosting.proving(job.id)):
-            search.candidates.wait_for_hosts(text_digest(job.source), timing.ASK_AGAIN)
         return hosts
 
     @property
@@ -304,7 +303,7 @@ class Scheduler:
             placing.review(job_id, searching, self._is_saving)
         self._tidy()
 
-        calm = now >= self._pressed_at + timing.CALM
+        calm = now >= self._pressed_at + policy.CALM
         for steps in self.backlog.wake(now), placing.place_awaited(), placing.place_others(searching, calm):
             deque(some(steps), 0)
         may_improve = calm and all(map(placing.retries.has_failed, self.backlog.runs))
@@ -333,7 +332,7 @@ class Scheduler:
     @property
     def is_pressed(self) -> bool:
         """Whether things change so fast that plans should be frequent."""
-        return self._now < self._pressed_at + timing.CALM and self._now <= self._staffed_at + timing.CALM
+        return self._now < self._pressed_at + policy.CALM and self._now <= self._staffed_at + policy.CALM
 
     def has_news(self, now: float) -> bool:
         due = self.searches.effort_is_due or now >= self._pulsed + timing.PULSE
@@ -423,9 +422,9 @@ class Scheduler:
         if self._now >= self._began + timing.SILENT or (worker.poll and worker.poll.jobs):
             return False
         for search in filter(None, map(self.searches.active.get, worker.holding[-1:])):
-            if search.is_loading:  # It need not wait behind the searches that have no worker.
+            if _is_loading(search):  # It need not wait behind the searches that have no worker.
                 self.searches.review(search.id, self.searches.moment(len(self.workers.usable)))
-            return search.is_loading
+            return _is_loading(search)
         return False
 
     def _tidy(self) -> None:
@@ -463,3 +462,7 @@ class Scheduler:
         self._staffing.release(worker)
         for job_id in list(worker.jobs):
             self.placing.take(worker, job_id)
+
+
+def _is_loading(search: Search) -> bool:
+    return any(waiter.phase is Phase.LOADING for waiter in search.waiters.values())

@@ -9,7 +9,6 @@ import math
 from collections import Counter
 from collections.abc import Container, Iterable, Iterator
 from itertools import islice
-from typing import Any
 
 from msgspec.structs import replace
 
@@ -18,9 +17,10 @@ from rbfoundry.catalog.records import ProblemJob, RequestRecord, ResizeJob, Sear
 from rbfoundry.catalog.runs import live_job_id
 from rbfoundry.coordinator.atlas import Atlas
 from rbfoundry.coordinator.backlog import Backlog, Want
-from rbfoundry.coordinator.plan_search import MOST_REVIEWED, PlanSearch
+from rbfoundry.coordinator.phases import Moment, Phase, Request
+from rbfoundry.coordinator.plan_search import PlanSearch
 from rbfoundry.coordinator.queues import KeyedQueue
-from rbfoundry.coordinator.search import SUSPECT_LOSSES, Moment, Phase, Request, Search
+from rbfoundry.coordinator.search import MOST_REVIEWED, SUSPECT_LOSSES, Search
 from rbfoundry.coordinator.shares import Claim, Shares
 from rbfoundry.coordinator.slices import Steps
 from rbfoundry.core.network import MAX_NETWORK_NODES
@@ -45,7 +45,7 @@ class Searches:
         self.now = self.clock = 0.0
         self.atlas = Atlas()
         self.requests: dict[str, Request] = {}
-        self.active: dict[ProblemId, Search[Any]] = {}
+        self.active: dict[ProblemId, Search] = {}
         """Those that have requests, workers, candidates or jobs."""
         self.needed: set[ProblemId] = set()
         """Those that a request needs searched."""
@@ -58,7 +58,7 @@ class Searches:
         self._awaited: set[ProblemId] = set()
         self._improving: list[ProblemId] = []
         self._unloaded: dict[ProblemId, None] = {}
-        self._unsaved: dict[ProblemId, Search[Any]] = {}
+        self._unsaved: dict[ProblemId, Search] = {}
         self._confirming: dict[str, set[str]] = {}
         """By the id of a stored job, the requests that wait for it."""
         self._load: Counter[str] = Counter()
@@ -85,7 +85,7 @@ class Searches:
         self.atlas.update(changes, is_doubted)
         for search in self.active.values() if is_doubted or changes.cancelled else ():
             if is_doubted and isinstance(search, PlanSearch):
-                search.doubt()
+                search.doubt(self.generation)
                 self._unloaded[search.id] = None
             if is_doubted or not search.waiters:
                 self.stir(search)
@@ -101,10 +101,9 @@ class Searches:
             yield
         for problem_id, state in changes.problems.items():
             if isinstance(known := self.active.get(problem_id), PlanSearch):
-                if ended := self._unsaved.get(problem_id):  # An earlier search of it is ahead of the ledger.
-                    known.learn(replace(state, record=ended.record), self.generation)
-                else:
-                    known.learn(state, self.generation)
+                ended = self._unsaved.get(problem_id)  # An earlier search of it is ahead of the ledger.
+                latest = replace(state, record=ended.record) if ended else state
+                known.learn(latest, self.generation, not known.is_known)
                 self._unloaded.pop(problem_id, None)
                 self.stir(known)
         for key, attempt in changes.attempts.items():
@@ -123,7 +122,7 @@ class Searches:
             self._await_run(request, run)
             return
         for problem_id in record.origins.by_problem():
-            request.searches.append(search := self._search(problem_id))
+            search = self._search(problem_id)
             search.settle(self.clock)
             search.join(request)
             self._awaited.add(problem_id)
@@ -147,23 +146,23 @@ class Searches:
             self._confirming[run].remove(request_id)
             if not self._confirming[run]:
                 del self._confirming[run]
-        for search in request.searches:
+        for search in self.of(request):
             search.settle(self.clock)
-            del search.waiters[request_id]
+            search.leave(request_id)
             self.stir(search)
             if not search.waiters:
                 self._awaited.remove(search.id)
 
-    def _search(self, problem_id: ProblemId) -> Search[Any]:
+    def _search(self, problem_id: ProblemId) -> Search:
         if problem_id not in self.active:
             if is_on_network(problem_id):
                 self._unloaded[problem_id] = None
-                self.active[problem_id] = PlanSearch(problem_id)
+                self.active[problem_id] = PlanSearch(problem_id, self.active)
             else:
                 self.active[problem_id] = self.atlas.search(Problem.named(problem_id))
         return self.active[problem_id]
 
-    def stir(self, search: Search[Any]) -> None:
+    def stir(self, search: Search) -> None:
         """It has news. Engineers take turns, so nobody waits for the review of another's flood."""
         self.active[search.id] = search
         search.stir(self.now)
@@ -202,8 +201,6 @@ class Searches:
     def reported(self, job: ProblemJob, report: JobReport) -> None:
         if search := self.active.get(job.problem_id):
             search.reported(job, report)
-            if report.undecided:
-                search.note_unfinished(job, report.why)
             if report.done and isinstance(job, ResizeJob):  # More may be waiting than one job takes.
                 self.atlas.survey_soon(job.problem.family)
             if report.done:
@@ -219,7 +216,7 @@ class Searches:
             search.workers, search.running = workers, search.running or workers > 0
             self._review_soon(search)
 
-    def improve(self, searches: Iterable[Search[Any]]) -> None:
+    def improve(self, searches: Iterable[Search]) -> None:
         """Claim workers for these in place of the last ones, although no request needs them."""
         chosen = {search.id: search for search in searches}
         earlier, self._improving = self._improving, list(chosen)
@@ -260,7 +257,7 @@ class Searches:
             is_new = waiter.phase is Phase.READY and request_id not in self._ready.ranks
             if is_new and self.requests[request_id].phase is Phase.READY:
                 self._ready.put(request_id, self.now)
-        if search.unsaved:
+        if search.progress.is_unsaved:
             self._unsaved[problem_id] = search
         self._timers.discard(problem_id)
         if search.is_over and not wants and problem_id not in self._improving:
@@ -271,13 +268,12 @@ class Searches:
         elif search.is_timed:
             self._review_soon(search, left)
 
-    def _review_soon(self, search: Search[Any], left: float = math.inf) -> None:
+    def _review_soon(self, search: Search, left: float = math.inf) -> None:
         pause = min(left, len(self._timers) / REVIEWS_A_SECOND, (self.now - search.stirred_at) * PAUSE_SHARE)
-        most = 4 * MOST_REVIEWED if isinstance(search, PlanSearch) else math.inf
-        pause = max(pause, SHORTEST_PAUSE, min(len(search.waiters), most) / REVIEWS_A_SECOND)
+        pause = max(pause, SHORTEST_PAUSE, min(len(search.waiters), 4 * MOST_REVIEWED) / REVIEWS_A_SECOND)
         self._timers.advance(search.id, self.now + pause)
 
-    def _wants(self, search: Search[Any], moment: Moment) -> list[Want]:
+    def _wants(self, search: Search, moment: Moment) -> list[Want]:
         """Its jobs take the turns of that one of its engineers who waits for the fewest others."""
         jobs, waiters = list(search.jobs(moment)), search.waiters.values()
         for name in self._loading.pop(search.id, ()):
@@ -287,10 +283,9 @@ class Searches:
         engineers = self._loading[search.id] = {waiter.record.engineer for waiter in waiters}
         self._load.update(engineers)
         owner = min(engineers, key=lambda name: (self._load[name], name))
-        closing = any(waiter.phase > Phase.SEARCHING for waiter in waiters)
-        return [Want(job, owner, closing) if is_awaited else Want(job) for job, is_awaited in jobs]
+        return [Want(job, owner, search.is_closing) if is_awaited else Want(job) for job, is_awaited in jobs]
 
-    def _claim(self, search: Search[Any]) -> None:
+    def _claim(self, search: Search) -> None:
         claim = search.claim()
         (self.needed.add if claim else self.needed.discard)(search.id)
         if claim is None and search.id in self._improving:
@@ -298,6 +293,9 @@ class Searches:
         self._shares.put(search.id, claim)
 
     # What comes out
+
+    def of(self, request: Request) -> list[Search]:
+        return [self.active[problem_id] for problem_id in request.waiters]
 
     def wanted(self, coming: Container[str] = ()) -> tuple[tuple[FamilyId, ...], tuple[ProblemId, ...]]:
         """The families, and the problems on networks, to ask the ledger about. The latest go first."""
@@ -315,15 +313,15 @@ class Searches:
 
     def news(self, now: float) -> tuple[dict[ProblemId, SearchRecord], list[str]]:
         """The records to save, and the requests to close."""
-        chosen, decided, self.effort_is_due = list[Search[Any]](), list[str](), False
+        chosen, decided, self.effort_is_due = list[Search](), list[str](), False
         while len(chosen) < MOST_REPORTED > len(decided) and self.has_ready(now):
             decided.append(request_id := self._ready.first)
-            chosen += self.requests[request_id].searches
+            chosen += self.of(self.requests[request_id])
             self._ready.put(request_id, now + timing.PULSE)
         chosen[:0] = islice(self._unsaved.values(), max(0, MOST_REPORTED - len(chosen)))
         for search in chosen:
             search.settle(self.clock)
-            search.unsaved = False
+            search.progress.is_unsaved = False
             self._unsaved.pop(search.id, None)
         return {search.id: search.record for search in chosen}, decided
 

@@ -33,7 +33,6 @@ from rbfoundry.core.problem import Problem
 from rbfoundry.language.cost import may_pass_the_limit, require_few_placements
 from rbfoundry.language.parse import parse
 from rbfoundry.language.tariff import require_links
-from rbfoundry.language.theorems import impossible_together
 from rbfoundry.net.clients import CatalogClient
 from rbfoundry.net.credentials import opens_metrics
 from rbfoundry.net.telemetry import READY, READY_MEANS, Sample
@@ -104,14 +103,13 @@ class Service:
     ) -> api.Request:
         """Returns once the request is saved, and has closed or had `wait` seconds to. It is idempotent."""
         question.require_askable()
+        compute = partial(submission, request_id, engineer.name, question)
         if question.is_on_network:
-            compute = partial(submission, request_id, engineer.name, question)
             is_brief = not self._coordinator.counts.open_requests and _is_small(question)
             command = await self._computing.run(question, compute, engineer.name, is_brief)
             command = replace(command, id=request_id, engineer=engineer.name)  # It may have been another's.
         else:
-            reason = impossible_together(question.models(), question.most_messages, question.max_steps)
-            command = c.Submit(request_id, engineer.name, question, reason)
+            command = compute()
         with self._cancels.submitting((c.Submit, engineer.name, request_id), command):
             saved = await self._intake.submit(command)
         if saved.closed:  # These come by the thousand, and the ledger is their record.

@@ -17,9 +17,9 @@ from itertools import islice
 
 from msgspec import Struct
 
+from rbfoundry.coordinator import policy
 from rbfoundry.coordinator.queues import K, KeyedQueue
 from rbfoundry.core.problem import ProblemId
-from rbfoundry.net import timing
 
 FIRST_WORKERS, WORKERS_A_SECOND = 4, 40
 """A search starts on a few workers, and may have more for each CPU-second that it has had. Most end within
@@ -254,7 +254,7 @@ class Shares:
 
 
 def _is_young(claim: Claim | None) -> bool:
-    return claim is not None and claim.used < timing.TIME_LIMIT_CPU
+    return claim is not None and claim.used < policy.TIME_LIMIT_CPU
 
 
 def _file(queue: KeyedQueue[K], key: K, rank: object) -> None:

@@ -11,11 +11,11 @@ from typing import Any, get_args
 from rbfoundry import api
 from rbfoundry.catalog import records as r
 from rbfoundry.coordinator.backlog import Backlog
-from rbfoundry.coordinator.family import Member
 from rbfoundry.coordinator.hosting import Hosting
 from rbfoundry.coordinator.reservations import Reservations
 from rbfoundry.coordinator.search import Search
 from rbfoundry.coordinator.searches import Searches
+from rbfoundry.coordinator.size_search import SizeSearch
 from rbfoundry.coordinator.slices import Steps
 from rbfoundry.coordinator.workers import WorkerRecord
 from rbfoundry.core.problem import Problem, ProblemId
@@ -70,14 +70,14 @@ class Tasks:
             if progress := worker.report(job_id).progress:
                 self._progress[job_id] = {"id": entry.id, **progress}
             if isinstance(job, r.ProveJob) and isinstance(
-                own := self._searches.active.get(job.problem_id), Member
+                own := self._searches.active.get(job.problem_id), SizeSearch
             ):
                 self.proving[own.id] = r.task_id(own.subject)
         for owner in self.hosted_by(worker):
             entry = self._of_problem(owner.id, owner) if isinstance(owner, Search) else self._of_job(owner)
             entry.workers["holding shards"].add(worker.name)
 
-    def hosted_by(self, worker: WorkerRecord) -> list[r.AnyJob | Search[Any]]:
+    def hosted_by(self, worker: WorkerRecord) -> list[r.AnyJob | Search]:
         """The owners of the shard that it holds, and of the one for which it is reserved."""
         jobs = filter(None, {worker.shard_job, self._reservations.job_served_by(worker)})
         return [owner for owner in map(self._hosting.owner, jobs) if owner is not None]
@@ -130,7 +130,7 @@ class Tasks:
                 return self._of_problem(job.problem_id)
         return self._entries.setdefault((entry.kind, entry.id), entry)
 
-    def _of_problem(self, problem_id: ProblemId, inactive: Search[Any] | None = None) -> _Entry:
+    def _of_problem(self, problem_id: ProblemId, inactive: Search | None = None) -> _Entry:
         """All its requests share its work, which is listed under the eldest.
 
         Work whose search has just ended is stopped by the next plan, and is listed under no task.
@@ -138,7 +138,7 @@ class Tasks:
         if problem_id not in self._by_problem:
             search = self._searches.active.get(problem_id, inactive)
             eldest = next((waiter.record for waiter in search.waiters.values()), None) if search else None
-            if isinstance(search, Member):
+            if isinstance(search, SizeSearch):
                 about = _in_words(search.problem)
                 resized = f"{' or '.join(search.problem.faults)}, at the sizes that nobody has had searched"
                 entry = self._background(search.subject, about if search.subject == problem_id else resized)

@@ -97,7 +97,8 @@ class JobReport(Struct, array_like=True, frozen=True):
 
     A proof ends with the `version` of the catalog that holds it, and is `undecided` if it met a limit. So
     is any job that was given up, and it says `why`.
-    A resizing or polish ends with `finds`. Until then, it has `computed` for so many seconds, and has stood
+    A pricing or polish ends with `finds`, and a resizing with those whose proofs need shards.
+    Until then, it has `computed` for so many seconds, and has stood
     `still` for so many. A check that is on shards, or waits for them, has their `progress`. One on the worker
     itself has its `states`, and says when it is `rechecking`.
     """
@@ -142,10 +143,22 @@ class Work(Struct, array_like=True, frozen=True):
     finds: tuple[Find, ...] = ()
 
 
-class OldPoll(Message, frozen=True, tag="Poll4"):
-    """The start of a poll of release 0.7.0. Such a worker gets no work, and `status` names it."""
+class OldPoll(Message, frozen=True, tag="Poll"):
+    """The start of a poll of an earlier release. Such a worker gets no work, and `status` names it."""
 
     stamp: Stamp
+
+
+class OldPoll2(OldPoll, frozen=True, tag="Poll2"):
+    """Of 0.5.0."""
+
+
+class OldPoll3(OldPoll, frozen=True, tag="Poll3"):
+    """Of 0.6.0."""
+
+
+class OldPoll4(OldPoll, frozen=True, tag="Poll4"):
+    """Of 0.7.0."""
 
 
 class Poll(Message, frozen=True, tag="Poll5"):
@@ -281,5 +294,17 @@ class AwaitLead(Message, frozen=True):
 
 
 ToCoordinator = (
-    Hello | Alive | AwaitLead | Poll | OldPoll | BorrowHosts | CountHosts | Publish | GetOverview | ShareMoves
+    Hello
+    | Alive
+    | AwaitLead
+    | Poll
+    | OldPoll
+    | OldPoll2
+    | OldPoll3
+    | OldPoll4
+    | BorrowHosts
+    | CountHosts
+    | Publish
+    | GetOverview
+    | ShareMoves
 )

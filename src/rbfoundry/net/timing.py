@@ -1,4 +1,4 @@
-"""How long coordinators and workers wait for what, in seconds. The relations are checked on loading."""
+"""How long coordinators and workers wait for each other, in seconds. The relations are checked on loading."""
 
 # Leading
 PULSE = 0.15
@@ -45,56 +45,6 @@ AWAY = 600.0
 RECALL = 5.0
 """Once searches have been open for this long, sharded checks give back the hosts beyond half."""
 
-# Requests
-TIME_LIMIT, TIME_LIMIT_CPU = 1.0, 1.5
-"""The least time for which a search runs before it gives out its protocols, and the least CPU time."""
-TIGHT_TIME_LIMIT = 0.5
-"""The same for a request whose budget the cheapest protocol only just meets."""
-TIME_LIMIT_GROWTH = 10.0
-"""A second is added to those for each 10% by which that is above the lower bound, or below the budget."""
-LONG_TIME_LIMIT, CROWDED_TIME_LIMIT = 3.5, 2.0
-"""The longest time limit on a cluster with workers to spare, and on one without."""
-PATIENCE, PATIENCE_CPU, BARREN_CPU = 24.0, 20.0, 5.0
-"""How long a search runs for a budget that nothing meets, and the least CPU time for that. The last is
-enough if it has a protocol, and has gained nothing in the second half."""
-TIMED_CPU = 0.25
-"""The least CPU time that a `--time` of a second or more is given."""
-YOUNG, YOUNG_CPU = 5.0, 240.0
-"""After this much of both, it goes on only if the front has gained in the second half of its CPU time."""
-NEAR_CPU = 750.0
-"""The same CPU time for a budget that is nearly met."""
-HEAD_START = 0.5
-"""The best protocol so far is proved and run this long before a request's search ends."""
-SAVE, SAVE_CPU = 1.0, 4.0
-"""How often a search's best candidates are proved while nobody needs them yet. Plans also go by CPU time."""
-BACKLOG_SAVE_CPU = 10.0
-"""Under a backlog, so that most default searches have only their last plan proved."""
-SLIGHT_GRACE, GAIN_GRACE = 1.0, 10.0
-"""How much computing of a proof is awaited, where its end is not: for each 5% saved, and at most."""
-SLOW_PROOF = 0.25
-"""With workers to spare, the winner so far is run once a cheaper one's proof has been awaited this long."""
-HELD, TOGETHER = 3.0, 0.25
-"""The longest that a proof is put off for a closing request. Searches that end together hold back nothing."""
-PLAN_TIME_LIMIT, STALLED_CPU, PLAN_NODES = 5.25, 60.0, 9
-"""How long a request on a network is searched, and the least CPU time after which one origin's search may end
-early. With fewer nodes, both go by their square."""
-PLAN_CPU, MOST_PLAN_CPU, PLAN_CPU_NODES = 32.0, 8.0, 14
-"""The factor in the CPU time that an origin's search is owed, and the most that one group earns it.
-With fewer nodes, both go by their square."""
-FLUSH = 0.4
-"""Workers hold back a plan while they may yet improve it. They hand it over this soon after a search ends."""
-
-# Work that nobody waits for
-CALM = 1.0
-"""It starts once nobody has waited for this long, so that it never slows a command that is about to exit."""
-OVERDUE = 10.0
-"""A live run that was promised starts after this even if there is no calm."""
-POLISH = 0.3, 1.0, 8.0
-"""The CPU time of each try at shortening a protocol. The first ones end within a request's time limit."""
-FIRST_ROUND, FIRST_REST, LONGEST_REST = 30.0, 60.0, 86_400.0
-"""Idle workers run a search until it has gone this long without a gain, and then leave it for a rest. Each
-further round doubles the time without a gain, and is followed by four times the rest."""
-
 
 def hold(least: float, workers: int) -> float:
     """For each of so many workers."""
@@ -108,15 +58,6 @@ _RELATIONS = {
     "a search is doubled before a job, which costs more": LATE < OVERDUE_POLL,
     "a worker can try a second poll within its lease": SILENT < POLL < LEASE - LONGEST_HOLD,
     "a reservation outlasts one lost renewal": 2 * RENEW_RESERVATION < RESERVATION,
-    "a search starts before its winner is run": HEAD_START
-    <= TIGHT_TIME_LIMIT
-    <= TIME_LIMIT
-    <= CROWDED_TIME_LIMIT,
-    "the winner so far is run while a slow proof is awaited": SLOW_PROOF + HEAD_START < SLIGHT_GRACE,
-    "a request with a protocol waits less than one without": CROWDED_TIME_LIMIT
-    < LONG_TIME_LIMIT
-    < YOUNG
-    < PATIENCE,
 }
 if broken := [relation for relation, holds in _RELATIONS.items() if not holds]:
     raise ValueError(f"the coordinator's times no longer ensure that {'; '.join(broken)}")

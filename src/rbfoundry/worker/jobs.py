@@ -5,12 +5,10 @@ to work: only the coordinator gives a job up (coordinator/retries.py).
 """
 
 import asyncio
-import contextlib
 import logging
 import secrets
 import shutil
 import time
-from collections.abc import Collection
 from dataclasses import replace
 from functools import partial
 from itertools import accumulate
@@ -36,7 +34,6 @@ from rbfoundry.catalog.records import (
     is_background,
     pack_body,
     size_of,
-    text_digest,
 )
 from rbfoundry.catalog.verdicts import admission
 from rbfoundry.check import build_id
@@ -45,15 +42,13 @@ from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Reason, Verdict
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
-from rbfoundry.language.resize import resized
 from rbfoundry.ledger.application import FORMAT_VERSION
-from rbfoundry.net.messages import Find, JobOrder, JobReport
+from rbfoundry.net.messages import JobOrder, JobReport
 from rbfoundry.proof.prove import judge
 from rbfoundry.recheck import Recheck
-from rbfoundry.search.tidy import shortened
-from rbfoundry.worker import offers, plans
+from rbfoundry.worker import offers, plans, rewriting
 from rbfoundry.worker.indexing import index
-from rbfoundry.worker.offload import Offload, OutOfTime, Refusal, Unable, setback_of
+from rbfoundry.worker.offload import Offload, Refusal, Unable, setback_of
 from rbfoundry.worker.proving import RECHECK_SECONDS, Prover, is_decided, recheck_within, why_open
 from rbfoundry.worker.session import LeaseOver, Session
 
@@ -61,8 +56,6 @@ AUDIT_SECONDS = 60.0
 """Of CPU time, for each re-check."""
 AUDIT_BYTES = 1 << 20
 """A finding holds its whole text, so one command has those of at most this much text, or of one verdict."""
-POLISH_SLACK = 5.0
-"""The CPU time by which polish may overrun before it is stopped."""
 SLOWEST_LINK = 5.0
 """In milliseconds. A live run shortens all delays alike to keep within it, since no proof depends on them."""
 SPARE_NICENESS = 19
@@ -87,21 +80,10 @@ async def do(order: JobOrder, session: Session, prover: Prover, folder: Path) ->
             case PriceJob():
                 return structs.replace(done, finds=await plans.price(job, nice, session, prover))
             case ResizeJob():
-                stored = [(await session.query(c.GetText(digest)), n) for digest, n in job.stored]
-                sources = *job.sources, *stored
-                offered = await _offered(session, [text for text, _ in sources])
-                write = partial(_resize, structs.replace(job, sources=sources), offered)
-                if order.awaited and job.quick:
-                    return structs.replace(done, finds=await prover.offload.on_thread(write))
-                finds = await prover.offload.in_child("rewriting", write, tuple[Find, ...], nice)
-                return structs.replace(done, finds=finds)
+                version, too_large = await rewriting.resize(job, nice, session, prover)
+                return structs.replace(done, version=version, finds=too_large)
             case PolishJob():
-                write = partial(_polish, job, await _offered(session, [job.source]))
-                with contextlib.suppress(OutOfTime):
-                    finds = await prover.offload.in_child(
-                        "rewriting", write, tuple[Find, ...], nice, job.seconds + POLISH_SLACK
-                    )
-                    return structs.replace(done, finds=finds)
+                return structs.replace(done, finds=await rewriting.polish(job, nice, session, prover))
             case LiveJob():
                 await _run_live(job, nice, session, prover.offload, folder)
             case ReproveJob():
@@ -120,27 +102,6 @@ async def do(order: JobOrder, session: Session, prover: Prover, folder: Path) ->
             _log.warning("a job could not be finished here", extra={"job": job.id, "why": why})
         return structs.replace(done, setback=setback, why=why)
     return done
-
-
-async def _offered(session: Session, texts: list[str]) -> set[str]:
-    """Those that come from engineers' files. The learner gets nothing that is made from them."""
-    teach = await session.query(c.WhichTeach(tuple(map(text_digest, texts))))
-    return {text for text, teaches in zip(texts, teach, strict=True) if not teaches}
-
-
-def _resize(job: ResizeJob, offered: Collection[str] = ()) -> tuple[Find, ...]:
-    size, models = job.problem.n, job.problem.thresholds
-    return tuple(
-        Find(way.source, (way.messages, way.steps), grown=n < size, note=None if source in offered else b"")
-        for source, n in job.sources
-        for way in resized(source, n, models)
-    )
-
-
-def _polish(job: PolishJob, offered: Collection[str] = ()) -> tuple[Find, ...]:
-    text = shortened(job.source, job.problem.thresholds, job.seconds, secrets.randbits(32))
-    note = None if job.source in offered else b""
-    return (Find(text.source, (text.messages, text.steps), checked=True, note=note),) if text else ()
 
 
 async def _run_live(job: LiveJob, nice: int, session: Session, offload: Offload, folder: Path) -> None:

@@ -5,7 +5,7 @@ from typing import Literal, assert_never
 
 from rbfoundry.api import CheckQuestion, Question, TaskKind
 from rbfoundry.catalog.records.encoding import Record, text_digest
-from rbfoundry.catalog.records.proofs import Order
+from rbfoundry.catalog.records.proofs import Costs, Order
 from rbfoundry.core.problem import FamilyId, Problem, ProblemId
 from rbfoundry.language.tariff import Charges
 
@@ -96,7 +96,7 @@ class AuditJob(Job, frozen=True):
 
 
 class ResizeJob(Job, frozen=True):
-    """Make candidates for a problem out of proven texts for other sizes, each with its n. None is stored.
+    """Resize proven texts for other sizes, each with its n, and prove what beats the `bars`. None is stored.
 
     The texts that are `stored` come as digests, and are read from the ledger.
     """
@@ -105,6 +105,7 @@ class ResizeJob(Job, frozen=True):
     problem: Problem
     stored: tuple[tuple[str, int], ...] = ()
     quick: bool = False
+    bars: tuple[Costs, ...] = ()
 
     @property
     def problem_id(self) -> ProblemId:

@@ -1,0 +1,148 @@
+"""How long a problem is searched, and when its candidates are proved. Pure arithmetic, in seconds.
+
+There is one stopping rule: a search goes on until it is optimal or has had its `Allowance`. A request that
+has an answer allows more the more a better one could save. One that has none allows a fixed time, which a
+large cluster may cut short once the search has stopped gaining.
+"""
+
+import math
+from typing import NamedTuple
+
+from rbfoundry.api import WHOLE_CORE, Effort
+from rbfoundry.catalog.records import Aim
+from rbfoundry.net.timing import PULSE
+
+# Every search
+TIME_LIMIT, TIME_LIMIT_CPU = 1.0, 1.5
+"""The least time for which a first answer is improved, and the least CPU time of a search."""
+PATIENCE, PATIENCE_CPU = 24.0, 20.0
+"""How long a search runs for limits that nothing meets, and the least CPU time for that."""
+YOUNG, YOUNG_CPU = 5.0, 240.0
+"""After this much of both, a size's search goes on only if it has gained in the second half."""
+TIMED_CPU = 0.25
+"""The least CPU time that a `--time` of a second or more is given."""
+GAIN = 0.01
+"""A cost must fall by this share for the search to count as gaining."""
+
+# The search of a size
+TIGHT_TIME_LIMIT = 0.5
+"""The least time for a request whose budget the cheapest protocol only just meets."""
+TIME_LIMIT_GROWTH = 10.0
+"""A second is added for each 10% by which the cheapest is above the lower bound, or below the budget."""
+LONG_TIME_LIMIT, CROWDED_TIME_LIMIT = 3.5, 2.0
+"""The longest time limit on a cluster with workers to spare, and on one without."""
+BARREN_CPU = 5.0
+"""It takes the place of `PATIENCE_CPU` once a search has a protocol and has stopped gaining."""
+NEAR, NEAR_CPU = 0.06, 750.0
+"""A budget this share below the cheapest protocol is often met late, and is allowed this much CPU time."""
+FAR = 0.15
+"""A budget this far below is out of reach even of a search that still gains, unless that is young."""
+
+# The search of an origin on a network
+PLAN_TIME_LIMIT, STALLED_CPU, PLAN_NODES = 5.25, 60.0, 9
+"""How long a request on a network is searched, and the least CPU time after which one origin's search may end
+early. With fewer nodes, both go by their square."""
+STALLED = 4
+"""It ends early only once it has had this many times the CPU time of its last gain."""
+PLAN_CPU, MOST_PLAN_CPU, PLAN_CPU_NODES = 32.0, 8.0, 14
+"""The factor in the CPU time that an origin's search is owed, and the most that one group earns it.
+With fewer nodes, both go by their square."""
+MOST_GROUPS = 20
+"""A search is owed at most what this many groups could earn. A lone request gets as much on 32 cores."""
+MOST_OVERTIME = 2
+"""If its workers have less than a core each, the time limit grows by at most this factor."""
+
+# Proofs
+HEAD_START = 0.5
+"""With workers to spare, the best protocol so far is proved and run this long before its search ends."""
+SAVE, SAVE_CPU, BACKLOG_SAVE_CPU = 1.0, 4.0, 10.0
+"""How often a search's best candidates are proved while nobody needs them yet. Plans also go by CPU time, and
+under a backlog by more of it, so that most default searches have only their last plan proved."""
+FLUSH = 0.4
+"""Workers hold back a plan while they may yet improve it. They hand it over this soon after a search ends."""
+LONG_PROOF = 10.0
+"""A request that has waited for one proof for this long says so."""
+
+# Work that nobody waits for
+CALM = 1.0
+"""It starts once nobody has waited for this long, so that it never slows a command that is about to exit."""
+OVERDUE = 10.0
+"""A live run that was promised starts after this even if there is no calm."""
+POLISH = 0.3, 1.0, 8.0
+"""The CPU time of each try at shortening a protocol. The first ones end within a request's time limit."""
+FIRST_ROUND, FIRST_REST, LONGEST_REST = 30.0, 60.0, 86_400.0
+"""Idle workers run a search until it has gone this long without a gain, and then leave it for a rest. Each
+further round doubles the time without a gain, and is followed by four times the rest."""
+
+
+class Allowance(NamedTuple):
+    """A search must have had both. On a crowded cluster, its time may be up before it has had the CPU."""
+
+    seconds: float
+    cpu_seconds: float
+
+    def left(self, spent: Aim | Effort) -> float:
+        """In seconds, as far as anyone can tell."""
+        return max(self.seconds - spent.seconds, PULSE if spent.cpu_seconds < self.cpu_seconds else 0.0)
+
+
+def as_asked(seconds: float, has_answer: bool) -> Allowance:
+    """For a `--time`. Its clock runs on in a backlog, which must not make it find nothing."""
+    return Allowance(seconds, min(seconds, 1.0) * TIMED_CPU if has_answer else seconds * WHOLE_CORE)
+
+
+def for_better_protocol(aim: Aim, gap: float, roomy: bool) -> Allowance:
+    """A `gap` of the cheapest protocol's messages is above the lower bound."""
+    wanted = min(TIME_LIMIT + TIME_LIMIT_GROWTH * gap, LONG_TIME_LIMIT if roomy else CROWDED_TIME_LIMIT)
+    return Allowance(max(wanted, (aim.found_at or 0.0) + TIME_LIMIT), TIME_LIMIT_CPU)
+
+
+def for_tight_budget(cheapest: int, budget: int) -> Allowance:
+    """A budget near the cheapest protocol says what is good enough, while a loose one says nothing."""
+    return Allowance(
+        TIGHT_TIME_LIMIT + TIME_LIMIT_GROWTH * (budget - cheapest) / max(1, budget), TIME_LIMIT_CPU
+    )
+
+
+def for_first_protocol(aim: Aim, has_any: bool) -> Allowance:
+    """For a budget that nothing meets. The search `has_any` protocol if one is merely over the budget."""
+    if _is_gaining(aim):
+        return Allowance(PATIENCE, PATIENCE_CPU)
+    early = Allowance(YOUNG, NEAR_CPU if has_any else YOUNG_CPU)
+    return Allowance(PATIENCE, BARREN_CPU if has_any else PATIENCE_CPU) if early.left(aim) else early
+
+
+def hopeless_below(aim: Aim, cheapest: int) -> int:
+    """Lower budgets are given up before the search has had that allowance."""
+    if Allowance(YOUNG, YOUNG_CPU).left(aim):
+        return 0
+    reach = NEAR if not _is_gaining(aim) else FAR if (aim.found_at or 0) <= aim.seconds / 2 else 1
+    return math.floor((1 - reach) * cheapest)
+
+
+def _is_gaining(aim: Aim) -> bool:
+    return aim.gained_at > aim.cpu_seconds / 2
+
+
+def for_better_plan(
+    aim: Aim, nodes: int, groups: float, gap: float, waited: float, cores: float = 1.0
+) -> Allowance:
+    """For a request that has `waited`. Its time runs from its arrival, but its CPU time is owed in any case.
+
+    The search's origins make up so many `groups`, or such a part of one, and a `gap` of the plan's price is
+    above the lower bound. Both say what a cheaper plan could save. Each worker has had so many `cores`.
+    """
+    size = min(1, nodes / PLAN_NODES) ** 2
+    time_limit = max(TIME_LIMIT, PLAN_TIME_LIMIT * size) / min(max(cores / WHOLE_CORE, 1 / MOST_OVERTIME), 1)
+    is_stalled = aim.cpu_seconds >= max(STALLED * aim.gained_at, STALLED_CPU * size * min(groups, 1))
+    seconds = 0.0 if is_stalled or waited >= time_limit else time_limit
+    most = MOST_PLAN_CPU * min(max(1, groups), MOST_GROUPS)
+    owed = min(max(PLAN_CPU * math.sqrt(groups) * gap, TIME_LIMIT_CPU), most)
+    return Allowance(
+        max(seconds, (aim.found_at or 0.0) + TIME_LIMIT), owed * min(1, nodes / PLAN_CPU_NODES) ** 2
+    )
+
+
+def for_first_plan(lacking: int, workers: int) -> Allowance:
+    """The CPU time is what each of the origins that are `lacking` would get if their request were alone."""
+    return Allowance(PATIENCE, max(PATIENCE_CPU, min(PATIENCE_CPU * workers, YOUNG_CPU) / max(1, lacking)))
