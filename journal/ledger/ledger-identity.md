@@ -44,7 +44,8 @@ Each rule is needed by itself. `tests/ledger/test_operations.py` takes each out,
 - An empty disk counts only once three *other* disks have saved its seat. Before, it could finish catching up beside two.
 - A cold start saves `meta` once more on each replica.
 - Every machine needs one more file, and a restore must replace it.
-- Seats also hide two planted errors from most seeds, since an emptied voter no longer counts at once. The first seeds that show them are now 1,231 and 1,240.
+- The storms show two planted errors less often: first at seeds 1,231 and 1,240, where it took a few hundred. Seats probably hide them, since an emptied voter no longer counts at once, but giving old images their seats did not help. The cause is not traced.
+- `ledger move` no longer refuses a fourth move before a first start. Four folders that are left then can start beside an empty one.
 
 ## A restart beside two lost machines
 
