@@ -49,12 +49,30 @@ def _started_copy(original: World) -> World:
     return other
 
 
-def simulate_copies(seed: int) -> Counter[str]:
+def _copy_that_went_on(original: World) -> World:
+    """It is put in the original's place, where the processes' memory lets it go on in the same run."""
+    chance = original.chance
+    other = World(chance.getrandbits(32))
+    other._serial = itertools.count(10**7)
+    for index in EVERYONE:
+        other.crash(index), original.crash(index)
+        other.disks[index] = original.disks[index].after_power_loss(chance)
+        other.stopped[index] = original.processes[index].machine
+    other.bad, other.promises = set(original.bad), copy.deepcopy(original.promises)
+    for _ in range(chance.randint(1, 5)):
+        for index in EVERYONE:
+            other.fail_disk(index), other.restart(index)
+        other.run(15)
+    _start_cold(original), original.run(20)
+    return other
+
+
+def simulate_copies(seed: int, *, goes_on: bool = False) -> Counter[str]:
     world = Original(seed)
     chance = world.chance
     world.run(chance.choice([0.5, 30, 30])), _storm(world, chance.choice([0, 40]))
     copied_at = max(disk.log.last for disk in world.disks)
-    other = _started_copy(world)
+    other = _copy_that_went_on(world) if goes_on else _started_copy(world)
     if chance.random() < 0.5:
         _start_cold(world)
     world.run(chance.choice([0, 40])), _storm(world, chance.choice([0, 0, 60]))

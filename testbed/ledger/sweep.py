@@ -14,6 +14,7 @@ from testbed.ledger.operations import simulate_operations
 SIMULATIONS = {
     "operations": simulate_operations,
     "copies": simulate_copies,
+    "copies-in-place": partial(simulate_copies, goes_on=True),
     "storms": partial(simulate, second_chances=True, cramped=True, follower_reads=True),
     "cold-starts": simulate_cold_starts,
     "twins": simulate_cold_twins,

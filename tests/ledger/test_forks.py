@@ -5,6 +5,7 @@ import shutil
 import signal
 from collections import Counter
 from contextlib import closing
+from types import SimpleNamespace
 
 import pytest
 
@@ -113,6 +114,34 @@ async def test_beside_an_idle_original_it_is_the_operator_who_decides(rig, clien
 def test_seeds_pass_with_folders_of_a_started_copy():
     counts = sum(map(simulate_copies, range(150)), Counter())
     assert counts["disks of other runs"] > 80 and counts["waits for the operator"]
+
+
+def test_so_they_do_if_the_copy_went_on_in_a_run_that_the_original_has_since_ended():
+    assert (
+        sum((simulate_copies(seed, goes_on=True) for seed in range(60)), Counter())["disks of other runs"]
+        > 30
+    )
+
+
+def test_one_disk_that_holds_the_next_run_and_two_that_voted_for_it_outvote_such_a_copy():
+    ended, later = History(), History((*History().runs, Run(7, Position(5, 10))))
+    copy = SimpleNamespace(history=ended, last=Position(50, 11))
+    holder = SimpleNamespace(history=later, last=Position(10, 20))
+    voter = SimpleNamespace(history=ended._replace(votes=(0, 7)), last=Position(5, 10))
+    assert runs.is_outvoted(copy, [holder, voter, voter, copy])
+    assert len(runs.strangers_to(holder, [voter, voter, copy, copy])) == 2
+
+
+@trial
+async def test_a_backup_in_place_of_the_leaders_folder_counts_as_an_old_disk(rig, client):
+    await start_settled(rig, client, *ALL)
+    saved = await fill(client, "saved", 5)
+    assert await client.settle(PATIENCE)
+    assert (await command("backup", rig.data / "backup", *rig.options)).exit_code == 0
+    leader = (await client.health()).leader
+    rig.kill(*ALL), rig.wipe(leader), (rig.data / "backup").rename(rig.folders[leader - 1])
+    await start_settled(rig, client, *ALL)
+    assert await read(client, saved) == saved and not set_aside(rig)
 
 
 def test_they_fail_if_every_cold_start_goes_on_with_the_same_run(monkeypatch):

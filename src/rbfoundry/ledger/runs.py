@@ -7,7 +7,7 @@ An attestation begins a run too, whose id is its era's draw (`eras.py`).
 """
 
 from collections.abc import Collection, Sequence
-from itertools import zip_longest
+from itertools import pairwise, zip_longest
 from typing import Protocol
 
 from rbfoundry.ledger.disk import QUORUM, START, DiskDiffers, History, Position, Run
@@ -39,9 +39,18 @@ def continues(runs: Sequence[Run], history: History, last: Position) -> bool:
 
 
 def strangers_to(disk: Account, others: Collection[Account]) -> list[Account]:
-    """Those that do not know the run in which this disk's log ends."""
+    """Those that do not know the run in which this disk's log ends, or know a run that ended it earlier.
+
+    A copy can go on in a run of the ledger's, if it takes the ledger's place or was made before format 8.
+    """
     run = disk.history.run_at(disk.last)
-    return [other for other in others if run.id not in other.history.votes and run not in other.history.runs]
+    listed = (pair for other in others for pair in pairwise(other.history.runs))
+    rivals = {after for before, after in listed if before == run and after.began < disk.last}
+
+    def knows(other: Account, one: Run) -> bool:
+        return one.id in other.history.votes or one in other.history.runs
+
+    return [other for other in others if not knows(other, run) or any(knows(other, one) for one in rivals)]
 
 
 def is_outvoted(disk: Account, others: Collection[Account]) -> bool:

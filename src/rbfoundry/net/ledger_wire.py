@@ -4,7 +4,7 @@ from typing import Annotated
 
 import msgspec
 
-from rbfoundry.ledger.disk import REPLICAS, Identity, Position
+from rbfoundry.ledger.disk import REPLICAS, History, Identity, Position
 from rbfoundry.ledger.messages import Message
 from rbfoundry.ledger.seats import FIRST_SEATS, Seats
 from rbfoundry.ledger.state import Outcome
@@ -131,6 +131,8 @@ class Loan(_Wire, frozen=True):
     identity: Identity
     position: Position
     files: dict[Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9._-]*\Z")], Count]
+    history: History = History()
+    """The lender's, which a backup needs if it is ever put in place of a replica's folder."""
 
 
 ROWS = "rows"

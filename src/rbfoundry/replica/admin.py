@@ -193,7 +193,8 @@ def _require_this_release(health: Health) -> None:
 
 async def _copy(borrower: Borrower, saved: int, folder: Path) -> int:
     loan = await borrower.borrow(saved)
-    label = layout.Label(meta=Meta(loan.identity, loan.position.view, blank=False), home=layout.NOWHERE)
+    meta = Meta(loan.identity, loan.position.view, blank=False, history=loan.history)
+    label = layout.Label(meta=meta, home=layout.NOWHERE)
     layout.state_folder(folder, label).mkdir()
     await borrower.download(loan, layout.state_folder(folder, label))
     layout.write_floor(folder, loan.position.op)

@@ -54,7 +54,7 @@ class Lender:
             self._volume.begin_scrub()  # If the borrower would find damage, so will this replica.
             table.copy_to(folder)
             rows, files = None, {file.name: file.stat().st_size for file in folder.iterdir()}
-        loan = Loan(folder.name, identity, applied, files)
+        loan = Loan(folder.name, identity, applied, files, self._volume.meta.history)
         self._lent[loan.name] = _Lent(loan, time.monotonic(), rows)
         return loan
 
