@@ -91,8 +91,9 @@ async def test_a_mended_link_is_used_and_reported_long_before_failed_routes_are_
             return {peer for name in "ab" for peer in rig.nodes[name].links.report().relayed} & set("ab")
 
         for _ in range(2):
-            rig.cut_link("a", "b")
-            await until(relayed)
+            while not relayed():  # A dial that was under way at a cut has the real address, and outlasts it.
+                rig.cut_link("a", "b")
+                await until(lambda: rig.relays("a", "b") is not None)
             rig.down = set()
             await until(lambda: rig.relays("a", "b") == "" and not relayed())
 
