@@ -37,6 +37,7 @@ Each rule is needed by itself. `tests/ledger/test_operations.py` takes each out,
 | A vote need not name the run that it continues | A disk keeps its last 16 votes, so that many failed starts pushed out a run whose entry only its winner had, and the ledger waited for the operator |
 | Claims need no change when stopped processes go on | In 1 of 400 seeds a left machine passed claims from before a cold start to a starting replica, which carried them past it and displaced a current one. A replica that did not vote now drops them |
 | A run that three disks know is the ledger's, wherever a log ends in it | On real processes, a backup in place of a folder, and a copy that went on in the original's place, each won a cold start, after which the sound disks set themselves aside. A disk that knows a later run now objects to a log that goes past its start, and backups keep their runs |
+| Runs replace the test of a candidate against three others' saved entries | Folders that 0.7.0 wrote are all in run 0, so a copy's won the first start after the upgrade. The test is back |
 | An announcement can simply take the next version | In 1 of about 1,500 seeds, one that only a client remembered tied with a later seat. Announcements are now counted within a version |
 | A disk without a seat may vote early like any other elector | Two seated replicas and two unseated ones elected a leader again and again that could save nothing, and so kept a cold start from beginning |
 

@@ -8,15 +8,19 @@ from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from rbfoundry.ledger import runs
 from rbfoundry.ledger.application import Rejected
 from rbfoundry.ledger.disk import DiskUnusable, History, Position, Run
+from rbfoundry.ledger.health import assess
 from rbfoundry.ledger.messages import Append, Vote
+from rbfoundry.ledger.storage import folder as layout
 from testbed.ledger.copies import simulate_copies
 from testbed.ledger.promises import Violation
 from testbed.ledger.rig import ALL, read
 from tests.ledger import plants
+from tests.ledger.test_attesting import statuses
 from tests.ledger.test_moves import until_running
 from tests.ledger.test_new_lists import copy_elsewhere, run_and_stop
 from tests.ledger.test_open_limits import goes_on
@@ -142,6 +146,26 @@ async def test_a_backup_in_place_of_the_leaders_folder_counts_as_an_old_disk(rig
     rig.kill(*ALL), rig.wipe(leader), (rig.data / "backup").rename(rig.folders[leader - 1])
     await start_settled(rig, client, *ALL)
     assert await read(client, saved) == saved and not set_aside(rig)
+
+
+@trial
+async def test_nor_does_a_copy_win_that_ran_before_there_were_runs(rig, client):
+    await run_and_stop(rig, {})
+    saved = await fork(rig, 4, 5, starts=3)
+    for folder in rig.folders:
+        label = layout.read_label(folder)
+        layout.write_label(folder, replace(label, meta=replace(label.meta, history=History())))
+    rig.start(*ALL)
+    await assert_only_the_copies_go(rig, client, saved, 4, 5)
+
+
+def test_status_does_not_call_an_attested_copy_the_survivor_of_three_other_disks():
+    replicas = statuses(*["recovering"] * 5)
+    era = replicas[0].identity._replace(era=replicas[0].identity.era + 1)
+    replicas[:2] = [replace(replica, identity=era, oldest_era=era.era) for replica in replicas[:2]]
+    health = assess(replicas)
+    assert "replicas 1, 2 was attested without" in health.summary
+    assert not health.lost and not health.recovery_command
 
 
 def test_they_fail_if_every_cold_start_goes_on_with_the_same_run(monkeypatch):

@@ -287,6 +287,13 @@ def _without_quorum(
             f"The last attestation has not reached {named(passed_over)}. If it was cut short, run it again."
         )
         return f"{why} {advice}{f' Otherwise start {named(silent)}.' * bool(silent)}", start, False
+    if len(left_out) >= QUORUM:
+        advice = (
+            f"The folder at {named(r for r in kin if r not in left_out)} was attested without the others. If "
+            "it comes from a copy, move it away and start on an empty one. If the others are fenced disks or "
+            "old images, start the replicas that the ledger went on with, or restore from it."
+        )
+        return f"{why} {advice}", None, False
     mix_up = ""
     if strangers := [r for r in replicas if r.other_ledger]:
         mix_up = (

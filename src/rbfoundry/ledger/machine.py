@@ -479,6 +479,8 @@ class Machine:
             else:
                 self._cold_since = now if self._cold_since is None else self._cold_since
                 if now - self._cold_since >= turn * PATIENCE_TICKS:
+                    if runs.lacks_saved_entries(self.log, (report.saved for report in reports)):
+                        raise runs.OtherRun
                     self._stand(reports, cold=True)
 
     def _ask_again_once_identified(self) -> None:
@@ -709,7 +711,10 @@ class Machine:
         blank, leaderless, fit = self.disk.meta.blank, self._leaderless(), self.lag is Lag.LITTLE
         known = self._answered_by(), self.basis, self.disk.meta.history
         seat = self.seating.tenant, self.seating.roster
-        return Report(self._header(), to_incarnation, self.log.last, blank, leaderless, fit, *known, *seat)
+        saved = START if (view := self.log.view_at(self.commit)) is None else Position(view, self.commit)
+        return Report(
+            self._header(), to_incarnation, self.log.last, blank, leaderless, fit, *known, *seat, saved
+        )
 
     def _answered_by(self) -> frozenset[int]:
         now = self._patience.now

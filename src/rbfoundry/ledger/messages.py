@@ -66,6 +66,8 @@ class Report(_Message, frozen=True):
     history: History = History()
     tenant: Tenant = Tenant()
     roster: Roster = Roster()
+    saved: Position = START
+    """The last entry that the sender knows to be saved."""
 
 
 class Elect(_Message, frozen=True):

@@ -6,11 +6,11 @@ before they vote. So three sound disks know each run of the ledger, and only a c
 An attestation begins a run too, whose id is its era's draw (`eras.py`).
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from itertools import pairwise, zip_longest
 from typing import Protocol
 
-from rbfoundry.ledger.disk import QUORUM, START, DiskDiffers, History, Position, Run
+from rbfoundry.ledger.disk import QUORUM, START, DiskDiffers, History, Log, Position, Run
 
 KEPT_RUNS = 128
 """A disk that has missed more cold starts than this is set aside, since nothing shows whose it is."""
@@ -61,6 +61,11 @@ def is_outvoted(disk: Account, others: Collection[Account]) -> bool:
     runs, strangers = disk.history.runs, strangers_to(disk, others)
     differing = (s for s in strangers if s.last > runs[0].began and not continues(runs, s.history, s.last))
     return disk.last != START and len(strangers) >= QUORUM and any(differing)
+
+
+def lacks_saved_entries(log: Log, saved: Iterable[Position]) -> bool:
+    """Whether three others have saved what this log lacks. Before format 8, only that shows a copy's disk."""
+    return sum(op > log.last.op or log.view_at(op) not in (None, view) for view, op in saved) >= QUORUM
 
 
 def with_vote(history: History, *ids: int) -> History:
