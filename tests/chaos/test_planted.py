@@ -30,8 +30,8 @@ class Bug(NamedTuple):
 BUGS = {
     "acknowledging at 2": Bug(
         "ledger/leadership.py",
-        "sorted([self._log.synced, *held])[-QUORUM]",
-        "sorted([self._log.synced, *held])[-2]",
+        "sorted([self._log.synced if self.is_seated else 0, *held])[-QUORUM]",
+        "sorted([self._log.synced if self.is_seated else 0, *held])[-2]",
         "cut-minority",
         2,
         "was acknowledged",
