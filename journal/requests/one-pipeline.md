@@ -58,6 +58,8 @@ So following was put back. A burst had about 230 jobs that resize or prove, agai
 - **The first bursts took two to five times as long as 0.7.0's, and the removed rules were blamed.** Those runs had new Python with an old native module, so
   most searches raised an error and began again. The two changes above were made while looking for the cause, and were not measured apart. Read the workers'
   logs before the figures.
+- **A mechanical port of the scheduler to the new records is safe if its tests pass.** For one commit it still read a request's start from `searched`, which the
+  catalog no longer set, so a `--time` request in a searched problem that was not loaded yet got no search. Only the fault tests saw it. `test_closing.py` now does.
 - **Most of the lines were duplicates.** They were not: the two folders have 11,560 lines now. Most of what is left is written once already: workers, lanes,
   shares, shards, verdicts and withdrawals. The goal needs fewer features in the scheduler, which the first step below brings.
 

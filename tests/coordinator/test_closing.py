@@ -12,7 +12,7 @@ from rbfoundry.core.problem import Problem
 from rbfoundry.net.messages import Find, Work
 from testbed.known import source
 from tests.catalog.bench import LIAR, committee, evidence, proved
-from tests.coordinator.world import TICK, World
+from tests.coordinator.world import TICK, World, at_once
 
 EVERYTHING = ProveJob, ResizeJob, LiveJob
 OPTIMAL = committee(7)
@@ -321,3 +321,21 @@ def test_a_grown_text_is_resized_while_the_atlas_lacks_its_source():
     assert world.costs("r") is None
     world.run(3)
     assert world.costs("r")[0] == (27, 2)
+
+
+@pytest.mark.parametrize("is_inherited", [False, True])
+def test_a_timed_request_gets_its_own_time_in_a_searched_problem_that_is_not_loaded_yet(is_inherited):
+    world = asked(seconds=5)
+    world.find(FAIR)
+    world.run(5)
+    assert world.request("r").closed
+    world.fail_over()
+    if not is_inherited:
+        changes = world.ask(c.GetChanges(None))
+        at_once(world.scheduler.update(changes, world.now))
+        world.cursor = changes.cursor
+    world.submit("later", seconds=3)
+    world.run(3 - TICK)
+    assert not world.request("later").closed
+    world.run(2 * TICK)
+    assert world.request("later").closed and world.request("later").effort.seconds >= 3
