@@ -47,12 +47,7 @@ class Ballots:
 
     def hand_back(self, link: Link, frame: Frame) -> None:
         while link.recalls and frame.room > 0:
-            instance = link.recalls.popleft()
-            slots, types = instance.slots, instance.slots.program.types
-            for candidate in instance.candidates.values():
-                for vote, tag in candidate.votes.items():
-                    if vote // types == slots.rank_of.get(link.peer):
-                        frame.add(Recalled(slots.row.stream.signed, candidate.header, vote % types, tag))
+            frame.add(link.recalls.popleft())
 
     def fill(self, link: Link, frame: Frame, urgent: bool) -> None:
         owed, peer = link.votes[urgent], link.peer

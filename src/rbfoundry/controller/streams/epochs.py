@@ -67,6 +67,10 @@ class Epoch(Quorums):
             return any(self.is_honest(placement.faulty) for placement in self._placements)
         return self._most_faults > self._most_liars
 
+    @property
+    def has_strong_quorums(self) -> bool:
+        return not self._strong if self._placements else self._n > 3 * self._most_faults
+
     @cached_property
     def _strong(self) -> int:
         faulty = {one.faulty for one in self._placements}

@@ -139,6 +139,6 @@ class Cache:
             del cached[row]
         self._weights[row.lane] -= weight_of(batch.header)
 
-    def drop_passed(self, row: Row) -> None:
-        for slot in [slot for slot in self._lanes.get(row.lane, {}).get(row, ()) if slot < row.at.count]:
+    def drop_below(self, row: Row, stop: int) -> None:
+        for slot in [slot for slot in self._lanes.get(row.lane, {}).get(row, ()) if slot < stop]:
             self.drop(row, slot)

@@ -12,7 +12,7 @@ from rbfoundry.controller.streams.epochs import Epoch
 from rbfoundry.controller.streams.peers import Peer
 from rbfoundry.controller.streams.rows import SavedInstance
 from rbfoundry.controller.streams.state import Row
-from rbfoundry.controller.streams.wire import Header, pack
+from rbfoundry.controller.streams.wire import Header, Recalled, pack
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.step import Node, Program
 
@@ -57,6 +57,16 @@ class Slots:
         self.rank_of = {peer: rank for rank, peer in enumerate(seats) if peer}
         self._others = [(peer, rank) for peer, rank in self.rank_of.items() if peer is not me]
         self._receivers: dict[int, list[Peer]] = {}
+
+    def votes_of(self, peer: Peer) -> list[Recalled]:
+        signed, rank, types = self.row.stream.signed, self.rank_of.get(peer), self.program.types
+        return [
+            Recalled(signed, candidate.header, vote % types, tag)
+            for instance in self.instances.values()
+            for candidate in instance.candidates.values()
+            for vote, tag in candidate.votes.items()
+            if vote // types == rank
+        ]
 
     def receivers(self, ranks: int) -> list[Peer]:
         if (peers := self._receivers.get(ranks)) is None:

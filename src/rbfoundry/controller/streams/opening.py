@@ -78,7 +78,8 @@ class Opening:
         """Some peer lists this stream of the member's own name."""
         context, folder = self._context, self._context.folder
         context.must_review = True
-        if not stream.mine:
+        was_mine = stream.epoch < folder.closed and any(each in folder.starts for each in stream.signed.met)
+        if not (stream.mine or was_mine):  # A closing deletes its own empty streams too.
             folder.rival = max(folder.rival, stream.order)
             self._on_rival()
 
@@ -151,6 +152,7 @@ class Opening:
             peer
             for peer, blank in self._blanks().items()
             if blank not in stream.signed.blanks and self._reopenings[peer] < MOST_REOPENINGS
+            if not stream.ranked or self._can_rank_without(peer)
         ]
         self._reopenings.update(unnamed)
         if stream.epoch < now.number or unnamed:
@@ -160,6 +162,12 @@ class Opening:
             self._open_at = self._opened_at + self._pause
             self._pause = min(2 * self._pause + _FIRST_PAUSE, self._context.timing.heartbeat)
         return stream.order < folder.rival
+
+    def _can_rank_without(self, peer: Peer) -> bool:
+        """A peer may feign a blank folder, so that the origin gives up a ranked stream."""
+        context, now = self._context, self._context.entered
+        others = now.mask([context.me, *(link.peer for link in context.links if link.peer is not peer)])
+        return now.has_strong_quorums or now.is_strong(others)
 
     def _is_spent(self, stream: StreamState) -> bool:
         """Of a removed member, which needs a stream only until a quorum knows it."""

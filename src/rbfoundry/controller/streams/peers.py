@@ -12,7 +12,15 @@ from msgspec import Raw
 from rbfoundry.controller.closing import Drained
 from rbfoundry.controller.machine.effects import Traffic
 from rbfoundry.controller.streams.state import Lane, Row, StreamState
-from rbfoundry.controller.streams.wire import MAX_MESSAGES, Message, Running, Standing, Summary, pack
+from rbfoundry.controller.streams.wire import (
+    MAX_MESSAGES,
+    Message,
+    Recalled,
+    Running,
+    Standing,
+    Summary,
+    pack,
+)
 
 if TYPE_CHECKING:
     from rbfoundry.controller.streams.instance import Instance
@@ -63,7 +71,7 @@ class Link:
         self.summaries: deque[Summary] = deque()
         self.listings: dict[StreamState, None] = {}
         self.running: Running | None = None
-        self.recalls: deque[Instance] = deque()
+        self.recalls: deque[Recalled] = deque()
         self.counts: dict[Row, None] = {}
         self.is_complete = False
         self.beats = False  # the heartbeat is owed

@@ -12,7 +12,7 @@ from rbfoundry.controller.streams.history import Cache
 from rbfoundry.controller.streams.peers import Link, Peer
 from rbfoundry.controller.streams.state import Lane, Row, StreamState
 from rbfoundry.controller.streams.voting import Voting
-from rbfoundry.controller.streams.wire import MAX_PULL, Header, Malformed, Offers, Piece, Pull
+from rbfoundry.controller.streams.wire import MAX_BODY_BYTES, MAX_PULL, Header, Malformed, Offers, Piece, Pull
 
 _MOST_PATIENCE = 64  # times as long as a source gets at first
 _FAILURES_TO_SKIP = 3
@@ -28,6 +28,8 @@ class _Gap:
         self.source: Peer | None = None  # whose answer is under way
         self.asked_at = -math.inf
         self.asked_from = -1, -1  # the row's count and held slots at that time
+        self.credit = 0  # the bytes that may still earn time before the row moves
+        self.credited_at = -1, -1, -math.inf
         self.failures = 0  # since it last made progress
 
 
@@ -88,7 +90,10 @@ class Pulling:
         """An origin's uplink serves everyone at once. While it makes progress, nobody else is asked."""
         context, patience = self._context, self._patience.get(row.lane, 1)
         is_push = gap.source is None and peer.key == row.stream.origin.key
-        if is_push or peer is gap.source:
+        if gap.credited_at != (row.at.count, row.at.held, gap.asked_at):
+            gap.credit, gap.credited_at = 2 * MAX_BODY_BYTES, (row.at.count, row.at.held, gap.asked_at)
+        if (is_push or peer is gap.source) and gap.credit > 0:
+            gap.credit -= size
             seconds = size * patience / context.limits.progress_bytes
             seconds *= context.entered.certificate.n if is_push else 1
             gap.due = min(gap.due + seconds, context.now + patience * context.timing.stall)

@@ -76,7 +76,7 @@ class Rules:
             self.forgetting,
             self.statuses,
         )
-        self.has_heard = False  # a quorum has answered since the start
+        self.has_heard = False  # a quorum has answered since the start, and the folder knows its past
         self.started = False  # and the member has since been level with an honest set
         self.is_sound = False  # as the peers were last told
         self._catching_up: list[tuple[Row, int]] = []
@@ -100,6 +100,8 @@ class Rules:
     def _forget(self, stream: StreamState) -> None:
         self.voting.forget(stream)
         self.pulling.forget(stream)
+        for row in stream.rows:
+            self.cache.drop_below(row, wire.MAX_COUNT)
 
     # Links.
 
@@ -173,7 +175,7 @@ class Rules:
                     self.opening.on_shown(stream)
             case wire.Running():
                 self.meetings.on_running(peer, message)
-            case wire.Recalled() if self.ballots.is_own(message):
+            case wire.Recalled() if peer not in self.opening.heard and self.ballots.is_own(message):
                 self._on_recalled(message)
             case wire.Summary(name) if name in context.lanes and not peer.answered:
                 if not take_summary(context, link, message):
@@ -335,7 +337,7 @@ class Rules:
         context, now = self.context, self.context.entered
         if self.started:
             return
-        if not self.has_heard and now.is_quorum(now.mask(context.answered())):
+        if not self.has_heard and context.folder.knows_past and now.is_quorum(now.mask(context.answered())):
             self.has_heard = True
             rows = (row for stream in context.streams.values() for row in stream.rows)
             self._catching_up = [(row, row.ahead) for row in rows if row.ahead > row.at.count]
@@ -345,7 +347,7 @@ class Rules:
                 return
             self._catching_up.pop()
         can_send = not self.opening.is_wanted or context.me.key not in now.certificate.index
-        self.started = self.has_heard and context.folder.knows_past and can_send
+        self.started = self.has_heard and can_send
 
     def _is_sound(self) -> bool:
         """Whether it has started, and no lost folder keeps it from voting as a correct member would."""

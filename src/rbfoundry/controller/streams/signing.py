@@ -173,14 +173,16 @@ class Signing:
         return not self.awaited(row)
 
     def _after(self, row: Row) -> Place | None:
-        """This folder's last batch if that is not yet delivered, or else the highest that is."""
+        """This folder's last batch if that is not yet stable and delivered, or else the highest delivered."""
         forgotten = self._context.folder.forgotten
         lower = [
             each
             for order, each in row.lane.rows.items()
             if forgotten <= order.epoch and order < row.stream.order
         ]
-        unfinished = [each.place(each.at.signed) for each in lower if each.at.signed > each.at.done]
+        unfinished = [
+            each.place(each.at.signed) for each in lower if each.at.signed > min(each.at.done, each.at.stable)
+        ]
         return max(unfinished or [each.place(each.at.done) for each in lower if each.at.done], default=None)
 
     def awaited(self, row: Row) -> list[str]:

@@ -363,7 +363,7 @@ class Voting:
             slots.dropped.pop(link.peer, None)
             self.repeat(link, slots.row)
             if slots.epoch.has_liars:
-                link.recalls += slots.instances.values()
+                link.recalls += slots.votes_of(link.peer)
 
     def repeat(self, link: Link, row: Row, start: int = 0, stop: int = MAX_COUNT) -> None:
         instances = slots.instances if (slots := self.rows.get(row)) else {}

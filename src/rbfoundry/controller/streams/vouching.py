@@ -160,7 +160,7 @@ class Vouching:
         at = row.at
         at.count, at.low, at.held, at.tip = count, count, max(at.held, count), b""
         row.records = {slot: record for slot, record in row.records.items() if slot >= count}
-        self._cache.drop_passed(row)
+        self._cache.drop_below(row, count)
         self._forgetting.on_skipped(row)
         self._context.changed(row)
         self._context.recount(row)
