@@ -47,6 +47,17 @@ The exhaustive model or a written case found each of these, but for the last, wh
 - **A slower peer can still miss broadcasts with no fault.** In a pair the origin waits for it in both lanes. Under other crash models only the ordinary lane waits, since a member on a 64 kbit/s link
   would otherwise pace a storm of alarms. Under Byzantine faults nothing waits, since any faulty peer could then hold every origin back.
 
+### What a later review left open
+
+A reading of the finished machine found thirteen more holes. Among them were a split after a closing had deleted an emptied member's only stream, and a Byzantine source that starved a member with repeated pieces.
+These remain:
+
+- **A thief can silence the key that replaces the stolen one,** by splitting the slot that the folder had just signed. Only `--close` ends that. Dropping the old key's unfinished slots would lose accepted broadcasts at every renewal.
+- **A Byzantine member can keep a forgotten vote back until its voter next restarts,** and then bind it to that batch. Health shows the voter as a fault, but only from then on.
+- **A stolen key's tags can open any number of instances at its successor,** within an accomplice's first status and while the old epoch is open.
+- **Two Byzantine members can still make an origin give up a ranked stream** where quorums are not strong, if one feigns a blank folder and the other stays connected but silent.
+- **The range of a `missed` runs to the end of its stream** if the next batch was lost with its origin's folder.
+
 ## Speed
 
 Sixteen machines in one process, with real signatures, the discovered protocol for `byzantine:2`, and alarms of 300 bytes. Each figure is from one run on a busy host. The script was a throwaway, and benchmarks on real sockets decide.
@@ -80,7 +91,8 @@ An alarm takes the same rounds in both. The extra 8% of bytes is mostly the vote
 3. Port `live/` and the Byzantine member of `chaos/`. `Machine.voting_class` and `Machine.follows_offers` are their hooks. A live run with no relays must also override `Voting.may_begin`, which waits for a quorum's statuses.
 4. Port the scripts for known losses, and run them on this machine.
 5. Run a recorder on real processes under load, for pairs, `crash:3` and `byzantine:2`, and the fault test on separate machines.
-6. Measure the rate, the p99 and the idle traffic against 0.7.0 on a quiet host, with the scenarios in which Byzantine members flood.
+6. Measure the rate, the p99 and the idle traffic against 0.7.0 on a quiet host, with the scenarios in which Byzantine members flood. One figure is known to miss: on a shared uplink of 2 Mbit/s, an alarm beside a
+   setting of 256 KiB takes 373 ms, against 96. The least window is one piece for each link, and pieces of 2 KiB give 99 ms.
 7. Have nodes and `keys` write `Machine.drained` back into `group.json`, and make `--new-key` imply `--gone`. Without the first, a retired key can mislead an emptied member.
 8. Make the edits that [the runtime's entry](streams-runtime.md#the-switch) lists, turn on the migration, replace `docs/internals/controller.md` with `streams.md`, and delete the old machine.
 9. Shrink `controller/`. Without the old machine it has about 12,800 lines, and the aim is 9,500.

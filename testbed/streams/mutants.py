@@ -29,7 +29,7 @@ _add("1 a stream has no random id", "an_old_image_meets_the_members_that_never_h
      _OPENING + "_open", "context.world.random_bytes(NONCE_BYTES)", "bytes(16)",
      _OPENING + "_open", "blanks, met)", "blanks, ())")
 _add("1 ranks ignore other folders", "a_copy_is_outranked_and_confirms_nothing",
-     _OPENING + "on_shown", "not stream.mine", "False")
+     _OPENING + "on_shown", "not (stream.mine or was_mine)", "False")
 _add("1 it stays below a higher stream", "a_copy_is_outranked_and_confirms_nothing",
      _OPENING + "_has_ended", "if stream.order < folder.rival:", "if False:",
      _OPENING + "_has_ended", "return stream.order < folder.rival", "return False")

@@ -1,5 +1,6 @@
 """Byzantine origins beside members that have forgotten their votes. A slot must still have one batch."""
 
+from rbfoundry.controller.streams import wire
 from testbed.streams import lies
 from testbed.streams.cases.stage import (
     A_WHILE,
@@ -340,6 +341,12 @@ def a_liar_hands_back_a_vote_that_was_never_cast():
     world = World.running("liar-4", liars="d")
     false, true = _rivals(world, "d")
     world["d"].recall("a", false, 1)
+    world.run(1)
+    forged = wire.Recalled(world.tap.streams[false.header.stream], false.header, 1, bytes(12))
+    world["d"].bend = lambda name, message: (
+        forged if name == "a" and type(message) is wire.Listed else idle_and_denying(world["d"], message)
+    )
+    world.restart("a")  # so that it also comes within a first status
     world.run(1)
     all_vote(world, true, "abc")
     world.rest()

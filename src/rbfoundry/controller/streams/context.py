@@ -104,9 +104,10 @@ class Context:
         return has_liars and self.is_forced(stream.epoch)
 
     def ceiling(self, row: Row) -> int:
-        """No member is expected to pass this count. A closed epoch leaves only what a lasting set has."""
-        is_closed = row.stream.epoch < self.folder.closed
-        return self.entered.reach(LASTING, self.counts(row), 0) if is_closed else MAX_COUNT
+        """No member is expected to pass this count. What only a few have may never spread."""
+        epoch = self.epochs[row.stream.epoch]
+        may_stay_alone = epoch.number < self.folder.closed or (epoch.has_liars and epoch.has_mortal_witnesses)
+        return self.entered.reach(LASTING, self.counts(row), 0) if may_stay_alone else MAX_COUNT
 
     def marks(self, lane: Lane) -> dict[Peer, Place]:
         return lane.marks | {self.me: lane.mark}

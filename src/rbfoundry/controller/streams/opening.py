@@ -125,14 +125,25 @@ class Opening:
         context, folder, now = self._context, self._context.folder, self._context.entered
         me, is_enough = now.bits.get(context.me, 0), now.is_strong if now.has_liars else now.is_lasting
         has_no_past = folder.rival == NOWHERE.order and not folder.is_copy
+        if now.has_liars and folder.since < folder.closed:  # A closing may have deleted its only stream.
+            has_no_past = False
         is_new = has_no_past and is_enough(now.mask(self.heard) | me)
         if folder.blank and (is_new or not self.unheard()):
             folder.blank = b""
             context.recount_all()
         if not folder.knows_past:
-            others = now.mask(peer for peer in context.answered() if peer.link)
-            if (is_new or now.is_quorum(others) or others | me == now.everyone) and self._has_past():
+            epochs = [each for each in context.open_epochs() if each.number <= now.number]
+            if (is_new or all(map(self._is_told, epochs))) and self._has_past():
                 folder.knows_past = context.must_review = True
+
+    def _is_told(self, epoch: Epoch) -> bool:
+        """Whether members of the epoch are in reach who would know the streams that its name had there."""
+        context = self._context
+        others = [peer for peer in context.answered() if peer.link]
+        sound = epoch.mask(peer for peer in others if peer.standing and peer.standing.started)
+        has_all = epoch.mask([context.me, *others]) | epoch.vacant == epoch.everyone
+        is_its = context.me in epoch.bits or epoch is context.entered
+        return not is_its or has_all or epoch.is_quorum(sound)
 
     def _has_past(self) -> bool:
         """Whether it has delivered the ordinary broadcasts of its name that an honest set in reach has."""

@@ -26,6 +26,7 @@ class _Gap:
         self.count, self.held = count, held  # that it had reason to want when the gap was seen
         self.due = due  # when to ask, or to ask another
         self.source: Peer | None = None  # whose answer is under way
+        self.asked: Peer | None = None  # the last source
         self.asked_at = -math.inf
         self.asked_from = -1, -1  # the row's count and held slots at that time
         self.credit = 0  # the bytes that may still earn time before the row moves
@@ -146,6 +147,8 @@ class Pulling:
             if gap.source:
                 self._give_up_on(row, gap, gap.source)
             gap.failures = 0 if has_moved or gap.asked_at == -math.inf else gap.failures + 1
+            if gap.failures and gap.asked:  # Its answer was of no use, however quick.
+                self._turns[gap.asked] = max(self._turns.values()) + context.timing.retry
             if skip_to := self._skip_to(row, gap):
                 self._close(row)
                 return skip_to
@@ -180,7 +183,7 @@ class Pulling:
         ahead = self._servers(row, at.count)
         sources = self._servers(row, bodies) or self._voters(row, bodies) or ahead
         gap.asked_at, gap.asked_from = context.now, (at.count, at.held)
-        gap.source = min(sources, key=lambda peer: self._turns.get(peer, -math.inf), default=None)
+        gap.asked = gap.source = min(sources, key=lambda peer: self._turns.get(peer, -math.inf), default=None)
         if gap.source is None:
             gap.due = context.now + context.timing.retry
             return

@@ -170,6 +170,7 @@ class Rules:
                 self.forgetting.echo(context.lanes[name][urgent])
             case wire.Listed(signed):
                 stream = context.take_stream(signed)
+                self.statuses.on_listed(link, stream)
                 self.listing.on_listed(link, stream)
                 if stream.name == context.me.name:
                     self.opening.on_shown(stream)

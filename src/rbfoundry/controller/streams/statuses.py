@@ -66,6 +66,11 @@ class Statuses:
                 link.summaries.append(summary_of(name, streams[UNFOLDED - 1].order, folded))
         link.wake()
 
+    def on_listed(self, link: Link, stream: StreamState) -> None:
+        """A peer that lists a stream late may have had no room for this member's counts."""
+        if link.peer.answered and stream in link.unlisted and any(row.at.count for row in stream.rows):
+            self._show(link, stream)
+
     def on_unfold(self, link: Link, names: list[str]) -> None:
         for name in names:
             for stream in link.folded.pop(name, ()):
@@ -177,6 +182,6 @@ class Statuses:
         while link.counts and frame.room > 0:
             del link.counts[row := next(iter(link.counts))]
             frame.add(Counts(row.stream.id, row.urgent, row.at.count, row.at.stable, row.at.low, row.at.tip))
-        if not link.is_complete and not link.counts:
+        if not (link.is_complete or link.counts or link.drained):
             link.is_complete = True
             frame.add(Complete())

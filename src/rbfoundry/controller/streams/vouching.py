@@ -205,7 +205,7 @@ class Vouching:
         context, at, order = self._context, row.at, row.stream.order
         if at.low < at.count:
             last = max(self._history.held(row, at.low).header.first - 1, at.counter)
-        elif row.lane.mark.order == order and row.lane.mark.slot >= at.low:
+        elif row.ahead > at.count and row.lane.mark.order == order:
             return False
         else:
             last = MAX_COUNT
