@@ -24,7 +24,21 @@ gone, if the other end has a seat. A removed member also goes on relaying until 
 
 ## Speed and traffic against 0.7.0
 
-Two things are worse, and open:
+From `benchmarks/controller/targets.py`, with the two taking turns on 32 cores that other work kept at a load of 85 to 120. So only processor time and bytes mean much. **The p99 is not established, and must be measured on a quiet machine before the switch.**
+
+| Figure, run by run | 0.7.0 | Streams |
+|---|---|---|
+| `rate`, 60,000 alarms: processor seconds | 24.3, 23.7, 26.0 | 23.3, 22.7, 23.7 |
+| The same: alarms a second | 4,782, 9,522, 6,582 | 7,393, 8,302, 14,794 |
+| `loopback`, 5 s: p99 in ms | 570, 668, 2,356 | 3,113, 290, 5,796 |
+| The same, once, at a load of about 45 and before the last changes to the rules | 393 | 100 |
+| `idle`: bytes a second | 392, 392 | 294, 294 |
+| `lone`: segments, of a bound of 85 | 85, 85 | 85, 85 |
+| `lone`: bytes | 13,422, 13,138 | 23,846, 22,760 |
+
+An earlier run of `lone` on the new machine sent 14,208 bytes. Whether load or a later change of the rules made the difference was not traced. `sites`, `spam` and `files` were not run, and no profile was taken.
+
+Two more things are worse, and open:
 
 | What | 0.7.0 | Streams | Cause |
 |---|---|---|---|
