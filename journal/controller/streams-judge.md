@@ -31,13 +31,15 @@ A quarter of the rests are judged while an origin keeps sending, and in a third 
 |---|---|
 | A liar's slot may split if an old image, or a second copy, votes twice in it, beyond the model's liars, while no process in its reach has had the first vote | The image is in the state of a member that restarted and never voted. That member must vote, since those out of reach may be dead. |
 | A gone key with no successor counts as a crash | Its seat casts no votes. |
-| A run may wait for `attest` while no strong set runs, if it has confirmed nothing in its epoch. It must name an absent member, and `attest` must end the wait. | Two sets that share only f members can each rank another folder, since those f may have forgotten. |
+| A run may wait for `attest` while no strong set runs, if it has confirmed nothing in its epoch, or among liars in its stream. It must name an absent member, and `attest` must end the wait. | Two sets that share only f members can each rank another folder, since those f may have forgotten. |
+| A new member that was started without `--first-start` may need `attest` before it votes, if the model has liars and no strong set runs | It looks like an emptied member whose witnesses are away. |
 | An emptied member may stay `recovering` if it names a peer that is absent or lies | Only that peer may have its vote, or only that origin can end the slot. |
 | An unconfirmed broadcast, or a lone delivery, may be lost if another folder of its name has drained | Nothing shows the group that the first folder exists. Under `uniform` a delivery has no such excuse. |
 | A forced closing may lose what was not confirmed. After faults beyond the model, only what a quorum of the new roster has must reach all. | What one survivor has looks like a lie. |
 | A confirmed command may come after a later one from another folder, if no honest set of its holders had told the receiver of it. `late` must say so. An ordinary broadcast from an empty folder that has met a peer from its past has no such excuse. | The holders may be dead, and the later one must then be delivered. |
 | Versions may be reversed by a second copy where n ≤ 3f, beside other lost folders or gone keys | It is the contract's limit. A written case shows it. |
 | A member on a slower link may miss a share with no fault, where the model has liars, or in the urgent lane where quorums last | A liar could feign the slow link, and stop the origin. Alarms could wait, so that half is a choice: one 64 kbit/s member would pace them all. |
+| The range of a `missed` may reach past its `count`, over unconfirmed broadcasts of a folder that was lost | Only the next batch could say where the gap ends, and it is lost. |
 | A new broadcast may be `replayed` if either member runs twice, or the origin lies | The origin remembers one process of each peer. Remembering every copy has no bound, though remembering a few would narrow this. |
 | A liar's broadcast may be a `delivery` twice after a restore | It could as well send the command again. |
 
@@ -81,6 +83,26 @@ found worse than the seeds did: three of the four splits came from written cases
 `mutants.py` takes 80 clauses out of the real machine, one at a time, and names the written case that then fails. A crash does not count.
 79 are caught. The survivor drains without its marks, and also survived in the prototype. A member now skips only below its own mark, so the
 counts that a drain waits for may imply the marks. That is not proved, and the clause stays.
+
+## The last sweeps
+
+| Seeds | Failed | Counts |
+|---|---|---|
+| 20000 to 23999 | 0 | 1,033 CPU seconds. 245,361 deliveries, 65,755 confirmations, 2,906 changes, 2,569 renewed keys, 206 forced closings, 1,991 empty folders, 1,380 images, 602 copies, 1,127 second copies, 1,283 liars and 155 retired ones. |
+| From 100000, stopped after about 4,000 | 6 | Three were the judge's, which demanded what the excuses above now cover, or an exit of a key that knew no living member. Three were the machine's, and are below. |
+
+**The 100,000 seeds have not been run.** They take about seven CPU hours. Three holes in 8,000 seeds say that they will find more.
+
+| Seed | Hole | State |
+|---|---|---|
+| 100404 | A liar that answered at once with the wrong body stayed a member's first source, once the correct ones had been slow | Fixed |
+| 102422 | A member had skipped the start of a stream whose rest was lost with the origin's folder. It waited for the rest, and the lane was stuck. | Fixed |
+| 102530 | Under `crash:2` of three, an emptied origin takes a new device in a gone key's seat for a quorum that knows its past. Its next ordinary command overtakes a confirmed one. Versions still give the order. | Open, as the strict expected failure `an_empty_folder_does_not_learn_its_past_from_a_new_device_in_an_old_seat` |
+
+No sweep has run since those fixes. `OPEN` in `tests/controller/streams/test_cases.py` lists the cases that the machine still fails.
+
+`testbed/networks/bundles.py`, which gives this simulator two of its networks, still takes two protocols from `testbed/controller/designs.py`.
+Move them before that folder is deleted.
 
 ## Not simulated
 

@@ -183,6 +183,7 @@ class Liar(Device):
         for slot, batch in self.offered[peer.name, *row].items():
             if pull.start <= slot < pull.stop or pull.bodies <= slot < pull.stop:
                 self.say(peer.name, wire.Offers(*row, slot, [batch.digest]), *_pieces(batch))
+        self.say(peer.name, wire.Pulled(*row))
 
     def call_old(self, names, id, count):
         """Says that it has passed and deleted so many slots of the stream, in both lanes."""

@@ -93,6 +93,8 @@ def _wait(world, repaired, since, meanwhile):
             runs = tuple(device.run for device in devices)
             waiting = judge_at_rest(world.record, Rest(since, runs, healths, repaired))
         except Violation:
+            if waited >= REST_SECONDS / 3:
+                _attest_newcomers(world, devices, healths)
             if waited < REST_SECONDS:
                 continue
             for label, health in healths.items():
@@ -102,6 +104,17 @@ def _wait(world, repaired, since, meanwhile):
         is_recovering = any(health.states.get(label[0]) == "recovering" for label, health in healths.items())
         if not (waiting or is_recovering) or waited >= 3 * world.limits.timing.heartbeat:
             return waiting
+
+
+def _attest_newcomers(world, devices, healths):
+    """Without --first-start, a new member looks emptied until a strong set has answered."""
+    faults = world.record.newest.faults
+    if faults.has_liars and not faults.is_strong({device.label for device in devices}):
+        for device in devices:
+            warnings = healths[device.label].warnings
+            is_new = not (world.record.has_forgotten(device.name) or device.run.attested)
+            if is_new and any("counts as a fault until it is attested" in warning for warning in warnings):
+                device.attest()
 
 
 def _attest(world, runs, away):

@@ -9,6 +9,7 @@ from testbed.streams.cases.stage import (
     CRAMPED,
     SHARE,
     all_vote,
+    data_to,
     idle_and_denying,
     is_confirmed,
     is_ready,
@@ -17,7 +18,7 @@ from testbed.streams.cases.stage import (
     set_moods,
 )
 from testbed.streams.liar import payload_of
-from testbed.streams.tap import is_offer, is_vote
+from testbed.streams.tap import is_data, is_offer, is_vote
 from testbed.streams.world import World
 
 FILE = SHARE // 8
@@ -216,6 +217,39 @@ def a_liar_that_serves_slowly_delays_nobody_for_long():
     world.run(A_WHILE)
     assert payloads(world, "c") == [call.payload for call in calls]
     world.rest()
+
+
+def a_liar_answers_quickly_with_the_wrong_body():
+    """Both correct sources have been slow once. The liar must not stay the member's first choice."""
+    world = World.running("liar-4", liars="d")
+    set_moods(world, idle_and_denying)
+    stream = listed_stream(world, world["d"])
+    true, false = world["d"].forge(stream, size=FILE), world["d"].forge(stream, size=FILE)
+    world.drop(lambda sender, receiver, message: sender in "bc" and receiver == "a" and is_data(message))
+    all_vote(world, true, "bc", "bc", "bc")
+    world["d"].offer("bc", true)
+    world.run(2 * A_WHILE)
+    world["d"].offer("a", false)
+    world.run(0.1)
+    world.mend()
+    world.run(3 * A_WHILE)
+    assert world.who_has(payload_of(true)) == "abc"
+    world.rest()
+
+
+def a_member_skips_to_the_end_of_what_a_lost_folder_has_left():
+    """The partner has skipped the start of a stream, and the rest is lost before it arrives."""
+    world = World.running("pair", **CRAMPED)
+    world.crash("b")
+    for _ in range(20):
+        world.send("a", FILE, wait=0.1)
+    world.drop(data_to("b"))
+    world.start("b")
+    world.run(1)
+    world.restore("a")
+    alarm, setting = world.send("a", urgent=True), world.send("a")
+    world.rest()
+    assert world.who_has(alarm.payload) == world.who_has(setting.payload) == "ab"
 
 
 def a_member_skips_during_a_change():

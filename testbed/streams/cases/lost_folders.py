@@ -103,6 +103,29 @@ def an_empty_folder_is_told_of_its_past_and_then_cut_off():
         assert payloads(world, "a") == [first.payload, second.payload]
 
 
+def _hears_a_newcomer(label, **terms):
+    """One peer has told a that it has a past. The next, which is a quorum too, knows nothing."""
+    world = World.running("two-crashes-3")
+    first = world.send("a", wait=A_WHILE)
+    world.drop(data_to("a"))
+    world.restore("a")
+    second = world.send("a", wait=1)
+    world.split("a" + label[0])
+    world.kill(terms.get("gone", ""))
+    world.change(["a", "b", label], via="a", **terms)
+    world.run(A_WHILE)
+    world.rest()
+    assert payloads(world, "a") == [first.payload, second.payload]
+
+
+def an_empty_folder_does_not_learn_its_past_from_a_newcomer():
+    _hears_a_newcomer("d")
+
+
+def an_empty_folder_does_not_learn_its_past_from_a_new_device_in_an_old_seat():
+    _hears_a_newcomer("c2", gone="c")
+
+
 def a_folder_follows_its_own_broadcast_and_not_only_its_copys():
     """Its last broadcast is still on its way when it has delivered one of the copy's, which ranks higher."""
     world = World.running("uniform-3")

@@ -47,7 +47,10 @@ def _judge_gap(record, gap, had, versions):
 
 
 def _find_fault(record, gap, calls, versions):
-    for call in calls:
+    for at, call in enumerate(calls):
+        is_lost = call.run.label in record.twins or record.has_forgotten_since(call.run.label, call.at)
+        if at >= gap.count and is_lost and call.confirmed_at > gap.at:
+            continue  # Where a stream's rest has died with its folder, nobody knows where the gap ends.
         text = f"{gap.run.label} misses {call}"
         if not is_pushed_out(record, call, gap.at, versions):
             return f"{text}, though less than a share has followed it"

@@ -5,6 +5,8 @@ from math import inf
 from testbed.streams.judge.events import may_split
 from testbed.streams.judge.record import COPY, MISSED, SOUND, need, show
 
+COUNTER_DIGITS = 16  # at the end of a version. The rest names the stream.
+
 
 def judge(record, rest):
     members = [run for run in rest.runs if run.label in record.newest.roster]
@@ -30,7 +32,8 @@ def _judge_closing(record, rest, members):
         need(known == closed, "closing", f"{run.label} does not learn that epoch {known} is closed")
     for run in rest.runs:
         last = [terms for terms in record.certificates.values() if run.label in terms.roster][-1]
-        can_be_told = any(member.label in last.roster for member in members)
+        known = record.certificates[rest.healths[run.label].epoch].roster
+        can_be_told = any(member.label in known for member in members)
         is_done = run.label in newest.gone or (last.number < closed and is_lasting)
         need(not (is_done and can_be_told), "exits", f"{run.label} has been removed, and does not exit")
 
@@ -81,8 +84,11 @@ def _judge_verdicts(record, rest, run, may_wait):
     """A process that has confirmed in an epoch goes on confirming, unless another folder has outranked it."""
     calls = [call for call in run.folder.calls if call.at <= rest.since]
     pending = [call for call in calls if call.confirmed_at == call.unconfirmed_at == inf]
+    streams = {event.payload: event.version[:-COUNTER_DIGITS] for event in run.folder.log}
     for call in pending:
         own = (other for other in calls if other.run is call.run and other.epoch == call.epoch)
+        if record.newest.faults.has_liars:  # It opens a new stream for a blank peer, whose votes it may need.
+            own = (other for other in own if streams.get(other.payload) == streams.get(call.payload))
         is_ranked = any(other.confirmed_at < inf for other in own) and not record.has_forgotten(call.name)
         need(may_wait and not is_ranked, "verdicts", f"{call} gets no verdict")
     return bool(pending)
