@@ -31,6 +31,11 @@ Each script passes since its fix. A column "Position" that raised no question, a
 
 The wrong guesses were that a plan would be reused across networks with other cuts, and that a paused member would leave links that look cut.
 
+## The scripts of the known bugs
+
+With [their ports](../testing/six-ported-scripts.md), 244 of 250 behave, and all could run. Four in five ran only on b4b32a3d, before the fixes above. Two need libfaketime. These six still show, and each was known:
+`two_hops_none_found`, `ring_of_five_none_found`, `large_ledger_runs_out_of_files`, `backup_of_large_ledger_unseats_leader`, `old_worker_names_slow_takeovers` and `backlog_idles_workers`.
+
 ## Open
 
 - A run without a terminal cannot tell "Scrapyard" from a group, and the argument for that holds. But it could wait for `groups."confirmed"`, as it waits for an answer about codes. So this is a choice, and no limit of every system. `--rollout` without a dry run signs keys for such a group with no proposal.
