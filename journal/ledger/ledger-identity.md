@@ -38,6 +38,7 @@ Each rule is needed by itself. `tests/ledger/test_operations.py` takes each out,
 | Claims need no change when stopped processes go on | In 1 of 400 seeds a left machine passed claims from before a cold start to a starting replica, which carried them past it and displaced a current one. A replica that did not vote now drops them |
 | A run that three disks know is the ledger's, wherever a log ends in it | On real processes, a backup in place of a folder, and a copy that went on in the original's place, each won a cold start, after which the sound disks set themselves aside. A disk that knows a later run now objects to a log that goes past its start, and backups keep their runs |
 | Runs replace the test of a candidate against three others' saved entries | Folders that 0.7.0 wrote are all in run 0, so a copy's won the first start after the upgrade. The test is back |
+| Views and numbers are enough for that test | A copy that was started as often as its original has the same ones. Reports now carry a checksum of the last saved command |
 | An announcement can simply take the next version | In 1 of about 1,500 seeds, one that only a client remembered tied with a later seat. Announcements are now counted within a version |
 | A disk without a seat may vote early like any other elector | Two seated replicas and two unseated ones elected a leader again and again that could save nothing, and so kept a cold start from beginning |
 
@@ -65,3 +66,17 @@ The state is held in memory after a flush has failed. The test uses a real file 
 ## Checks
 
 `python -m testbed.ledger.sweep operations FIRST COUNT` runs the simulator with copies, restores, moves and returning machines, at about 0.17 CPU seconds a seed.
+
+The target of 100,000 seeds has not been run. These were, on a machine that was busy with other work:
+
+| Code | Seeds | Result |
+|---|--:|---|
+| Before stopped processes went on in this simulator | 8,000 | All passed, after the fix to announcements |
+| With those, before the fix to claims | 5,000 | 3 failed, and pass with that fix |
+| With three moves at once, and the check of three holders | 7,000 | All passed |
+| With the objection to a log past the start of a later run | 2,000 | All passed |
+
+The test against three others' saved commands came later, and has only the seeds in `tests/ledger`.
+Before the last two changes, 1,000 storms, 300 cold starts and 300 runs with twins passed too.
+
+Real processes found four faults that these seeds had not. The simulator had no backup in place of a folder, no copy that went on in its original's run, and no copy from before format 8. Only the second has been added (`copies-in-place`).

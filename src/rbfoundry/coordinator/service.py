@@ -292,8 +292,9 @@ class Service:
         health = await self._catalog.ledger.health(status.INSPECT_SECONDS)
         if health.lost:  # Trying again would not help. The caller's token is untested, so it gets no details.
             raise InputError(
-                "the ledger will not start, since too many of its disks are lost. Put the lost folders back, "
-                "or use `rbfoundry ledger restore` on a backup or a surviving replica's folder"
+                "the ledger will not start, since too many of its disks are lost or are not those that "
+                "ledger.name names. `rbfoundry ledger status` says which. Put the lost folders back, or use "
+                "`rbfoundry ledger restore` on a backup or a surviving replica's folder"
             ) from None
 
     def _require_usable_workers(self, name: str) -> None:

@@ -61,6 +61,13 @@ class Ticket(NamedTuple):
 FIRST_TICKET = Ticket(0, 0)
 
 
+class Saved(NamedTuple):
+    """An entry that a replica knows to be saved."""
+
+    position: Position = START
+    checksum: int = 0
+
+
 class Run(NamedTuple):
     """What a ledger does from one cold start to the next (`runs.py`)."""
 

@@ -150,6 +150,7 @@ class Machine:
         self._cold_since: int | None = None
         """Since this tick it could have stood in a cold start."""
         self._campaign: election.Campaign | None = None
+        self._saved = runs.last_saved(self.log, min(commit, self.log.last.op))
         self._found = self.log.last
         """Where the log ended at the start. Every report to this incarnation is younger than that entry."""
         self._is_back = False
@@ -711,9 +712,8 @@ class Machine:
         blank, leaderless, fit = self.disk.meta.blank, self._leaderless(), self.lag is Lag.LITTLE
         known = self._answered_by(), self.basis, self.disk.meta.history
         seat = self.seating.tenant, self.seating.roster
-        saved = START if (view := self.log.view_at(self.commit)) is None else Position(view, self.commit)
         return Report(
-            self._header(), to_incarnation, self.log.last, blank, leaderless, fit, *known, *seat, saved
+            self._header(), to_incarnation, self.log.last, blank, leaderless, fit, *known, *seat, self._saved
         )
 
     def _answered_by(self) -> frozenset[int]:

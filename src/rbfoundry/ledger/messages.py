@@ -7,7 +7,7 @@ import msgspec
 
 from rbfoundry.ledger.application import FORMAT_VERSION
 from rbfoundry.ledger.claims import NO_CLAIMS, NO_ELECTORS, Claims, Electors
-from rbfoundry.ledger.disk import REPLICAS, START, Entry, History, Identity, Position, Run, Ticket
+from rbfoundry.ledger.disk import REPLICAS, START, Entry, History, Identity, Position, Run, Saved, Ticket
 from rbfoundry.ledger.seats import Roster, Tenant
 from rbfoundry.ledger.space import Room
 
@@ -66,8 +66,8 @@ class Report(_Message, frozen=True):
     history: History = History()
     tenant: Tenant = Tenant()
     roster: Roster = Roster()
-    saved: Position = START
-    """The last entry that the sender knows to be saved."""
+    saved: Saved = Saved()
+    """The last command that the sender knew to be saved when it started."""
 
 
 class Elect(_Message, frozen=True):

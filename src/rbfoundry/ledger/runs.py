@@ -6,11 +6,12 @@ before they vote. So three sound disks know each run of the ledger, and only a c
 An attestation begins a run too, whose id is its era's draw (`eras.py`).
 """
 
+import zlib
 from collections.abc import Collection, Iterable, Sequence
 from itertools import pairwise, zip_longest
 from typing import Protocol
 
-from rbfoundry.ledger.disk import QUORUM, START, DiskDiffers, History, Log, Position, Run
+from rbfoundry.ledger.disk import QUORUM, START, DiskDiffers, History, Log, Position, Run, Saved
 
 KEPT_RUNS = 128
 """A disk that has missed more cold starts than this is set aside, since nothing shows whose it is."""
@@ -63,9 +64,22 @@ def is_outvoted(disk: Account, others: Collection[Account]) -> bool:
     return disk.last != START and len(strangers) >= QUORUM and any(differing)
 
 
-def lacks_saved_entries(log: Log, saved: Iterable[Position]) -> bool:
+def last_saved(log: Log, commit: int) -> Saved:
+    """The last command up to `commit`. The empty entries that open views are alike in every copy."""
+    for op in range(commit, log.base.op, -1):
+        if (entry := log.read(op, op, 0)[0]).is_command:
+            return Saved(Position(entry.view, op), zlib.crc32(entry.body))
+    return Saved()
+
+
+def lacks_saved_entries(log: Log, saved: Iterable[Saved]) -> bool:
     """Whether three others have saved what this log lacks. Before format 8, only that shows a copy's disk."""
-    return sum(op > log.last.op or log.view_at(op) not in (None, view) for view, op in saved) >= QUORUM
+
+    def lacks(one: Saved) -> bool:
+        op = one.position.op
+        return op > log.last.op or (op > log.base.op and last_saved(log, op) != one)
+
+    return sum(map(lacks, saved)) >= QUORUM
 
 
 def with_vote(history: History, *ids: int) -> History:
