@@ -80,3 +80,9 @@ The test against three others' saved commands came later, and has only the seeds
 Before the last two changes, 1,000 storms, 300 cold starts and 300 runs with twins passed too.
 
 Real processes found four faults that these seeds had not. The simulator had no backup in place of a folder, no copy that went on in its original's run, and no copy from before format 8. Only the second has been added (`copies-in-place`).
+
+## Open
+
+- Two disks are lost and a third is rolled back, with no reboot. That is beyond the promise, but the third's memory proves that its disk lacks acknowledged entries, and is dropped silently. Such a disk could count as empty in a cold start.
+- On a full disk that copies on write, a promise might be kept in that memory instead. It is not modelled.
+- `ledger/machine.py` has over 700 lines, and the Promela model has neither runs nor seats.
