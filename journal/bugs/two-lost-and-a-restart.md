@@ -1,6 +1,6 @@
 # With two machines lost, one restart stops the ledger
 
-Status: fixed for disk errors and, [in 0.8.0](../ledger/ledger-identity.md#a-restart-beside-two-lost-machines), for a restart of the process. A reboot has no safe fix
+Status: fixed for disk errors and, [in 0.8.0](../ledger/ledger-identity.md#a-restart-beside-two-lost-machines), for a process that is killed. After a reboot or a stop on purpose the ledger waits
 
 Rank 2. Found by the review of the project's own records, on release 0.4.0.
 

@@ -55,8 +55,9 @@ Each rule is needed by itself. `tests/ledger/test_operations.py` takes each out,
 An earlier design left a note at a stop on purpose, and [was taken out](../bugs/two-lost-and-a-restart.md#why-it-was-taken-out-again) for two losses. The memory is now written before every message, and filed under the folder's path.
 So a process on another folder at that path overwrites it, and one at another path is a twin, which claims and cold starts fence. That ends the second loss.
 
-The first remains, and is the price: a snapshot of a virtual machine with its memory brings back the file and the folder together, even if the replica was stopped. Such a machine must be rebooted before it joins.
-The choice was between that rare, documented step and an outage at every restart beside two lost machines.
+The first loss is a snapshot of a virtual machine with its memory, which brings back the file and the folder together. At first the file outlasted every stop, and the manual asked for a reboot after such a restore.
+That lost confirmed records on real processes with one old machine, where 0.7.0 had promised that stopping the replica first is safe. A loss outranks an outage, so a stop on purpose now deletes the file.
+Only a killed or crashed process goes on. An orderly restart beside two lost machines still waits, and a snapshot taken after a kill is as unsafe as one of a running replica.
 
 ## Reads on full disks
 

@@ -9,6 +9,7 @@ import pytest
 from rbfoundry.catalog import commands as c
 from rbfoundry.ledger.disk import REPLICAS, Identity
 from rbfoundry.ledger.storage.volume import Volume
+from rbfoundry.replica import keepsake
 from testbed.ledger.promises import Violation
 from testbed.ledger.rig import ALL, read
 from testbed.ledger.world import World
@@ -48,18 +49,42 @@ def test_with_two_machines_lost_the_reboot_of_a_third_stops_the_ledger_until_all
     assert goes_on(world)
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
-def test_with_two_machines_lost_the_process_of_a_third_may_restart(rig, signal_number):
-    async def body(rig, client):
-        await start_settled(rig, client, *ALL)
-        rig.kill(1, 2)
-        saved = await fill(client, "saved", 5)
-        for numbers in [3], [4], [5], [3, 4, 5]:
-            rig.kill(*numbers, signal_number=signal_number, reboots=False), rig.start(*numbers)
-            saved |= await fill(client, f"after {numbers}", 5)
-        assert await read(client, saved) == saved
+@trial
+async def test_with_two_machines_lost_the_killed_process_of_a_third_may_restart(rig, client):
+    await start_settled(rig, client, *ALL)
+    rig.kill(1, 2)
+    saved = await fill(client, "saved", 5)
+    for numbers in [3], [4], [5], [3, 4, 5]:
+        rig.kill(*numbers, reboots=False), rig.start(*numbers)
+        saved |= await fill(client, f"after {numbers}", 5)
+    assert await read(client, saved) == saved
 
-    trial(body)(rig)
+
+@trial
+async def test_one_that_was_stopped_on_purpose_waits_until_all_five_run(rig, client):
+    await start_settled(rig, client, *ALL)
+    rig.kill(1, 2)
+    saved = await fill(client, "saved", 5)
+    rig.kill(3, signal_number=signal.SIGTERM, reboots=False), rig.start(3)
+    await assert_silent(client)
+    rig.start(1, 2)
+    assert await read(client, saved) == saved
+
+
+@trial
+async def test_so_a_snapshot_of_a_stopped_replicas_machine_is_only_an_old_disk(rig, client):
+    await start_settled(rig, client, *ALL)
+    rig.kill(3, signal_number=signal.SIGTERM, reboots=False), rig.copy_disk(3)
+    kept = keepsake._file_for(rig.folders[2])
+    memory = kept.read_bytes() if kept.exists() else b""
+    await start_settled(rig, client, 3)
+    rig.kill(4, 5, reboots=False)
+    saved = await fill(client, "saved", 5)
+    rig.kill(1, 2, 3), rig.put_back_old_disk(3), kept.write_bytes(memory)
+    rig.start(3, 4, 5)
+    await assert_silent(client)
+    rig.start(1, 2)
+    assert await read(client, saved) == saved
 
 
 @pytest.mark.parametrize("empty", ALL[:3])

@@ -1,9 +1,12 @@
 """An incarnation's memory, kept where it outlasts the process but not the machine.
 
 A disk cannot show that it is current, since an old image looks the same. A file in the machine's memory can,
-because no restore of a disk brings an old one back. So a replica whose process is restarted goes on as if it
+because no restore of a disk brings an old one back. So a replica whose process was killed goes on as if it
 had been paused, and needs nobody to recover from. The file is under /dev/shm, which unlike /run every user
 may write, and which is never on a disk. Without it, a restart is like a reboot.
+
+A stop on purpose deletes it. A snapshot of the machine would bring back the file and the folder together, and
+stopping the replica first is what makes such a snapshot safe.
 """
 
 import contextlib

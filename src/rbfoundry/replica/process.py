@@ -43,7 +43,7 @@ from rbfoundry.replica.admission import Admission
 from rbfoundry.replica.ballast import Ballast
 from rbfoundry.replica.incarnation import Incarnation, NeedsOwnRoom
 from rbfoundry.replica.intake import Intake
-from rbfoundry.replica.keepsake import Keepsake
+from rbfoundry.replica.keepsake import Keepsake, forget
 from rbfoundry.replica.relay import Relay
 from rbfoundry.replica.starts import Starts
 from rbfoundry.system.processes import allow_many_files
@@ -428,6 +428,8 @@ def run_replica(
         for task in tasks:
             task.cancel()
         replica.starts.close()
+        with contextlib.suppress(PermissionError):  # Then it has kept nothing.
+            forget(folder)
 
     allow_many_files()
     serve_metrics(metrics, replica.samples, credentials.folder)
