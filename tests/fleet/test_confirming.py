@@ -84,6 +84,8 @@ def test_the_groups_are_confirmed_once_and_a_later_one_is_asked_about(desk, monk
         't="str"><v><![CDATA[3]]></v>',
         "><v><![CDATA[3]]></v>",
         "><v>&#51;</v>",
+        "><v>0<!-- x -->3</v>",
+        "><v>0<?x?>3</v>",
         't="inlineStr"><t>3</t>',
     ],
 )

@@ -9,7 +9,7 @@ _UNUSUAL = [
         rb"""inlineStr["'][^>]*+(?<!/)>(?!\s*<(\w+:)?is>\s*<(?!/))""",  # The text is not in <is><t>.
         rb"is>(?<=[/:]is>)(?!\s*</)(?!\s*<(\w+:)?[tr][ >/])",  # Something follows it.
         rb"""t=["']s["'][^>]*+(?<!/)>(?!\s*<(\w+:)?v>\d+<)""",  # A shared text has no plain number.
-        rb"<!\[CDATA\[",
+        rb"<!|<\?(?!xml )",  # A comment, a CDATA section or an instruction may interrupt a value.
         rb"v>[^<&]*+&#",  # A value has a character reference.
     )
 ]
