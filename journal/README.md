@@ -15,7 +15,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 | [serving](serving) | HTTP, commands and starting processes | [A plain start](serving/plain-start.md) |
 | [testing](testing) | Fault tests, and timings of releases | [Testing the promises from outside](testing/chaos.md) |
 
-[bugs](bugs) has a note on each bug that was found, under a name that describes it.
+[bugs](bugs) has a note on each bug that was found, under a name that describes it. [What 0.8.0 still needs](state-of-0.8.md) lists the unfinished designs.
 
 ## Requests
 
@@ -75,7 +75,6 @@ describes the code as it was when the entry was written. The [manual](../README.
 
 ## Proof
 
-- [Checking protocols that rest on the origin's signature](proof/signed-protocols.md)
 - [The canonical form and the cost function](proof/canonical-form.md)
 - [Checking protocols with one role a node](proof/checker-one-role-a-node.md)
 - [Proofs with many liars, and of dense plans](proof/checker-orders-for-many-liars.md)
@@ -88,12 +87,14 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [The order in which a check looks for a violation](proof/finding-violations.md)
 - [The re-check as a logic program](proof/recheck-answer-sets.md)
 - [A branch and bound in front of the re-check's SAT solver](proof/recheck-branch-and-bound.md)
+- [The re-checker under cut links and the origin's signature](proof/recheck-cuts-and-signatures.md)
 - [The re-checker's encoding](proof/recheck-encoding.md)
 - [A false pass, and why the re-check left clingo](proof/recheck-lost-solutions.md)
 - [The re-checker on a network](proof/recheck-on-networks.md)
 - [How shards share the work](proof/shard-exchange.md)
 - [Sharded checks, as measured on release 0.3.0](proof/shard-figures.md)
 - [Recovering a lost shard](proof/shard-recovery.md)
+- [Checking protocols that rest on the origin's signature](proof/signed-protocols.md)
 
 ## Networks
 
@@ -111,9 +112,9 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [Nothing that the ledger does grows with what it holds](ledger/bounded-replies.md)
 - [Damage that nobody reads](ledger/continuous-scrub.md)
 - [Followers answer the costly queries](ledger/follower-reads.md)
-- [One converter for earlier formats](ledger/one-converter.md)
 - [Keeping batches off the leader](ledger/ledger-bulk.md)
 - [Failed syncs, rot that only a copy shows, and attesting](ledger/ledger-disk-faults.md)
+- [Identity is drawn and written down](ledger/ledger-identity.md)
 - [The index of keys](ledger/ledger-index.md)
 - [What the ledger still needs for bulk](ledger/ledger-less-bulk.md)
 - [Verdicts travel in parcels](ledger/ledger-parcels.md)
@@ -123,20 +124,14 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [The slowest saves](ledger/ledger-tail.md)
 - [Where a verdict's time goes in the ledger](ledger/ledger-throughput.md)
 - [Moving a replica](ledger/moving-a-replica.md)
+- [One converter for earlier formats](ledger/one-converter.md)
 - [Plain code where the ledger had speed to spare](ledger/plain-ledger.md)
 - [Tokens after a restore](ledger/tokens-after-a-restore.md)
 - [Vetting a pass without parsing it](ledger/vetting-passes.md)
 
 ## Controller
 
-- [What the fixes of 0.7.0 cost in speed](controller/cost-of-learning-the-past.md)
 - [Who may say what a group is](controller/certificates.md)
-- [Readers have names, and each batch is labelled once](controller/named-readers.md)
-- [What a controller takes from callers, and shows them](controller/ports-and-pipes.md)
-- [The real runtime on the machine with streams, and the switch](controller/streams-runtime.md)
-- [Moving data folders to the machine with streams](controller/streams-migration.md)
-- [An exhaustive model of the stream rules](controller/streams-model.md)
-- [A simulator and a judge for the machine of streams](controller/streams-judge.md)
 - [Winning back most of an alarm's delay, and not the highest rate](controller/controller-alarm-delay.md)
 - [Bounding a flood without dropping honest messages](controller/controller-bounds.md)
 - [Ending an epoch, and handing over what it has left](controller/controller-epochs.md)
@@ -145,17 +140,25 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [A controller that agrees against liars in everything it adds](controller/controller-redesign.md)
 - [Restarts, old disks and order](controller/controller-restarts.md)
 - [Making a Python controller fast enough](controller/controller-speed.md)
+- [What the fixes of 0.7.0 cost in speed](controller/cost-of-learning-the-past.md)
 - [Looking for a rule that makes every count of `missed` exact](controller/exact-counts.md)
 - [A controller on signed hash chains](controller/hash-chains.md)
 - [The controller's last five known issues](controller/last-known-issues.md)
+- [Readers have names, and each batch is labelled once](controller/named-readers.md)
 - [The operator's scenarios, before and after certificates](controller/ported-operator-scenarios.md)
 - [The scenarios of processes, pipes and disks, before and after the rebuild](controller/ported-runtime-scenarios.md)
 - [The old controller's tests, and where each went](controller/ported-scenarios.md)
+- [What a controller takes from callers, and shows them](controller/ports-and-pipes.md)
 - [Curing the rare failures](controller/rare-failures.md)
 - [What 100,000 fresh seeds still find](controller/remaining-failures.md)
 - [The speed of the rebuilt controller](controller/shell-speed.md)
 - [The shell round the state machine](controller/shell.md)
 - [Why starved members fell behind](controller/slow-members.md)
+- [A simulator and a judge for the machine of streams](controller/streams-judge.md)
+- [The machine with streams](controller/streams-machine.md)
+- [Moving data folders to the machine with streams](controller/streams-migration.md)
+- [An exhaustive model of the stream rules](controller/streams-model.md)
+- [The real runtime on the machine with streams, and the switch](controller/streams-runtime.md)
 
 ## Live
 
@@ -166,15 +169,16 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [A status that is not understood, and members that leave together](live/fleet-unknown-status.md)
 - [Accounting for every row and column](live/inventory-accounting.md)
 - [Reading inventories by a closed rule](live/inventory-closed-rule.md)
+- [Confirming what an inventory cannot show](live/inventory-confirming.md)
 - [Closing the list of harmless text](live/inventory-harmless-shapes.md)
 - [Reading an inventory without guessing](live/inventory-reading.md)
-- [Confirming what an inventory cannot show](live/inventory-confirming.md)
-- [A passphrase for every key in a rollout](live/locked-keys.md)
 - [Drills side by side, one to a bit](live/live-drills-side-by-side.md)
 - [What a live run costs](live/live-run-cost.md)
 - [A run that loses a node during the drills](live/live-run-lost-drills.md)
 - [Live runs on a controller that mends wrong protocols](live/live-runs-on-hash-chains.md)
 - [Live runs that can fail, and do not flake](live/live-runs.md)
+- [A passphrase for every key in a rollout](live/locked-keys.md)
+- [One storm for each fault model](live/one-storm-for-each-model.md)
 - [Propose, then apply](live/proposals.md)
 
 ## Serving
@@ -202,13 +206,15 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [The controllers' simulator, widened](testing/controller-simulator.md)
 - [Liars that falsify what follows pruning and changes](testing/cunning-liars.md)
 - [Faults that missed their mark](testing/faults-that-missed.md)
-- [A fourth reading of the controller's tests, and of its status query](testing/fourth-reading-of-the-controller.md)
 - [A fifth reading of the controller: wrong clocks, rights, and upgrades under load](testing/fifth-reading-of-the-controller.md)
-- [The last check of the promises before 0.6.0](testing/last-check-of-the-promises.md)
-- [The last check of the controllers after the round of fixes](testing/last-check-of-the-controllers.md)
-- [A second reading of moves, probes and restarts](testing/operations-review.md)
-- [0.3.0 against 0.4.0, side by side](testing/release-timing.md), and 0.5.0 against 0.6.0
 - [Figures of releases 0.4.0 and 0.5.0](testing/figures-of-earlier-releases.md)
+- [A fourth reading of the controller's tests, and of its status query](testing/fourth-reading-of-the-controller.md)
+- [The last check of the controllers after the round of fixes](testing/last-check-of-the-controllers.md)
+- [The last check of the promises before 0.6.0](testing/last-check-of-the-promises.md)
+- [Scripts of the ledger's known bugs that needed a port](testing/ledger-ported-scripts.md)
+- [A second reading of moves, probes and restarts](testing/operations-review.md)
+- [The main job on each Python](testing/pythons.md)
+- [0.3.0 against 0.4.0, side by side](testing/release-timing.md), and 0.5.0 against 0.6.0
 - [A second reading of the tests that changed after 0.4.0](testing/review-of-changed-tests.md)
 - [A review of loosened tests, unexplained failures and ports that were made from names](testing/review-of-loosened-tests.md)
 - [A review of the checker's new orders, the shortcuts for speed, and changed tests](testing/review-of-orders-and-shortcuts.md)
