@@ -1,6 +1,6 @@
 # With two machines lost, one restart stops the ledger
 
-Status: fixed for disk errors and, [in 0.8.0](../ledger/ledger-identity.md#a-restart-beside-two-lost-machines), for a process that is killed. After a reboot or a stop on purpose the ledger waits
+Status: fixed for disk errors, and open for a reboot or a restart of the process. [A second design](../ledger/ledger-identity.md#a-restart-beside-two-lost-machines) was taken out too
 
 Rank 2. Found by the review of the project's own records, on release 0.4.0.
 

@@ -52,12 +52,15 @@ Each rule is needed by itself. `tests/ledger/test_operations.py` takes each out,
 
 ## A restart beside two lost machines
 
-An earlier design left a note at a stop on purpose, and [was taken out](../bugs/two-lost-and-a-restart.md#why-it-was-taken-out-again) for two losses. The memory is now written before every message, and filed under the folder's path.
-So a process on another folder at that path overwrites it, and one at another path is a twin, which claims and cold starts fence. That ends the second loss.
+This stays open. An earlier design left a note at a stop on purpose, and [was taken out](../bugs/two-lost-and-a-restart.md#why-it-was-taken-out-again). A second was built, and taken out too. Its code is in the commit "Let a replica's process restart without recovering".
 
-The first loss is a snapshot of a virtual machine with its memory, which brings back the file and the folder together. At first the file outlasted every stop, and the manual asked for a reboot after such a restore.
-That lost confirmed records on real processes with one old machine, where 0.7.0 had promised that stopping the replica first is safe. A loss outranks an outage, so a stop on purpose now deletes the file.
-Only a killed or crashed process goes on. An orderly restart beside two lost machines still waits, and a snapshot taken after a kill is as unsafe as one of a running replica.
+| Design | Result |
+|---|---|
+| The memory is written to `/dev/shm` before every message, and outlasts every stop | The restart worked. But a snapshot of the machine brings back that file and the folder together, even if the replica was stopped. Confirmed records were lost on real processes with one old machine, which 0.7.0 survived |
+| A stop on purpose deletes the file | A snapshot after a kill still lost them. And a killed replica kept its incarnation, so no kill in the fault tests exercised recovery |
+| No memory outlasts the process | Chosen, since a loss outranks an outage |
+
+Not tried: a process that goes on becomes a new incarnation as soon as three others answer, so that an old note is outranked.
 
 ## Reads on full disks
 
@@ -84,6 +87,4 @@ Real processes found four faults that these seeds had not. The simulator had no 
 
 ## Open
 
-- Two disks are lost and a third is rolled back, with no reboot. That is beyond the promise, but the third's memory proves that its disk lacks acknowledged entries, and is dropped silently. Such a disk could count as empty in a cold start.
-- On a full disk that copies on write, a promise might be kept in that memory instead. It is not modelled.
 - `ledger/machine.py` has over 700 lines, and the Promela model has neither runs nor seats.

@@ -18,7 +18,6 @@ from rbfoundry.ledger.storage.folder import prepare_ledger, read_name, replica_f
 from rbfoundry.net.credentials import Credentials, Role, ensure_credentials
 from rbfoundry.net.layout import Address
 from rbfoundry.net.ledger_client import LedgerClient
-from rbfoundry.replica import keepsake
 from rbfoundry.replica.incarnation import Incarnation
 from rbfoundry.replica.process import run_replica
 
@@ -103,7 +102,6 @@ class Rig:
         self._reserved: list[socket.socket] = []
         self.addresses = [self.new_address() for _ in ALL]
         self.processes: dict[int, BaseProcess] = {}
-        self._folder_of: dict[BaseProcess, Path] = {}
         self._context = multiprocessing.get_context("forkserver")
         self._context.set_forkserver_preload([__name__])
 
@@ -145,21 +143,17 @@ class Rig:
             arguments = number, self.folders[number - 1], self.addresses, identity, self.application, given
             self.processes[number] = self._context.Process(target=_replica, args=(prepare, *arguments))
             self.processes[number].start()
-            self._folder_of[self.processes[number]] = self.folders[number - 1]
             listener.close()
 
     def send_signal(self, number: int, signal_number: int) -> None:
         os.kill(self.processes[number].pid, signal_number)
 
-    def kill(self, *numbers: int, signal_number: int = signal.SIGKILL, reboots: bool = True) -> None:
-        """Unless only their processes end, their machines lose what they keep in memory too."""
+    def kill(self, *numbers: int, signal_number: int = signal.SIGKILL) -> None:
         for number in numbers:
             if self.processes[number].is_alive():
                 self.send_signal(number, signal_number)
         for number in numbers:
-            (process := self.processes.pop(number)).join()
-            if reboots:
-                keepsake.forget(self._folder_of[process])
+            self.processes.pop(number).join()
 
     def wipe(self, *numbers: int) -> None:
         for number in numbers:

@@ -60,8 +60,8 @@ class Sites(Events):
         self.current: Sequence[str] = ()
         """Those at which no process may be ended, unless its folder is bad."""
         self.memories: dict[tuple[str, int], Memory] = {}
-        """What each machine keeps of a replica whose process has ended, until it reboots."""
-        self._reboots = self.chance.choice([1, 1, 0.5, 0.1])
+        """Of processes that were only interrupted, as by a disk error or a pause, and so may go on."""
+        self._end_for_good = self.chance.choice([1, 1, 0.5, 0.1])
         self.displaced: Sequence[int] = ()
         """Replicas whose numbers another process has claimed, so that one which goes on must start anew."""
         self._disks: list[list[MemoryDisk]] = [[] for _ in range(REPLICAS)]
@@ -95,7 +95,7 @@ class Sites(Events):
     def stop(self, address: str) -> None:
         if replica := self.running.pop(address, None):
             replica.alive = False
-            if replica.process and not replica.book.is_local and self.chance.random() >= self._reboots:
+            if replica.process and not replica.book.is_local and self.chance.random() >= self._end_for_good:
                 self.memories[address, replica.index] = replica.process.machine.memory()
             replica.folder.disk = replica.folder.disk.after_power_loss(self.chance)
 

@@ -2,20 +2,19 @@
 
 import contextlib
 import signal
-from contextlib import closing
 
 import pytest
 
 from rbfoundry.catalog import commands as c
 from rbfoundry.ledger.disk import REPLICAS, Identity
 from rbfoundry.ledger.storage.volume import Volume
-from rbfoundry.replica import keepsake
+from rbfoundry.net.ledger_client import LedgerUnavailable
 from testbed.ledger.promises import Violation
 from testbed.ledger.rig import ALL, read
 from testbed.ledger.world import World
 from tests.catalog.bench import Bench, evidence
-from tests.ledger.test_moves import move, start_elsewhere, tell_no_moves, under_load
-from tests.ledger.test_processes import PATIENCE, assert_silent, fill, rig, start_settled, trial, until
+from tests.ledger.test_moves import under_load
+from tests.ledger.test_processes import assert_silent, fill, rig, start_settled, trial
 from tests.ledger.test_storage import with_no_floor
 
 __all__ = ["rig"]
@@ -49,38 +48,27 @@ def test_with_two_machines_lost_the_reboot_of_a_third_stops_the_ledger_until_all
     assert goes_on(world)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=LedgerUnavailable, reason="a new process remembers nothing of the last"
+)
 @trial
-async def test_with_two_machines_lost_the_killed_process_of_a_third_may_restart(rig, client):
+async def test_with_two_machines_lost_the_process_of_a_third_may_restart(rig, client):
     await start_settled(rig, client, *ALL)
     rig.kill(1, 2)
     saved = await fill(client, "saved", 5)
-    for numbers in [3], [4], [5], [3, 4, 5]:
-        rig.kill(*numbers, reboots=False), rig.start(*numbers)
-        saved |= await fill(client, f"after {numbers}", 5)
-    assert await read(client, saved) == saved
+    rig.kill(3, signal_number=signal.SIGTERM)
+    rig.start(3)
+    assert await read(client, saved, timeout=3) == saved
 
 
 @trial
-async def test_one_that_was_stopped_on_purpose_waits_until_all_five_run(rig, client):
+async def test_a_snapshot_of_a_killed_replicas_machine_is_only_an_old_disk(rig, client):
     await start_settled(rig, client, *ALL)
-    rig.kill(1, 2)
-    saved = await fill(client, "saved", 5)
-    rig.kill(3, signal_number=signal.SIGTERM, reboots=False), rig.start(3)
-    await assert_silent(client)
-    rig.start(1, 2)
-    assert await read(client, saved) == saved
-
-
-@trial
-async def test_so_a_snapshot_of_a_stopped_replicas_machine_is_only_an_old_disk(rig, client):
-    await start_settled(rig, client, *ALL)
-    rig.kill(3, signal_number=signal.SIGTERM, reboots=False), rig.copy_disk(3)
-    kept = keepsake._file_for(rig.folders[2])
-    memory = kept.read_bytes() if kept.exists() else b""
+    rig.kill(3), rig.copy_disk(3)
     await start_settled(rig, client, 3)
-    rig.kill(4, 5, reboots=False)
+    rig.kill(4, 5)
     saved = await fill(client, "saved", 5)
-    rig.kill(1, 2, 3), rig.put_back_old_disk(3), kept.write_bytes(memory)
+    rig.kill(1, 2, 3), rig.put_back_old_disk(3)
     rig.start(3, 4, 5)
     await assert_silent(client)
     rig.start(1, 2)
@@ -91,46 +79,16 @@ async def test_so_a_snapshot_of_a_stopped_replicas_machine_is_only_an_old_disk(r
 def test_five_processes_restart_under_load_with_one_old_disk_and_one_empty(rig, empty):
     async def body(rig, client):
         await start_settled(rig, client, *ALL)
-        rig.kill(old := empty + 1, reboots=False), rig.copy_disk(old)
+        rig.kill(old := empty + 1), rig.copy_disk(old)
         await start_settled(rig, client, old)
         async with under_load(rig):
-            rig.kill(5, reboots=False)
+            rig.kill(5)
             saved = await fill(client, "saved", 20)
-            rig.kill(1, 2, 3, 4, reboots=False), rig.wipe(empty), rig.put_back_old_disk(old)
+            rig.kill(1, 2, 3, 4), rig.wipe(empty), rig.put_back_old_disk(old)
             await start_settled(rig, client, *ALL)
         assert await read(client, saved) == saved
 
     trial(body)(rig)
-
-
-@trial
-async def test_a_process_does_not_go_on_with_an_old_copy_of_its_folder(rig, client):
-    await start_settled(rig, client, *ALL)
-    rig.kill(3, reboots=False), rig.copy_disk(3)
-    await start_settled(rig, client, 3)
-    rig.kill(1, 2, reboots=False)
-    saved = await fill(client, "saved", 5)
-    rig.kill(3, 4, 5, reboots=False), rig.put_back_old_disk(3), rig.start(1, 2, 3)
-    await assert_silent(client)
-    rig.start(4, 5)
-    assert await read(client, saved) == saved
-
-
-@trial
-async def test_nor_do_the_processes_of_three_moved_replicas_go_on_where_they_were_stopped(rig, client):
-    await start_settled(rig, client, *ALL)
-    left = list(rig.folders)
-    for number in 1, 2, 3:
-        rig.kill(number, reboots=False)
-        rig.folders[number - 1] = rig.data / f"moved-{number}"
-        assert (await move(rig, number, start_elsewhere(rig, number))).exit_code == 0
-        assert await client.settle(PATIENCE)
-    rig.kill(*ALL)
-    rig.folders = left
-    rig.start(1, 2, 3, prepare=tell_no_moves)
-    with closing(rig.client()) as with_the_old_list:
-        await until(with_the_old_list, lambda health: any(r.recovered for r in health.replicas))
-        await assert_silent(with_the_old_list)
 
 
 @pytest.mark.parametrize("is_trusted", [False, True])

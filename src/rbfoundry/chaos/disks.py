@@ -16,7 +16,6 @@ from random import Random
 import msgspec
 
 from rbfoundry.chaos.conditions import Sync, set_conditions
-from rbfoundry.replica import keepsake
 
 _TORN_BYTES = 600
 
@@ -68,7 +67,6 @@ class Disk:
         elif fault == "corrupt disk":
             self._corrupt(random)
         elif fault.startswith("power loss"):
-            keepsake.forget(self.folder)
             self.lose_unsynced(random.randrange(_TORN_BYTES) if fault.endswith("torn writes") else 0)
 
     def swap_for(self, other: Path) -> None:

@@ -18,7 +18,6 @@ from rbfoundry.chaos.writers import Writer
 from rbfoundry.core.errors import InputError
 from rbfoundry.net.ledger_client import LedgerUnavailable
 from rbfoundry.replica import admin as ledger_admin
-from rbfoundry.replica import keepsake
 
 FOLLOWER_FAULTS = ("kill", "pause", "cut off", "cut off one way")
 STORM_FAULTS, STORM_LENGTH = ("kill", "pause", "cut off", "power loss, torn writes"), 8
@@ -195,10 +194,10 @@ class _Faults(Steps):
         await self._stop("stop", order)
 
     async def cold_start(self, order: list[str]) -> None:
-        """All five machines reboot, and come back with one empty disk and one old one."""
+        """All five are killed, and come back with one empty disk and one old one."""
         await self._rig.copy_disks(order[1:2])
         await self._written()
-        await self._reboot(order)
+        await self._stop("kill", order)
         await self._stop("empty disk", order[:1])
         await self._stop("old disk", order[1:2])
 
@@ -230,20 +229,15 @@ class _Faults(Steps):
         async with self._owed("no lease had been given"):
             return await self._writer.aim()
 
-    async def _reboot(self, names: list[str]) -> None:
-        await self._stop("kill", names)
-        for name in names:
-            keepsake.forget(self._rig.disks[name].folder)
-
     async def torn_writes(self, order: list[str]) -> None:
         await self._stop("power loss, torn writes", order)
 
     async def attest(self, order: list[str]) -> None:
-        """Two are gone and a third reboots, so an operator must attest. Then the fenced disks return."""
+        """Two are gone and a third restarts, so an operator must attest. Then the fenced disks return."""
         left = order[2:]
         await self._stop("kill", order[:2])
         await self._written()
-        await self._reboot(left[:1])
+        await self._stop("kill", left[:1])
         await self._start(left)
         self._struck("attest", left)
         try:

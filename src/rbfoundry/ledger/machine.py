@@ -35,7 +35,7 @@ Only RECOVERED incarnations vote, count toward a commit, or confirm a read. Two 
   Each cold start begins a *run*, by which the disks of a started copy are known and set aside (`runs.py`).
   Only seated disks count, so folders that moved replicas have left behind start nothing (`seats.py`).
 
-A disk error or a restart of the process interrupts an incarnation, but its machine remembers what the disk
+A disk error interrupts an incarnation but not its process, which remembers what the disk
 must hold (`memory.py`). If the disk still holds that, the same incarnation goes on (`resume`). To the others
 it was only paused. One that was catching up keeps step 1, which is its view. It takes `_target` anew, as in a
 new view, and has no vote until it is there.

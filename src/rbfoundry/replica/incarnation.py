@@ -71,11 +71,10 @@ class Incarnation:
         credentials: Credentials,
         application: Application,
         stopped: Memory | None,
-        keep: Callable[[Memory], None],
     ) -> None:
-        """`stopped` is that of an incarnation which was interrupted. `keep` is given each later one."""
+        """`stopped` is that of an incarnation which a disk error, or making room, ended."""
         self._loop = asyncio.get_running_loop()
-        self.volume, self._keep = volume, keep
+        self.volume = volume
         self._credentials = credentials
         self._application = application
         self._channels = directory.channels(credentials)
@@ -294,7 +293,6 @@ class Incarnation:
                 self._settle_due = False
                 self.volume.settle()
             self.volume.note_synced()
-            self._keep(machine.memory())
             for receiver, message in messages:
                 self._channels[receiver].send(message)
             if not self._syncing and machine.log.synced < machine.log.last.op:

@@ -43,7 +43,6 @@ from rbfoundry.replica.admission import Admission
 from rbfoundry.replica.ballast import Ballast
 from rbfoundry.replica.incarnation import Incarnation, NeedsOwnRoom
 from rbfoundry.replica.intake import Intake
-from rbfoundry.replica.keepsake import Keepsake, forget
 from rbfoundry.replica.relay import Relay
 from rbfoundry.replica.starts import Starts
 from rbfoundry.system.processes import allow_many_files
@@ -86,7 +85,6 @@ class _Replica:
         self._replaced: str | None = None
         self._stopped: Memory | None = None
         """That of the incarnation which a disk error, or making room, ended."""
-        self._keepsake: Keepsake | None = None
         self._senders: dict[Peer, int] = {}
         self._strangers: dict[int, float] = {}
         """When another ledger's replica with each number last called."""
@@ -135,19 +133,12 @@ class _Replica:
         with contextlib.ExitStack() as held:
             held.callback(os.close, self._lock())
             self.starts.note()
-            # The five of a local cluster come back together, so they need keep nothing.
-            if self._keepsake is None and not self._directory.is_local:
-                self._keepsake = Keepsake(
-                    self._folder, f"{self._number} {self._directory.listed[self._number - 1]}"
-                )
-                self._stopped = self._keepsake.recall()
             while not await self._admission.is_granted(self.relay):
                 self.has_tried.set()
                 await asyncio.sleep(PEER_MOVES_RETRY_SECONDS)
             volume = held.enter_context(closing(Volume(self._folder)))
-            keep = self._keepsake.keep if self._keepsake else lambda memory: None
             incarnation = self._incarnation = Incarnation(
-                self._number - 1, volume, *self._surroundings, self._stopped, keep
+                self._number - 1, volume, *self._surroundings, self._stopped
             )
             self._stopped = None
             self.has_tried.set()
@@ -428,8 +419,6 @@ def run_replica(
         for task in tasks:
             task.cancel()
         replica.starts.close()
-        with contextlib.suppress(PermissionError):  # Then it has kept nothing.
-            forget(folder)
 
     allow_many_files()
     serve_metrics(metrics, replica.samples, credentials.folder)
