@@ -132,13 +132,6 @@ describes the code as it was when the entry was written. The [manual](../README.
 ## Controller
 
 - [Who may say what a group is](controller/certificates.md)
-- [Readers have names, and each batch is labelled once](controller/named-readers.md)
-- [What a controller takes from callers, and shows them](controller/ports-and-pipes.md)
-- [The real runtime on the machine with streams, and the switch](controller/streams-runtime.md)
-- [Moving data folders to the machine with streams](controller/streams-migration.md)
-- [An exhaustive model of the stream rules](controller/streams-model.md)
-- [A simulator and a judge for the machine of streams](controller/streams-judge.md)
-- [A second reading of the machine with streams](controller/streams-review.md)
 - [Winning back most of an alarm's delay, and not the highest rate](controller/controller-alarm-delay.md)
 - [Bounding a flood without dropping honest messages](controller/controller-bounds.md)
 - [Ending an epoch, and handing over what it has left](controller/controller-epochs.md)
@@ -162,6 +155,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [The shell round the state machine](controller/shell.md)
 - [Why starved members fell behind](controller/slow-members.md)
 - [A simulator and a judge for the machine of streams](controller/streams-judge.md)
+- [A second reading of the machine with streams](controller/streams-review.md)
 - [The machine with streams](controller/streams-machine.md)
 - [Moving data folders to the machine with streams](controller/streams-migration.md)
 - [An exhaustive model of the stream rules](controller/streams-model.md)
