@@ -4,8 +4,8 @@ This page lists unfinished designs, and where each one's remaining steps are. De
 
 | Work | State | Remaining steps |
 |---|---|---|
-| The controller's machine with streams | Built beside the old one, with a simulator, a model, the real runtime in the testbed, and a migration. No node runs it | [The machine](controller/streams-machine.md), [the runtime](controller/streams-runtime.md), [the judge](controller/streams-judge.md), [the migration](controller/streams-migration.md), and the review beside them. `live/` and `chaos/controllers` are not ported. `testbed/networks/bundles.py` imports from `testbed/controller` |
-| The ledger's identity | In use | [Open points](ledger/ledger-identity.md). The large sweep of seeds must be run on the final rules |
+| The controller's machine with streams | Built beside the old one, with a simulator, a model, the real runtime in the testbed, and a migration. No node runs it | [The machine](controller/streams-machine.md), [the runtime](controller/streams-runtime.md), [the judge](controller/streams-judge.md), [the migration](controller/streams-migration.md), [the review](controller/streams-review.md), which has four open holes. One of them splits a group. `live/` and `chaos/controllers` are not ported. `testbed/networks/bundles.py` imports from `testbed/controller` |
+| The ledger's identity | In use | [Open points](ledger/ledger-identity.md). The large sweep of seeds must be run on the final rules. `ledger move` no longer refuses a fourth move before the first start, which 0.7.0 did. Remembering an incarnation across a restart [lost records and was taken out again](bugs/two-lost-and-a-restart.md) |
 | One request pipeline | In use. Allowances, closing, searchers and referees still differ between sizes and networks | [The plan](requests/one-pipeline.md). Waits and prices were compared only on an overloaded machine |
 | Routes and cut links | In use | [Plans under dense faults are expensive](networks/cut-links.md). A removed member's exits and `link_bytes` ignore cuts. The checker's and the search's speed were not measured again |
 | The origin's signature | Both checkers, keys, theorems and exports | [`search --signed`, the API, `fleet`, bundles and live runs](proof/signed-protocols.md). Live runs do not check signatures yet, so port them to the new machine first |
