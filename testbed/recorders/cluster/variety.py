@@ -63,6 +63,9 @@ def design(rng):
     first, second = ([link(*pair) for pair in itertools.combinations(sites, 2)] for _ in range(2))
     absent = [{"between": rng.sample(nodes, 2), "absent": True} for _ in range(1 + len(nodes) // 4)]
     special = link(*rng.sample(nodes, 2))
+    # Between two sites of one node each it is their only link, which may not be listed twice.
+    ends = sorted([node] for node in special["between"])
+    second = [one for one in second if sorted(sites[site] for site in one["between"]) != ends]
     return [
         text(first, sites),
         text([*second, special], sites),
