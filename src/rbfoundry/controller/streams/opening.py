@@ -125,8 +125,9 @@ class Opening:
         context, folder, now = self._context, self._context.folder, self._context.entered
         me, is_enough = now.bits.get(context.me, 0), now.is_strong if now.has_liars else now.is_lasting
         has_no_past = folder.rival == NOWHERE.order and not folder.is_copy
-        if now.has_liars and folder.since < folder.closed:  # A closing may have deleted its only stream.
-            has_no_past = False
+        upgraded_at = next((each.number for each in context.chain if each.archive), 0)  # No stream is older.
+        if now.has_liars and max(folder.since, upgraded_at) < folder.closed:
+            has_no_past = False  # A closing may have deleted its only stream.
         is_new = has_no_past and is_enough(now.mask(self.heard) | me)
         if folder.blank and (is_new or not self.unheard()):
             folder.blank = b""
