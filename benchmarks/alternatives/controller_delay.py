@@ -11,9 +11,10 @@ import sys
 from contextlib import suppress
 from pathlib import Path
 
+from rbfoundry.controller.machine.effects import Effects
+
 from rbfoundry.controller.driver import Driver
 from rbfoundry.controller.keys import _message
-from rbfoundry.controller.machine.effects import Effects
 from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.saver import Saver
 

@@ -4,12 +4,12 @@ from math import inf
 from typing import NamedTuple
 
 from rbfoundry.controller.config import Limits
+from rbfoundry.controller.effects import Surroundings
 from rbfoundry.controller.events import Delivery
 from rbfoundry.controller.machine import wire
-from rbfoundry.controller.machine.effects import Surroundings
 from rbfoundry.controller.machine.log import Import
 from rbfoundry.controller.machine.member import Machine
-from rbfoundry.controller.machine.store import MemoryStore
+from rbfoundry.controller.store import MemoryStore
 from testbed.controller.judge import record as facts
 from testbed.controller.program import Program
 from testbed.controller.signing import Key, verify

@@ -4,8 +4,8 @@ import re
 from math import inf
 from typing import NamedTuple
 
-from rbfoundry.controller.machine.effects import Surroundings
-from rbfoundry.controller.machine.store import MemoryStore
+from rbfoundry.controller.effects import Surroundings
+from rbfoundry.controller.store import MemoryStore
 from rbfoundry.controller.streams import wire
 from rbfoundry.controller.streams.member import Machine
 from testbed.streams.judge import record as facts

@@ -27,7 +27,7 @@ from rbfoundry.controller.certificate import MAX_CERTIFICATE_BYTES
 from rbfoundry.controller.datagrams import LENGTH_BYTES, Copies
 from rbfoundry.controller.keys import MAX_NAME, Keys, verify
 
-VERSION = 8  # of all that goes over a connection
+VERSION = 9  # of all that goes over a connection
 
 _PURPOSE = b"link"
 _TAG_BYTES = 16

@@ -31,13 +31,10 @@ class Timing:
     save: float = 0.25  # how long the program's position may stay off the disk
     retry: float = 1.0  # the first pause before a request is repeated
     redial: float = 1.0  # the longest pause between two attempts to connect
-    recovery: float = 2.0  # how long a member that has started waits for all peers, before a quorum will do
     heartbeat: float = 3.0
     stall: float = 3.0  # the time over which a source's progress is judged
     overdue: float = 10.0  # how long a member or a broadcast may lag before health says so
-    stuck: float = 10.0  # how long a batch may stay unstable before a round is asked for; inf never asks
     reroute: float = 600.0  # how long a route that has failed is avoided, while a dearer one works
-    grant: float = 86_400.0  # how long a peer takes to earn one more round
 
     def __post_init__(self) -> None:
         for field in fields(self):
@@ -55,13 +52,10 @@ class Limits:
     window_bytes: int = 8 << 20  # the same in bytes; never more than the group's share
     silence_seconds: float = 10.0  # a connection that is quiet for this long is made again
     slots: int = 64  # open instances in one lane; a status leaves after half as many
-    vote_bytes: int = 2 << 20  # of memory for the batches that one peer was first to vote for, in one lane
-    payload_bytes: int = 16 << 20  # of disk for the same
+    payload_bytes: int = 16 << 20  # of disk for the batches that one peer was first to vote for, in one lane
     inline_bytes: int = 1 << 10  # a batch up to this size rides on a vote
     piece_bytes: int = 16 << 10  # a larger one travels in pieces of this size
     progress_bytes: int = 64 << 10  # a source makes progress while it serves this much a second
-    heads: int = 64  # of one peer's handover that are in memory at once, for one lane
-    rounds: int = 8  # that one peer may ask for in a group with liars, before it must earn more
     timing: Timing = Timing()
     # Also sends short frames over UDP. With 20 ms between sites and 1% loss, the p99 falls from 126 ms to
     # under 100. It is off because it doubles the packets on links that may be billed, and firewalls must let

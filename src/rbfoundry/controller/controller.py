@@ -11,10 +11,10 @@ from rbfoundry.controller.config import DEFAULT_READER, check_payload, check_rea
 from rbfoundry.controller.driver import ControllerStopped, Driver, Outcome, Removed, listen
 from rbfoundry.controller.events import Event, Health, NotConfirmed, Superseded
 from rbfoundry.controller.group import Group, Keys
-from rbfoundry.controller.machine.reader import Reader
 from rbfoundry.controller.messages import Unconfirmed, Verdict, checked_expiry
 from rbfoundry.controller.reading import ReadingTime
 from rbfoundry.controller.sending import Broadcast
+from rbfoundry.controller.streams.readers import Reader
 from rbfoundry.core.errors import InputError
 
 __all__ = ["Controller", "ControllerStopped", "Removed", "listen"]
@@ -27,6 +27,7 @@ class Controller(Driver):
 
     `first_start` is the caller's word that this member has never run before. It is refused if `folder` has
     been used, and must not be given after a disk is lost. `listening` replaces the address in the group file.
+    `archive` is the file with the group's history from release 0.7.0 or earlier.
     """
 
     async def broadcast(
@@ -214,7 +215,7 @@ class Controller(Driver):
         self.check_bundle(bundle, group)
         self._check_running()
         with self._calling():
-            self._give_files(bundle, group)
+            self.machine.reconfigure(group.chain, bundle, group.drained or ())
         self.links.addresses = group
         self.wake()
         saved, outcome = self._syncs + self._syncing + self._store.changed, self._outcome
@@ -223,9 +224,6 @@ class Controller(Driver):
             await self._wait_for_progress()
         if outcome.failure:
             raise outcome.failure
-
-    def _give_files(self, bundle: Bundle, group: Group) -> None:
-        self.machine.reconfigure(group.chain, bundle)
 
     async def ended(self) -> None:
         """Raises `ControllerStopped` once it has stopped."""

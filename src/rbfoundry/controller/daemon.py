@@ -84,7 +84,7 @@ class Daemon:
         for number in _SIGNALS:  # A loop's own handlers go back to the default when it closes.
             signal.signal(number, on_signal)
         signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGHUP])  # the entry point has held it back
-        controller.expiry_of_resent, controller.required_position = options.marks.expiry_of, options.after
+        controller.required_position = options.after
         listener = Listener(controller, options.marks, [DEFAULT_READER] if options.pipes else [])
         printer = Printer(controller, self._stop.set, binary=options.binary)
         intake = Intake(controller, printer, options.marks, binary=options.binary, confirm=options.confirm)

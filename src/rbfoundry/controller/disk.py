@@ -32,8 +32,7 @@ from rbfoundry.controller.redo import CAPACITY, MARK_BYTES, Redo
 from rbfoundry.core.errors import InputError
 from rbfoundry.system.durable import locked, make_folder, move, sync_path
 
-FORMAT = 6
-OLDEST_FORMAT = 5  # that opens without a conversion; its first commit raises it to `FORMAT`
+FORMAT = 7
 DATABASE = "history.db"
 
 _FILES = DATABASE, f"{DATABASE}-wal", f"{DATABASE}-redo"
@@ -44,12 +43,12 @@ _FILE_HEADER = struct.Struct("!16s2xBB24xI12xI4xI")
 _SQLITE = b"SQLite format 3\0"
 # SQLite reads a whole row to compare its key, unless the key has an index of its own.
 _TABLE = "CREATE TABLE rows (key BLOB PRIMARY KEY, value BLOB, sum INTEGER)"
-_STAMP = f"PRAGMA user_version = {FORMAT}; PRAGMA application_id = {FORMAT};"
 _SCHEMA = f"""
 PRAGMA page_size = 8192;
 PRAGMA journal_mode = OFF;
 PRAGMA synchronous = OFF;
-{_STAMP}
+PRAGMA user_version = {FORMAT};
+PRAGMA application_id = {FORMAT};
 {_TABLE};
 """
 _PRAGMAS = """
@@ -142,7 +141,7 @@ class Disk:
         sync_path(self._folder)
 
     def _connect(self, path: Path, files: ExitStack) -> None:
-        self._format = self._check_format(path)
+        self._check_format(path)
         os.chmod(path, 0o600)  # SQLite gives its log the same mode
         self._db = sqlite3.connect(path, timeout=0, check_same_thread=False)
         files.callback(_leave_log, path)
@@ -184,23 +183,15 @@ class Disk:
         self.set_aside = self._folder / f"{_DAMAGED}-{time.time_ns()}"
         move(self._folder / _DAMAGED, self.set_aside)
 
-    def _check_format(self, path: Path) -> int:
+    def _check_format(self, path: Path) -> None:
         if (version := format_of(path)) is None:
             raise self._damaged()
-        if version < OLDEST_FORMAT:
+        if version < FORMAT:
             raise Outdated(
-                f"{self._folder} was written by rbfoundry 0.5.0 or earlier, and has not been changed. "
-                f"Convert it with `rbfoundry enrol NAME --keys FILE --data {self._folder}`"
+                f"{self._folder} was written by rbfoundry 0.7.0 or earlier, and has not been changed"
             )
         if version > FORMAT:
             raise InputError(f"{path}: the format version is {version}: expected {FORMAT}")
-        return version
-
-    def _raise_format(self) -> None:
-        """Before anything is written that the earlier release would misread."""
-        with self._naming_errors():
-            self._db.executescript(f"BEGIN; {_STAMP} COMMIT; PRAGMA wal_checkpoint(TRUNCATE);")
-        self._format = FORMAT
 
     def _replay(self) -> Rows:
         """Each record is synced before the next is written, so only the last can be torn."""
@@ -268,8 +259,6 @@ class Disk:
         return [(key[len(prefix) :], value) for key, value in rows]
 
     def commit(self) -> None:
-        if self._format < FORMAT:
-            self._raise_format()
         if self._unsynced is not None:
             self.sync()
         fits = sum(map(len, filter(None, self._fresh.values()))) < CAPACITY

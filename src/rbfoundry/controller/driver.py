@@ -18,22 +18,25 @@ from rbfoundry.controller.addresses import split_address
 from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.disk import DATABASE, Damaged, Disk, Outdated
+from rbfoundry.controller.effects import Surroundings
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.controller.links import Links
-from rbfoundry.controller.machine.effects import Surroundings
-from rbfoundry.controller.machine.member import Machine, Reader
-from rbfoundry.controller.machine.settling import has_run_on
-from rbfoundry.controller.machine.store import MemoryStore, Store
 from rbfoundry.controller.messages import Verdict
 from rbfoundry.controller.saver import Saver
 from rbfoundry.controller.seal import fingerprint
 from rbfoundry.controller.sending import Broadcast, Sending, verdicts_in
+from rbfoundry.controller.store import MemoryStore, Store
+from rbfoundry.controller.streams.member import Machine
+from rbfoundry.controller.streams.opening import has_run_on
+from rbfoundry.controller.streams.readers import Reader
+from rbfoundry.controller.upgrade.migration import migrate_folder, take_archive
 from rbfoundry.core.errors import InputError
 from rbfoundry.system.listening import bind
 from rbfoundry.system.unshared import unshared
 
 _log = logging.getLogger("rbfoundry.live")
 _TIMER_STEP_SECONDS = 0.001  # a loop may round a shorter pause down to none, and spin
+_LOOK_SECONDS = 0.1  # between two looks at whether a removed member still relays
 
 
 class ControllerStopped(RuntimeError):
@@ -58,8 +61,7 @@ def listen(address: str, *, own_name: bool = False) -> socket.socket:
 class Driver:
     """An asynchronous context manager. It stops for good at the first error of its disk or its machine."""
 
-    machine_class, links_class = Machine, Links
-    has_run_on = staticmethod(has_run_on)
+    machine_class = Machine
     surroundings = Surroundings(time.monotonic, time.time_ns, secrets.token_bytes)
 
     def __init__(
@@ -70,6 +72,7 @@ class Driver:
         folder: Path,
         *,
         first_start: bool = False,
+        archive: Path | None = None,
         listening: str | socket.socket | None = None,
         limits: Limits = Limits(),  # noqa: B008 - it is frozen
         on_alarm: Callable[[str], None] = _log.warning,
@@ -78,11 +81,10 @@ class Driver:
         self.check_bundle(bundle, group)
         self.folder, self.alarms_raised = Path(folder).absolute(), 0
         self.on_verdict: Callable[[Verdict], None] | None = None  # on each of this member's broadcasts
-        # In seconds, for each payload that an upgrade has left to send again. The start asks.
-        self.expiry_of_resent: Callable[[bytes], float | None] = lambda _: None
         self.required_position: int | None = None  # the start is refused unless a reader can go on from it
         self._bundle, self._group, self._keys, self._limits = bundle, group, keys, limits
         self._first_start, self._listening, self._on_alarm = first_start, listening, on_alarm
+        self._archive = archive
         self._resources = ExitStack()
         self._running = self._readable = False
         self._timer: asyncio.TimerHandle | None = None
@@ -96,6 +98,7 @@ class Driver:
         self._turn_due = self._syncing = False
         self._failure: Exception | None = None
         self._outcome = Outcome()
+        self._stays_until = math.inf  # once it has been removed
         self._turns = asyncio.Lock(), asyncio.Lock()  # so that progress wakes one caller of each lane
         self._progress, self._news = asyncio.Event(), asyncio.Event()  # of any kind; for readers
         self._unconfirmed: dict[str, asyncio.Event] = {}
@@ -110,22 +113,24 @@ class Driver:
         except Outdated:
             if self._first_start:
                 raise InputError(f"{folder} has been used, so this is not a first start") from None
-        from rbfoundry.controller.upgrade.folder import upgrade_folder  # A running member never needs it.
-
-        files = self._group, self._bundle
-        upgrade_folder(folder, self._keys.member, self._group.name, rehearse=self._rehearse, files=files)
+        migrate_folder(
+            folder, self._keys.member, self._group.chain, self._bundle, self._archive, self._rehearse
+        )
         return Disk(folder)
 
-    def _rehearse(self, draft: Store) -> None:
+    def _rehearse(self, draft: Store) -> Machine:
         """A start that will be refused must leave an earlier release's folder as it is."""
         machine = self._open_machine(draft, first_start=False)
         if not isinstance(self._listening, socket.socket):
             self._listen(machine).close()
+        return machine
 
     def _open_machine(self, store: Store, first_start: bool, mark: str = "") -> Machine:
         given = self._keys, self._group.chain, self._bundle
-        world = self.surroundings._replace(fingerprint=mark)
-        machine = self.machine_class(*given, store, world, self._limits, first_start=first_start)
+        world, drained = self.surroundings._replace(fingerprint=mark), self._group.drained or ()
+        machine = self.machine_class(
+            *given, store, world, self._limits, first_start=first_start, drained=drained
+        )
         if self.required_position is not None:
             machine.open_reader(self.required_position)
         return machine
@@ -163,16 +168,17 @@ class Driver:
             if damaged:  # no later start would know
                 if_refused.callback(self._on_alarm, alarm)
             mark = fingerprint(self.folder) if isinstance(store, Disk) else ""
-            if isinstance(store, Disk) and not self.has_run_on(store, mark):
+            if isinstance(store, Disk) and not has_run_on(store, mark):
                 store.check()  # a copy may be torn or mixed, and peers would take it for a holder
             self.machine = self._open_machine(store, first_start and not damaged, mark)
+            if self._archive:
+                take_archive(self.machine, self._archive)
             listening = self._listen(self.machine)
             resources.callback(listening.close)
             if listening is not self._listening:
                 resources.enter_context(unshared(os.fstat(listening.fileno())))
-            self.machine.expire_unsent(self.expiry_of_resent)
             self.sending = Sending(self.machine)
-            self.links = self.links_class(self.machine, group, keys, self._limits, self._run)
+            self.links = Links(self.machine, group, keys, self._limits, self._run)
             resources.callback(self.links.close)
             if not isinstance(store, MemoryStore):
                 self._saver = Saver(store.sync, self._on_synced)
@@ -351,9 +357,17 @@ class Driver:
             self.set_timer()
 
     def _leave(self) -> None:
-        """The removed member's last events are on the disk, and its last frames have left."""
-        self._halt()
-        self._release_callers()
+        """The removed member's last events are on the disk, and its last frames have left.
+
+        It goes on relaying for a while, since other removed members may hear of the closing through it.
+        """
+        now = self.surroundings.monotonic()
+        self._stays_until = min(self._stays_until, now + self._limits.silence_seconds)
+        if self._running and now < self._stays_until and any(self.links.router.relay.open.values()):
+            self._timer = self._timer or self._loop.call_later(_LOOK_SECONDS, self._on_timer)
+        else:
+            self._halt()
+            self._release_callers()
 
     def set_timer(self) -> None:
         now = self.surroundings.monotonic()

@@ -20,16 +20,15 @@ from rbfoundry.controller.certificate import Entry
 from rbfoundry.controller.channel import Channel, Owner
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.group import Group, Keys
-from rbfoundry.controller.machine.member import Machine
-from rbfoundry.controller.machine.wire import MAX_FRAME_BYTES
 from rbfoundry.controller.queries import MONITOR, Queries, Report, report_of
 from rbfoundry.controller.relay import Arrival
 from rbfoundry.controller.router import Router
+from rbfoundry.controller.streams.member import Machine
+from rbfoundry.controller.streams.wire import MAX_FRAME_BYTES
 from rbfoundry.system.gate import Entrant, Gate
 
 _RACE_SECONDS = 1.0
 _FIRST_RETRY_SECONDS = 0.005
-_FORMER_PAUSES = 10  # a removed member has mostly stopped for good, so it is dialled less often
 _MAX_STRANGERS = 128  # accepted connections that have not finished the handshake
 _TCP_NOTSENT_LOWAT = 25  # Linux has it, but a Python that was built against old headers lacks the name
 _UNSENT_BYTES = 32 << 10  # that the kernel takes ahead of the network; an urgent vote waits behind no more
@@ -44,7 +43,6 @@ _COUNTERS = "frames_sent", "frames_received", "bytes_sent", "bytes_received"
 class Links(Owner):
     """Peers are known by public key. `run` makes a call that changes the machine, and sees to its effects."""
 
-    router_class = Router
     second_dial_seconds = 0.1  # how long the member that is listed later waits; with inf it never dials
 
     def __init__(
@@ -56,14 +54,7 @@ class Links(Owner):
         self.channels: dict[bytes, Channel] = {}  # the open one for each peer
         self.blocked: set[str] = set()  # names that are neither dialled nor let in
         self.refused = 0
-        self.router = self.router_class(
-            machine,
-            keys,
-            limits,
-            self.channels,
-            self._new_channel,
-            self._address_of,
-        )
+        self.router = Router(machine, keys, limits, self.channels, self._new_channel, self._address_of)
         self._machine, self._limits, self._run = machine, limits, run
         self._dialled: dict[Channel, bytes] = {}  # until they have finished the handshake, with whom
         self._dialers: dict[bytes, asyncio.Task[None]] = {}
@@ -94,7 +85,7 @@ class Links(Owner):
             self._dialers[key] = asyncio.create_task(self._keep_connected(key))
 
     def _address_of(self, member: Entry) -> str:
-        """New files no longer list a member that they remove, which has yet to hand over."""
+        """New files no longer list a member that they remove, which has yet to drain."""
         listed = self.addresses.address_of(member)
         return (
             listed
@@ -103,11 +94,8 @@ class Links(Owner):
         )
 
     def _to_dial(self) -> dict[bytes, Entry]:
-        """Not another key of its own name, nor a removed member whose address a member now has."""
-        machine = self._machine
-        taken = {one.address for one in machine.chain.latest.members}
-        removed = {key: one for key, one in machine.former.items() if one.address not in taken}
-        return {key: one for key, one in (removed | machine.peers).items() if one.name != self.name}
+        """Not another key of its own name."""
+        return {key: one for key, one in self._machine.peers.items() if one.name != self.name}
 
     def close(self) -> None:
         if self._gate is not None and self._watch is not None and not self._closed:
@@ -193,8 +181,7 @@ class Links(Owner):
                 continue
             if key not in self.channels and (is_first or self.second_dial_seconds < math.inf):
                 await self.router.connect(key)
-            most = longest if key in self._machine.peers else _FORMER_PAUSES * longest
-            pause = min(max(1.5 * pause, _FIRST_RETRY_SECONDS), most)
+            pause = min(max(1.5 * pause, _FIRST_RETRY_SECONDS), longest)
 
     # What a channel needs of its owner.
 
@@ -229,8 +216,7 @@ class Links(Owner):
         if name == MONITOR:
             return key == self._machine.chain.latest.monitor
         is_member = self._machine.chain.name_of(key) == name
-        is_awaited = key in self._machine.former and key not in self.channels  # at its successor's address
-        if is_member and self._dialled.get(channel, key) != key and not is_awaited:
+        if is_member and self._dialled.get(channel, key) != key:
             channel.close()  # While a key is being replaced, both are dialled at one address.
         return is_member and not channel.closed.is_set()
 

@@ -9,20 +9,23 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Mapping
 from contextlib import suppress
+from random import Random
 
 from rbfoundry.controller.addresses import split_address
 from rbfoundry.controller.certificate import Certificate, Entry
 from rbfoundry.controller.channel import Channel
 from rbfoundry.controller.config import Limits
+from rbfoundry.controller.detours import Neighbours, draw_detour, neighbours_in
 from rbfoundry.controller.keys import Keys
-from rbfoundry.controller.machine.exits import Relays
-from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.relay import Relay, reach
 from rbfoundry.controller.routes import cutting, may_be_cut, next_route, price_of
+from rbfoundry.controller.streams.member import Machine
 from rbfoundry.core.protocol import mask
 from rbfoundry.system import names
 
 _TRIES = 4  # connections that are given up before each gets longer
+
+Relays = tuple[bytes, ...]  # their keys, in order
 
 
 class Router:
@@ -52,14 +55,9 @@ class Router:
 
     async def connect(self, key: bytes) -> None:
         """One attempt on each network that may be in place. Votes need the running one's, so it is first."""
-        leaving = self._machine.leaving
-        for way in leaving.exits.ways.get(key, ()) if leaving else ():
-            if way and way[0] in self._channels and await self._dial(key, way):
-                self._chosen_from.pop(key, None)
-                return
         certificates, tried = self._certificates(key), set()
-        if not certificates and self._is_linked(key):
-            await self._dial(key, ())
+        if not certificates:
+            return await self._take_detour(key)
         for certificate in certificates:
             if key in self._channels:
                 return
@@ -71,6 +69,19 @@ class Router:
             else:
                 tried.add(route)
                 await self._try(key, certificate, route, was_away=True)
+
+    async def _take_detour(self, key: bytes) -> None:
+        """To a peer that shares no current epoch with this member."""
+        chain, peers = self._machine.chain, self._machine.peers
+        if chain.are_linked(self._keys.public, key):
+            await self._dial(key, ())
+        if key in self._channels:
+            return
+        relays = {peers[relay].name: relay for relay in self._channels.keys() & peers.keys()}
+        ends = self._keys.member, chain.name_of(key) or ""
+        if route := draw_detour(self._neighbours(), *ends, set(relays), Random()):
+            self._chosen_from.pop(key, None)
+            await self._dial(key, tuple(relays[name] for name in route))
 
     async def keep(self, key: bytes) -> None:
         """Returns once the peer's present connection has ended, or has been replaced."""
@@ -179,11 +190,6 @@ class Router:
             certificate.layout and may_be_cut(certificate.adversary, *ends)
         )
 
-    def _is_linked(self, key: bytes) -> bool:
-        if not (certificates := self._certificates(key)):  # one has been removed, or will be
-            return self._machine.chain.are_linked(self._keys.public, key)
-        return any(self._links(certificate, key) for certificate in certificates)
-
     def _choose(self, certificate: Certificate, key: bytes, wary: bool = False) -> Relays | None:
         """Only a member that can itself be reached is tried as a relay."""
         if self._has_sure_link(certificate, key):
@@ -217,11 +223,7 @@ class Router:
             self._unanswered[key].add((certificate.number, route))
 
     async def _dial(self, key: bytes, route: Relays) -> bool:
-        path, loop, peers = (
-            (*route, key),
-            asyncio.get_running_loop(),
-            self._machine.former | self._machine.peers,
-        )
+        path, loop, peers = (*route, key), asyncio.get_running_loop(), self._machine.peers
         if not {key, path[0]} <= peers.keys():  # the epoch has changed during an earlier attempt
             return False
         name, (host, port) = peers[key].name, split_address(self._address_of(peers[path[0]]))
@@ -251,18 +253,24 @@ class Router:
         if time.monotonic() - since >= self._limits.silence_seconds / 2:
             self._slowed.add(key)
 
-    def served(self) -> dict[bytes, Entry]:
-        """Those for which it relays. Only a removed member does so for the others of its last group."""
-        machine = self._machine
-        last = machine.chain.last_with(self._keys.public).members if machine.leaving else ()
-        return {one.key: one for one in last} | machine.peers
+    def _open_certificates(self) -> tuple[Certificate, ...]:
+        return self._machine.chain.after(self._machine.closed - 1)
+
+    def _neighbours(self, *keys: bytes) -> Neighbours:
+        """On the networks of the open epochs, and of the last epochs of this member and of these keys."""
+        last = map(self._machine.chain.last_with, (self._keys.public, *keys))
+        return neighbours_in([*self._open_certificates(), *last])
 
     def serves(self, caller: bytes, end: bytes) -> bool:
-        return {caller, end} <= self.served().keys()
+        """One of the two may have lost its seat and have yet to hear of that, unless its key is gone."""
+        chain, ends = self._machine.chain, {caller, end}
+        is_known = all(map(chain.name_of, ends)) and ends.isdisjoint(chain.gone())
+        return is_known and not ends.isdisjoint(self._machine.peers)
 
     def _onward(self, caller: bytes, hop: bytes, end: bytes) -> str | None:
-        served = self.served()
-        is_needed = any(one.layout for one in self._current()) and {caller, hop, end} <= served.keys()
-        if is_needed and hop in self._channels and self._is_linked(hop):
-            return self._address_of(served[hop])
-        return None
+        peers = self._machine.peers
+        if not ({hop, end} <= peers.keys() and hop in self._channels and self.serves(caller, end)):
+            return None
+        epochs = *self._open_certificates(), self._machine.chain.last_with(caller)
+        is_linked = peers[hop].name in self._neighbours(caller)[self._keys.member]
+        return self._address_of(peers[hop]) if is_linked and any(each.layout for each in epochs) else None

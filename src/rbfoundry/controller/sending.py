@@ -5,10 +5,10 @@ from collections.abc import Callable
 
 import msgspec
 
-from rbfoundry.controller.machine.effects import Effects
-from rbfoundry.controller.machine.member import Machine
-from rbfoundry.controller.machine.origin import Turn
+from rbfoundry.controller.effects import Effects
 from rbfoundry.controller.messages import Confirmed, Unconfirmed, Verdict
+from rbfoundry.controller.streams.member import Machine
+from rbfoundry.controller.streams.signing import Turn
 from rbfoundry.core.errors import InputError
 
 
@@ -83,8 +83,7 @@ class Sending:
 
     def cancel(self, one: Broadcast) -> None:
         """If it still lacks room, it is neither sent nor answered."""
-        if one.turn and self.lacks_room(one):
-            self._machine.drop_turn(one.turn)
+        if self.lacks_room(one):
             self._dequeue(one)
 
     def _dequeue(self, one: Broadcast) -> None:

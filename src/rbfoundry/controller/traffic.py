@@ -11,9 +11,9 @@ from typing import NamedTuple
 from rbfoundry.controller.bundle import OriginPlan
 from rbfoundry.controller.config import Timing
 from rbfoundry.controller.keys import SIGNATURE_BYTES
-from rbfoundry.controller.machine import wire
-from rbfoundry.controller.machine.batches import Line
 from rbfoundry.controller.routes import cheapest_route
+from rbfoundry.controller.streams import wire
+from rbfoundry.controller.streams.batches import Line
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.parse import parse
 from rbfoundry.language.tariff import traffic
@@ -21,6 +21,7 @@ from rbfoundry.language.tariff import traffic
 ALARM_BYTES = 300
 HEADER_BYTES = 2 * 52  # IPv4 and TCP with timestamps, for a frame's segment and for its acknowledgement
 _SEAL_BYTES = 20  # a frame's length and its authentication tag
+_TAG_BYTES = 12  # of a vote
 _DAY_SECONDS = 86_400
 
 
@@ -59,13 +60,13 @@ def link_bytes(problem: Problem, plans: Sequence[OriginPlan]) -> list[LinkBytes]
     def link(one: str, other: str) -> tuple[str, str]:
         return min(site[one], site[other]), max(site[one], site[other])
 
-    heartbeat, vouch, vote, vote_with_alarm, receipt = _frame_sizes()
+    heartbeat, vouch, vote, vote_with_alarm = _frame_sizes()
     beats = 2 * _DAY_SECONDS / Timing().heartbeat
     for start, end in combinations(range(network.n), 2):
         route = cheapest_route(network, start, end)
         for hop in () if route is None else pairwise(network.nodes[at] for at in (start, *route, end)):
             idle[link(*hop)] = idle[link(*hop)].plus(beats, beats * heartbeat)
-            alarm[link(*hop)] = alarm[link(*hop)].plus(0, 2 * (vouch - heartbeat + receipt / network.n))
+            alarm[link(*hop)] = alarm[link(*hop)].plus(0, 2 * (vouch - heartbeat))
     sent = {text: traffic(parse(text, problem.adversary)) for text in {plan.source for plan in plans}}
     frames, sizes = Counter[tuple[str, str]](), Counter[tuple[str, str]]()
     for plan in plans:
@@ -78,17 +79,20 @@ def link_bytes(problem: Problem, plans: Sequence[OriginPlan]) -> list[LinkBytes]
 
 
 def _frame_sizes() -> list[int]:
-    """Counters take the room that they need after a thousand broadcasts."""
-    slot, digest, body = 1000, bytes(32), wire.pack([Line(bytes(ALARM_BYTES), 1 << 60)])
-    batch = wire.Inline(digest, slot, slot << 9, False, bytes(SIGNATURE_BYTES), body, 1 << 60, True)
-    messages: list[wire.Message] = [
-        wire.Status([], True, True, 0),
-        wire.Status([(0, [(slot, digest)])], True, True, 0),
-        wire.Vote(0, slot, 0, digest),
-        wire.Vote(0, slot, 0, batch),
+    """Counters take the room that they need after a thousand broadcasts.
+
+    A member tells its count of a lone alarm, and later that it is stable.
+    """
+    slot, digest, stream, tag = 1000, bytes(32), bytes(wire.STREAM_ID_BYTES), bytes(_TAG_BYTES)
+    body = wire.pack([Line(bytes(ALARM_BYTES), slot, 1 << 60)])
+    header = wire.Header(
+        stream, False, slot, digest, len(body), 1, slot, slot, False, None, bytes(SIGNATURE_BYTES)
+    )
+    counts = wire.Counts(stream, False, slot, slot, 0, digest[:8])
+    frames: list[list[wire.Message]] = [
+        [],
+        [counts, counts],
+        [wire.Vote(0, digest, tag)],
+        [wire.Vote(0, header, tag, body)],
     ]
-    ref = wire.Ref(1, 0, slot, digest)
-    receipt = wire.pack(
-        wire.Receipt(False, None, wire.NOWHERE, ref, wire.NOWHERE)
-    )  # it shares a status's frame
-    return [*(len(wire.encode([message])) + _SEAL_BYTES for message in messages), len(receipt)]
+    return [len(wire.encode(frame)) + _SEAL_BYTES for frame in frames]

@@ -29,8 +29,8 @@ from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.events import Delivery, Event, Missed
 from rbfoundry.controller.keys import Keys, verify
 from rbfoundry.controller.machine.member import Machine
-from rbfoundry.controller.machine.store import MemoryStore, Store
 from rbfoundry.controller.sending import Broadcast
+from rbfoundry.controller.store import MemoryStore, Store
 from rbfoundry.core.protocol import mask, ranks
 from rbfoundry.live import orders
 from rbfoundry.live.drills.wire import MARK, pack
@@ -45,8 +45,8 @@ LOG, ERRORS, DATA, OLD_DATA = "log.jsonl", "errors.txt", "data", "old-data"
 # The quotas are small enough for a short flood to fill. A node whose clock stands still sends no heartbeats,
 # so no silence may close a connection.
 # No node asks for a round, since that would free a broadcast that a wrong protocol has left stuck.
-_TIMING = Timing(pace=0, lag=0, redial=0.01, stuck=math.inf)
-_LIMITS = Limits(window=WINDOW, vote_bytes=128 << 10, silence_seconds=1e9, timing=_TIMING)
+_TIMING = Timing(pace=0, lag=0, redial=0.01)
+_LIMITS = Limits(window=WINDOW, silence_seconds=1e9, timing=_TIMING)
 _AWAIT_SECONDS = 0.05
 _POSE_SECONDS = 10  # a dead node's host keeps its port open
 

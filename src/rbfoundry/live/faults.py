@@ -7,9 +7,9 @@ tells another what it vouches for, so only the protocol can deliver.
 from random import Random
 from typing import Any
 
+from rbfoundry.controller.effects import Effects
 from rbfoundry.controller.machine.batches import read_body
 from rbfoundry.controller.machine.chains import Chains
-from rbfoundry.controller.machine.effects import Effects
 from rbfoundry.controller.machine.epochs import Proof
 from rbfoundry.controller.machine.instance import Instance
 from rbfoundry.controller.machine.lane import Lane

@@ -3,8 +3,8 @@
 from random import Random
 
 from rbfoundry.controller.config import Timing
-from rbfoundry.controller.machine.effects import Surroundings
-from rbfoundry.controller.machine.store import MemoryStore
+from rbfoundry.controller.effects import Surroundings
+from rbfoundry.controller.store import MemoryStore
 from rbfoundry.controller.streams.log import Line, Log, Place
 from rbfoundry.controller.streams.readers import Readers
 

@@ -5,7 +5,7 @@ from random import Random
 import pytest
 
 from rbfoundry.controller.events import Delivery, Missed
-from rbfoundry.controller.machine.store import MemoryStore
+from rbfoundry.controller.store import MemoryStore
 from rbfoundry.controller.streams import readers, readers_positions
 from rbfoundry.controller.streams.log import Log
 from rbfoundry.controller.streams.readers_positions import Doubt, Positions

@@ -10,11 +10,11 @@ from textwrap import dedent
 
 from rbfoundry.controller.certificate import DEFAULT_SHARE
 from rbfoundry.controller.config import Limits
+from rbfoundry.controller.effects import Surroundings
 from rbfoundry.controller.events import Missed
 from rbfoundry.controller.machine import batches, wire
-from rbfoundry.controller.machine.effects import Surroundings
 from rbfoundry.controller.machine.member import Machine
-from rbfoundry.controller.machine.store import MemoryStore
+from rbfoundry.controller.store import MemoryStore
 from testbed.certificates import Operator, unproven
 from testbed.known import source
 

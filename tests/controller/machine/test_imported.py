@@ -5,7 +5,7 @@ import pytest
 from rbfoundry.controller.events import Delivery, Missed, Replayed
 from rbfoundry.controller.machine.log import Import
 from rbfoundry.controller.machine.origin import leave_unsent
-from rbfoundry.controller.machine.store import MemoryStore
+from rbfoundry.controller.store import MemoryStore
 from tests.controller.machine.rig import Rig
 
 NOISE = b"noise".ljust(872)  # counts as 1,000 bytes

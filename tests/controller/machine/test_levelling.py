@@ -4,8 +4,8 @@ import pytest
 
 from rbfoundry.controller.events import Delivery, Missed, Replayed
 from rbfoundry.controller.machine.log import Import
-from rbfoundry.controller.machine.store import MemoryStore
 from rbfoundry.controller.machine.wire import MAX_COUNT, HasImported
+from rbfoundry.controller.store import MemoryStore
 from tests.controller.machine.rig import Rig
 from tests.controller.machine.test_imported import converted, four, missed, replayed, settings
 

@@ -6,9 +6,9 @@ from random import Random
 import pytest
 
 from rbfoundry.controller.certificate import Placement
-from rbfoundry.controller.machine.quorums import Quorums
-from rbfoundry.controller.machine.store import MemoryStore
 from rbfoundry.controller.margin import Margin, cover
+from rbfoundry.controller.quorums import Quorums
+from rbfoundry.controller.store import MemoryStore
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.protocol import mask
 from testbed.certificates import Operator

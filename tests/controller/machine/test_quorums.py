@@ -4,7 +4,7 @@ from itertools import combinations
 
 import pytest
 
-from rbfoundry.controller.machine.quorums import Quorums
+from rbfoundry.controller.quorums import Quorums
 from rbfoundry.core.protocol import mask
 from testbed.controller.designs import DESIGNS
 from testbed.controller.world import World

@@ -12,6 +12,7 @@ import msgspec
 import pytest
 
 from rbfoundry.controller.certificate import Chain
+from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.disk import DATABASE
 from rbfoundry.controller.events import Delivery, Missed, Replayed
 from rbfoundry.controller.upgrade.archive_file import ArchiveFile
@@ -23,7 +24,6 @@ from rbfoundry.controller.upgrade.history import TAG_BYTES, broadcast_of
 from rbfoundry.core.errors import InputError
 from testbed.certificates import Operator, unproven
 from testbed.known import source
-from testbed.migrating import MigratingController
 from testbed.record_controllers import RELEASES
 from testbed.record_migration import described
 from tests.controller.migration.upgraded import (
@@ -75,7 +75,7 @@ def alone(folder, name, operator=None, group="group"):
     operator.certify(
         [name], ["crash:0"], bundle, addresses={name: "127.0.0.1:0"}, archive=made.digest, **fields
     )
-    return MigratingController(bundle, operator.group, operator.keys(name), Path(folder), archive=path)
+    return Controller(bundle, operator.group, operator.keys(name), Path(folder), archive=path)
 
 
 def test_the_recording_of_0_7_0_has_every_kind_of_event():

@@ -10,11 +10,10 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from rbfoundry.controller.disk import format_of
+from rbfoundry.controller.disk import FORMAT, format_of
 from rbfoundry.controller.upgrade import migration
 from rbfoundry.core.errors import InputError
 from rbfoundry.system.durable import locked
-from testbed.migrating import FORMAT
 from testbed.record_controllers import RELEASES
 from tests.controller.migration.upgraded import ARCHIVE, Recorded, Upgraded, files_in, logged
 

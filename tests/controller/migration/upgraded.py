@@ -10,11 +10,11 @@ from pathlib import Path
 
 from rbfoundry.controller.bundle import load_bundle
 from rbfoundry.controller.config import Limits
+from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.events import Missed
 from rbfoundry.controller.group import Group, Member, make_group
 from rbfoundry.controller.upgrade.collecting import make_archive
 from rbfoundry.controller.upgrade.groups import key_sets, load_any_group
-from testbed.migrating import MigratingController
 from testbed.ports import reserved_ports
 from testbed.record_controllers import FIXTURES
 from tests.controller.runtime.rig import PATIENCE_SECONDS, QUICK
@@ -76,7 +76,7 @@ class Recorded:
         listening = socket.create_server(("127.0.0.1", 0)) if alone else None
         options = {"listening": listening, "limits": Limits(timing=QUICK), "on_alarm": print} | options
         given = self.bundle, self.group, self.keys[name], Path(folder or self.stage / name)
-        return MigratingController(*given, **options)
+        return Controller(*given, **options)
 
     @asynccontextmanager
     async def running(self, names, **options):

@@ -3,8 +3,8 @@
 from random import Random
 
 from rbfoundry.controller.config import Limits, Timing
-from rbfoundry.controller.machine.effects import Surroundings
-from rbfoundry.controller.machine.store import MemoryStore
+from rbfoundry.controller.effects import Surroundings
+from rbfoundry.controller.store import MemoryStore
 from rbfoundry.controller.streams import wire
 from rbfoundry.controller.streams.member import Machine
 from testbed.certificates import Operator, unproven

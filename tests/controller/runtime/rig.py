@@ -18,7 +18,7 @@ from testbed.known import source
 
 PATIENCE_SECONDS = 120
 UNHURRIED = Timing(heartbeat=1.0, lag=60)
-QUICK = Timing(heartbeat=0.1, redial=0.1, recovery=0.3)
+QUICK = Timing(heartbeat=0.1, redial=0.1)
 MODELS = pytest.mark.parametrize(
     ("protocol", "fault"),
     [("bracha", "byzantine:1"), ("ring", "crash:2"), ("majority-ack", "crash:1,uniform")],
@@ -37,8 +37,6 @@ def numbered(count, prefix="alarm", size=0):
 
 class Rig:
     """Members are called a, b, c... `events[name]` holds what its program got, over all its runs."""
-
-    controller_class = Controller
 
     def __init__(
         self,
@@ -85,7 +83,7 @@ class Rig:
             listening.close()
 
     async def start(self, name, *, first_start=False, resume=True, after=None, read=True, files=None):
-        node = self.controller_class(
+        node = Controller(
             *files or self.files(name),
             self.folder / name,
             first_start=first_start,

@@ -13,17 +13,11 @@ from rbfoundry.controller.router import Router
 from rbfoundry.controller.streams.bundles import Bundles
 from rbfoundry.controller.streams.health import MISSED, Wait
 from testbed.networks.bundles import square
-from testbed.streams_runtime import StreamsController
 from tests.controller.runtime.network_rig import NetworkRig
 from tests.controller.runtime.rig import Rig, numbered, until
 from tests.controller.runtime.test_confirming import socket_of
 
 BROADCASTS = Delivery, Replayed
-
-
-@pytest.fixture(autouse=True)
-def on_streams(monkeypatch):
-    monkeypatch.setattr(Rig, "controller_class", StreamsController)
 
 
 async def have_left(rig, names):

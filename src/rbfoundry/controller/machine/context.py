@@ -8,14 +8,14 @@ import msgspec
 from rbfoundry.controller.bundle import Plan
 from rbfoundry.controller.certificate import Certificate, Chain, Entry
 from rbfoundry.controller.config import Limits
+from rbfoundry.controller.effects import Effects, Surroundings
 from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.batches import Signer
-from rbfoundry.controller.machine.effects import Effects, Surroundings
 from rbfoundry.controller.machine.lane import Agenda, Lane, LaneState
 from rbfoundry.controller.machine.outbox import Link, Peer
-from rbfoundry.controller.machine.quorums import Quorums
-from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.machine.wire import EpochId, Malformed, pack
+from rbfoundry.controller.quorums import Quorums
+from rbfoundry.controller.store import Store
 
 LATEST = (1 << 61) - 1  # microseconds
 _KEPT_ALARMS = 32

@@ -6,7 +6,7 @@ could be a thief's, and of two that are as long, the operator may have discarded
 
 from rbfoundry.controller.certificate import Chain
 from rbfoundry.controller.machine import rows
-from rbfoundry.controller.machine.store import Store
+from rbfoundry.controller.store import Store
 
 
 def first_discarded(known: Chain, given: Chain, begun: int) -> int | None:

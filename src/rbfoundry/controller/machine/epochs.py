@@ -15,9 +15,9 @@ from rbfoundry.controller.machine.context import Context, Epoch
 from rbfoundry.controller.machine.discarding import drop_discarded, first_discarded
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.outbox import Link
-from rbfoundry.controller.machine.quorums import Quorums
-from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.machine.wire import LAST_ROUND, Ask, EpochId, Hello, Malformed, Ready
+from rbfoundry.controller.quorums import Quorums
+from rbfoundry.controller.store import Store
 from rbfoundry.core.errors import InputError
 
 _EARNINGS = 1000  # how often the accounts are saved while one round is earned

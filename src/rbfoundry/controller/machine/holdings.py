@@ -14,8 +14,8 @@ from rbfoundry.controller.certificate import Certificate
 from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.outbox import Frame, Link, Peer
-from rbfoundry.controller.machine.quorums import Quorums
 from rbfoundry.controller.machine.wire import MAX_HEADERS, Holding, pack
+from rbfoundry.controller.quorums import Quorums
 
 _NEW = Holding(0, False, ())
 

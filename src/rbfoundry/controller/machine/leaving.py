@@ -12,9 +12,9 @@ from rbfoundry.controller.machine.exits import Exits
 from rbfoundry.controller.machine.holdings import Holdings
 from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.outbox import Link
-from rbfoundry.controller.machine.quorums import Quorums
 from rbfoundry.controller.machine.wills import Wills
 from rbfoundry.controller.machine.wire import MAX_HEADERS, MOST_HEADS, Handover, HasImported, Holding, Taken
+from rbfoundry.controller.quorums import Quorums
 from rbfoundry.core.protocol import mask, ranks
 
 _LINGERING = 12  # times `overdue`, for a removed neighbour that may be dead

@@ -14,8 +14,8 @@ from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.batches import FORMER_BYTES
 from rbfoundry.controller.machine.lane import Lane, Record
 from rbfoundry.controller.machine.positions import Doubt, Positions
-from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.machine.wire import ANSWER_BYTES, MAX_HEADERS, Cursor, HasImported, Ref, pack
+from rbfoundry.controller.store import Store
 
 _RECENT = 96  # entries that are also in memory
 # No more than an earlier release counted beside a payload, so that what fitted in a history then still does.

@@ -9,8 +9,8 @@ from hashlib import blake2b
 
 from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.lane import Lane
-from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.machine.wire import Ref
+from rbfoundry.controller.store import Store
 
 MARK_BYTES = 8
 _RUN = 32  # slots in one row

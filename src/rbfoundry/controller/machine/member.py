@@ -29,16 +29,16 @@ from typing import NamedTuple
 from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.certificate import Chain, Entry
 from rbfoundry.controller.config import DEFAULT_READER, Limits
+from rbfoundry.controller.effects import Effects, Surroundings, Traffic
 from rbfoundry.controller.events import Health, NotConfirmed
 from rbfoundry.controller.machine import wire
 from rbfoundry.controller.machine.batches import Signer
-from rbfoundry.controller.machine.effects import Effects, Surroundings, Traffic
 from rbfoundry.controller.machine.origin import Turn
 from rbfoundry.controller.machine.outbox import Peer
 from rbfoundry.controller.machine.reader import Reader
 from rbfoundry.controller.machine.rules import Rules
-from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.machine.wire import EpochId, Malformed, Message
+from rbfoundry.controller.store import Store
 
 __all__ = ["Machine", "Reader"]
 

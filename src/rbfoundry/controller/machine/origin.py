@@ -25,9 +25,9 @@ from rbfoundry.controller.machine.context import LATEST, Context
 from rbfoundry.controller.machine.joining import Joining
 from rbfoundry.controller.machine.lane import Lane, Record
 from rbfoundry.controller.machine.settling import Settling
-from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.machine.voting import Voting
 from rbfoundry.controller.machine.wire import MAX_COUNT, Ref, pack
+from rbfoundry.controller.store import Store
 from rbfoundry.core.errors import InputError
 
 _LINE_BYTES = 40  # at most, for a line's fields beside its payload

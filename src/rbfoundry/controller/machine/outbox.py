@@ -9,7 +9,7 @@ from collections import deque
 
 from msgspec import Raw
 
-from rbfoundry.controller.machine.effects import Traffic
+from rbfoundry.controller.effects import Traffic
 from rbfoundry.controller.machine.wire import (
     MAX_MESSAGES,
     Batch,

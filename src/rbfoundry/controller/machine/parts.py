@@ -20,6 +20,7 @@ from functools import partial
 from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.certificate import Chain, Entry
 from rbfoundry.controller.config import Limits
+from rbfoundry.controller.effects import Surroundings
 from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.abstaining import Abstaining
 from rbfoundry.controller.machine.batches import Signer
@@ -30,7 +31,6 @@ from rbfoundry.controller.machine.claims import Claims
 from rbfoundry.controller.machine.confirming import Confirming
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.delivery import Deliveries
-from rbfoundry.controller.machine.effects import Surroundings
 from rbfoundry.controller.machine.epochs import Epochs, stored_chain
 from rbfoundry.controller.machine.fetching import Fetching
 from rbfoundry.controller.machine.handover import Handovers
@@ -52,12 +52,12 @@ from rbfoundry.controller.machine.serving import Serving
 from rbfoundry.controller.machine.settling import Settling
 from rbfoundry.controller.machine.sources import Sources
 from rbfoundry.controller.machine.starting import Starting, load_identity
-from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.machine.succession import Turns
 from rbfoundry.controller.machine.voting import Voting
 from rbfoundry.controller.machine.vouching import Vouching
 from rbfoundry.controller.machine.wills import Wills
 from rbfoundry.controller.machine.wire import Ref
+from rbfoundry.controller.store import Store
 from rbfoundry.controller.upgrade.lineage import Lineage
 
 

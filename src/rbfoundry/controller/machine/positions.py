@@ -11,8 +11,8 @@ from weakref import WeakValueDictionary
 import msgspec
 
 from rbfoundry.controller.machine import rows
-from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.machine.wire import NOWHERE, Header, Place, pack
+from rbfoundry.controller.store import Store
 
 _LEAST_JUMP, _JUMP_BITS = 1 << 32, 36  # 100,000 starts stay below 2 ** 53, which any JSON reader holds
 _RESERVE = 1 << 24  # events that a run has room for

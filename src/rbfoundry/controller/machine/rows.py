@@ -5,8 +5,8 @@ from typing import TypeVar
 
 import msgspec
 
-from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.machine.wire import Place, Ref, pack
+from rbfoundry.controller.store import Store
 
 # A key is one of these, and then what is named.
 NOTE = b"n"  # a name

@@ -17,8 +17,6 @@ from rbfoundry.controller.machine.claims import check_claim
 from rbfoundry.controller.machine.context import LATEST, Context
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.outbox import Link
-from rbfoundry.controller.machine.quorums import Quorums
-from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.machine.wire import (
     MAX_COUNT,
     MAX_SOUND,
@@ -31,6 +29,8 @@ from rbfoundry.controller.machine.wire import (
     Ref,
     Saved,
 )
+from rbfoundry.controller.quorums import Quorums
+from rbfoundry.controller.store import Store
 
 _SKEW = 1_000_000  # microseconds by which the clocks of sound members may differ
 _STEP_BYTES = 2  # of the random step past another run's number. More would put numbers ahead of the clocks

@@ -11,8 +11,8 @@ from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.holdings import is_believed
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.outbox import Peer
-from rbfoundry.controller.machine.quorums import Quorums
 from rbfoundry.controller.machine.wire import MAX_BODY_BYTES, Answer, Ref
+from rbfoundry.controller.quorums import Quorums
 
 
 def denial(context: Context, chains: Chains, lane: Lane, ref: Ref) -> Answer:

@@ -12,21 +12,21 @@ from functools import partial
 import msgspec
 
 from rbfoundry.controller.certificate import Chain
+from rbfoundry.controller.effects import Surroundings
 from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.batches import FOLDER, Signer, ref_of
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
-from rbfoundry.controller.machine.effects import Surroundings
 from rbfoundry.controller.machine.fetching import Fetching, Want
 from rbfoundry.controller.machine.handover import Handovers
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.outbox import Link, Peer
-from rbfoundry.controller.machine.quorums import Quorums
 from rbfoundry.controller.machine.reader import Readers
 from rbfoundry.controller.machine.settling import Settling
-from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.machine.vouching import Vouching
 from rbfoundry.controller.machine.wire import NOWHERE, CaughtUp, Folder, Header, Hello, Place, Ref
+from rbfoundry.controller.quorums import Quorums
+from rbfoundry.controller.store import Store
 from rbfoundry.core.errors import InputError
 
 

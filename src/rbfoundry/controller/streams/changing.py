@@ -6,7 +6,7 @@ import msgspec
 
 from rbfoundry.controller.certificate import Certificate, Chain, Conflict
 from rbfoundry.controller.closing import Drained, awaited, closed_before
-from rbfoundry.controller.machine.store import Store
+from rbfoundry.controller.store import Store
 from rbfoundry.controller.streams import rows
 from rbfoundry.controller.streams.bundles import Bundles
 from rbfoundry.controller.streams.confirming import Confirming

@@ -8,8 +8,8 @@ import msgspec
 
 from rbfoundry.controller.certificate import Chain
 from rbfoundry.controller.config import Limits
-from rbfoundry.controller.machine.effects import Effects, Surroundings
-from rbfoundry.controller.machine.store import Store
+from rbfoundry.controller.effects import Effects, Surroundings
+from rbfoundry.controller.store import Store
 from rbfoundry.controller.streams import rows
 from rbfoundry.controller.streams.batches import BATCH, STREAM, Signer, order_of
 from rbfoundry.controller.streams.epochs import HONEST, LASTING, Epoch, Value

@@ -8,7 +8,7 @@ from typing import TypeVar
 
 from rbfoundry.controller.bundle import Plan
 from rbfoundry.controller.certificate import Certificate
-from rbfoundry.controller.machine.quorums import Quorums
+from rbfoundry.controller.quorums import Quorums
 from rbfoundry.controller.streams.peers import Peer
 from rbfoundry.controller.streams.wire import Place
 

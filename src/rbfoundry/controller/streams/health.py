@@ -13,8 +13,8 @@ from typing import Any
 
 from rbfoundry.controller.certificate import Certificate
 from rbfoundry.controller.config import Timing
+from rbfoundry.controller.effects import Surroundings
 from rbfoundry.controller.events import Health
-from rbfoundry.controller.machine.effects import Surroundings
 from rbfoundry.controller.margin import OUTSIDE, UNCOVERED, Margin, cover
 from rbfoundry.controller.streams.log import Log
 from rbfoundry.core.protocol import mask, ranks

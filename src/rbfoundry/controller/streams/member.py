@@ -29,9 +29,9 @@ from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.certificate import Chain, Entry
 from rbfoundry.controller.closing import Drained
 from rbfoundry.controller.config import DEFAULT_READER, Limits
+from rbfoundry.controller.effects import Effects, Surroundings, Traffic
 from rbfoundry.controller.events import Health, NotConfirmed
-from rbfoundry.controller.machine.effects import Effects, Surroundings, Traffic
-from rbfoundry.controller.machine.store import Store
+from rbfoundry.controller.store import Store
 from rbfoundry.controller.streams import wire
 from rbfoundry.controller.streams.batches import Signer
 from rbfoundry.controller.streams.facts import facts_of
@@ -239,9 +239,6 @@ class Machine(Rules):
     def take_turn(self, time_ns: int | None = None) -> Turn:
         """Fix the counter of a broadcast that must wait for room. Keep each lane's in the order of turns."""
         return self.signing.take_turn(time_ns)
-
-    def drop_turn(self, turn: Turn) -> None:
-        """A counter that is not used leaves a gap, which harms nothing."""
 
     def broadcast(
         self,

@@ -13,9 +13,9 @@ from weakref import WeakKeyDictionary
 import msgspec
 
 from rbfoundry.controller.config import DEFAULT_READER, Timing
+from rbfoundry.controller.effects import Surroundings
 from rbfoundry.controller.events import Delivery, Event, Missed, Replayed, as_of
-from rbfoundry.controller.machine.effects import Surroundings
-from rbfoundry.controller.machine.store import Store
+from rbfoundry.controller.store import Store
 from rbfoundry.controller.streams.log import BatchEntry, EventEntry, Line, Log, read_note, write_note
 from rbfoundry.controller.streams.readers_positions import RESERVE, Doubt, Positions, Span
 from rbfoundry.core.errors import InputError

@@ -7,8 +7,8 @@ from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.certificate import Chain
 from rbfoundry.controller.closing import Drained
 from rbfoundry.controller.config import Limits
-from rbfoundry.controller.machine.effects import Surroundings
-from rbfoundry.controller.machine.store import Store
+from rbfoundry.controller.effects import Surroundings
+from rbfoundry.controller.store import Store
 from rbfoundry.controller.streams import wire
 from rbfoundry.controller.streams.archive import Archive
 from rbfoundry.controller.streams.ballots import Ballots

@@ -13,7 +13,7 @@ from typing import NamedTuple
 from rbfoundry.controller.disk import DATABASE, format_of
 from rbfoundry.controller.events import Missed
 from rbfoundry.controller.group import Group
-from rbfoundry.controller.machine.quorums import Quorums
+from rbfoundry.controller.quorums import Quorums
 from rbfoundry.controller.upgrade.archive_file import (
     ArchiveFile,
     decode,

@@ -7,19 +7,20 @@ from typing import NamedTuple
 import msgspec
 
 from rbfoundry.controller.bundle import Bundle
-from rbfoundry.controller.disk import DATABASE, OLDEST_FORMAT, format_of
+from rbfoundry.controller.disk import DATABASE, format_of
 from rbfoundry.controller.events import Missed
 from rbfoundry.controller.group import Group
 from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.log import Import
 from rbfoundry.controller.machine.origin import leave_unsent
-from rbfoundry.controller.machine.store import Store
+from rbfoundry.controller.store import Store
 from rbfoundry.controller.upgrade.contents import check_owner, read_history
 from rbfoundry.controller.upgrade.database import read_only
 from rbfoundry.controller.upgrade.drafts import guarding, open_draft, replacing_database
 from rbfoundry.controller.upgrade.history import TAG_BYTES, History, events_of, position_of
 from rbfoundry.core.errors import InputError
 
+OLDEST_FORMAT = 5
 _COMMIT_BYTES = 4 << 20
 _EVENT_BYTES = 256  # what an event is taken to cost besides its payload
 

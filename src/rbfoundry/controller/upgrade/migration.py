@@ -12,7 +12,7 @@ from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.certificate import Chain
 from rbfoundry.controller.disk import DATABASE, format_of
 from rbfoundry.controller.events import Missed
-from rbfoundry.controller.machine.store import Store
+from rbfoundry.controller.store import Store
 from rbfoundry.controller.streams.log import EventEntry, Line, Log, Place, write_note
 from rbfoundry.controller.streams.member import Machine
 from rbfoundry.controller.streams.readers_positions import Doubt, Positions

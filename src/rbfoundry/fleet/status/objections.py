@@ -6,7 +6,7 @@ from typing import NamedTuple
 from rbfoundry.controller.changes import UnsafeChange, check_change
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.controller.locked_keys import StoredKeys
-from rbfoundry.controller.machine.quorums import Quorums
+from rbfoundry.controller.quorums import Quorums
 from rbfoundry.core.protocol import mask
 from rbfoundry.fleet.status.assessment import assess, possible_epochs
 from rbfoundry.fleet.status.survey import Survey, survey_all
