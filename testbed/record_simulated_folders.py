@@ -15,10 +15,9 @@ import msgspec
 
 sys.path.insert(0, "")
 
-from rbfoundry.controller.machine.store import ENTRY
-
 from rbfoundry.controller.disk import Disk
 from rbfoundry.controller.machine.log import Entry
+from rbfoundry.controller.machine.store import ENTRY
 from rbfoundry.controller.machine.wire import StreamName
 from testbed.controller.schemes import SchemingRun
 

@@ -1,5 +1,7 @@
 """Ways to shorten an alarm's delay that the controller does not use. See journal/controller/shell-speed.md.
 
+It patches the controller of release 0.7.0, so run it in a checkout of commit da520680:
+
     VARIANTS=lazy,sodium python benchmarks/alternatives/controller_delay.py loopback
 
 It takes the options of benchmarks/controller/targets.py. `sodium` needs PyNaCl.
@@ -11,10 +13,9 @@ import sys
 from contextlib import suppress
 from pathlib import Path
 
-from rbfoundry.controller.machine.effects import Effects
-
 from rbfoundry.controller.driver import Driver
 from rbfoundry.controller.keys import _message
+from rbfoundry.controller.machine.effects import Effects
 from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.saver import Saver
 

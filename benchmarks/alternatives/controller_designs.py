@@ -17,7 +17,6 @@ journal/controller/controller-redesign.md has their figures.
 
 import sys
 
-# ruff: noqa: I001 - some of these modules exist only at that commit
 from benchmarks import live_load
 from rbfoundry.controller import controller
 from rbfoundry.controller.machine import pace

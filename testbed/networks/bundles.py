@@ -7,7 +7,6 @@ from rbfoundry.cli.files import read_plans
 from rbfoundry.cli.proofs import prove_plans
 from rbfoundry.controller.bundle import OriginPlan
 from rbfoundry.core.problem import Problem
-from testbed.controller.designs import CORE_OF_FOUR, THROUGH_THE_CORE
 from testbed.networks.known import FOLDER, problem_of
 
 SQUARE = """lan = { price = 1, delay = 1 }
@@ -29,6 +28,24 @@ role far = 1
 on broadcast: send A to near, deliver
 at near on A from 1 of origin+far: send A to far, deliver
 at far on A from 1 of near: send A to near, deliver
+"""
+CORE_OF_FOUR = """protocol core-of-four
+role core = 3
+role rest = remaining
+on broadcast: send INIT to origin+core
+at origin+core on INIT from origin: send ECHO to origin+core
+at origin+core on ECHO from 3 of origin+core: send READY to all
+at origin+core on READY from 2 of origin+core: send READY to all
+on READY from 3 of origin+core: deliver
+"""
+THROUGH_THE_CORE = """protocol through-the-core
+role core = 4
+role rest = remaining
+on broadcast: send INIT to core
+at core on INIT from origin: send ECHO to core
+at core on ECHO from 3 of core: send READY to all
+at core on READY from 2 of core: send READY to all
+on READY from 3 of core: deliver
 """
 SPOKES = """lan = { price = 1, delay = 1 }
 links = [

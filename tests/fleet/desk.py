@@ -16,9 +16,8 @@ from rbfoundry.cli.commands import fleet
 from rbfoundry.cli.main import cli
 from rbfoundry.fleet import epochs
 from rbfoundry.proof.prove import prove_plan
-from testbed.controller.designs import CORE_OF_FOUR, THROUGH_THE_CORE
 from testbed.known import source
-from testbed.networks.bundles import SPOKES
+from testbed.networks.bundles import CORE_OF_FOUR, SPOKES, THROUGH_THE_CORE
 from tests.web.staged import found
 
 WASTE = "at core on INIT from origin: send SPARE to all\n"

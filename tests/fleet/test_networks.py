@@ -16,9 +16,8 @@ from rbfoundry.cli.commands.node import load_member
 from rbfoundry.cli.main import cli
 from rbfoundry.language.parse import parse
 from rbfoundry.language.tariff import charges
-from testbed.controller.designs import CORE_OF_FOUR, THROUGH_THE_CORE
 from testbed.known import source
-from testbed.networks.bundles import SPOKES
+from testbed.networks.bundles import CORE_OF_FOUR, SPOKES, THROUGH_THE_CORE
 from tests.fleet.inventories import read
 from tests.web.staged import found
 

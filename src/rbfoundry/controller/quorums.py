@@ -43,17 +43,3 @@ class Quorums:
     def is_lasting(self, members: int) -> bool:
         """Whether they are a quorum of which one must survive. Nothing is more lasting than everyone."""
         return members == self.everyone or (self.is_quorum(members) and not self.may_all_fail(members))
-
-    def is_enough(self, answered: int, witnesses: int = 0) -> bool:
-        """Whether these include a member of every quorum that has neither lied nor forgotten, or are all.
-
-        The `witnesses` may lie, but cannot have forgotten.
-        """
-        if not (absent := self.everyone & ~answered):
-            return True
-        if self._placements:
-            unreliable = (one.liars | one.faulty & ~witnesses for one in self._placements)
-            return not any(self.is_quorum(absent | each) for each in unreliable)
-        forgetful = (answered & ~witnesses).bit_count()
-        most = max((min(model.f, model.liars + forgetful) for model in self._models), default=0)
-        return answered.bit_count() - most > self._most_faults

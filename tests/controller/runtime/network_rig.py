@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 from testbed.networks.bundles import square
-from tests.controller.runtime.rig import QUICK, Rig
+from tests.controller.runtime.rig import QUICK, Rig, until
 
 
 class NetworkRig(Rig):
@@ -35,3 +35,8 @@ class NetworkRig(Rig):
 
     def relayed_by(self, name):
         return [one for some in self.nodes[name].links.router.relay.open.values() for one in some]
+
+
+async def running_plans(rig):
+    """The rig's first epoch has no network, so this waits until that has closed."""
+    await until(lambda: all(node.machine.closed == 2 for node in rig.nodes.values()))

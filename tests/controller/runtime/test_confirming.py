@@ -15,7 +15,7 @@ from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.events import NotConfirmed
 from rbfoundry.controller.feed import Marks
 from rbfoundry.controller.listener import Listener, bound
-from rbfoundry.controller.machine.health import SUSPECT, UNSETTLED
+from rbfoundry.controller.streams.health import Wait
 from tests.controller.runtime.rig import Rig, numbered, until
 
 
@@ -42,7 +42,9 @@ async def test_a_copy_of_a_folder_waits_until_it_is_attested(tmp_path, folder):
         await rig.start("a", resume=False)
         node = rig.nodes["a"]
         accepted = await node.submit(b"setting")
-        await until(lambda: (UNSETTLED if folder == "kept" else SUSPECT) + "c" in node.health().warnings)
+        await until(
+            lambda: (Wait.RANKING if folder == "kept" else Wait.SENDING).value + "c" in node.health().warnings
+        )
         await node.broadcast(b"alarm", urgent=True)
         await until(lambda: len(rig.events["b"]) == 1 + (folder == "kept"))
         assert node.health().unconfirmed == 1 + (folder == "kept")
@@ -50,20 +52,6 @@ async def test_a_copy_of_a_folder_waits_until_it_is_attested(tmp_path, folder):
             result = await asyncio.to_thread(CliRunner().invoke, attest.command, [str(path)])
         assert result.output.startswith("Member a is attested")
         await node.confirmed(await accepted)
-
-
-async def test_callers_are_told_of_a_broadcast_that_will_not_be_confirmed(tmp_path):
-    async with Rig(tmp_path, "eager", "ab", "crash:1", window=1) as rig, socket_of(rig.nodes["a"]) as path:
-        await rig.stop("b")
-        node = rig.nodes["a"]
-        first = await node.broadcast(b"first")
-        calls = node.confirmed(first), asyncio.to_thread(NodeClient(path).send, b"second", confirm=True)
-        waiting = asyncio.gather(*calls, return_exceptions=True)
-        await until(lambda: node.health().unconfirmed == 2)
-        await rig.send("a", numbered(40))
-        assert [type(each) for each in await waiting] == [NotConfirmed] * 2
-        with pytest.raises(NotConfirmed, match="too few members"):
-            await node.confirmed(first)
 
 
 async def test_a_controller_that_has_failed_works_when_it_is_entered_again(tmp_path):
@@ -74,3 +62,20 @@ async def test_a_controller_that_has_failed_works_when_it_is_entered_again(tmp_p
             node.fail(OSError("no space left on device"))
         async with node, asyncio.timeout(60):
             await node.confirmed(await node.broadcast(b"again"))
+
+
+async def test_callers_are_told_of_a_broadcast_that_will_not_be_confirmed(tmp_path):
+    async with (
+        Rig(tmp_path, "eager", "ab", "crash:1", share=10_000) as rig,
+        socket_of(rig.nodes["a"]) as path,
+    ):
+        await rig.stop("b")
+        node = rig.nodes["a"]
+        first = await node.broadcast(b"first")
+        calls = node.confirmed(first), asyncio.to_thread(NodeClient(path).send, b"second", confirm=True)
+        waiting = asyncio.gather(*calls, return_exceptions=True)
+        await until(lambda: node.health().unconfirmed == 2)
+        await rig.send("a", numbered(40, size=1000))
+        assert [type(each) for each in await waiting] == [NotConfirmed] * 2
+        with pytest.raises(NotConfirmed, match="more than the history"):
+            await node.confirmed(first)

@@ -285,7 +285,9 @@ def test_a_copy_of_an_open_folder_does_not_unlock_it(tmp_path):
     assert "another controller is running" in second.stderr
 
 
-@pytest.mark.parametrize(("version", "advice"), [(1, "rbfoundry enrol"), (4, "rbfoundry enrol"), (7, "is 7")])
+@pytest.mark.parametrize(
+    ("version", "advice"), [(1, "0.7.0 or earlier"), (6, "0.7.0 or earlier"), (8, "is 8")]
+)
 def test_a_folder_of_another_format_is_refused_untouched(tmp_path, version, advice):
     with closing(sqlite3.connect(tmp_path / "history.db")) as database:
         database.executescript(f"PRAGMA user_version = {version}; PRAGMA journal_mode = WAL")

@@ -10,9 +10,10 @@ from itertools import permutations
 import pytest
 
 from rbfoundry.controller.controller import Controller
-from rbfoundry.controller.events import Delivery, Replayed
+from rbfoundry.controller.events import Delivery, Missed, Replayed
 from rbfoundry.controller.group import Member, make_group, save_group
 from rbfoundry.controller.signing_keys import signing_key
+from rbfoundry.controller.streams.health import MISSED
 from rbfoundry.core.errors import InputError
 from testbed.certificates import unproven
 from testbed.known import source
@@ -62,11 +63,19 @@ async def test_a_peer_that_was_away_catches_up_or_reports_what_it_missed(tmp_pat
         heal()
         await until(lambda: rig.payloads("d")[-1:] == sent[-1:])
         missed = rig.missed("d")
-        assert len(rig.payloads("d")) + missed == 600
+        gaps = [event for event in rig.events["d"] if isinstance(event, Missed)]
+        lacking = [event for event in rig.events["b"] if event.payload not in rig.payloads("d")]
+        assert missed <= len(lacking) == 600 - len(rig.payloads("d"))
+        assert lacking == [
+            event for event in rig.events["b"] if any(gap.first <= event.version <= gap.last for gap in gaps)
+        ]
         assert rig.payloads("d") == [payload for payload in sent if payload in rig.payloads("d")]
         assert (0 < missed < 600) if history_bytes == 50_000 else missed == 0
         assert any("missed" in warning for warning in rig.nodes["d"].health().warnings) == bool(missed)
         await until(lambda: rig.nodes["a"].health().faults_left == 1)
+        await rig.stop("d", crash=True)
+        await rig.start("d")
+        assert (MISSED in rig.nodes["d"].health().warnings) == bool(missed)
 
 
 async def test_a_member_that_is_replaced_under_traffic_gets_all_of_it(tmp_path):

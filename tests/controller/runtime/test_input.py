@@ -166,7 +166,7 @@ async def test_a_stop_answers_every_line_truly_for_as_long_as_the_reader_takes_s
 async def test_a_removal_answers_an_urgent_line_even_if_those_before_it_found_no_room(tmp_path):
     async with Pair(tmp_path, share=100_000) as pair:
         node, data, heal = await cut_off_with_a_full_window(pair, numbered(20, "line", 10_000))
-        await read_until(node.stdout.fileno(), data, lambda: b'"unconfirmed":10,' in data)
+        await read_until(node.stdout.fileno(), data, lambda: b'"unconfirmed":9,' in data)
         pair.new_epoch("a")
         await pair.a.reconfigure(*pair.files())
         await until(lambda: pair.a.health().epoch == 2)
@@ -174,18 +174,18 @@ async def test_a_removal_answers_an_urgent_line_even_if_those_before_it_found_no
         data += await asyncio.to_thread(node.stdout.read)
         assert await ended(node) == 3
         await until(lambda: b"ALARM" in pair.got)
-        assert answers(data) == list(range(1, 22))
+        assert answers(data) == list(range(1, 23))
         assert verdicts(data).count("accepted") == len(pair.got)
 
 
 async def test_a_stop_answers_an_urgent_line_even_if_those_before_it_found_no_room(tmp_path):
     async with Pair(tmp_path, share=100_000) as pair:
         node, data, _ = await cut_off_with_a_full_window(pair, numbered(20, "line", 10_000))
-        await read_until(node.stdout.fileno(), data, lambda: b'"unconfirmed":10,' in data)
+        await read_until(node.stdout.fileno(), data, lambda: b'"unconfirmed":9,' in data)
         node.terminate()
         data += await asyncio.to_thread(node.stdout.read)
         assert answers(data) == list(range(1, 22))
-        assert verdicts(data) == ["accepted"] * 9 + ["refused"] * 11 + ["accepted"]
+        assert verdicts(data) == ["accepted"] * 8 + ["refused"] * 12 + ["accepted"]
 
 
 @given(st.lists(st.text("ab é", max_size=4).map(str.encode)), st.booleans(), st.booleans(), st.integers(3, 9))

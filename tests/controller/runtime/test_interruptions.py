@@ -12,20 +12,20 @@ class Exit(BaseException):
     """Like `SystemExit`, which would also end the test's event loop."""
 
 
-@pytest.mark.parametrize("step", ["add", "save"])
+@pytest.mark.parametrize("step", ["add_batch", "save"])
 async def test_half_a_delivery_is_never_saved(tmp_path, step):
     async with Rig(tmp_path, "eager", "ab", "crash:1") as rig:
-        machine, exits = rig.nodes["a"].machine, []
-        part = machine.chains.marks if step == "add" else machine.chains
-        original = getattr(part, step)
+        log, exits = rig.nodes["a"].machine.log, []
+        original = getattr(log, step)
 
         def interrupt(*arguments):
-            if machine.log.last and not exits:
+            result = original(*arguments)
+            if log.last and not exits:
                 exits.append(Exit())
                 raise exits[0]
-            original(*arguments)
+            return result
 
-        setattr(part, step, interrupt)
+        setattr(log, step, interrupt)
         rig.stop_reading("a")
         await rig.send("b", [b"alarm"])
         await until(lambda: exits)

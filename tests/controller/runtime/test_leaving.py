@@ -1,38 +1,29 @@
 """Members that are removed, or whose keys are replaced, on real sockets."""
 
-from dataclasses import replace
+from random import Random
 
 import msgspec
 import pytest
 
 from rbfoundry.controller.controller import Removed
-from rbfoundry.controller.events import Replayed
+from rbfoundry.controller.detours import draw_detour
+from rbfoundry.controller.events import Delivery, Replayed
 from rbfoundry.controller.group import Member
 from rbfoundry.controller.router import Router
+from rbfoundry.controller.streams.health import Wait
 from rbfoundry.core.errors import InputError
 from testbed.networks.bundles import square
-from tests.controller.runtime.network_rig import NetworkRig
-from tests.controller.runtime.rig import QUICK, Rig, numbered, until
+from tests.controller.runtime.network_rig import NetworkRig, running_plans
+from tests.controller.runtime.rig import Rig, numbered, until
+
+BROADCASTS = Delivery, Replayed
 
 
-async def test_a_removed_member_restarts_with_the_new_files_and_hands_over(tmp_path):
-    async with Rig(tmp_path, "eager", "abc", "crash:1") as rig:
-        await rig.stop("c")
-        await rig.send("b", numbered(5))
-        for name in "ab":
-            await rig.stop(name)
-        rig.new_epoch("eager", "acd")
-        for name in "cd":
-            await rig.start(name, first_start=name == "d")
-        await until(lambda: rig.nodes["c"].machine.epoch[0] == 2)
-        await rig.start("b", read=False)
+async def have_left(rig, names):
+    await until(lambda: all(rig.nodes[name].machine.removed for name in names))
+    for name in names:
         with pytest.raises(Removed):
-            await rig.nodes["b"].ended()
-        await until(lambda: all(rig.payloads(name, kind=Replayed) == numbered(5) for name in "cd"))
-        await rig.stop("b")
-        rig.lose_disk("b")
-        with pytest.raises(InputError, match="is not in epoch 2"):
-            await rig.start("b")
+            await rig.readers.pop(name)
 
 
 @pytest.mark.parametrize("told", ["", "a", "d"])
@@ -63,95 +54,6 @@ async def test_a_new_member_calls_a_removed_one_that_nobody_else_can_tell(tmp_pa
         rig.new_epoch("eager", "ad")
         await rig.start("d", first_start=True)
         await until(lambda: rig.payloads("d", kind=Replayed) == numbered(5))
-
-
-@pytest.mark.parametrize("closes", [False, True])
-async def test_a_removed_member_stops_though_only_one_of_its_neighbours_runs(tmp_path, closes):
-    async with NetworkRig(tmp_path) as rig:
-        await rig.send("d", numbered(5))
-        await rig.settle()
-        await rig.stop("c")
-        for close in (False, True) * closes:
-            rig.new_plans(close=close)
-            await rig.nodes["a"].reconfigure(*rig.files("a"))
-            await until(
-                lambda: (
-                    {rig.nodes[name].machine.epoch[0] for name in "abd"} == {rig.operator.chain.latest.number}
-                )
-            )
-        rig.nodes["d"].links.blocked.add("b")
-        rig.nodes["d"].links.drop("b")
-        rig.new_epoch("eager", "abc")
-        await rig.nodes["a"].reconfigure(*rig.files("a"))
-        await until(lambda: rig.nodes["d"].machine.removed)
-        with pytest.raises(Removed):
-            await rig.readers.pop("d")
-
-
-async def test_a_removed_member_is_told_though_its_neighbours_were_removed_while_it_restarted(tmp_path):
-    async with NetworkRig(tmp_path, timing=replace(QUICK, overdue=60)) as rig:
-        await rig.settle()
-        await rig.stop("c")
-        old_files, gateways = rig.files("c"), [rig.nodes[name].machine for name in "bd"]
-        rig.problem, rig._plans = square("aefg")
-        rig.names = list("aefg")
-        rig.new_plans()
-        for name in "efg":
-            await rig.start(name, first_start=True)
-        await until(
-            lambda: all(rig.nodes["a"].machine.context.peers[rig.key(name)].is_taken for name in "bd")
-        )
-        rig.files = lambda _: old_files
-        await rig.start("c")
-        await until(lambda: all(machine.removed for machine in (rig.nodes["c"].machine, *gateways)))
-        for name in "bcd":
-            with pytest.raises(Removed):
-                await rig.readers.pop(name)
-
-
-@pytest.mark.parametrize("keeps_plans", [True, False])
-async def test_a_removed_member_hands_over_through_its_removed_neighbours(tmp_path, monkeypatch, keeps_plans):
-    dial = Router._dial
-
-    async def over_links(router, key, route):
-        ends = {router.relay.key, (*route, key)[0]}
-        return ends != {rig.key("a"), rig.key("c")} and await dial(router, key, route)
-
-    async with NetworkRig(tmp_path, timing=replace(QUICK, overdue=60)) as rig:
-        await rig.settle()
-        monkeypatch.setattr(Router, "_dial", over_links)
-        machines, links = [rig.nodes[name].machine for name in "bcd"], rig.nodes["c"].links
-        links.blocked.update("abdefg")
-        for name in "abd":
-            links.drop(name)
-        await rig.nodes["c"].broadcast(b"alarm")
-        if keeps_plans:
-            rig.problem, rig._plans = square("aefg")
-            rig.names = list("aefg")
-            rig.new_plans()
-        else:
-            rig.new_epoch("eager", "aefg")
-        for name in "efg":
-            await rig.start(name, first_start=True)
-        peers = rig.nodes["a"].machine.context.peers
-        await until(lambda: all(peers[rig.key(name)].is_taken for name in "bd"))
-        links.blocked -= set("abd")
-        await until(lambda: all(machine.removed for machine in machines))
-        for name in "bcd":
-            with pytest.raises(Removed):
-                await rig.readers.pop(name)
-        await until(lambda: all(rig.payloads(name, kind=Replayed) == [b"alarm"] for name in "aefg"))
-
-
-async def test_a_relay_closes_the_connections_of_removed_keys(tmp_path):
-    async with NetworkRig(tmp_path) as rig:
-        await until(lambda: rig.relays("b", "d"))
-        relay = rig.relays("b", "d")
-        for name in "bd":  # they ignore their removal
-            rig.nodes[name].machine.epochs.take_certificate = lambda _: 1
-        rig.new_epoch("eager", "ac")
-        await rig.nodes[relay].reconfigure(*rig.files(relay))
-        await until(lambda: not rig.relayed_by(relay))
 
 
 async def test_a_replaced_key_that_cannot_dial_is_told_by_those_that_dial_its_successor(
@@ -190,3 +92,121 @@ async def test_a_removed_member_keeps_its_edited_address_when_new_files_leave_it
         rig.new_epoch("eager", "ab")
         await rig.nodes["a"].reconfigure(*rig.files("a"))
         assert rig.nodes["a"].links.router._address_of(entry) == outside
+
+
+async def test_a_removed_member_runs_until_every_old_member_has_drained(tmp_path):
+    async with Rig(tmp_path, "eager", "abc", "crash:1") as rig:
+        await rig.stop("c")
+        await rig.send("b", numbered(5))
+        for name in "ab":
+            await rig.stop(name)
+        rig.new_epoch("eager", "acd")
+        for name in "cdb":
+            await rig.start(name, first_start=name == "d")
+        await until(lambda: all(rig.payloads(name, kind=BROADCASTS) == numbered(5) for name in "cd"))
+        await until(lambda: Wait.CLOSING.value + "a" in rig.nodes["b"].health().warnings)
+        await rig.start("a")
+        await have_left(rig, "b")
+        await rig.stop("b")
+        rig.lose_disk("b")
+        with pytest.raises(InputError, match="is not in epoch 2"):
+            await rig.start("b")
+
+
+async def test_a_new_key_confirms_beside_a_stopped_member_and_follows_the_old_keys_broadcasts(tmp_path):
+    async with Rig(tmp_path) as rig:
+        await rig.stop("c")
+        settings = numbered(21)
+        await rig.nodes["d"].confirmed((await rig.send("d", settings[:-1]))[-1])
+        await rig.stop("d")
+        old_key, _ = rig.key("d"), rig.operator.replace_key("d")
+        rig.new_epoch("bracha", "abcd", gone=(old_key,))
+        await rig.start("d")
+        await rig.nodes["d"].confirmed(await rig.nodes["d"].broadcast(settings[-1], confirm=True))
+        await rig.start("c")
+        await rig.settle()
+        assert rig.payloads("c", kind=BROADCASTS) == settings
+
+
+async def test_a_removed_member_drains_through_its_one_neighbour(tmp_path):
+    async with NetworkRig(tmp_path) as rig:
+        await running_plans(rig)
+        await rig.send("d", numbered(5))
+        rig.nodes["d"].links.blocked.add("c")
+        rig.nodes["d"].links.drop("c")
+        rig.new_epoch("eager", "abc")
+        await rig.nodes["a"].reconfigure(*rig.files("a"))
+        await have_left(rig, "d")
+        await until(lambda: all(rig.payloads(name, kind=BROADCASTS) == numbered(5) for name in "abc"))
+
+
+@pytest.mark.parametrize("keeps_plans", [True, False])
+async def test_a_removed_member_drains_through_its_removed_neighbours(tmp_path, monkeypatch, keeps_plans):
+    dial, links = Router._dial, {"ab", "bc", "cd", "ad", "ae", "ef", "fg", "ag"}
+    links |= set() if keeps_plans else {"af", "eg"}
+
+    async def over_links(router, key, route):
+        names = sorted(map(rig.operator.chain.name_of, (router.relay.key, (*route, key)[0])))
+        return "".join(names) in links and await dial(router, key, route)
+
+    async with NetworkRig(tmp_path) as rig:
+        await running_plans(rig)
+        monkeypatch.setattr(Router, "_dial", over_links)
+        heal = rig.cut("c")
+        await rig.nodes["c"].broadcast(b"alarm")
+        if keeps_plans:
+            rig.names, (rig.problem, rig._plans) = list("aefg"), square("aefg")
+            rig.new_plans()
+        else:
+            rig.new_epoch("eager", "aefg")
+        for name in "efg":
+            await rig.start(name, first_start=True)
+        await until(lambda: rig.nodes["b"].health().epoch == 3)
+        heal()
+        await until(lambda: all(rig.payloads(name, kind=Replayed) == [b"alarm"] for name in "aefg"))
+        await have_left(rig, "bcd")
+
+
+async def test_a_removed_member_that_is_gone_stops_though_it_reaches_only_one_member(tmp_path):
+    async with NetworkRig(tmp_path) as rig:
+        await running_plans(rig)
+        await rig.stop("c")
+        rig.nodes["d"].links.blocked.add("b")
+        rig.nodes["d"].links.drop("b")
+        rig.new_epoch("eager", "abc", gone=(rig.key("d"),))
+        await rig.nodes["a"].reconfigure(*rig.files("a"))
+        await have_left(rig, "d")
+
+
+async def test_a_removed_member_is_told_though_its_neighbours_were_removed_while_it_restarted(tmp_path):
+    async with NetworkRig(tmp_path) as rig:
+        await running_plans(rig)
+        await rig.stop("c")
+        old_files = rig.files("c")
+        rig.names, (rig.problem, rig._plans) = list("aefg"), square("aefg")
+        rig.new_plans()
+        for name in "efg":
+            await rig.start(name, first_start=True)
+        await until(lambda: Wait.CLOSING.value + "c" in rig.nodes["a"].health().warnings)
+        await rig.start("c", files=old_files)
+        await have_left(rig, "bcd")
+
+
+async def test_a_relay_closes_the_connections_of_keys_that_have_lost_their_seats(tmp_path):
+    async with NetworkRig(tmp_path) as rig:
+        await running_plans(rig)
+        rig.nodes["b"].links.drop("d")
+        await until(lambda: rig.relays("b", "d"))
+        relay = rig.relays("b", "d")
+        for name in "bd":  # they ignore their removal
+            rig.nodes[name].machine.changing.take_certificate = lambda _: 1
+        rig.new_epoch("eager", "ac", force=True)
+        await rig.nodes[relay].reconfigure(*rig.files(relay))
+        await until(lambda: not rig.relayed_by(relay))
+
+
+def test_detours_take_every_way_and_only_the_given_relays():
+    neighbours = {"a": {"b", "c", "x"}, "b": {"a", "e"}, "c": {"a", "d"}, "d": {"c", "e"}, "x": {"a", "e"}}
+    drawn = {draw_detour(neighbours, "a", "e", set("bcd"), Random(seed)) for seed in range(50)}
+    assert drawn == {("b",), ("c", "d")}
+    assert draw_detour(neighbours, "a", "e", {"c"}, Random(0)) is None

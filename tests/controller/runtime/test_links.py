@@ -13,8 +13,8 @@ from rbfoundry.controller.config import Timing
 from rbfoundry.controller.group import Member
 from rbfoundry.controller.keys import Keys
 from rbfoundry.controller.links import Links
-from rbfoundry.controller.machine.wire import MAX_MESSAGES
 from rbfoundry.controller.queries import MONITOR
+from rbfoundry.controller.streams.wire import MAX_MESSAGES
 from tests.controller.runtime.rig import QUICK, Rig, numbered, until
 
 

@@ -22,11 +22,11 @@ from rbfoundry.controller.controller import Controller, ControllerStopped
 from rbfoundry.controller.events import Delivery, Expired
 from rbfoundry.controller.input import Arrivals
 from rbfoundry.controller.intake import _Answers
-from rbfoundry.controller.machine.health import UNHELD
 from rbfoundry.controller.messages import Accepted, Confirmed, Refused, prefixed
 from rbfoundry.controller.output import Output
 from rbfoundry.controller.queries import Report, report_of
 from rbfoundry.controller.reading import ReadingTime
+from rbfoundry.controller.streams.health import Wait
 from rbfoundry.core.errors import InputError
 from testbed.ports import reserved_ports
 from tests.controller.runtime.pair import WATCHED, Pair, answers, connect, ended, read_until, verdicts
@@ -321,9 +321,12 @@ async def test_a_stream_goes_on_while_its_confirmations_wait_and_yields_them_whi
 
 
 def test_a_monitor_takes_a_warning_that_names_many_members():
-    warning = UNHELD + ", ".join(f"substation-relay-{number}" for number in range(15))
+    beginning = Wait.HOLDING.value
+    warning = beginning + ", ".join(f"substation-relay-{number}" for number in range(15))
     report = report_of(Mock(epoch=1, members={}, warnings=[warning]), 1)
-    assert msgspec.msgpack.decode(msgspec.msgpack.encode(report), type=Report).warnings[0].startswith(UNHELD)
+    assert (
+        msgspec.msgpack.decode(msgspec.msgpack.encode(report), type=Report).warnings[0].startswith(beginning)
+    )
 
 
 async def test_what_a_closed_connection_has_left_unread_comes_before_a_later_connections_setting(tmp_path):

@@ -17,12 +17,13 @@ from rbfoundry.controller.config import Limits
 from rbfoundry.controller.keys import Keys
 from rbfoundry.controller.router import Router
 from rbfoundry.controller.routes import cheapest_route, next_route, price_of
+from rbfoundry.controller.streams.bundles import Bundles
 from rbfoundry.core.protocol import mask
 from testbed.certificates import Operator
 from testbed.networks.bundles import proven_bundle, square
 from testbed.networks.drawing import draw_problem
 from testbed.networks.known import problem_of
-from tests.controller.runtime.network_rig import NetworkRig
+from tests.controller.runtime.network_rig import NetworkRig, running_plans
 from tests.controller.runtime.rig import numbered, until
 
 
@@ -40,26 +41,6 @@ def test_routes_that_fail_lead_to_one_that_avoids_the_liars(seed):
             assert route not in failed
             failed.append(route)
         assert price_of(network, (start, *route, end)) <= price_of(network, (start, *clean, end))
-
-
-async def test_members_dial_only_their_neighbours_and_large_broadcasts_reach_all(tmp_path, monkeypatch):
-    rig, dialled = NetworkRig(tmp_path), set()
-    for name in rig.names:
-        await rig.start(name, first_start=True)
-        router = rig.nodes[name].links.router
-
-        def address_of(entry, name=name, real=router._address_of):
-            dialled.add("".join(sorted(name + entry.name)))
-            return real(entry)
-
-        monkeypatch.setattr(router, "_address_of", address_of)
-    try:
-        await rig.send("a", payloads := numbered(6, size=1 << 20))
-        await rig.settle()
-        assert rig.payloads("c") == payloads
-        assert dialled == {"ab", "bc", "cd", "ad"}
-    finally:
-        await rig.__aexit__()
 
 
 async def test_a_pair_goes_round_a_relay_that_stops_and_returns_to_the_cheaper_route(tmp_path):
@@ -150,24 +131,6 @@ def test_a_pair_goes_round_a_site_whose_relays_all_fail():
     while name_of((route := router._choose(operator.chain.latest, far))[0]).startswith("b"):
         router._note_failure(far, operator.chain.latest, route)
     assert [name_of(key)[0] for key in route] == ["e", "d"]
-
-
-async def test_a_link_of_the_running_epoch_is_used_though_the_coming_one_has_a_route_instead(tmp_path):
-    rig = NetworkRig(tmp_path)
-    rig.new_epoch("eager", "abcd")
-    async with rig:
-        rig.names, (rig.problem, rig._plans) = "abce", square("abce")
-        rig.new_plans(pins=False)  # it names no bundle, and only a is given one
-        await rig.nodes["a"].reconfigure(*rig.files("a"))
-        await until(lambda: all(node.machine.chain.latest.layout for node in rig.nodes.values()))
-        links = rig.nodes["a"].links
-        dropped = links.channels[rig.key("c")]
-        links.drop("c")
-        await until(lambda: links.channels.get(rig.key("c"), dropped) is not dropped)
-        await rig.send("a", numbered(3))
-        await rig.settle()
-        await until(lambda: rig.relays("a", "c") == "")
-        assert rig.nodes["a"].machine.epoch[0] < rig.operator.group.epoch
 
 
 async def test_routes_of_a_network_that_is_not_in_place_do_not_hide_one_that_works():
@@ -296,3 +259,41 @@ async def test_a_route_is_blamed_though_each_of_its_connections_is_replaced_whil
             await router.keep(far)
         del channels[far]
     assert (tried[0], tried[-1]) == ("b", "d")
+
+
+async def test_members_on_a_network_dial_only_their_neighbours(tmp_path, monkeypatch):
+    dial, dialled = Router._dial, set()
+
+    async def noting(router, key, route):
+        dialled.add("".join(sorted(map(rig.operator.chain.name_of, (router.relay.key, (*route, key)[0])))))
+        return await dial(router, key, route)
+
+    async with NetworkRig(tmp_path) as rig:
+        await running_plans(rig)
+        for name in rig.names:
+            await rig.stop(name)
+        monkeypatch.setattr(Router, "_dial", noting)
+        for name in rig.names:
+            await rig.start(name)
+        await rig.send("a", payloads := numbered(6, size=1 << 20))
+        await rig.settle()
+        assert (rig.payloads("c"), dialled) == (payloads, {"ab", "bc", "cd", "ad"})
+
+
+async def test_a_link_of_the_running_epoch_is_used_though_the_coming_one_has_a_route(tmp_path, monkeypatch):
+    monkeypatch.setattr(Bundles, "on_fetch", lambda *_: None)  # so that the change stays under way
+    rig = NetworkRig(tmp_path)
+    rig.new_epoch("eager", "abcd", force=True)
+    async with rig:
+        rig.names, (rig.problem, rig._plans) = "abce", square("abce")
+        rig.new_plans()
+        await rig.nodes["a"].reconfigure(*rig.files("a"))
+        await until(lambda: all(node.machine.chain.latest.layout for node in rig.nodes.values()))
+        links = rig.nodes["a"].links
+        dropped = links.channels[rig.key("c")]
+        links.drop("c")
+        await until(lambda: links.channels.get(rig.key("c"), dropped) is not dropped)
+        await rig.send("a", numbered(3))
+        await rig.settle()
+        await until(lambda: rig.relays("a", "c") == "")
+        assert rig.nodes["a"].machine.epoch[0] < rig.operator.group.epoch

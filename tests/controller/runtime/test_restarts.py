@@ -374,3 +374,21 @@ async def test_a_second_start_on_a_folder_that_its_program_has_copied_costs_no_b
         for name in rig.names:
             assert rig.payloads(name, "a", BROADCASTS) == [*early, *late, b"afterwards"]
         assert b"another controller is running" in second.stderr
+
+
+@pytest.mark.parametrize("folder", ["restored", "emptied"])
+async def test_no_command_is_a_delivery_twice_after_a_lost_folder(tmp_path, folder):
+    async with Rig(tmp_path) as rig:
+        await rig.stop("d")
+        if folder == "restored":
+            rig.copy_disk("d")
+        await rig.start("d")
+        await rig.send("a", commands := numbered(5))
+        await rig.settle()
+        await rig.stop("d")
+        rig.lose_disk("d")
+        await rig.start("d", resume=False)
+        await rig.settle()
+        await rig.send("a", [b"new"])
+        await rig.settle()
+        assert (rig.payloads("d"), rig.payloads("d", kind=Replayed)) == ([*commands, b"new"], commands)

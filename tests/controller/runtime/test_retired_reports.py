@@ -1,37 +1,9 @@
 """What two reports about release 0.4.0 demanded, where that takes real sockets and programs."""
 
 import asyncio
-import copy
 from dataclasses import replace
 
-import pytest
-
-from rbfoundry.core.errors import InputError
 from tests.controller.runtime.rig import Rig, numbered, until
-
-
-async def test_a_member_on_an_abandoned_certificate_follows_the_next_one_on_its_own_folder(tmp_path):
-    async with Rig(tmp_path, "eager", fault="crash:1") as rig:
-        before, heal = copy.copy(rig.operator), rig.cut("d")
-        rig.new_epoch("ring", "abcd")
-        await rig.nodes["d"].reconfigure(*rig.files("d"))
-        rig.operator = before
-        async with rig.traffic("a") as (sent, flow):
-            rig.new_epoch("bracha", "abcd")
-            await rig.nodes["a"].reconfigure(*rig.files("a"))
-            await until(lambda: all(rig.nodes[name].health().epoch == 2 for name in "abc"))
-            heal()
-            rig.new_epoch("bracha", "abcd")
-            with pytest.raises(InputError, match="restart this member with the later files"):
-                await rig.nodes["d"].reconfigure(*rig.files("d"))
-            await rig.stop("d")
-            await rig.start("d")
-            for name in "abc":
-                await rig.nodes[name].reconfigure(*rig.files(name))
-                await flow()
-        await rig.settle()
-        assert {node.health().epoch for node in rig.nodes.values()} == {3}
-        assert all(rig.payloads(name) == sent for name in "abcd")
 
 
 async def test_a_flood_of_files_leaves_no_queue_before_an_alarm_at_a_program(tmp_path):

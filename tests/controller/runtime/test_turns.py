@@ -2,13 +2,13 @@
 
 import time
 
-from rbfoundry.controller.machine import wire
+from rbfoundry.controller.streams import wire
 from tests.controller.runtime.rig import Rig, until
 
 
 async def test_a_peer_is_charged_for_the_turn_that_its_frame_causes(tmp_path, monkeypatch):
     async with Rig(tmp_path) as rig:
-        node, again = rig.nodes["b"], wire.encode([wire.Again(0, 0, 64)])
+        node, again = rig.nodes["b"], wire.encode([wire.Again(b"", False, 0, 64)])
         receive, tick, clock, asked, spent = node.machine.receive, node.machine.tick, time.thread_time, [], []
 
         def noting(key, frame):
