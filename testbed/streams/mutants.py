@@ -102,11 +102,11 @@ _add("4 it stops voting in an open epoch among liars", "a_change_overtakes_an_ac
 _add("4 votes are not handed back", "one_liar_and_two_disks_lost_in_turn",
      _VOTING + "on_recalled", "", "return")
 _add("4 any vote that is handed back is believed", "a_liar_hands_back_a_vote_that_was_never_cast",
-     "ballots:Ballots.is_own", "", "return True")
+     "ballots:Ballots.voter", "", "return self._context.me.key")
 _add("4 blank folders vote", "one_liar_and_one_empty_folder",
      _VOTING + "may_begin", "folder.blank not in row.stream.signed.blanks", "False")
 _add("4 a new key votes in its name's old epochs", "a_new_key_on_an_empty_folder_does_not_vote_twice",
-     _VOTING + "_takes_part", "stream.epoch >= context.folder.since", "True",
+     _VOTING + "_takes_part", "stream.epoch >= since", "True",
      _VOTING + "may_begin", "folder.blank not in row.stream.signed.blanks", "False")
 _add("4 a new key has no seat", "a_renewal_of_keys_silences_an_origin",
      _VOTING + "_takes_part", "context.me in epoch.bits", "context.me.key in epoch.certificate.index")

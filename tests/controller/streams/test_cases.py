@@ -5,7 +5,7 @@ import pytest
 from testbed.streams.cases import CASES
 
 # The cases that the machine still fails. journal/controller/streams-judge.md says why.
-OPEN = ["an_empty_folder_does_not_learn_its_past_from_a_new_device_in_an_old_seat"]
+OPEN = []
 
 
 @pytest.mark.parametrize("name", CASES)

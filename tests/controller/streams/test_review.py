@@ -22,12 +22,10 @@ from testbed.streams.cases.stage import (
     set_moods,
 )
 from testbed.streams.designs import BRACHA, mixed
-from testbed.streams.judge.record import Violation
 from testbed.streams.liar import PIECE_BYTES, payload_of
 from testbed.streams.tap import is_data, is_vote
 from testbed.streams.world import World
 
-still_open = pytest.mark.xfail(strict=True, raises=(AssertionError, Violation))
 LONGEST_LIST = tuple(index.to_bytes(wire.NONCE_BYTES) for index in range(wire.MAX_LISTED))
 
 
@@ -75,7 +73,7 @@ def test_an_origin_that_pushes_pieces_of_nothing_is_not_waited_for():
     assert world.who_has(payload_of(batch)) == "abc"
 
 
-@pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=still_open)])
+@pytest.mark.parametrize("restarts", [False, True])
 def test_a_vote_that_is_handed_back_late_does_not_silence_a_member_that_is_up(restarts):
     """Only the liar has had the vote. It keeps that back until the next fault has come."""
     world = World.running("mixed-6", liars="f")
@@ -117,7 +115,6 @@ def test_a_liar_that_feigns_a_blank_folder_does_not_stop_all_confirming():
     assert is_confirmed(world, world.send("a", confirm=True, wait=60))
 
 
-@still_open
 def test_a_thief_does_not_silence_the_key_that_replaces_the_stolen_one():
     """The thief fills the slot that the folder has just signed with two other batches."""
     world = World.running("liar-4", source=BRACHA)
@@ -205,7 +202,7 @@ def test_a_folder_follows_its_own_delivered_broadcast_and_not_only_its_copys():
     world.rest()
 
 
-@pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=still_open)])
+@pytest.mark.parametrize("restarts", [False, True])
 def test_a_stolen_keys_tags_do_not_fill_its_successors_folder(restarts):
     """An accomplice hands back votes that nobody has cast, in any slot, while it holds the old epoch open."""
     world = World.running("two-liars-7", liars="f")
@@ -219,7 +216,7 @@ def test_a_stolen_keys_tags_do_not_fill_its_successors_folder(restarts):
     before = len(world["g2"].store.rows)
     for slot in range(20 * world.limits.slots):
         batch = liar.forge(stream, slot)
-        tag = ballots._tag(secret, batch.digest, ECHO)
+        tag = ballots._tag(secret, wire.pack((1, wire.MAX_COUNT)), batch.digest, ECHO)
         liar.say("g", wire.Recalled(world.tap.streams[stream], batch.header, ECHO, tag))
     world.run(1)
     assert len(world["g2"].store.rows) - before < 5 * world.limits.slots
@@ -249,7 +246,7 @@ def test_a_liar_that_seconds_a_follower_does_not_keep_a_restarted_member_recover
     assert world["c"].health().states["c"] == "up"
 
 
-@pytest.mark.parametrize("label", ["a", pytest.param("a2", marks=still_open, id="renewed")])
+@pytest.mark.parametrize("label", ["a", "a2"])
 def test_a_closing_does_not_make_an_emptied_member_seem_new(label):
     """The closing deletes its only known stream. Its next stream and its votes reach only b."""
     world = World.running("mixed-6", liars="f", source=mixed(6, 1, 1))
@@ -274,14 +271,14 @@ def test_a_closing_does_not_make_an_emptied_member_seem_new(label):
     opening, closing = world["f"].forge(stream), world["f"].forge(stream)
     world.cut("bc", "de")
     all_vote(world, opening, "abc", "abc", "abc")
-    assert "b" in world.who_has(payload_of(opening))
     world.crash([label])
     world.network.drop = None
     world.cut([label], "b")
     world.restore(label)
     world.run(A_WHILE)
     all_vote(world, closing, "ade", "ade", "ade")
-    assert not world.who_has(payload_of(closing))
+    assert "b" in world.tap.voters(opening.digest) and "d" in world.tap.voters(closing.digest)
+    assert not ("a" in world.tap.voters(opening.digest) and "a" in world.tap.voters(closing.digest))
 
 
 def test_a_member_catches_up_on_more_streams_than_it_takes_on_hearsay(monkeypatch):

@@ -1,6 +1,7 @@
 """Writes a member's votes to its links, and hands each peer's own votes back to it.
 
 Under Byzantine faults each vote has a tag that only its voter can make, so none can be handed back falsely.
+The tag begins with the vote's date, so none can be kept back until its voter has recovered.
 """
 
 import hmac
@@ -14,12 +15,13 @@ from rbfoundry.controller.streams.peers import Frame, Link
 from rbfoundry.controller.streams.state import Row
 from rbfoundry.controller.streams.wire import Recalled, Vote, pack
 
-_TAG_BYTES = 12
+_TAG_BYTES = 10  # after the date
 _DIGEST, _HEADER, _WHOLE = range(3)  # how much of its batch a vote carries
 
 
-def _tag(secret: bytes, digest: bytes, kind: int) -> bytes:
-    return blake2s(digest + kind.to_bytes(4), key=secret, digest_size=_TAG_BYTES).digest()
+def _tag(secret: bytes, date: bytes, digest: bytes, kind: int) -> bytes:
+    """`date` is a packed `Life`. Those sort as their numbers do."""
+    return date + blake2s(digest + kind.to_bytes(4) + date, key=secret, digest_size=_TAG_BYTES).digest()
 
 
 def owe(link: Link, instance: Instance) -> None:
@@ -36,14 +38,18 @@ class Ballots:
         self._context, self._history, self._cache = context, history, cache
         self._secret = context.folder.secrets[context.me.key] = context.keys.derive(b"vote tag")
 
-    def is_own(self, recalled: Recalled) -> bool:
-        """An earlier key of the folder may have been stolen, so its tags count only in its own epochs."""
-        context, digest = self._context, digest_of(recalled.header)
-        return any(
-            hmac.compare_digest(recalled.tag, _tag(secret, digest, recalled.type))
-            for key, secret in context.folder.secrets.items()
-            if key == context.me.key or recalled.stream.epoch <= context.chain.last_with(key).number
-        )
+    def voter(self, recalled: Recalled) -> bytes | None:
+        """Which of the folder's keys has cast the vote, unless the time for handing it back is over.
+
+        An earlier key may have been stolen, so its tags count only in its own epochs.
+        """
+        context, digest, date = self._context, digest_of(recalled.header), recalled.tag[:-_TAG_BYTES]
+        for key, secret in context.folder.secrets.items():
+            if hmac.compare_digest(recalled.tag, _tag(secret, date, digest, recalled.type)):
+                end = context.chain.last_with(key).number + 1
+                is_in_time = pack(context.folder.settled) <= date < pack((end, 0))
+                return key if is_in_time and (key == context.me.key or recalled.stream.epoch < end) else None
+        return None
 
     def hand_back(self, link: Link, frame: Frame) -> None:
         while link.recalls and frame.room > 0:
@@ -67,7 +73,11 @@ class Ballots:
 
     def _encode(self, candidate: Candidate, kind: int, form: int) -> bytes:
         slots, digest, header = candidate.instance.slots, candidate.digest, candidate.header
-        tag = _tag(self._secret, digest, kind) if slots.epoch.has_liars else b""
+        tag = (
+            _tag(self._secret, pack(self._context.folder.known), digest, kind)
+            if slots.epoch.has_liars
+            else b""
+        )
         is_small = form == _WHOLE and header.size <= self._context.limits.inline_bytes
         body = self._body(slots.row, digest, header.slot) if is_small else None
         data = pack(Vote(kind, digest if form == _DIGEST else header, tag, body or b""))

@@ -96,7 +96,7 @@ class Changing:
             return False
         folder.closed = closed
         if folder.drained < closed:
-            folder.forgotten = closed
+            folder.forgotten = max(folder.forgotten, closed)
         return True
 
     def enter(self) -> bool:
@@ -175,6 +175,7 @@ class Changing:
         """Of a closed epoch a member owes what is stable, unless too few have it to convince the others."""
         context, epoch = self._context, row.stream.epoch
         if epoch >= context.folder.closed:
+            count = min(count, row.at.count) if epoch < context.folder.forgotten else count
             return count if context.me in context.epochs[epoch].bits else min(count, row.at.stable)
         earlier = (each for each in context.open_epochs() if each.number < context.entered.number)
         if context.trusted and all(peer.answered for each in earlier for peer in each.bits):

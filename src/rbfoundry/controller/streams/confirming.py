@@ -20,6 +20,7 @@ from rbfoundry.core.errors import InputError
 
 OUTRANKED = "another folder has run under this member's name, and what that has sent may outrank it"
 CLOSED = "its epoch was closed before enough members had it"
+STOLEN = "someone else has signed with its key, and may have taken its place"
 OUTRUN = "its origin has since sent more than the history that members must keep"
 
 
@@ -122,7 +123,7 @@ class Confirming:
             return OUTRANKED
         is_told_nothing = row.stream.epoch < folder.closed and not self._context.me.is_seated
         if row.stream.epoch < folder.forgotten or is_told_nothing:
-            return CLOSED
+            return CLOSED if row.stream.epoch < folder.closed else STOLEN
         return OUTRUN if row.place(row.at.judged) < row.lane.mark else ""
 
     # The program's questions.

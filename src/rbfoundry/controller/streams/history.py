@@ -5,11 +5,19 @@ from collections.abc import Sequence
 import msgspec
 
 from rbfoundry.controller.streams import log, rows
-from rbfoundry.controller.streams.batches import Batch, check_body, line_id, read_body, version, weight_of
+from rbfoundry.controller.streams.batches import (
+    Batch,
+    check_body,
+    digest_of,
+    line_id,
+    read_body,
+    version,
+    weight_of,
+)
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.rows import Record, slot_key
 from rbfoundry.controller.streams.state import Lane, Row
-from rbfoundry.controller.streams.wire import MAX_BODY_BYTES, MAX_PULL, STREAM_ID_BYTES, pack
+from rbfoundry.controller.streams.wire import MAX_BODY_BYTES, MAX_PULL, STREAM_ID_BYTES, Header, pack
 
 decode_record = msgspec.msgpack.Decoder(Record).decode
 
@@ -45,12 +53,22 @@ class History:
         """Write the batch of the slot `held`, or one that takes the place of a held batch."""
         slot, at = batch.header.slot, row.at
         if slot < at.held:
+            self.notice_theft(row, batch.header)
             self.delete(row, self.held(row, slot))
         self.put_record(row, Record(batch.digest, batch.header))
         self._store.put(slot_key(rows.BODY, row.key, slot), batch.body)
         row.records[slot] = Record(batch.digest, batch.header)
         at.held = max(at.held, slot + 1)
         self._add_weight(row, weight_of(batch.header))
+
+    def notice_theft(self, row: Row, header: Header) -> None:
+        """A rival of a batch that this folder has signed proves a thief, so that batch may never finish."""
+        context, slot, digest = self._context, header.slot, digest_of(header)
+        if row.at.count <= slot < row.at.signed and digest != self.held(row, slot).digest:
+            context.check_header(row, digest, header)
+            context.folder.forgotten = max(context.folder.forgotten, row.stream.epoch + 1)
+            context.must_review = True
+            context.alarm_once(f"this member's key of epoch {row.stream.epoch} has been stolen: replace it")
 
     def put_record(self, row: Row, record: Record) -> None:
         self._store.put(slot_key(rows.RECORD, row.key, record.header.slot), pack(record))

@@ -126,13 +126,15 @@ class Instance:
             self.node.send(kind, digest, ranks)
 
 
-def save_recalled(store: Store, row: Row, header: Header, kind: int) -> None:
+def load_instance(store: Store, row: Row, slot: int) -> SavedInstance:
+    data = store.get(rows.slot_key(rows.INSTANCE, row.key, slot))
+    return msgspec.msgpack.decode(data, type=SavedInstance) if data else SavedInstance([], [], [])
+
+
+def save_recalled(store: Store, row: Row, header: Header) -> None:
     """Note a vote that has been handed back, in an instance that cannot be opened yet."""
-    key, digest = rows.slot_key(rows.INSTANCE, row.key, header.slot), digest_of(header)
-    data = store.get(key)
-    saved = msgspec.msgpack.decode(data, type=SavedInstance) if data else SavedInstance([], [], [])
-    if digest not in saved.recalled and not any(vote[:2] == (digest, kind) for vote in saved.cast):
-        if all(digest_of(known) != digest for known, _ in saved.candidates):
-            saved.candidates.append((header, {}))
-        saved.recalled.append(digest)
-        store.put(key, pack(saved))
+    saved, digest = load_instance(store, row, header.slot), digest_of(header)
+    if all(digest_of(known) != digest for known, _ in saved.candidates):
+        saved.candidates.append((header, {}))
+    saved.recalled.append(digest)
+    store.put(rows.slot_key(rows.INSTANCE, row.key, header.slot), pack(saved))

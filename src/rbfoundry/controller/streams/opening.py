@@ -52,6 +52,8 @@ def open_folder(store: Store, key: bytes, chain: Chain, world: Surroundings, fir
     if not first_start and not has_run_on(store, world.fingerprint):
         folder.blank, folder.knows_past = world.random_bytes(NONCE_BYTES), False
         folder.is_copy = data is not None
+    elif not data and joined[key] > min(joined.values()):
+        folder.knows_past = False  # The key is new, but its name is not.
     if folder.key != key:
         if any(joined[folder.key] < number < joined[key] for number in joined.values()):
             folder.since = joined[key]  # Some key in between has voted from another folder.
@@ -70,6 +72,8 @@ class Opening:
         self.is_wanted = True  # though nothing waits to be sent. Two copies of a key would race for ever.
         self.is_attested = False  # the next stream needs no strong set
         self.heard: dict[Peer, None] = {}  # the peers that have answered this process
+        self.must_settle = False  # all have, so it needs a stream above those of its name's earlier processes
+        self._known_at_start = context.folder.known
         self._open_at = -math.inf  # Two copies of a key outrank each other ever more slowly.
         self._opened_at = self._pause = 0.0
         self._reopenings: Counter[Peer] = Counter()
@@ -99,15 +103,19 @@ class Opening:
     def review(self, has_waiting: bool) -> bool:
         """Returns whether the running stream has changed."""
         context, folder, before = self._context, self._context.folder, self.stream
-        is_member = context.me.key in context.entered.certificate.index
-        if self.stream and (self._has_ended(self.stream) if is_member else self._is_spent(self.stream)):
-            self.stream, self.is_listed = None, False
+        last = context.chain.last_with(context.me.key).number
+        home, is_member = context.epochs[min(last, context.entered.number)], context.entered.number <= last
+        past = max(self._known_at_start, folder.rival[:2] if folder.rival.epoch <= last else (0, 0))
+        self.must_settle = folder.settled <= self._known_at_start and not self.unheard()
+        is_unknown = folder.known[0] < home.number or (self.must_settle and folder.known <= past)
+        if stream := self.stream:
+            has_ended = self._has_ended(stream) if is_member else not is_unknown or stream.epoch < last
+            if has_ended or (self.must_settle and stream.order[:2] <= past):
+                self.stream, self.is_listed = None, False
         if is_member:
-            home = context.entered
-            is_needed = (self.is_wanted or has_waiting) and folder.rival.epoch <= home.number
+            is_needed = (is_unknown or self.is_wanted or has_waiting) and folder.rival.epoch <= home.number
         else:  # It sends nothing, but may not vote until a quorum knows it.
-            home = context.epochs[context.chain.last_with(context.me.key).number]
-            is_needed = not folder.is_known and home.number >= folder.closed
+            is_needed = is_unknown and home.number >= folder.closed
         is_ready = (
             home.bundle and home.number <= folder.agreed and home.is_quorum(home.mask(context.answered()))
         )
@@ -115,27 +123,32 @@ class Opening:
             self._open(home)
         if self.stream and home.is_quorum(home.mask(context.listers(self.stream))):
             self.is_listed, self.is_wanted = True, False
-            if not folder.is_known:
-                folder.is_known = True
+            if folder.known < self.stream.order[:2]:
+                folder.known = self.stream.order[:2]
                 context.recount_all()
+        if self.must_settle and folder.known > past:
+            folder.settled, folder.blank, self.must_settle = folder.known, b"", False
+            context.recount_all()
         return self.stream is not before
 
     def _learn_past(self) -> None:
         """A quorum of the others has met each earlier stream, but only all have seen each earlier vote."""
         context, folder, now = self._context, self._context.folder, self._context.entered
-        me, is_enough = now.bits.get(context.me, 0), now.is_strong if now.has_liars else now.is_lasting
+        epochs = [
+            each for each in context.open_epochs() if each.number < now.number and context.me in each.bits
+        ]
         has_no_past = folder.rival == NOWHERE.order and not folder.is_copy
-        upgraded_at = next((each.number for each in context.chain if each.archive), 0)  # No stream is older.
-        if now.has_liars and max(folder.since, upgraded_at) < folder.closed:
-            has_no_past = False  # A closing may have deleted its only stream.
-        is_new = has_no_past and is_enough(now.mask(self.heard) | me)
-        if folder.blank and (is_new or not self.unheard()):
+        is_new = has_no_past and all(map(self._would_be_shown, [*epochs, now]))
+        if folder.blank and is_new:
             folder.blank = b""
             context.recount_all()
-        if not folder.knows_past:
-            epochs = [each for each in context.open_epochs() if each.number <= now.number]
-            if (is_new or all(map(self._is_told, epochs))) and self._has_past():
-                folder.knows_past = context.must_review = True
+        if not folder.knows_past and (is_new or all(map(self._is_told, [*epochs, now]))) and self._has_past():
+            folder.knows_past = context.must_review = True
+
+    def _would_be_shown(self, epoch: Epoch) -> bool:
+        """Whether those that have answered include one that has each stream which a quorum has listed."""
+        members = epoch.mask([self._context.me, *self.heard]) | epoch.vacant
+        return epoch.is_strong(members) if epoch.has_liars else epoch.is_lasting(members)
 
     def _is_told(self, epoch: Epoch) -> bool:
         """Whether members of the epoch are in reach who would know the streams that its name had there."""
@@ -143,8 +156,7 @@ class Opening:
         others = [peer for peer in context.answered() if peer.link]
         sound = epoch.mask(peer for peer in others if peer.standing and peer.standing.started)
         has_all = epoch.mask([context.me, *others]) | epoch.vacant == epoch.everyone
-        is_its = context.me in epoch.bits or epoch is context.entered
-        return not is_its or has_all or epoch.is_quorum(sound)
+        return has_all or epoch.is_quorum(sound)
 
     def _has_past(self) -> bool:
         """Whether it has delivered the ordinary broadcasts of its name that an honest set in reach has."""
@@ -180,11 +192,6 @@ class Opening:
         context, now = self._context, self._context.entered
         others = now.mask([context.me, *(link.peer for link in context.links if link.peer is not peer)])
         return now.has_strong_quorums or now.is_strong(others)
-
-    def _is_spent(self, stream: StreamState) -> bool:
-        """Of a removed member, which needs a stream only until a quorum knows it."""
-        context = self._context
-        return context.folder.is_known or stream.epoch < context.chain.last_with(context.me.key).number
 
     def _blanks(self) -> dict[Peer, bytes]:
         """Under crash faults nobody abstains, so no stream needs to name them."""

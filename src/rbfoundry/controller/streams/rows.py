@@ -20,6 +20,8 @@ INSTANCE = b"I"  # stream, lane, slot: a `SavedInstance`
 OWN = b"O"  # digest: an `OwnBatch`
 OWED = b"Q"  # nothing: what the member `Owed` when it entered its epoch
 
+Life = tuple[int, int]  # the epoch and the rank of a stream, which date the votes that its origin casts
+
 
 class Folder(msgspec.Struct):
     """What a data folder knows of itself and of its epochs."""
@@ -30,12 +32,14 @@ class Folder(msgspec.Struct):
     blank: bytes = b""  # a random id, from an empty start until its votes have been handed back
     is_copy: bool = False  # it was found in another place than it had last run in, so it may be old
     knows_past: bool = True  # it has been shown the earlier streams of its name
-    is_known: bool = False  # a quorum has listed one of its streams, and so would show that to a later folder
+    known: Life = (0, 0)  # its latest stream that a quorum has listed, and so would show to a later folder
+    settled: Life = (0, 0)  # every peer has had its chance to hand back the votes from before this one
+    abstains_before: int = 0  # it has lost votes that an earlier key cast in an epoch before this one
     rival: Order = NOWHERE.order  # the highest stream of its name that another folder has opened
     entered: int = 0
     closed: int = 0  # the epochs before this one are closed
     drained: int = 0  # the last epoch for which it has signed `drained`
-    forgotten: int = 0  # the epochs before this one were closed before it had drained them
+    forgotten: int = 0  # it has given up its unfinished batches of the epochs before this one
     agreed: int = 0  # the last epoch in which a quorum has shown the same bundle
     bundles: dict[int, bytes] = {}  # the digest for each open epoch
     secrets: dict[bytes, bytes] = {}  # with which each of its keys has tagged its votes

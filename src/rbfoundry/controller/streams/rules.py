@@ -176,7 +176,7 @@ class Rules:
                     self.opening.on_shown(stream)
             case wire.Running():
                 self.meetings.on_running(peer, message)
-            case wire.Recalled() if peer not in self.opening.heard and self.ballots.is_own(message):
+            case wire.Recalled() if peer not in self.opening.heard:
                 self._on_recalled(message)
             case wire.Summary(name) if name in context.lanes and not peer.answered:
                 if not take_summary(context, link, message):
@@ -234,15 +234,25 @@ class Rules:
             context.alarm_once(f"{peer.name} has vouched for another broadcast of {row.lane.name}")
 
     def _on_recalled(self, recalled: wire.Recalled) -> None:
-        """This key has listed the stream, or it could not have voted in it."""
-        context = self.context
-        if recalled.stream.epoch >= context.folder.closed:
-            if stream_id(context.group, recalled.stream) != recalled.header.stream:
-                raise Malformed("a vote with another stream than its own")
+        """A key has listed any stream that it has voted in. An earlier key's word is given no room."""
+        context, header, epoch = self.context, recalled.header, recalled.stream.epoch
+        if epoch < context.folder.closed:
+            return
+        if stream_id(context.group, recalled.stream) != header.stream:
+            raise Malformed("a vote with another stream than its own")
+        row = context.row(header.stream, header.urgent)
+        if row:
+            self.history.notice_theft(row, header)
+        if (voter := self.ballots.voter(recalled)) == context.me.key:
             stream = context.take_stream(recalled.stream)
             if not stream.listed:
                 self.listing.add(stream)
             self.voting.on_recalled(stream, recalled)
+        elif (
+            voter and epoch >= context.folder.abstains_before and not (row and self.voting.has(row, recalled))
+        ):
+            context.folder.abstains_before, context.must_review = epoch + 1, True
+            self.voting.review()
 
     # A tick.
 
@@ -353,7 +363,8 @@ class Rules:
     def _is_sound(self) -> bool:
         """Whether it has started, and no lost folder keeps it from voting as a correct member would."""
         folder = self.context.folder
-        abstains = self.context.entered.has_liars and (bool(folder.blank) or not folder.is_known)
+        is_unsure = folder.blank or self.opening.must_settle or not folder.known[0]
+        abstains = (self.context.entered.has_liars and is_unsure) or folder.closed < folder.abstains_before
         return self.started and not abstains and not self.voting.bound
 
     def _write(self, link: Link) -> None:

@@ -20,7 +20,14 @@ from rbfoundry.controller.streams.batches import Batch, digest_of
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.epochs import HONEST, QUORUM
 from rbfoundry.controller.streams.history import Cache, History
-from rbfoundry.controller.streams.instance import Candidate, Dropped, Instance, Slots, save_recalled
+from rbfoundry.controller.streams.instance import (
+    Candidate,
+    Dropped,
+    Instance,
+    Slots,
+    load_instance,
+    save_recalled,
+)
 from rbfoundry.controller.streams.pacing import Pacing
 from rbfoundry.controller.streams.peers import Link, Peer
 from rbfoundry.controller.streams.serving import Serving
@@ -76,7 +83,8 @@ class Voting:
 
     def _takes_part(self, stream: StreamState) -> bool:
         context, epoch = self.context, self.context.epochs[stream.epoch]
-        is_seated = context.me in epoch.bits and (stream.mine or stream.epoch >= context.folder.since)
+        since = max(context.folder.since, context.folder.abstains_before)
+        is_seated = context.me in epoch.bits and (stream.mine or stream.epoch >= since)
         is_same = stream.listed and stream.signed.bundle == epoch.bundle
         return is_seated and is_same and not self._has_ended(stream)
 
@@ -180,15 +188,23 @@ class Voting:
             instance.candidates[digest] = self._candidates[digest] = candidate
         return candidate
 
+    def has(self, row: Row, recalled: Recalled) -> bool:
+        """Whether the folder has this vote of its own, or needs it no more."""
+        slot, vote = recalled.header.slot, (digest_of(recalled.header), recalled.type)
+        saved = load_instance(self.context.store, row, slot)
+        return (
+            slot < row.at.stable or vote[0] in saved.recalled or any(cast[:2] == vote for cast in saved.cast)
+        )
+
     def on_recalled(self, stream: StreamState, recalled: Recalled) -> None:
         """A vote of this member's. If the folder lacks it, the member is bound to its batch."""
         header, digest = recalled.header, digest_of(recalled.header)
         row = stream.rows[header.urgent]
-        if header.slot < row.at.stable:
+        if self.has(row, recalled):
             return
         self.context.check_header(row, digest, header)
         if (slots := self.slots(row)) is None:  # It may be about to get the epoch's bundle.
-            save_recalled(self.context.store, row, header, recalled.type)
+            save_recalled(self.context.store, row, header)
             self._on_disk.add(row.key)
             return
         instance = self._instance(slots, header.slot)
@@ -265,7 +281,9 @@ class Voting:
             return False
         if not slots.epoch.has_liars:
             return instance.slot < row.at.held
-        if not folder.is_known or (folder.blank and folder.blank not in row.stream.signed.blanks):
+        if folder.known[0] < row.stream.epoch or (
+            folder.blank and folder.blank not in row.stream.signed.blanks
+        ):
             return False
         return self._pacing.admits(row, next(iter(instance.candidates.values())).header)
 

@@ -32,7 +32,7 @@ Signature = Annotated[bytes, Meta(max_length=SIGNATURE_BYTES)]
 StreamId = Annotated[bytes, Meta(max_length=STREAM_ID_BYTES)]
 Nonce = Annotated[bytes, Meta(max_length=NONCE_BYTES)]
 Name = Annotated[str, Meta(max_length=MAX_NAME)]
-Tag = Annotated[bytes, Meta(max_length=20)]
+Tag = Annotated[bytes, Meta(max_length=32)]
 
 
 class Malformed(Exception):
