@@ -41,6 +41,7 @@ _SECTIONS = {
         "live": "Run a protocol on real processes, with faults injected.",
         "keys": "Sign a group's first epoch or its next, and make its members' keys.",
         "enrol": "Make a member's key on its own device.",
+        "archive": "Gather a stopped group's history, to upgrade it from 0.7.0 or earlier.",
         "bundle": "Prove a protocol and sign it for controllers.",
         "passphrase": "Set or change a signing key's passphrase.",
         "node": "Run one controller of a group.",

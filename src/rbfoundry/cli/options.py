@@ -1,7 +1,7 @@
 """Options that several commands share, so that each is spelled and explained once."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import partial
 from pathlib import Path
 
@@ -81,3 +81,18 @@ key_option = file_option(
     "--key", "key_file", help="The key that signs the rollout.  [default: foundry.key in its folder]"
 )
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
+
+
+def named_pairs(texts: Iterable[str], form: str) -> list[tuple[str, str]]:
+    if bad := [text for text in texts if "=" not in text]:
+        raise InputError(f"the argument is {bad[0][:80]!r}: expected {form}")
+    return [(name, value) for name, _, value in (text.partition("=") for text in texts)]
+
+
+def by_name(texts: Iterable[str], form: str) -> dict[str, str]:
+    found: dict[str, str] = {}
+    for name, value in named_pairs(texts, form):
+        if name in found:
+            raise InputError(f"{name[:80]!r} is listed twice: expected {form}, and each name once")
+        found[name] = value
+    return found

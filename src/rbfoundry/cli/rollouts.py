@@ -25,7 +25,7 @@ from rbfoundry.explain.words import counted
 from rbfoundry.fleet.addresses import file_name
 from rbfoundry.fleet.deployed import as_found, as_plans
 from rbfoundry.fleet.differences import Provers, Trust, trust_in
-from rbfoundry.fleet.epochs import Signer
+from rbfoundry.fleet.epochs import ARCHIVE, Signer
 from rbfoundry.fleet.installed import as_nodes
 from rbfoundry.fleet.inventory import Group
 from rbfoundry.fleet.orders import Orders
@@ -38,7 +38,7 @@ from rbfoundry.fleet.status.objections import Ask, Heard, hear
 
 REFUSED, INCOMPLETE = 10, 20
 
-ORDERS = ("renew", "roll_back", "new_keys", "renew_keys", "continue_keys", "close", "upgrade")
+ORDERS = ("renew", "roll_back", "new_keys", "renew_keys", "continue_keys", "gone", "close", "upgrade")
 _for_groups = partial(click.option, metavar="GROUP", multiple=True)
 order_options = all_of(
     _for_groups(
@@ -63,9 +63,12 @@ order_options = all_of(
         "--renew", "renew_keys", help="Begin to replace every key of this group, or of `all`, a few an epoch."
     ),
     click.option("--continue-keys", is_flag=True, help="Take the next step of each renewal of keys."),
-    _for_groups("--close", help="Close the earlier epochs of this group, or of `all`. All must be up."),
+    _for_groups(
+        "--gone", metavar="GROUP CONTROLLER", nargs=2, help="Stop waiting for this removed, dead controller."
+    ),
+    _for_groups("--close", help="Close this group's earlier epochs by force, and lose what is unfinished."),
     click.option(
-        "--upgrade", is_flag=True, help="Give each group of 0.5.0 or earlier files for this release."
+        "--upgrade", is_flag=True, help=f"Upgrade each group of an earlier release, with its GROUP/{ARCHIVE}."
     ),
 )
 signing_options = all_of(

@@ -29,6 +29,7 @@ DEFAULT_SHARE = 32 << 20
 MAX_NUMBER = (1 << 32) - 1
 MAX_PREFIXES = 64  # of one member
 MAX_PREFIX_BYTES = 128
+GENERATION = 1  # of the rules that members run today
 MAX_CERTIFICATE_BYTES = 60 << 10  # a handshake must be able to carry one
 
 _PURPOSE = b"certificate"
@@ -81,12 +82,13 @@ class Certificate(
     foundry: bytes | None = None  # the public key that signs the group's bundle files
     bundle: bytes | None = None  # `Bundle.digest`; with None, members run what a quorum of them was given
     share: int  # in bytes; the first certificate fixes it
-    closed_before: int = 0  # every epoch of a certificate with a lower number is closed
+    closed_before: int = 0  # only releases 0.6.0 and 0.7.0 wrote and obeyed it
     monitor: bytes | None = None  # the public key that may ask the members for their health
     follows: tuple[str, ...] = ()  # the key sets of the group of release 0.5.0 or earlier that this continues
     gone: tuple[bytes, ...] = ()  # keys of earlier rosters that members ignore from now on
     force: bool = False  # closes every earlier epoch, whether or not its members have drained it
     archive: bytes | None = None  # the digest of the history that an earlier release left
+    generation: int = 0  # of the rules; 0 if release 0.6.0 or 0.7.0 signed it
     signature: bytes = b""
 
     def __post_init__(self) -> None:
@@ -104,8 +106,6 @@ class Certificate(
                 _check_length(value, length, what)
         if not 1 <= self.number <= MAX_NUMBER:
             raise InputError(f"the epoch is {self.number}: expected a number from 1 to {MAX_NUMBER}")
-        if not 0 <= self.closed_before < self.number:
-            raise InputError(f"epoch {self.number} cannot close the epochs before {self.closed_before}")
         if not 0 < self.share < 1 << 40:
             raise InputError(f"the share is {self.share:,} bytes: expected more than 0, and under 1 TiB")
         self._check_roster()
@@ -317,8 +317,6 @@ class Chain:
             raise Conflict(f"the operator of group {last.name} has signed two different epochs {number}")
         if (new.name, new.share) != (last.name, last.share):
             raise InputError(f"{what} has another name or share than the group's first epoch")
-        if new.closed_before < last.closed_before:
-            raise InputError(f"{what} would open a closed epoch again")
         for member in new.members:
             name = self._names.get(member.key)
             if name is not None and (name != member.name or member.key not in last.index):

@@ -2,7 +2,7 @@
 
 from collections.abc import Set
 
-from rbfoundry.controller.certificate import Certificate
+from rbfoundry.controller.certificate import Certificate, Chain
 from rbfoundry.core.adversary import Adversary
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.families import family_of, has, subsets, unions
@@ -50,9 +50,13 @@ def check_quorums(adversary: Adversary, network: Network) -> None:
             )
 
 
-def check_change(before: Certificate, after: Certificate, *, upgrades: bool = False) -> None:
-    """Refuse a change that could lose a confirmed broadcast. A member with a new key counts as leaving."""
+def check_change(before: Certificate, after: Certificate) -> None:
+    """Refuse a change that could lose a confirmed broadcast, unless it says that the model was exceeded.
+
+    `before` is an epoch that may be open. A member with a new key counts as leaving.
+    """
     staying = {member.name for member in before.members if member.key in after.index}
+    gone = {member.name for member in before.members if member.key in after.gone}
     leaving = set(before.names) - staying
     who = ", ".join(name + " (with its old key)" * (name in after.names) for name in sorted(leaving))
     if not staying:
@@ -60,21 +64,41 @@ def check_change(before: Certificate, after: Certificate, *, upgrades: bool = Fa
             f"{who} would leave at once, and no member would stay to hand over the history. "
             "Add the new members in one epoch, and remove the old ones in later ones"
         )
-    # The quorum that has a confirmed broadcast must include a member that stays and does not fail.
+    if after.force:
+        if leaving - gone or after.n > before.n:
+            raise UnsafeChange(
+                "a forced closing leaves no time to hand over the history, so it can remove only members "
+                "that are named with --gone, and add others only in their place. Leave out --close, since "
+                "epochs close by themselves"
+            )
+        return
+    # Those that leave may turn out to be dead, so a quorum must include one that stays and does not fail.
     is_ordinary = len(leaving) <= 1 or _may_fail(before, leaving)
     if not is_ordinary and any(_may_fail_in_turn(before, then, staying) for then in (before, after)):
-        raise UnsafeChange(
-            f"{who} would leave at once, and could take a confirmed broadcast with them. "
-            f"Remove {_safe_removal(before, after)} in this epoch, and the rest in later ones"
-        )
-    # A new member believes a closed epoch, or an earlier release's, only from members that cannot all lie.
-    past = "the earlier release's history" if upgrades else "the closed epochs" * bool(after.closed_before)
-    if past and len(staying) < after.n and _may_leave_only_liars(after, staying):
-        raise UnsafeChange(
-            f"only {len(staying)} members would stay, which is too few to convince new ones of "
-            f"{past}. First add the new members under the present model, and make the rest of the "
-            "change when they are up"
-        )
+        advice = f"Remove {_safe_removal(before, after)} in this epoch, and the rest in later ones"
+    elif len(gone) > 1 and not _may_fail(before, gone):
+        advice = f"Write off only as many keys at once as may fail in epoch {before.number}"
+    else:
+        return
+    raise UnsafeChange(
+        f"{who} would leave at once, and could take a confirmed broadcast with them. {advice}. "
+        "If they are all lost for good, accept that with --gone and --close"
+    )
+
+
+def exposure(before: Chain, closed: int, chain: Chain) -> str:
+    """What could mislead new keys, if `chain` follows `before` in files whose first open epoch is `closed`.
+
+    A new member believes the keys and the fault model of every epoch that it takes to be open.
+    """
+    earlier, last, new = before.after(closed - 1)[:-1], before.latest, chain.latest
+    if not earlier or set(new.keys) <= set(last.keys):
+        return ""
+    seated = {key for each in earlier for key in chain.seats(each.number) if key}
+    if retired := sorted({chain.name_of(key) or "" for key in seated - {*last.keys, *new.keys}}):
+        return f"the retired key of {', '.join(retired)}"
+    faults = {fault for each in earlier for fault in each.faults} - {*last.faults}
+    return f"the earlier fault model {' or '.join(sorted(faults))}" if faults else ""
 
 
 def _most_faults(certificate: Certificate) -> int:
@@ -99,17 +123,6 @@ def _may_fail_in_turn(one: Certificate, other: Certificate, names: Set[str]) -> 
     if other.layout:
         return _may_fail_in_turn(other, one, names)
     return len(names) <= _most_faults(one) + _most_faults(other)
-
-
-def _may_leave_only_liars(certificate: Certificate, names: Set[str]) -> bool:
-    if certificate.n <= 2:  # a pair runs as crash:1
-        return False
-    if certificate.layout:
-        adversary, members = certificate.adversary, _mask(certificate, names)
-        is_believed = all(adversary.is_honest_set(members & ~faulty) for faulty in adversary.faulty_sets)
-        return any(adversary.liar_sets) and not is_believed
-    liars = max(model.liars for model in certificate.models)
-    return liars > 0 and len(names) <= _most_faults(certificate) + liars
 
 
 def _safe_removal(before: Certificate, after: Certificate) -> str:

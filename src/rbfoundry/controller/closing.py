@@ -3,7 +3,7 @@
 The answer depends only on certificates and signatures, so a member that has just joined can check it.
 """
 
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Iterable, Iterator
 from typing import Protocol
 
 import msgspec
@@ -42,10 +42,10 @@ class Drained(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return verify(self.key, _PURPOSE, certificate.digest, self.signature)
 
 
-def awaited(chain: Chain, closed: int, number: int) -> set[bytes]:
+def awaited(chain: Chain, closed: int, number: int) -> Iterator[bytes]:
     """The keys that must sign for certificate `number` to close the epochs from `closed` up to it."""
     epochs = range(max(closed, chain.first.number), number)
-    return {key for epoch in epochs for key in chain.seats(epoch, number) if key}
+    return (key for epoch in epochs for key in chain.seats(epoch, number) if key)
 
 
 def closed_before(chain: Chain, signed: Container[tuple[bytes, int]], closed: int = 0) -> int:
@@ -60,3 +60,14 @@ def closed_before(chain: Chain, signed: Container[tuple[bytes, int]], closed: in
         if certificate.force or all((key, number) in signed for key in awaited(chain, closed, number)):
             closed = number
     return closed
+
+
+def last_closing(chain: Chain, signatures: Iterable[Drained]) -> tuple[Drained, ...]:
+    """Those of the valid `signatures` that prove the latest closing, in order."""
+    kept = {(one.key, one.number): one for one in signatures}
+    closed = closed_before(chain, kept)
+    for number in sorted({number for _, number in kept}):
+        rest = {at: one for at, one in kept.items() if one.number != number}
+        if closed_before(chain, rest) == closed:
+            kept = rest
+    return tuple(sorted(kept.values(), key=lambda one: (one.number, one.key)))

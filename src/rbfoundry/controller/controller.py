@@ -7,6 +7,7 @@ from contextlib import aclosing
 from functools import cached_property
 
 from rbfoundry.controller.bundle import Bundle
+from rbfoundry.controller.closing import Drained
 from rbfoundry.controller.config import DEFAULT_READER, check_payload, check_reader_name
 from rbfoundry.controller.driver import ControllerStopped, Driver, Outcome, Removed, listen
 from rbfoundry.controller.events import Event, Health, NotConfirmed, Superseded
@@ -232,6 +233,11 @@ class Controller(Driver):
             self._news.clear()
             await self._news.wait()
         raise outcome.failure or self._stopped()
+
+    @property
+    def drained(self) -> list[Drained]:
+        """The members' signatures for the closings so far, which `Group.with_drained` takes."""
+        return self.machine.drained
 
     def health(self) -> Health:
         """Raises `ControllerStopped` once it has stopped, since it then knows nothing of the group."""

@@ -63,7 +63,7 @@ def read_current(path: Path, kind: type[Content], what: str, current: int) -> Co
     if version == 1:
         raise InputError(
             f"{path} is from rbfoundry 0.5.0 or earlier: expected {what} of this release. "
-            "Make new files for every member with `rbfoundry keys FOLDER --after OLD/group.json`"
+            "Make new files with `rbfoundry keys FOLDER --after OLD/group.json --archive FILE`"
         )
     if version != current:
         raise InputError(f"{path}: the format version is {version}: expected {current}")

@@ -1,6 +1,7 @@
 """A group file: the certificates, and the addresses as one member spells them. Knows no sockets."""
 
 import secrets
+import shutil
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from functools import cached_property
 from pathlib import Path
@@ -10,10 +11,17 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from rbfoundry.controller.addresses import split_address
 from rbfoundry.controller.bundle import Bundle
-from rbfoundry.controller.certificate import DEFAULT_SHARE, GROUP_ID_BYTES, Certificate, Chain, Entry
+from rbfoundry.controller.certificate import (
+    DEFAULT_SHARE,
+    GENERATION,
+    GROUP_ID_BYTES,
+    Certificate,
+    Chain,
+    Entry,
+)
 from rbfoundry.controller.changes import check_change
-from rbfoundry.controller.closing import Drained, closed_before
-from rbfoundry.controller.files import read_current, write_json, write_new
+from rbfoundry.controller.closing import Drained, closed_before, last_closing
+from rbfoundry.controller.files import pretty, read_current, write_json, write_new
 from rbfoundry.controller.keyring import OPERATOR_KEY, Keyring
 from rbfoundry.controller.keys import MAX_NAME, Keys, check_name, key_from_hex, public_key
 from rbfoundry.controller.layout import Layout
@@ -22,11 +30,16 @@ from rbfoundry.controller.signing_keys import to_pem
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.network import Network
+from rbfoundry.system.durable import move, write_file
 
 __all__ = ["MAX_NAME", "Group", "Keys", "Member", "make_group", "save_group", "split_address"]
 
 GROUP_FORMAT = 2
 GROUP_FILE = "group.json"
+NEEDS_ARCHIVE = (
+    "is from rbfoundry 0.7.0 or earlier, so the next must upgrade it. Stop the group, make its archive with "
+    "`rbfoundry archive`, and name that with --archive"
+)
 
 
 class Member(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -77,14 +90,22 @@ class Group(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
         return closed_before(self.chain, {(one.key, one.number) for one in self.drained or ()})
 
     def with_drained(self, signatures: Iterable[Drained]) -> "Group":
-        """This group with more signatures, from which a new member learns that earlier epochs are closed."""
-        merged = {(one.number, one.key): one for one in (*(self.drained or ()), *signatures)}
-        drained = tuple(merged[at] for at in sorted(merged))
+        """This group with the latest closing that the signatures prove. Those of other epochs are left out.
+
+        From that a new or emptied member knows that the keys of earlier epochs have no say any more.
+        """
+        known = set(self.drained or ())
+        drained = last_closing(self.chain, known | {*filter(self._is_proof, set(signatures) - known)})
+        if set(drained) == known:
+            return self
         fields = msgspec.structs.asdict(self)
         fields["drained"] = drained or msgspec.UNSET
         group = Group(**fields)
         vars(group)["_keyring"] = self.keyring
         return group
+
+    def _is_proof(self, drained: Drained) -> bool:
+        return drained.number > self.closed_before and drained.is_valid(self.chain)
 
     @property
     def certificates(self) -> tuple[Certificate, ...]:
@@ -164,35 +185,42 @@ def make_group(
     operator: Ed25519PrivateKey | None = None,
     monitor: bytes | None = None,
     follows: Sequence[str] = (),
-    gone: Iterable[bytes] = (),
-    force: bool = False,
+    gone: Collection[str] = (),
     archive: bytes | None = None,
+    discarded: Sequence[Certificate] = (),
 ) -> tuple[Group, list[Keys]]:
     """A group, and its members' keys in order, except those that are only on their devices.
 
     With `after` it is the epoch that follows that one, unless the change is unsafe or one has been signed.
     Members that stay keep their prefixes, and their keys unless they are in `enrolled` or `new_keys`.
-    `close` closes the epochs before `after`. `operator` is the key that will sign the epoch after this one.
+    The earlier keys of a name that gets a new one are written off, and so are those of the names in `gone`.
+    `close` closes all earlier epochs by force. `operator` is the key that will sign the epoch after this one.
     A group that runs plans needs its `network` in every epoch. `monitor` replaces the public key that may
-    ask the members for their health. `follows` names the key sets of an earlier release's group file.
-    `gone`, `force` and `archive` go into the certificate, and later ones keep the archive.
+    ask the members for their health. `archive` is the digest of an earlier release's history, and `follows`
+    names the key sets of its group file. `discarded` are certificates after `after` that reached no member.
     """
     last, keyring = (after.certificate, after.keyring) if after else (None, None)
+    signed = [*after.certificates, *discarded] if after else []
+    tip = signed[-1] if signed else None
+    upgrades = bool(archive and last and not last.archive)
+    if last and not (last.generation or upgrades):
+        raise InputError(f"epoch {last.number} of group {name} {NEEDS_ARCHIVE}")
     prefixes, enrolled = prefixes or {}, enrolled or {}
     if unknown := {*prefixes, *enrolled, *new_keys} - {member.name for member in members}:
         raise InputError(f"{min(unknown)[:80]!r} is not in the group: expected the name of a member")
-    if last is None:
+    if tip is None:
         signer = operator or Ed25519PrivateKey.generate()
-    elif keyring is None or public_key(signer := keyring.operator()) != last.operator:
+    elif keyring is None or public_key(signer := keyring.operator()) != tip.operator:
         raise InputError(
-            f"only the operator's key that epoch {last.number} of group {last.name} names can sign the next "
-            f"epoch: expected the one whose public half is {last.operator.hex()}"
+            f"only the operator's key that epoch {tip.number} of group {tip.name} names can sign the next "
+            f"epoch: expected the one whose public half is {tip.operator.hex()}"
         )
     before = {one.name: one for one in last.members} if last else {}
     entries, keys = [], []
     for member in members:
         old, made = before.get(member.name), None
-        key = enrolled.get(member.name, old.key if old and member.name not in new_keys else None)
+        kept = old.key if old and tip and old.key in tip.index and member.name not in new_keys else None
+        key = enrolled.get(member.name, kept)
         if old and key == old.key and member.name in new_keys:
             raise InputError(
                 f"{member.name} is to get a new key, but the one enrolled for it is its old one: "
@@ -208,8 +236,8 @@ def make_group(
     certificate = Certificate(
         group=last.group if last else secrets.token_bytes(GROUP_ID_BYTES),
         name=name,
-        number=last.number + 1 if last else epoch,
-        previous=last.digest if last else b"",
+        number=tip.number + 1 if tip else epoch,
+        previous=tip.digest if tip else b"",
         operator=public_key(operator or signer),
         members=tuple(entries),
         faults=tuple(faults),
@@ -217,23 +245,56 @@ def make_group(
         foundry=None if foundry is None else key_from_hex(foundry, "the foundry's"),
         bundle=bundle.digest if bundle else None,
         share=share if share is not None else last.share if last else DEFAULT_SHARE,
-        closed_before=0 if not last else last.number if close else last.closed_before,
         monitor=monitor or (last.monitor if last else None),
         follows=tuple(follows),
-        gone=tuple(sorted(set(gone))),
-        force=force,
+        gone=_written_off(signed, discarded, entries, gone),
+        force=close or upgrades,
         archive=archive or (last.archive if last else None),
+        generation=GENERATION,
     ).signed(signer)
-    if after:  # only a group that continues an earlier release's begins above epoch 1
-        check_change(after.certificate, certificate, upgrades=after.chain.first.number > 1)
+    if last and not upgrades:  # The archive holds all that members could take with them.
+        check_change(last, certificate)
     if bundle:
         bundle.check(certificate)
-    group = Group.of([*(after.certificates if after else ()), certificate], Keyring(operator or signer, keys))
-    if after and after.drained:
-        group = group.with_drained(after.drained)
+    group = Group.of([*signed, certificate], Keyring(operator or signer, keys))
+    group = group.with_drained((after and after.drained) or ())
     if keyring:
         keyring.record(group.chain)
     return group, keys
+
+
+def _written_off(
+    signed: Sequence[Certificate],
+    discarded: Sequence[Certificate],
+    roster: Sequence[Entry],
+    names: Collection[str],
+) -> tuple[bytes, ...]:
+    """The earlier keys of `names` and of the roster's, and those that only `discarded` certificates have."""
+    owners = {one.key: one.name for each in signed for one in each.members}
+    former = owners.keys() - {one.key for one in roster} - {key for each in signed for key in each.gone}
+    if unknown := {*names} - {*owners.values()}:
+        raise InputError(f"{min(unknown)[:80]!r} has never been in the group, so it cannot be gone")
+    if staying := {*names} & {one.name for one in roster if one.key in owners}:
+        raise InputError(f"{min(staying)} is gone, and keeps its key: remove it, or give it a new key")
+    used = {key for each in signed[: len(signed) - len(discarded)] for key in each.keys}
+    named = {*names, *(one.name for one in roster if one.key not in owners)}
+    return tuple(sorted(key for key in former if owners[key] in named or key not in used))
+
+
+def record_closing(path: Path, signatures: Iterable[Drained]) -> None:
+    """Add to a group file the closing that the signatures prove, if that is news to it."""
+    before, path = path.read_bytes(), path.resolve()
+    group = Group.load(path)
+    if (later := group.with_drained(signatures)) is group:
+        return
+    draft = path.with_name(f".{path.name}.{secrets.token_hex(4)}.tmp")
+    try:
+        write_file(draft, pretty(later))
+        shutil.copymode(path, draft)
+        if path.read_bytes() == before:  # The operator may have copied the next epoch's file over it.
+            move(draft, path)
+    finally:
+        draft.unlink(missing_ok=True)
 
 
 def save_group(

@@ -56,16 +56,16 @@ class Record:
         return chain.extended(self.chain_of(chain.latest) or ())
 
     @contextmanager
-    def adding(self, chain: Chain, *, discard: bool = False) -> Iterator[None]:
+    def adding(self, chain: Chain) -> Iterator[None]:
         """Write the chain's files inside this. It is recorded only if that succeeds.
 
-        Raises `AlreadySigned` first if it contradicts the record, unless told to `discard` what that says.
+        Raises `AlreadySigned` first if it contradicts the record.
         """
         with ExitStack() as lock:
             with self._writing():
                 make_folder(self.folder)
                 lock.enter_context(locked(self.folder))
-                signed = None if discard else self.chain_of(chain.latest)
+                signed = self.chain_of(chain.latest)
             is_news = signed is None or _check_extends(chain, signed)
             yield
             if is_news:
@@ -88,15 +88,15 @@ class Record:
         paths = {*self._copies(), os.path.relpath(key_file.resolve(), self.folder.resolve())}
         write_file(self.folder / _COPIES, msgspec.json.encode(sorted(paths)))
 
-    def overrule_copies(self, chain: Chain) -> None:
-        """Give the chain to the copies made from this key, so that none goes on from a discarded epoch."""
+    def with_copies(self) -> list["Record"]:
+        """This record, and those of the copies that were made from its key and are still in place."""
         records, seen = [self], {self.folder.resolve()}
         for record in records:
             for file in (record.folder / path for path in record._copies()):
                 if file.exists() and (copy := Record(file.resolve())).folder not in seen:
                     seen.add(copy.folder)
-                    with copy.adding(chain, discard=True):
-                        records.append(copy)
+                    records.append(copy)
+        return records
 
     def _copies(self) -> list[str]:
         path = self.folder / _COPIES

@@ -223,7 +223,7 @@ class Links(Owner):
     def report(self) -> Report:
         dialled = ((key, channel) for key, channel in self.channels.items() if channel.was_dialled)
         relayed = (channel.peer for key, channel in dialled if self.router.routes.get(key))
-        return report_of(self._machine.health(), self.addresses.epoch, relayed)
+        return report_of(self._machine.health(), self.addresses.epoch, relayed, self._machine.drained)
 
     def on_open(self, channel: Channel) -> None:
         if channel.peer == MONITOR:

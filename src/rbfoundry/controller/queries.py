@@ -12,14 +12,16 @@ from typing import Annotated
 import msgspec
 
 from rbfoundry.controller.channel import Channel
+from rbfoundry.controller.closing import Drained
 from rbfoundry.controller.events import Health
 
 MONITOR = "(monitor)"
-MAX_REPORT_BYTES = 16 << 10
+MAX_REPORT_BYTES = 32 << 10
 
 _RATE, _BURST = 20, 40  # queries a second, and at once. One takes about half a millisecond.
 _KNOWN_HOSTS = 16
-_MOST_WARNINGS, _LONGEST_WARNING = 16, 200
+_MOST_WARNINGS, _LONGEST_WARNING = 16, 400
+_MOST_SIGNATURES = 64
 
 
 class Report(msgspec.Struct, frozen=True):
@@ -33,12 +35,16 @@ class Report(msgspec.Struct, frozen=True):
         msgspec.Meta(max_length=_MOST_WARNINGS),
     ]
     relayed: list[str] = []  # the members that it has dialled through others
+    drained: Annotated[list[Drained], msgspec.Meta(max_length=_MOST_SIGNATURES)] = []  # the latest
 
 
-def report_of(health: Health, files_epoch: int, relayed: Iterable[str] = ()) -> Report:
+def report_of(
+    health: Health, files_epoch: int, relayed: Iterable[str] = (), drained: Iterable[Drained] = ()
+) -> Report:
     """A warning that names many members is cut short, since a monitor refuses a long one."""
     warnings = [shorten(text, _LONGEST_WARNING) for text in health.warnings[:_MOST_WARNINGS]]
-    return Report(health.epoch, files_epoch, health.members, warnings, sorted(relayed))
+    latest = sorted(drained, key=lambda one: one.number)[-_MOST_SIGNATURES:]
+    return Report(health.epoch, files_epoch, health.members, warnings, sorted(relayed), latest)
 
 
 class Queries:

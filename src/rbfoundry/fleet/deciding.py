@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
-from functools import cache
+from functools import cache, partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -14,7 +14,7 @@ from rbfoundry.controller.changes import UnsafeChange, check_change
 from rbfoundry.controller.group import Group as Certified
 from rbfoundry.controller.group import Keys, make_group
 from rbfoundry.controller.locked_keys import StoredKeys
-from rbfoundry.controller.upgrade.groups import UPGRADE_STEPS, check_upgrade, key_sets
+from rbfoundry.controller.upgrade.groups import is_current, key_sets
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import mask
@@ -29,6 +29,7 @@ from rbfoundry.fleet.orders import Earlier, Orders
 from rbfoundry.fleet.present import has_retired, how_to_copy_back, require_unsigned, standing_orders
 from rbfoundry.fleet.records import EpochRecord, Provenance, record_of
 from rbfoundry.fleet.results import Result
+from rbfoundry.fleet.status.credential import EARLIER_FILES
 
 _LIVE_RUNS = {
     "not run": "it has had no live run",
@@ -79,6 +80,7 @@ class Decider:
         self._folder, self._signer, self._provers, self._trust = folder, signer, provers, trust
         self.roster_of = cache(epochs.roster_of)
         self.bundle_of = cache(lambda epoch: epochs.bundle_of(epoch, self.roster_of(epoch)))
+        self._archive_in = cache(partial(epochs.archive_in, folder))
         self.signed_after = cache(lambda epoch: epochs.continued(self.roster_of(epoch), signer))
         self.status_key = Keys.generate(status_key.member) if self._is_retired(status_key) else status_key
 
@@ -125,23 +127,27 @@ class Decider:
         if put_back:
             choice = put_back[1]
             reasons.append(f"it goes back to the protocol of epoch {put_back[0]}")
-        if running[1:] and _closes_all(before):  # by a run that was cut short
+        if running[1:] and is_current(before) and before.certificate.force:  # by a run that was cut short
             orders = replace(orders, close=False)
         due = _keys_due(before, record, orders, running)
         # A step of a renewal that no run has reported is reported, and not followed by the next.
         is_renewing = bool(due) and (orders.renew_keys or orders.continue_keys)
         is_renewing &= not (record.keys_due and running[1:])
-        needs_all_up = orders.needs_all_up(is_renewing and bool(record.keys_due))
+        needs_all_up = is_renewing and bool(record.keys_due)
         others = [f"this key has signed its epoch {before.epoch}, which the folder lacks"] * is_behind
-        if isinstance(before, Certified) and before.certificate.monitor != self.status_key.public:
+        if is_current(before) and before.certificate.monitor != self.status_key.public:
             others.append("the rollout has a new status key")
             if needs_all_up:
                 others.append("only that key can show that all are up, so give the option again afterwards")
-                orders, is_renewing, needs_all_up = replace(orders, close=False), False, False
-        others += _ordered(before, orders, is_changing=bool(reasons))
+                is_renewing = needs_all_up = False
+        others += _ordered(before, orders)
+        if orders.upgrade and self._archive_for(before, orders):
+            others.append("it has a new archive, so start each controller anew with these files")
         rises = list(installed.rises(group.network, before, bundle)) if group.network and home else []
-        if not (reasons or others or is_renewing or orders.new_keys):
+        if not (reasons or others or is_renewing or orders.new_keys or (orders.renew_keys and not due)):
             return joined([*rises, *_hints(result, before, choice, trusts, len(due), orders)])
+        if not (is_current(before) or orders.upgrade):
+            raise InputError(joined([*reasons, *others, f"{EARLIER_FILES}, so it needs --upgrade"]))
         may_stay = (record.is_pinned or orders.roll_back is not None) and not orders.renew
         if isinstance(before, Certified) and not (home or put_back) and (may_stay or not reasons):
             choice = self._found_again(result, before)._replace(is_pinned=may_stay)
@@ -157,7 +163,7 @@ class Decider:
             epoch = self._renewing(group, before, choice, orders, reasons, due)
         else:
             epoch = self._next(group, before, choice, orders, reasons)
-        if isinstance(before, Certified) and not is_behind:
+        if is_current(before) and not is_behind:
             _require_continuity(running, before, epoch.roster)
         if isinstance(before, Certified):
             reported = None if is_behind else before.chain.get(epochs.number_of(running[0]))
@@ -170,6 +176,20 @@ class Decider:
             needs_all_up=needs_all_up,
             keys_due=left,
             why=joined([epoch.why, *progress, *rises]),
+        )
+
+    def _archive_for(self, before: Roster | None, orders: Orders) -> bytes | None:
+        """The digest that the next certificate is the first to name. Raises InputError if one is lacking."""
+        if before is None or not orders.upgrade:
+            return None
+        if is_current(before):
+            named = before.certificate.archive
+            return digest if named and (digest := self._archive_in(before.name)) != named else None
+        if digest := self._archive_in(before.name):
+            return digest
+        raise InputError(
+            f"{EARLIER_FILES}. To upgrade it, stop its controllers, and make "
+            f"{self._folder / before.name / epochs.ARCHIVE} from their data folders with `rbfoundry archive`"
         )
 
     def _serving(self, result: Result, pinned: Choice | None, why: str) -> Choice:
@@ -307,8 +327,9 @@ class Decider:
                 operator=self._signer.key,
                 monitor=self.status_key.public,
                 follows=key_sets(before),
+                gone=orders.gone,
+                archive=self._archive_for(before, orders),
             )
-            check_upgrade(before, roster.certificate, new_keys)
         except UnsafeChange as error:
             raise UnsafeChange(
                 f"{error}. If controllers were only renamed, restore the names. Or move "
@@ -322,6 +343,8 @@ class Decider:
             reasons = [*reasons, f"{', '.join(new_keys)} got a new key, and must be restarted with it"]
         if lacking := sorted(set(roster.names) - {own.member for own in keys}):
             reasons = [*reasons, f"the key of {', '.join(lacking)} is not here, so keep the controller's own"]
+        if roster.certificate.archive not in (None, self._archive_in(name)):
+            reasons = [*reasons, f"its {epochs.ARCHIVE} is not here, so a new or emptied controller lacks it"]
         return NextEpoch(roster, keys, choice, joined(reasons))
 
     def _read(self, epoch: Path, any_key: bool) -> tuple[Roster, Bundle]:
@@ -343,19 +366,18 @@ def _models(group: Group) -> tuple[Model, ...]:
     return tuple(Model.parse(len(group.roster), one) for one in group.faults)
 
 
-def _ordered(before: Roster, orders: Orders, is_changing: bool) -> Iterator[str]:
-    """The reasons for a new epoch that need no other protocol, apart from new keys."""
-    if isinstance(before, Certified):
-        if orders.close:
-            yield f"the epochs before {before.epoch} were closed"
-    elif orders.close:
-        raise InputError("its files are for rbfoundry 0.5.0 or earlier, so it has no epoch to close")
-    elif is_changing or orders.upgrade or orders.new_keys or orders.renew_keys:
-        yield f"it leaves rbfoundry 0.5.0 or earlier, so {UPGRADE_STEPS}"
+def _ordered(before: Roster, orders: Orders) -> Iterator[str]:
+    """The reasons for a new epoch that need no other protocol, apart from new keys and the archive."""
+    if orders.close:
+        yield "its earlier epochs were closed by force"
+    yield from (f"{name} is gone" for name in orders.gone if not _is_gone(before, name))
 
 
-def _closes_all(roster: Roster) -> bool:
-    return isinstance(roster, Certified) and 0 < roster.certificate.closed_before == roster.epoch - 1
+def _is_gone(roster: Roster, name: str) -> bool:
+    if not isinstance(roster, Certified):
+        return False
+    keys = {one.key for each in roster.chain for one in each.members if one.name == name}
+    return bool(keys) and keys <= roster.chain.gone()
 
 
 def _keys_due(before: Roster, record: EpochRecord, orders: Orders, running: list[Path]) -> tuple[bytes, ...]:
@@ -414,8 +436,8 @@ def _hints(
     elif winner and {one.key for one in winner.proofs} != {one.key for one in proofs}:
         key = proofs[0].key[:12]
         yield f"it keeps its earlier protocol, with the key {key}, as the winner is no cheaper"
-    if not isinstance(before, Certified):
-        yield "its files are for rbfoundry 0.5.0 or earlier, until you pass --upgrade"
+    if not is_current(before):
+        yield f"{EARLIER_FILES}, until you pass --upgrade"
 
 
 def _require_continuity(running: list[Path], before: Certified, roster: Certified) -> None:
@@ -429,8 +451,6 @@ def _require_continuity(running: list[Path], before: Certified, roster: Certifie
             f"a run that was cut short wrote {running[-1]}, which the controllers need before "
             "their next change. Copy it out, and then run again"
         ) from None
-    if roster.certificate.closed_before > epochs.number_of(running[0]):
-        raise MustFollow(f"copy out {running[-1]}, and close only when all controllers are up in it")
 
 
 def joined(reasons: Iterable[str]) -> str:

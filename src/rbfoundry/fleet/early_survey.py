@@ -21,6 +21,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from rbfoundry.controller.group import Group, Keys
+from rbfoundry.controller.upgrade.groups import is_current
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet import epochs
 from rbfoundry.fleet.orders import Orders, orders_for
@@ -70,7 +71,7 @@ def _ordered(folder: Path, orders: Mapping[str, Orders]) -> Iterator[Group]:
     for name, own in orders.items():
         with suppress(InputError):
             written = epochs.epochs_of(folder, name)
-            if written and isinstance(group := epochs.roster_of(written[-1]), Group) and group.name == name:
+            if written and is_current(group := epochs.roster_of(written[-1])) and group.name == name:
                 goes_on = own.continue_keys and record_of(folder, group).keys_due
                 if goes_on or replace(own, continue_keys=False, upgrade=False) != Orders():
                     yield group

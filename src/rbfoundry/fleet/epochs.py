@@ -29,6 +29,7 @@ from rbfoundry.controller.signing_keys import (
     read_signing_key,
     signing_key,
 )
+from rbfoundry.controller.upgrade.archive_file import ArchiveFile
 from rbfoundry.controller.upgrade.groups import EarlierGroup, load_any_group
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet.records import read_log
@@ -37,6 +38,7 @@ from rbfoundry.system.durable import locked, make_folder, new_folder
 Roster = Group | EarlierGroup
 
 BUNDLE, KEYS = "protocol.bundle", "member.keys"
+ARCHIVE = "history.archive"  # in a group's folder, where the operator puts it
 _NEWS = ".unreported"
 
 _templates = Environment(  # Only names from `file_name` go into these.
@@ -208,7 +210,7 @@ def with_signer(folder: Path, group: Group, signer: Signer) -> Group:
     """The group with its operator's key, so that its next epoch can be made.
 
     A group that came from another rollout brings the key of that one, as GROUP/operator.key.
-    A stand-in signs the latest certificate anew, so that a dry run can go on from it as a real run does.
+    A stand-in signs the certificates anew, so that a dry run can go on from it as a real run does.
     """
     chain, key, other = group.chain, signer.key, folder / group.name / OPERATOR_KEY
     if chain.latest.operator.hex() != signer.public:
@@ -218,7 +220,11 @@ def with_signer(folder: Path, group: Group, signer: Signer) -> Group:
             )
         key = key if signer.stands_for else read_signing_key(other)
     if signer.stands_for:
-        chain = Chain([replace(chain.latest, previous=b"", operator=public_key(key)).signed(key)])
+        copies: list[Certificate] = []
+        for one in chain:
+            previous = copies[-1].digest if copies else b""
+            copies.append(replace(one, previous=previous, operator=public_key(key)).signed(key))
+        chain = Chain(copies)
     return Group.of(chain, Keyring(key))
 
 
@@ -249,11 +255,21 @@ def a_home_in(epoch: Path) -> Path:
     raise InputError(f"{epoch} holds no controller's folder; copy one back from a controller")
 
 
+def archive_in(folder: Path, name: str) -> bytes | None:
+    """The digest of the archive in a group's folder, if it has one."""
+    path = folder / name / ARCHIVE
+    return ArchiveFile(path).digest if path.exists() else None
+
+
 def write_epoch(
     folder: Path, group: Group, keys: list[StoredKeys], bundle: Bundle, signer: Signer, news: str
 ) -> Path:
-    """A controller whose key is not in `keys` gets no key file, and so keeps the one that it has."""
-    epoch = path_of(folder, group)
+    """A controller whose key is not in `keys` gets no key file, and so keeps the one that it has.
+
+    Each folder gets a hard link to the group's archive, which may be large.
+    """
+    epoch, named = path_of(folder, group), group.certificate.archive
+    has_archive = named is not None and archive_in(folder, group.name) == named
     # The new folder is synced at the end, which is quicker than file by file.
     with signer.record.adding(group.chain), new_folder(epoch) as draft:
         save_bundle(draft / BUNDLE, bundle, signer.key)
@@ -266,10 +282,12 @@ def write_epoch(
             for path, data in shared.items():
                 (home / path.name).write_bytes(data)
                 path.unlink(missing_ok=True)
+            if has_archive:
+                (home / ARCHIVE).hardlink_to((epoch.parent / ARCHIVE).resolve())
             (home / "start").touch(0o755)
             for template, file in (("start", "start"), ("unit", f"rbfoundry-node-{group.name}.service")):
-                text = _templates.get_template(f"{template}.j2").render(group=group.name, member=member)
-                (home / file).write_text(text)
+                fields = {"group": group.name, "member": member, "archive": ARCHIVE * has_archive}
+                (home / file).write_text(_templates.get_template(f"{template}.j2").render(fields))
         for own in keys:
             (draft / own.member / KEYS).touch(0o600)
             (draft / own.member / KEYS).write_bytes(pretty(as_stored(own, epoch / own.member, signer)))

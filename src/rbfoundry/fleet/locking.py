@@ -47,7 +47,7 @@ def convert_members(folder: Path, key: Ed25519PrivateKey, locks: bool) -> None:
 
 
 def export(source: Path, destination: Path, key_file: Path | None) -> list[Path]:
-    """Copies as `cp` does, with each key unlocked. It writes nothing unless all can be read."""
+    """Copies as `cp` does, with each key unlocked. It writes nothing unless all keys can be read."""
     if not source.exists():
         raise InputError(
             f"{source} does not exist: expected a controller's folder, an epoch's, or a key file"
@@ -57,14 +57,13 @@ def export(source: Path, destination: Path, key_file: Path | None) -> list[Path]
     store = next((folder for folder in rollouts if epochs.groups_in(folder)), place)
     if destination.resolve().is_relative_to(store):
         raise InputError(f"{destination} would hold bare keys within {store}: expected another place")
-    files = {
-        destination / path.relative_to(source): (_bare(path, key_file), path.stat().st_mode & 0o777)
-        for path in _files(source)
-    }
-    for path, (content, mode) in files.items():
-        make_folder(path.parent, secret=True)
-        write_file(path, content, secret=not mode & 0o077)
-        path.chmod(mode)
+    files = {destination / path.relative_to(source): path for path in _files(source)}
+    small = {path: _bare(path, key_file) for path in files.values() if path.name != epochs.ARCHIVE}
+    for copy, path in files.items():
+        mode = path.stat().st_mode & 0o777
+        make_folder(copy.parent, secret=True)
+        write_file(copy, small[path] if path in small else path.read_bytes(), secret=not mode & 0o077)
+        copy.chmod(mode)
     return list(files)
 
 

@@ -19,12 +19,9 @@ class Orders(Struct, frozen=True, omit_defaults=True):
     new_keys: tuple[str, ...] = ()  # for these controllers
     renew_keys: bool = False  # begin to replace all its keys
     continue_keys: bool = False  # go on with that, if it has begun
-    close: bool = False  # the epochs before its latest
-    upgrade: bool = False  # if its files are an earlier release's
-
-    def needs_all_up(self, is_amid_renewal: bool) -> bool:
-        """Whether the next epoch must wait until every controller is up in the latest."""
-        return self.close or (is_amid_renewal and (self.renew_keys or self.continue_keys))
+    gone: tuple[str, ...] = ()  # these controllers, which have left the inventory, are dead
+    close: bool = False  # all earlier epochs, by force
+    upgrade: bool = False  # with the archive in its folder
 
 
 def orders_for(
@@ -36,6 +33,7 @@ def orders_for(
     new_keys: Iterable[tuple[str, str]] = (),
     renew_keys: Iterable[str] = (),
     continue_keys: bool = False,
+    gone: Iterable[tuple[str, str]] = (),
     close: Iterable[str] = (),
     upgrade: bool = False,
 ) -> dict[str, Orders]:
@@ -51,6 +49,7 @@ def orders_for(
     renewed, closed = named("--renew-protocol", *renew), named("--close", *close)
     rekeyed = named("--renew", *renew_keys)
     lost = {(name, file_name(one)) for group, one in new_keys for name in named("--new-key", group)}
+    dead = {(name, file_name(one)) for group, one in gone for name in named("--gone", group)}
     earlier: dict[str, Earlier] = {}
     for group, epoch in roll_back:
         for name in named("--roll-back", group):
@@ -65,6 +64,7 @@ def orders_for(
             tuple(sorted(one for group, one in lost if group == name)),
             name in rekeyed,
             continue_keys,
+            tuple(sorted(one for group, one in dead if group == name)),
             name in closed,
             upgrade,
         )

@@ -17,6 +17,7 @@ import msgspec
 from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.group import Group as Certified
 from rbfoundry.controller.locked_keys import StoredKeys
+from rbfoundry.controller.upgrade.groups import is_current
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet import epochs, installed, locking
 from rbfoundry.fleet.addresses import file_name
@@ -272,12 +273,13 @@ class Rollout:
     def _objections(
         self, coming: dict[Group, NextEpoch], users: dict[str, set[str]], others: dict[Group, Change]
     ) -> dict[Group, str]:
-        """Asks about each group for which the run would name a folder to copy out."""
+        """Asks about each group for which the run would name a folder to copy out.
+
+        The coming epochs get the closing that their controllers show. A group that is upgraded has stopped.
+        """
         rosters = {g: self._roster_of(one.folder) for g, one in others.items() if one.folder in self._told}
-        rosters |= {
-            g: one.before if isinstance(one.before, Certified) else one.roster for g, one in coming.items()
-        }
-        asked = {group: roster for group, roster in rosters.items() if isinstance(roster, Certified)}
+        rosters |= {group: one.before or one.roster for group, one in coming.items()}
+        asked = {group: roster for group, roster in rosters.items() if is_current(roster)}
         heard = defaultdict(Heard, self._ask(list(asked.values()), self._status_key) if asked else {})
         # An epoch that the folder lacks may have moved them to where the inventory has them.
         elsewhere = [
@@ -296,6 +298,8 @@ class Rollout:
                 against[group] = staleness(said)
             elif roster is epoch.before:
                 against[group] = against_next(said, epoch.roster, epoch.keys, roster, epoch.needs_all_up)
+                drained = *(roster.drained or ()), *said.drained
+                coming[group] = epoch._replace(roster=epoch.roster.with_drained(drained))
             else:
                 against[group] = against_first(
                     [at for at in said.taken if users.get(at, set()) <= {roster.name}]

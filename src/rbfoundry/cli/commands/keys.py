@@ -1,19 +1,22 @@
 """`rbfoundry keys`: sign a group's first certificate or its next, and make the keys that members lack."""
 
 import os
+import re
 from collections.abc import Iterable
-from contextlib import nullcontext
+from contextlib import ExitStack
+from functools import reduce
 from pathlib import Path
 from types import SimpleNamespace
 
 import click
 
-from rbfoundry.cli.options import FILE, FOLDER, file_option, network_option
+from rbfoundry.cli.options import FILE, FOLDER, by_name, file_option, named_pairs, network_option
 from rbfoundry.cli.terminal import paragraph, printable, table
 from rbfoundry.controller.bundle import Bundle, load_bundle
-from rbfoundry.controller.certificate import DEFAULT_SHARE, Entry
-from rbfoundry.controller.changes import check_servable
-from rbfoundry.controller.group import Group, Keys, Member, make_group, save_group
+from rbfoundry.controller.certificate import DEFAULT_SHARE, Certificate, Entry
+from rbfoundry.controller.changes import check_servable, exposure
+from rbfoundry.controller.closing import Drained
+from rbfoundry.controller.group import NEEDS_ARCHIVE, Group, Keys, Member, make_group, save_group
 from rbfoundry.controller.keyring import OPERATOR_KEY, AlreadySigned, Keyring, Record
 from rbfoundry.controller.keys import key_from_hex
 from rbfoundry.controller.signing_keys import (
@@ -23,10 +26,10 @@ from rbfoundry.controller.signing_keys import (
     signing_key,
     to_pem,
 )
+from rbfoundry.controller.upgrade.archive_file import ArchiveFile
 from rbfoundry.controller.upgrade.groups import (
-    UPGRADE_STEPS,
     EarlierGroup,
-    check_upgrade,
+    is_current,
     key_sets,
     load_any_group,
 )
@@ -49,6 +52,12 @@ from rbfoundry.language.refusal import impossible_plans
 @click.option("--name", help="The group's name.  [default: group]")
 @click.option("--after", metavar="GROUP.json", type=FILE, help="Make the epoch that follows this one.")
 @click.option("--remove", metavar="NAME", multiple=True, help="With --after: leave this member out.")
+@click.option(
+    "--gone",
+    metavar="NAME",
+    multiple=True,
+    help="Remove this dead member, and wait for it no more.",
+)
 @file_option("--bundle", help="Members run this protocol, and fetch it from each other.")
 @click.option(
     "--key", "enrolled", metavar="NAME=KEY", multiple=True, help="A member's own key, as `enrol` prints it."
@@ -70,7 +79,9 @@ from rbfoundry.language.refusal import impossible_plans
     type=click.IntRange(4, 4096),
     help=f"How much of each lane a member can always catch up on.  [default: {DEFAULT_SHARE >> 20}]",
 )
-@click.option("--close", is_flag=True, help="Close the epochs before --after. All members must be up in it.")
+@click.option("--close", is_flag=True, help="Close all earlier epochs by force, and lose what is unfinished.")
+@file_option("--closing", help="A running member's group.json, which shows that earlier epochs have closed.")
+@click.option("--archive", metavar="FILE|DIGEST", help="Upgrade the group, with what `archive` has made.")
 @file_option("--operator", help=f"The operator's key, if it is not to be FOLDER/{OPERATOR_KEY}.")
 @file_option("--new-operator", help="With --after: only this key may sign later epochs.")
 @click.option("--discard", is_flag=True, help="The epochs that were signed after --after reached no member.")
@@ -83,6 +94,7 @@ def command(
     name: str | None,
     after: Path | None,
     remove: tuple[str, ...],
+    gone: tuple[str, ...],
     bundle: Path | None,
     enrolled: tuple[str, ...],
     new_keys: tuple[str, ...],
@@ -90,6 +102,8 @@ def command(
     listeners: tuple[str, ...],
     share: int | None,
     close: bool,
+    closing: Path | None,
+    archive: str | None,
     operator: Path | None,
     new_operator: Path | None,
     discard: bool,
@@ -103,28 +117,41 @@ def command(
     members are that file's nodes.
     """
     last = load_any_group(after) if after else None
-    if not isinstance(last, Group) and (close or new_operator or discard):
+    if not isinstance(last, Group) and (close or closing or gone or new_operator or discard):
         raise InputError(
-            "--close, --new-operator and --discard need --after with a group file of this release"
+            "--close, --closing, --gone, --new-operator and --discard need --after with a group file of "
+            "rbfoundry 0.6.0 or later"
         )
+    if isinstance(last, EarlierGroup) and not archive:
+        raise InputError(f"{after} {NEEDS_ARCHIVE}")
+    if archive and (last is None or (is_current(last) and not last.certificate.archive)):
+        raise InputError("--archive upgrades a group: expected --after with a file of an earlier release")
     if last and name not in (None, last.name):
         raise InputError(f"--name is {name!r}: a group keeps its name, which is {last.name}")
     name = last.name if last else name or "group"
-    roster, allowed = _roster(last, members, remove), _prefixes(prefixes, listeners)
+    allowed = _prefixes(prefixes, listeners)
     own_keys = {
-        member: key_from_hex(key, f"{member}'s") for member, key in _once(enrolled, "NAME=KEY").items()
+        member: key_from_hex(key, f"{member}'s") for member, key in by_name(enrolled, "NAME=KEY").items()
     }
+    dead = {*gone} & {*(last.names if last else ())} - {*new_keys, *own_keys}
+    roster = _roster(last, members, dead.union(remove))
     trusted = read_public_key(foundry).hex() if foundry else last.foundry if last else None
     protocol = load_bundle(bundle, SimpleNamespace(name=name, foundry=trusted)) if bundle else None
     faults = faults or _usual_faults(last, protocol)
     on_network = _network(network, faults, last, protocol)
-    previous, record, next_key = None, None, operator
+    previous, next_key = None, operator
+    records: list[Record] = []
+    discarded: tuple[Certificate, ...] = ()
     if after and isinstance(last, Group):
         if share is not None and share << 20 != last.certificate.share:
             raise InputError(f"--share is {share}: the first epoch has fixed the group's share")
         key_file, next_key = operator or after.with_name(OPERATOR_KEY), new_operator
         previous = Group.of(last.chain, Keyring.beside(after, last.names, key_file).in_memory())
-        record = Record(key_file)
+        previous = previous.with_drained([*(last.drained or ()), *_closing_in(closing, last)])
+        records = Record(key_file).with_copies() if discard else [Record(key_file)]
+        if discard:
+            signed = reduce(lambda chain, record: record.extending(chain), records, last.chain)
+            discarded = signed.after(last.epoch)
     group, keys = make_group(
         name,
         roster,
@@ -141,25 +168,45 @@ def command(
         close=close,
         operator=signing_key(next_key) if next_key else None,
         follows=key_sets(last),
+        gone=gone,
+        archive=_digest(archive) if archive else None,
+        discarded=discarded,
     )
-    check_upgrade(last, group.certificate, new_keys)
     check_servable(group.certificate)
+    if previous and (danger := exposure(previous.chain, group.closed_before, group.chain)):
+        raise InputError(
+            f"{after} does not show that the epochs before {previous.epoch} have closed, so a new member "
+            f"would trust {danger}. Pass a running member's group.json with --closing. If health shows that "
+            "the closing still waits for a dead member, name that with --gone"
+        )
     if elsewhere := new_operator or operator:
         locks = has_passphrase(elsewhere)
     else:
         locks = group.keyring is not None and is_encrypted(to_pem(group.keyring.operator()))
     try:
-        with record.adding(group.chain, discard=discard) if record else nullcontext():
+        with ExitStack() as recording:
+            for record in records:
+                recording.enter_context(record.adding(group.chain))
             save_group(folder, group, keys, with_operator=not elsewhere, locks=locks)
-            if record and discard:
-                record.overrule_copies(group.chain)
-            if record and not elsewhere:
-                record.note_copy(folder / OPERATOR_KEY)
+            if records and not elsewhere:
+                records[0].note_copy(folder / OPERATOR_KEY)
     except AlreadySigned as error:
         raise InputError(f"{error}. If no member was ever given it, pass --discard") from None
     _report(folder, group, keys, last, elsewhere or folder / OPERATOR_KEY)
     if locks and keys:
         paragraph("The key files are locked by its passphrase. Copy each out with `rbfoundry fleet export`.")
+
+
+def _closing_in(path: Path | None, last: Group) -> tuple[Drained, ...]:
+    copy = Group.load(path) if path else last
+    if copy.certificate.group != last.certificate.group:
+        raise InputError(f"{path} is another group's file: expected one from a member of {last.name}")
+    return copy.drained or ()
+
+
+def _digest(archive: str) -> bytes:
+    is_digest = re.fullmatch("[0-9a-fA-F]{64}", archive)
+    return bytes.fromhex(archive) if is_digest else ArchiveFile(Path(archive)).digest
 
 
 def _usual_faults(last: Group | EarlierGroup | None, bundle: Bundle | None) -> tuple[str, ...]:
@@ -184,25 +231,10 @@ def _network(
     return problem.network
 
 
-def _pairs(texts: Iterable[str], form: str) -> list[tuple[str, str]]:
-    if bad := [text for text in texts if "=" not in text]:
-        raise InputError(f"the argument is {bad[0][:80]!r}: expected {form}")
-    return [(name, value) for name, _, value in (text.partition("=") for text in texts)]
-
-
-def _once(texts: Iterable[str], form: str) -> dict[str, str]:
-    found: dict[str, str] = {}
-    for name, value in _pairs(texts, form):
-        if name in found:
-            raise InputError(f"{name[:80]!r} is listed twice: expected {form}, and each name once")
-        found[name] = value
-    return found
-
-
 def _roster(last: Group | EarlierGroup | None, listed: Iterable[str], remove: Iterable[str]) -> list[Member]:
     signed = last.certificate if isinstance(last, Group) else last  # a copy's addresses may have been edited
     addresses = {member.name: member.address for member in signed.members} if signed else {}
-    added = _once(listed, "NAME=HOST:PORT")
+    added = by_name(listed, "NAME=HOST:PORT")
     for gone in remove:
         if addresses.pop(gone, None) is None:
             raise InputError(f"--remove {gone[:80]!r}: expected a member of the group given with --after")
@@ -213,7 +245,7 @@ def _roster(last: Group | EarlierGroup | None, listed: Iterable[str], remove: It
 
 def _prefixes(texts: Iterable[str], listeners: Iterable[str]) -> dict[str, list[bytes] | None]:
     given: dict[str, list[bytes]] = {}
-    for name, prefix in _pairs(texts, "NAME=PREFIX"):
+    for name, prefix in named_pairs(texts, "NAME=PREFIX"):
         given.setdefault(name, []).append(os.fsencode(prefix))
     for name, prefixes in given.items():
         if name in listeners or (b"" in prefixes and len(prefixes) > 1):
@@ -255,8 +287,16 @@ def _report(
         )
     if isinstance(last, Group) and last.certificate.layout and not group.certificate.layout:
         paragraph("This epoch has no network, so every pair of members must be able to connect directly.")
-    if isinstance(last, EarlierGroup):
-        paragraph(f"Epoch {last.epoch} is from rbfoundry 0.5.0 or earlier, so {UPGRADE_STEPS}.")
+    if gone := sorted({group.chain.name_of(key) or "" for key in group.certificate.gone}):
+        paragraph(f"Members will ignore the earlier keys of {', '.join(gone)}, for good.")
+    named = last.certificate.archive if isinstance(last, Group) else None
+    if group.certificate.archive != named:
+        paragraph(
+            "Start each member with this release, these files and --archive FILE, on its old data folder and "
+            "without --first-start. Keep the archive for members that join or lose their folders."
+        )
+    elif group.certificate.force:
+        paragraph("This epoch closes all earlier ones by force, so their unconfirmed broadcasts may be lost.")
 
 
 def _rights(member: Entry) -> str:

@@ -1,5 +1,6 @@
 """`rbfoundry node`: run one controller."""
 
+import asyncio
 import codecs
 import gc
 import os
@@ -18,12 +19,13 @@ from rbfoundry.controller.config import Limits
 from rbfoundry.controller.controller import Controller, ControllerStopped, Removed
 from rbfoundry.controller.daemon import Daemon, Options
 from rbfoundry.controller.feed import Marks
-from rbfoundry.controller.group import Group, Keys
+from rbfoundry.controller.group import Group, Keys, record_closing
 from rbfoundry.controller.input import may_hold_lines
 from rbfoundry.controller.messages import checked_expiry
 from rbfoundry.core.errors import InputError
 
 FAILED, REMOVED = 1, 3
+_CLOSING_POLL_SECONDS = 0.5
 
 
 def _read_token(path: Path) -> bytes:
@@ -47,6 +49,7 @@ def _expiry(text: str) -> tuple[bytes, float]:
 @file_option("--keys", "keys_file", required=True, help="This member's key file.")
 @folder_option("--data", required=True, help="This member's own folder.")
 @click.option("--first-start", is_flag=True, help="This member has never run before. Not for a lost disk.")
+@file_option("--archive", help="The history from before the group's upgrade, if this member may lack it.")
 @click.option("--listen", metavar="HOST:PORT", help="Listen here, not on the address in the group file.")
 @click.option(
     "--after", metavar="POSITION", type=click.IntRange(0), help="Print the log from after this event."
@@ -88,6 +91,7 @@ def command(
     keys_file: Path,
     data: Path,
     first_start: bool,
+    archive: Path | None,
     listen: str | None,
     after: int | None,
     binary: bool,
@@ -141,20 +145,43 @@ def command(
             *files,
             data,
             first_start=first_start,
+            archive=archive,
             listening=listen,
             limits=Limits(history_bytes=history << 20, datagrams=datagrams),
             on_alarm=lambda text: daemon.tell_operator(printable(f"ALARM: {text}")),
         )
+        recording = asyncio.create_task(_record_closings(controller, group_file))
         try:
             await daemon.run(controller)
         except ControllerStopped as error:
             daemon.tell_operator(printable(f"error: {error}"))
             return REMOVED if isinstance(error, Removed) else FAILED
         finally:
+            recording.cancel()
             await daemon.finish()
         return 0
 
     sys.exit(uvloop.run(serve()))
+
+
+async def _record_closings(controller: Controller, group_file: Path) -> None:
+    """The group file outlasts a lost data folder, and the operator makes the next epoch's from it."""
+    files, recorded = None, 0
+    while True:
+        await asyncio.sleep(_CLOSING_POLL_SECONDS)
+        if not hasattr(controller, "links"):
+            continue
+        if files is not controller.links.addresses:
+            files = controller.links.addresses
+            recorded = files.closed_before
+        if (closed := controller.machine.closed) > recorded:
+            try:
+                await asyncio.to_thread(record_closing, group_file, controller.drained)
+            except OSError as error:
+                controller.alarm(f"cannot record the last closing in {group_file}: {error.strerror}")
+            except InputError:
+                continue  # The operator is halfway through copying it.
+            recorded = closed
 
 
 def load_member(protocol: Path, group_file: Path, keys_file: Path) -> tuple[Bundle, Group, Keys]:

@@ -50,7 +50,7 @@ def make_archive(
     named = group.certificate.archive if isinstance(group, Group) else None
     if path.exists():
         raise InputError(f"{path} exists: expected the name of a new file")
-    if not folders or not folders.keys() <= set(group.names):
+    if not folders.keys() <= set(group.names):
         raise InputError(f"expected the data folders of some of {', '.join(group.names)}")
     if named and not earlier:
         raise InputError(

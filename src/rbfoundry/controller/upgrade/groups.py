@@ -1,22 +1,15 @@
 """Reads the group files of releases 0.1.0 to 0.5.0, which had no certificates, so that a first can follow."""
 
-from collections.abc import Collection
-from hashlib import sha256
 from pathlib import Path
+from typing import TypeGuard
 
 import msgspec
 
-from rbfoundry.controller.certificate import Certificate, Entry
-from rbfoundry.controller.changes import check_change
 from rbfoundry.controller.files import format_of, read_json
 from rbfoundry.controller.group import Group
 from rbfoundry.core.model import Model
 
 _MOST_KEY_SETS = 64
-UPGRADE_STEPS = (
-    "wait until all members are up with nothing unconfirmed, stop them all, and start each with this release "
-    "and its new files on its old data folder"
-)
 
 
 class EarlierMember(msgspec.Struct, frozen=True):
@@ -55,22 +48,9 @@ def key_sets(group: Group | EarlierGroup | None) -> tuple[str, ...]:
     return (*(each.key_set for each in group.earlier), group.key_set)[-_MOST_KEY_SETS:]
 
 
-def check_upgrade(
-    before: Group | EarlierGroup | None, first: Certificate, replaced: Collection[str] = ()
-) -> None:
-    """Refuse an unsafe change in an upgrade. All keys are new then, so a member stays if its name does.
-
-    Those whose keys the operator has `replaced` may be new devices, and count as leaving, as at other times.
-    """
-    if not isinstance(before, EarlierGroup):
-        return
-    keys = {one.name: one.key for one in first.members if one.name not in replaced}
-    members = tuple(
-        Entry(name, keys.get(name) or sha256(name.encode()).digest(), f"localhost:{port}", None)
-        for port, name in enumerate(before.names, 1)
-    )
-    stand_in = msgspec.structs.replace(first, members=members, faults=before.faults, layout=None)
-    check_change(stand_in, first, upgrades=True)
+def is_current(group: Group | EarlierGroup) -> TypeGuard[Group]:
+    """Whether today's members run it. Any other group needs an archive in its next certificate."""
+    return isinstance(group, Group) and group.certificate.generation > 0
 
 
 def load_any_group(path: Path) -> Group | EarlierGroup:

@@ -58,7 +58,6 @@ class History(NamedTuple):
     undelivered: dict[str | None, int]  # by origin: values that still waited for their turn
     unconfirmed: list[Broadcast]  # the member's own
     lineage: Lineage = Lineage()
-    pruned: tuple[tuple[tuple[str, bool], bytes], ...] = ()  # the highest id that is gone from each lane
 
 
 def events_of(history: History) -> Iterator[tuple[Delivery | Replayed | Missed, bool]]:

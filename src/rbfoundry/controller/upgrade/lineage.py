@@ -8,10 +8,7 @@ from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.certificate import Chain
 from rbfoundry.core.errors import InputError
 
-_ENROL = (
-    "first convert the folder for this key with `rbfoundry enrol NAME --keys FILE --data DIR`. "
-    "A folder that `enrol` has converted takes files with the key that `enrol` printed"
-)
+VOUCH = "make the group's archive with this folder too, and start with that archive"
 
 
 class Lineage(msgspec.Struct, frozen=True, array_like=True):
@@ -21,10 +18,10 @@ class Lineage(msgspec.Struct, frozen=True, array_like=True):
     key_sets: tuple[str, ...] = ()  # the names of the keys that it has known
     lists_epochs: bool = True  # its release's group files name the key sets of earlier epochs too
     addresses: dict[str, str] = {}  # by member
-    enrolled: bytes = b""  # the key for which the operator has converted it
+    enrolled: bytes = b""  # the key for which release 0.6.0 or 0.7.0 has converted it
     digest: bytes = b""  # of its group and protocol, which is all that releases before 0.4.0 kept of them
 
-    def check(self, chain: Chain, bundle: Bundle, *, is_vouched: bool = False, remedy: str = _ENROL) -> None:
+    def check(self, chain: Chain, bundle: Bundle, is_vouched: bool) -> None:
         """Key sets decide, where both sides name them for the same epochs.
 
         Otherwise the folder goes by its addresses or its digest, unless the operator has vouched for it.
@@ -44,10 +41,10 @@ class Lineage(msgspec.Struct, frozen=True, array_like=True):
             return
         named = [member for member in first.members if member.name in self.addresses]
         if len(named) > 1 and all(member.address != self.addresses[member.name] for member in named):
-            raise InputError(f"{refusal}. If they were, and every member has moved, {remedy}")
+            raise InputError(f"{refusal}. If they were, and every member has moved, {VOUCH}")
         if self.digest and not self._matches_digest(chain, bundle):
             raise InputError(
-                f"{refusal}. If they were, the folder cannot tell them from those of another group: {remedy}"
+                f"{refusal}. If they were, the folder cannot tell them from those of another group: {VOUCH}"
             )
 
     def _matches_digest(self, chain: Chain, bundle: Bundle) -> bool:

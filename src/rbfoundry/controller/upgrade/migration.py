@@ -21,12 +21,12 @@ from rbfoundry.controller.upgrade.archive_file import ArchiveFile, digest_of, ha
 from rbfoundry.controller.upgrade.contents import LAST_EARLIER_FORMAT, check_certificates, read_contents
 from rbfoundry.controller.upgrade.database import read_only
 from rbfoundry.controller.upgrade.drafts import guarding, open_draft, replacing_database
+from rbfoundry.controller.upgrade.lineage import VOUCH
 from rbfoundry.controller.upgrade.logs import Contents, Logged, Record
 from rbfoundry.core.errors import InputError
 
 _COMMIT_BYTES = 4 << 20
 _EVENT_BYTES = 256  # what an event is taken to cost besides its payload
-_VOUCH = "make the group's archive with this folder too, and start with that archive"
 
 Item = TypeVar("Item", Logged, Record)
 
@@ -60,7 +60,7 @@ def migrate_folder(
                 machine = open_machine(disk)
                 is_source = _take(machine, file) if file else _claim(machine, contents, digest)
                 if not contents.certificates:
-                    contents.lineage.check(chain, bundle, is_vouched=is_source, remedy=_VOUCH)
+                    contents.lineage.check(chain, bundle, is_vouched=is_source)
                 machine.close()
                 # To the rules the folder is empty. As a copy, it would wait for every member of the group.
                 disk.put(FOLDER, None)
@@ -85,7 +85,7 @@ def _named_archive(contents: Contents, folder: Path, chain: Chain) -> bytes:
     if not is_closed or chain.latest.archive is None:
         raise InputError(
             f"{folder} is from rbfoundry 0.7.0 or earlier, and has not been changed. Stop the group, make "
-            "its archive, and sign a certificate that names the archive and closes the earlier epochs"
+            "its archive with `rbfoundry archive`, and sign the next epoch with `rbfoundry keys --archive`"
         )
     return chain.latest.archive
 
@@ -99,7 +99,7 @@ def _check_unconfirmed(contents: Contents, folder: Path, file: ArchiveFile | Non
         raise InputError(
             f"{folder} is from rbfoundry 0.7.0 or earlier, and {len(unsaved):,} of its broadcasts are "
             "unconfirmed, so it has not been changed. Either run the group with that release until they are "
-            f"confirmed, or {_VOUCH}"
+            f"confirmed, or {VOUCH}"
         )
 
 

@@ -27,7 +27,6 @@ from rbfoundry.controller.upgrade.history import (
 from rbfoundry.controller.upgrade.lineage import Lineage
 
 _STREAM, _VALUE, _PART, _ENTRY, _PENDING = b"s", b"v", b"b", b"l", b"p"
-_FLOW = b"f"  # a lane and its origin
 _NEW, _UNSURE, _REPLAYED, _MISSED, _BLANK = range(5)
 _URGENT, _WRAPPED = 1, 2  # lanes
 _STREAM_ID = struct.Struct("!IQB")  # epoch, generation and lane; the origin's name follows
@@ -50,11 +49,6 @@ def read_rows(db: sqlite3.Connection, path: Path, version: int) -> History:
         undelivered=+undelivered,
         unconfirmed=[_pending(owner[1], key, data) for key, data in rows.scan(_PENDING)],
         lineage=_lineage(rows, owner[2]) if owner else Lineage(),
-        pruned=tuple(
-            ((flow[1:].decode(), flow[0] == _URGENT), decode(data)[2])
-            for flow, data in rows.scan(_FLOW)
-            if flow[0] != _WRAPPED
-        ),
     )
 
 

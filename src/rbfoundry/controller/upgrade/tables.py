@@ -14,7 +14,6 @@ from typing import Any
 import msgspec
 
 from rbfoundry.controller.upgrade.history import (
-    TAG_BYTES,
     Blank,
     Broadcast,
     Gap,
@@ -53,7 +52,6 @@ def read_tables(db: sqlite3.Connection, path: Path, version: int) -> History:
                     entry=entry, is_new=is_new, late=kind == _LATE
                 )
 
-    pruned = notes.get("pruned", {}) if version > 1 else _pruned_bounds(db)
     group, member, epoch, digest, *_ = notes.get("epoch", ("", "", 0, b""))
     return History(
         owner=(group, member) if member else None,
@@ -64,20 +62,7 @@ def read_tables(db: sqlite3.Connection, path: Path, version: int) -> History:
         undelivered=Counter(origin for (origin,) in held),
         unconfirmed=[_broadcast(member, tag, payload) for tag, payload in sorted(map(tuple, outgoing))],
         lineage=Lineage(epoch, digest=digest),
-        pruned=tuple(((origin, False), tag) for origin, tag in pruned.items()),
     )
-
-
-def _pruned_bounds(db: sqlite3.Connection) -> dict[str, bytes]:
-    """Release 0.1.0 saved only whose broadcasts it had pruned, oldest first.
-
-    One that it kept, and that was not late, has a higher tag than those. Without one, any may be gone.
-    """
-    first = "SELECT min(tag) FROM log WHERE origin = ? AND kind = ?"
-    return {
-        origin: db.execute(first, (origin, _NEW)).fetchone()[0] or b"\xff" * TAG_BYTES
-        for (origin,) in db.execute("SELECT DISTINCT origin FROM streams WHERE floor > 0")
-    }
 
 
 def _broadcast(origin: str, tag: bytes, payload: bytes) -> Broadcast:

@@ -11,11 +11,14 @@ import msgspec
 from rbfoundry.controller.files import FORMAT, check_format, pretty, read_json
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.controller.locked_keys import LockedKeys, StoredKeys
+from rbfoundry.controller.upgrade.groups import is_current
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet import epochs
 from rbfoundry.system.durable import write_file
 
 STATUS_KEY = "status.key"
+
+EARLIER_FILES = "its files are for rbfoundry 0.7.0 or earlier"
 
 _WHAT = "a rollout's status key"
 
@@ -88,7 +91,8 @@ def read_credential(path: Path, key_file: Path | None = None) -> Credential:
     """From a rollout's folder, whose epochs are read afresh, or from a copy of its status key."""
     if not path.is_dir():
         file = read_json(path, _File, _WHAT)
-        stored, groups, folder = file.stored, file.groups, path.parent
+        stored, folder = file.stored, path.parent
+        groups = {name: _if_current(one) for name, one in file.groups.items()}
     else:
         stored, groups, folder = key_for(path), _groups_in(path), path
         needs_key = not groups or any(isinstance(one, Group) for one in groups.values())
@@ -105,7 +109,10 @@ def _groups_in(folder: Path) -> dict[str, Group | str]:
 
 def _latest(folder: Path, name: str) -> Group | str:
     try:
-        group = epochs.roster_of(epochs.epochs_of(folder, name)[-1])
+        return _if_current(epochs.roster_of(epochs.epochs_of(folder, name)[-1]))
     except InputError as error:
         return str(error)
-    return group if isinstance(group, Group) else "its files are for rbfoundry 0.5.0 or earlier"
+
+
+def _if_current(group: epochs.Roster | str) -> Group | str:
+    return group if isinstance(group, str) or is_current(group) else EARLIER_FILES

@@ -3,7 +3,8 @@
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
-from rbfoundry.controller.changes import UnsafeChange, check_change
+from rbfoundry.controller.changes import UnsafeChange, check_change, exposure
+from rbfoundry.controller.closing import Drained
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.controller.locked_keys import StoredKeys
 from rbfoundry.controller.quorums import Quorums
@@ -23,6 +24,7 @@ class Heard(NamedTuple):
     epochs: tuple[int, ...] = ()  # that the group may be running
     taken: tuple[str, ...] = ()  # the addresses at which another group's controllers answer
     outdated: tuple[str, ...] = ()  # those that answer with a key that has been replaced
+    drained: tuple[Drained, ...] = ()  # unchecked
 
 
 Ask = Callable[[Sequence[Group], Keys], dict[str, Heard]]
@@ -46,7 +48,8 @@ def _heard(survey: Survey) -> Heard:
     taken = [one.address for one in group.members if one.name in answers and answers[one.name].is_stranger]
     outdated = [name for name, one in answers.items() if one.key and one.key not in group.certificate.index]
     texts = survey.why_stale, problems * (not is_heard), problems * (not are_up)
-    return Heard(*texts, tuple(epochs), tuple(taken), tuple(outdated))
+    drained = {one for answer in answers.values() if answer.report for one in answer.report.drained}
+    return Heard(*texts, tuple(epochs), tuple(taken), tuple(outdated), tuple(drained))
 
 
 def staleness(heard: Heard) -> str:
@@ -86,7 +89,14 @@ def against_next(
                 f"{name} runs with a key that was replaced, and its new one is not here. Restart it with "
                 f"that one, or if it never got it, pass --new-key {coming.name} {name}"
             )
-    for running in before.chain.after(min(heard.epochs, default=before.epoch) - 1):
+    if coming.certificate.force or not heard.epochs:
+        return ""
+    if danger := exposure(before.chain, before.with_drained(heard.drained).closed_before, coming.chain):
+        return (
+            f"its epochs before {before.epoch} are still open, so a new key would trust {danger}. Wait until "
+            f"they close, or name a dead controller with --gone {coming.name} CONTROLLER"
+        )
+    for running in before.chain.after(min(heard.epochs) - 1):
         try:
             check_change(running, coming.certificate)
         except UnsafeChange:
