@@ -61,10 +61,6 @@ class Changes:
         sound = [label for label in world.correct() if label not in world.twins and world[label].run]
         moving = random.sample(sound, min(len(sound), random.choice((0, 1, 1, 2, len(sound)))))
         others = [label for label in world.roster if label not in moving]
-        if any(
-            "outage" in fault for fault in world.design.faults
-        ):  # No plan covers a site that is half down.
-            others = [label for label in others if world[label].is_lying]
         replaced = random.sample(others, len(others) > 1 and random.random() < 0.4)
         keys = {label: self._next_key(label[0]) for label in (*moving, *replaced)}
         roster = [keys.get(label, label) for label in world.roster]

@@ -74,7 +74,6 @@ class Device:
         self.links, self.readers, self.alarms = {}, [], []
         self.reach = frozenset()  # the correct peers that have told it their whole status, and are connected
         self.reach_at_tick = frozenset()  # the same when it last logged events
-        self.heard = frozenset()  # all that have been in this process's reach
         self.epoch_at_tick = 0
         self.clock_error, self.clock_rate, self.sync_seconds = 0, 1, 0
         self.crash_in = None  # commits, of which the last is cut short
@@ -119,7 +118,8 @@ class Device:
         self.machine = Machine(self.key, chain, bundle, self.store, surroundings, self.limits, **options)
         self.run = facts.Run(self.label, self.folder, self.next_start, timeline.now)
         self.next_start, self._wake_at, self._syncing = facts.SOUND, inf, False
-        self.reach_at_tick = self.heard = frozenset()
+        self.reach_at_tick = frozenset()
+        self.folder.is_blank |= self.run.start not in (facts.SOUND, facts.IMAGE) and not first_start
         self._begin_programs()
         world.network.join(self)
         self.wake()
@@ -243,7 +243,7 @@ class Device:
         commits = machine.tick()
         if not self._syncing:
             self.reach_at_tick, self.epoch_at_tick = self.reach, self.epoch
-            self.heard |= self.reach
+            self.run.heard |= self.reach
         if not commits:
             self._perform(machine)
             return

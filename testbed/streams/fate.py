@@ -17,6 +17,7 @@ from testbed.streams.world import World
 ALARM_SECONDS = 1  # for an alarm in a group at rest. It is below a heartbeat, so no repeat can have helped.
 SMALL_SHARE = 32 << 10
 PAUSES = (0, 0, 0.001, 0.002, 0.005, 0.02, 0.1, 0.4, 0.4, 3.2)
+RECOVERY_PAUSES = (0.02, *[0.001] * 8, 0.01, 0.03, 0.1, 0.1, 0.1, 0.5, 1, 2)
 
 
 class Fate:
@@ -29,7 +30,6 @@ class Fate:
         limits = replace(limits, slots=random.choice((2, 4, limits.slots)))
         self.world = world = World(seed, share, limits, **options)
         world.gives_first_start, world.shuffles_plans = random.random() < 0.6, random.random() < 0.5
-        world.record.has_even_links = len(world.network.latencies) == 1
         world.pins_bundles = random.random() < 0.85
         world.network.latencies = random.choice(((0.001,), (0.001,), (0.001, 0.002, 0.02)))
         self.counts = Counter()
@@ -43,7 +43,8 @@ class Fate:
         world, random = self.world, self.random
         self._found_the_group()
         for _ in range(random.choice((1, 1, 2, 3)) if len(world.roster) < 9 else 1):
-            random.choices((self._storm, self._scenes, self._burst, self._disaster), (10, 10, 2, 1))[0]()
+            episodes = self._storm, self._scenes, self._relapses, self._burst, self._disaster
+            random.choices(episodes, (10, 10, 6, 2, 1))[0]()
             self._rest()
         self._last_stand()
         return self._tally()
@@ -63,6 +64,7 @@ class Fate:
     def _act(self):
         self.random.choices(list(self._weights), list(self._weights.values()))[0]()
         self.world.run(self.random.choice(PAUSES))
+        self.world.note_recoveries()
 
     def _storm(self):
         for _ in range(self.random.choice((6, 12, 25))):
@@ -84,7 +86,34 @@ class Fate:
                 faults.broadcast()
                 faults.lie()
                 world.run(random.choice((0.003, 0.1, 0.5, 0.5, 3.2)))
+                world.note_recoveries()
         faults.hero = None
+
+    def _relapses(self):
+        """Members lose their folders in turn, each as soon as the last is `up`. The last blow may be a death."""
+        world, random, faults = self.world, self.random, self.faults
+        for _ in range(random.choice((2, 3, 4))):
+            faults.hero = random.choice(world.correct())
+            faults.copy_folder()
+            if random.random() < 0.6:
+                random.choice((faults.isolate, faults.starve, faults.cut_a_link, faults.slow_down))()
+            for _ in range(random.choice((1, 2, 3))):
+                faults.broadcast()
+                faults.lie()
+                world.run(random.choice((0.003, 0.1, 0.5)))
+            random.choice((faults.empty, faults.empty, faults.restore))()
+            faults.hero = None
+            if random.random() < 0.5:
+                world.mend()
+            for pause in RECOVERY_PAUSES:
+                if not (before := len(world.unrecovered)):
+                    break
+                world.run(pause)
+                world.note_recoveries()
+                if len(world.unrecovered) < before:
+                    self.counts["faults that ended before a rest"] += 1
+                    random.choice((faults.kill, faults.corrupt, faults.restart, faults.empty, faults.lie))()
+                    break
 
     def _burst(self):
         """More than a share at once, with no fault. Without liars, some links are slow besides."""
@@ -113,12 +142,8 @@ class Fate:
     # Rests.
 
     def _spare(self, chance):
-        """Members that the model lets stay down. On a network, a site goes down whole or not at all."""
+        """Members that the model lets stay down."""
         world, away = self.world, []
-        if world.design.network:
-            crashers = self.random.choice(world.design.placements)[1]
-            away = world.correct(label for label in world.roster if label[0] in crashers)
-            return away if self.random.random() < chance and world.allows(down=away) else []
         for label in self.random.sample(world.correct(), len(world.correct()))[1:]:
             if self.random.random() < chance and world.allows(down=[*away, label]):
                 away.append(label)
@@ -151,7 +176,7 @@ class Fate:
             world.rest(set(world.correct()) - set(members))
             alarm = world.send(origin, urgent=True, wait=ALARM_SECONDS)
             for label in members:
-                is_excused = label in world.unrecovered or (world.design.network and world.liars)
+                is_excused = world.network.lacking and world.liars  # A lying relay may cut connections.
                 text = f"{label} lacks {show(alarm.payload)} after {ALARM_SECONDS} s"
                 need(label[0] in world.who_has(alarm.payload) or is_excused, "alarms", text)
 

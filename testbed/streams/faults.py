@@ -114,9 +114,8 @@ class Faults:
         self.start()
 
     def kill(self):
-        """On a network, a plan covers a site that is down whole, so members die only at a rest."""
         world, label = self.world, self._any()
-        if not world.design.network and world.allows(down=[label]) and world.correct() != [label]:
+        if world.allows(down=[label]) and world.correct() != [label]:
             world.kill([label])
 
     def set_clock(self):

@@ -50,7 +50,7 @@ class Writer:
         call, device = self._calls[broadcast.line], self._device
         if isinstance(answer, str):
             call.id, call.accepted_at, call.epoch = answer, self._world.now, device.epoch_at_tick
-            call.by_a_fault, call.heard = device.is_faulty, device.heard
+            call.by_a_fault, call.heard = device.is_faulty, device.run.heard
             device.run.folder.calls.append(call)
             self._world.note(f"{device}: accepted {show(call.payload)}")
             is_saved = device.label in self._world.holders(call.payload)

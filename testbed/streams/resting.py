@@ -134,6 +134,7 @@ def _note_rest(world):
         world.drained = tuple(dict.fromkeys((*world.drained, *device.machine.drained)))
         if device.label in world.roster and healths[device.label].states[device.name] == "up":
             world.unrecovered.discard(device.label)
+            device.folder.is_blank = False
     known = min(world[label].closed for label in world.correct())
     for label in world.devices:
         if all(label not in terms.roster for terms in record.certificates.values() if terms.number >= known):

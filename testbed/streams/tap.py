@@ -6,7 +6,7 @@ from msgspec.structs import astuple, replace
 
 from rbfoundry.controller.streams import batches, wire
 from testbed.streams.device import TAG
-from testbed.streams.judge.record import IMAGE, need
+from testbed.streams.judge.record import COUNTER_DIGITS, IMAGE, Stream, need
 
 
 def is_vote(message):
@@ -25,7 +25,7 @@ def is_data(message):
 class Tap:
     def __init__(self, world, shows_frames):
         self._world, self._shows_frames = world, shows_frames
-        self.streams = {}  # by id
+        self.streams, self._facts = {}, {}  # by id
         self.headers, self.bodies = {}, {}  # by digest. Only bodies that ride on votes are kept.
         self.slots = defaultdict(dict)  # by stream, lane and slot: the tags of the payloads, by digest
         self.blanks, self.tags = [], []  # the ids of blank folders, and the tags of votes
@@ -40,6 +40,8 @@ class Tap:
     def note_batch(self, header, body=b""):
         digest = batches.digest_of(header)
         self.headers[digest] = header
+        if header.stream in self._facts:
+            self._world.record.batches[digest.hex()] = self._facts[header.stream]
         tags = self.slots[header.stream, header.urgent, header.slot].setdefault(digest, [])
         if body and not tags:
             tags += TAG.findall(body)
@@ -47,10 +49,17 @@ class Tap:
             self.bodies[digest] = body
         return digest
 
-    def note_stream(self, stream):
-        id = batches.stream_id(self._world.files.chain.first.group, stream)
-        self.streams[id] = stream
-        return id
+    def note_stream(self, stream, sender=None):
+        """The first to show a stream is the folder that has opened it, or a liar."""
+        world = self._world
+        order = batches.order_of(world.files.chain.first.group, stream)
+        if order.id not in self.streams and stream.key in world.labels:
+            run = sender.run if sender and not sender.is_lying else None
+            begin, label = batches.version(order, 0)[:-COUNTER_DIGITS], world.labels[stream.key]
+            fact = Stream(begin, label, stream.epoch, world.now, run, frozenset(stream.blanks))
+            world.record.streams.append(self._facts.setdefault(order.id, fact))
+        self.streams[order.id] = stream
+        return order.id
 
     def header_of(self, message):
         """Of a vote or a piece."""
@@ -101,7 +110,7 @@ class Tap:
             elif kind is wire.Piece and not message.offset:
                 self.note_batch(message.header, message.data)
             elif kind is wire.Listed:
-                self.note_stream(message.stream)
+                self.note_stream(message.stream, sender)
             elif kind is wire.Standing and message.blank and message.blank not in self.blanks:
                 self.blanks.append(message.blank)
 
@@ -111,6 +120,8 @@ class Tap:
         if len(rivals := self.slots[slot]) > 1 and (stream := self.streams.get(header.stream)):
             origin = world.labels[stream.key]
             need(origin in world.record.liars, "forks", f"{origin} has signed two batches for one slot")
+        if fact := self._facts.get(header.stream):
+            world.record.voted.add((sender.run, fact.label))
         cast = self._votes.setdefault((sender.label, *slot, kind), {})
         cast.setdefault(digest, sender.run)
         forgotten = [

@@ -52,6 +52,7 @@ class World:
         self.bundles = {}  # by the number of their certificate
         self.dead = set()  # for good
         self.unrecovered = set()  # those that count as faults, until health shows them as `up`
+        self.unnoticed = set()  # those of them that need all members to be `up`: old images and second copies
         self.closed, self.drained = 1, ()  # the first open epoch and its proof, as of the last rest
         self.gives_first_start, self.shuffles_plans = True, False
         self.pins_bundles = True  # If certificates name no bundle, each member must be given the files.
@@ -162,6 +163,8 @@ class World:
         self.dead.add(earlier)
         new.store, new.fingerprint, new.folder = old.store.copy(), old.fingerprint, old.folder
         new.next_start, new.readers, old.readers = old.next_start, old.readers, []
+        if earlier in self.unnoticed:
+            self.unnoticed.add(label)
         if earlier not in self.unrecovered:
             self.unrecovered.discard(label)
             self.record.forgetting = [each for each in self.record.forgetting if each[0] != label]
@@ -209,7 +212,7 @@ class World:
         if old_files:
             self[label].files = backup.files
         self[label].put_folder(backup, is_copy)
-        self._count_as_forgetful(label)
+        self._count_as_forgetful(label, is_noticed=is_copy or not backup)
         self.start([label])
 
     def start_twin(self, label, backup=None, *, is_copy=False):
@@ -218,7 +221,7 @@ class World:
         self.twins[label] = twin = Device(self, label, self[label].files, "'")
         twin.put_folder(backup, is_copy)
         self.record.twins.add(label)
-        self._count_as_forgetful(label)
+        self._count_as_forgetful(label, is_noticed=False)
         twin.start()
         return twin
 
@@ -229,9 +232,24 @@ class World:
             if twin.is_running:
                 twin.crash()
 
-    def _count_as_forgetful(self, label):
+    def _count_as_forgetful(self, label, is_noticed):
         self.unrecovered.add(label)
+        if is_noticed and label not in self.twins:
+            self.unnoticed.discard(label)
+        else:
+            self.unnoticed.add(label)
         self.record.forgetting.append((label, self.now))
+
+    def note_recoveries(self):
+        """A lost folder is a fault until its member's health says `up`, and not a moment longer."""
+        for label in self.correct():
+            if label in self.unrecovered and label not in self.twins and self[label].is_running:
+                health = self[label].health()
+                names = health.states if label in self.unnoticed else label[0]
+                if health.epoch == self.record.newest.number and all(health.states[n] == "up" for n in names):
+                    self.note(f"{label} is up")
+                    self.unrecovered.discard(label)
+                    self[label].folder.is_blank = False
 
     def corrupt(self, label):
         """The member turns Byzantine with all that its folder has, or its key is stolen after it has left."""
@@ -303,7 +321,7 @@ class World:
 
     def slow_down(self, senders, receivers, bytes_per_second):
         """A slow link is no fault, unless it is too slow to count as progress."""
-        self.record.has_even_links = False
+        self.record.slow += [[label, self.now, inf] for label in receivers]
         if bytes_per_second < self.limits.progress_bytes:
             self.disturb()
         self.note(f"links from {' '.join(senders)} to {' '.join(receivers)} carry {bytes_per_second} B/s")
@@ -319,6 +337,8 @@ class World:
     def mend(self):
         self.note("the network is mended")
         self.network.mend()
+        for span in self.record.slow:
+            span[2] = min(span[2], self.now)
 
     # Judging.
 

@@ -22,14 +22,23 @@ def judge(record):
 
 
 def _may_refuse(record, call):
-    """Its key has been removed, or a later call has overtaken it in the other lane and fixed the order."""
+    """Its key has been removed, or a later call has overtaken it in the other lane of a stream that ended."""
     if record.removed_at(call.run.label) <= call.refused_at:
         return True
     calls = list(record.calls.values())
     return any(
-        later.run is call.run and later.urgent != call.urgent and later.accepted_at <= call.refused_at
+        _may_have_ended(record, later, call.refused_at)
         for later in calls[calls.index(call) + 1 :]
+        if later.run is call.run and later.urgent != call.urgent and later.accepted_at <= call.refused_at
     )
+
+
+def _may_have_ended(record, call, by):
+    """Of the call's stream. A new one must name a blank folder that this one does not."""
+    if record.has_changed(call.epoch, by) or record.is_outranked(call, by):
+        return True
+    own = record.stream_of(call)
+    return own and any(other.run is call.run and other.blanks - own.blanks for other in record.streams)
 
 
 def _is_saved(record, call):
@@ -40,13 +49,12 @@ def _is_saved(record, call):
 
 def _may_give_up(record, call, versions):
     at, label = call.unconfirmed_at, call.run.label
-    if record.has_forgotten(call.name, by=at) or record.forced_at(call.epoch) <= at:
+    if record.is_outranked(call, at) or record.forced_at(call.epoch) <= at:
         return True
     if label in record.newest.gone and record.removed_at(label) <= at:
         return True
     own = (other for other in record.calls.values() if other.run is call.run and other.epoch == call.epoch)
     is_ranked = any(other.confirmed_at <= at for other in own)  # Until then it may wait for a strong set.
-    has_changed = any(terms.number > call.epoch and terms.at <= at for terms in record.certificates.values())
-    if has_changed and not is_ranked:
+    if record.has_changed(call.epoch, at) and record.has_rival_folder(call):
         return True
     return is_pushed_out(record, call, at, versions) and not (is_ranked and record.is_peaceful(call.at, at))

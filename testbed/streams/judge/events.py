@@ -25,8 +25,7 @@ def judge(record):
                 need(may_split(record, first.payload) or may_split(record, event.payload), "split", text)
             if event.payload in record.calls:
                 first = by_payload.setdefault(event.payload, event)
-                is_own = not record.has_lied(event.origin)
-                need(first.id == event.id or not is_own, "once", f"{what} has two ids")
+                need(first.id == event.id, "once", f"{what} has two ids")
 
 
 def may_split(record, payload):

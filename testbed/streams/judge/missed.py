@@ -1,5 +1,6 @@
 """Promise 2: `missed` is only for what a share has pushed out, at a member that had a reason to lag."""
 
+from testbed.streams.judge.events import may_split
 from testbed.streams.judge.record import MISSED, need
 
 FRAMING_BYTES, LEAST_BYTES = 64, 512  # that a share counts beside each payload, and at least
@@ -12,21 +13,27 @@ def judge(record):
             had = {event.payload for event in folder.log}
             for gap in gaps:
                 need(gap.origin, "missed", f"{gap.run.label} drops events before a prompt reader has them")
-                if not record.has_lied(gap.origin):
-                    _judge_gap(record, gap, had, versions)
+                _judge_gap(record, gap, had, versions)
 
 
 def is_pushed_out(record, call, by, versions):
     """Whether the name has sent a share above the call in its lane. Unknown versions may be above it."""
-    version = versions.get(call.payload, "")
-    above = (
-        other
+    calls = (
+        other.payload
         for other in record.calls.values()
         if (other.name, other.urgent) == (call.name, call.urgent) and other is not call and other.at <= by
-        if versions.get(other.payload, "~") > version
     )
-    sent = sum(max(len(other.payload) + FRAMING_BYTES, LEAST_BYTES) for other in above)
-    return sent >= record.share or record.has_lied(call.name)
+    payloads = [*calls, *_lies_of(record, call.name, by)]
+    return _is_a_share(record, payloads, versions.get(call.payload, ""), versions)
+
+
+def _is_a_share(record, payloads, version, versions):
+    above = (payload for payload in payloads if versions.get(payload, "~") > version)
+    return sum(max(len(payload) + FRAMING_BYTES, LEAST_BYTES) for payload in above) >= record.share
+
+
+def _lies_of(record, name, by):
+    return [payload for payload, (label, at) in record.lies.items() if label[0] == name and at <= by]
 
 
 def _judge_gap(record, gap, had, versions):
@@ -38,6 +45,13 @@ def _judge_gap(record, gap, had, versions):
     ]
     known = [call for call in absent if gap.covers(call.name, versions.get(call.payload, ""))]
     unknown = [call for call in absent if call.payload not in versions]
+    lies = _lies_of(record, gap.origin, gap.at)
+    if any(may_split(record, payload) for payload in lies):
+        return  # A slot in which correct members differ is missed.
+    sent = [call.payload for call in record.calls.values() if call.name == gap.origin and call.at <= gap.at]
+    text = f"{who} misses a lie of {gap.origin}, though less than a share has followed it"
+    need(not lies or _is_a_share(record, [*sent, *lies], gap.version, versions), "missed", text)
+    unknown += [payload for payload in lies if payload not in had]
     text = f"{who} counts {gap.count} of {gap.origin}, and lacks only {len(known + unknown)} in that range"
     need(0 < gap.count <= len(known + unknown), "missed", text)
     # The lanes share one counter, so the range may also span broadcasts of the lane that it is not about.
@@ -54,17 +68,20 @@ def _find_fault(record, gap, calls, versions):
         text = f"{gap.run.label} misses {call}"
         if not is_pushed_out(record, call, gap.at, versions):
             return f"{text}, though less than a share has followed it"
-        if record.is_peaceful(call.at, gap.at) and not _may_be_outrun(record, call):
+        if record.is_peaceful(call.at, gap.at) and not _may_be_outrun(record, call, gap):
             return f"{text}, with no fault since it was sent"
         if call.confirmed_at <= gap.at and _every_quorum_has_it(record):
             return f"{text}, though every quorum has it"
     return None
 
 
-def _may_be_outrun(record, call):
+def _may_be_outrun(record, call, gap):
     """An origin may not wait for a member on a slower link if a liar could play that part, nor may alarms."""
     faults = record.certificates[call.epoch or record.newest.number].faults
-    return not record.has_even_links and (faults.has_liars or (call.urgent and faults.quorums_last))
+    is_slow = any(
+        label == gap.run.label and begin <= gap.at and call.at <= end for label, begin, end in record.slow
+    )
+    return is_slow and (faults.has_liars or (call.urgent and faults.quorums_last))
 
 
 def _every_quorum_has_it(record):

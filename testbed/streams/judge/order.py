@@ -4,7 +4,7 @@ from collections import defaultdict
 from itertools import combinations, pairwise
 from math import inf
 
-from testbed.streams.judge.record import DELIVERY, EMPTY, MISSED, need
+from testbed.streams.judge.record import COPY, DELIVERY, EMPTY, IMAGE, MISSED, need
 
 
 def judge(record):
@@ -37,15 +37,19 @@ def _judge_outranked(record, earlier, later):
     faults = record.certificates[later.epoch].faults
     if earlier.confirmed_at <= later.at:
         text = f"{later} is confirmed, and ranks below {earlier}, which was confirmed before it was sent"
-        need(_is_a_hidden_twin(record, later, faults), "versions", text)
+        need(_is_a_hidden_twin(record, earlier, later, faults), "versions", text)
     elif faults.quorums_are_strong and earlier.epoch == later.epoch and earlier.run.ended <= later.run.began:
         need(False, "versions", f"{later} is confirmed, and ranks below the unconfirmed {earlier}")
 
 
-def _is_a_hidden_twin(record, call, faults):
-    """The contract's limit: a second copy, where n <= 3f, beside members that cannot tell of the first."""
-    others = [label for label, _ in record.forgetting if label != call.run.label]
-    return call.run.label in record.twins and not faults.quorums_are_strong and (others or record.newest.gone)
+def _is_a_hidden_twin(record, earlier, later, faults):
+    """The contract's limit: a second copy, where n <= 3f, beside a member that cannot tell of the other."""
+    since, others = min(earlier.run.began, later.run.began), faults.roster - {later.run.label}
+    losses = (run for run in record.runs if run.label in others and run.start in (EMPTY, COPY, IMAGE))
+    cannot_tell = others & record.newest.gone or any(
+        run.began <= later.confirmed_at and (run.began >= since or record.runs_twice(run)) for run in losses
+    )
+    return record.runs_twice(later.run) and not faults.quorums_are_strong and cannot_tell
 
 
 def _judge_log(record, folder):
@@ -56,7 +60,7 @@ def _judge_log(record, folder):
         elif call := record.calls.get(event.payload):
             before = lanes[call.name, call.urgent]
             overtakers = [(other, seen) for other, seen in before if seen.version > event.version]
-            if event.kind == DELIVERY and not record.has_lied(call.name) and (overtakers or not gaps):
+            if event.kind == DELIVERY and not record.is_stolen(call.run.label) and (overtakers or not gaps):
                 need(event.late == bool(overtakers), "late", f"{event.run.label} mislabels {call}")
             for other, seen in overtakers:
                 text = f"{event.run.label} has {other} before {call}"
@@ -72,9 +76,9 @@ def _may_overtake(record, later, seen, earlier):
     if record.is_beyond_the_model(earlier.epoch):
         return True
     is_own = earlier in later.run.folder.calls or earlier.run is later.run
-    if is_own and earlier.run.label == later.run.label:
-        was_a_fault = earlier.by_a_fault or record.has_forgotten_since(earlier.run.label, earlier.at)
-        return was_a_fault and earlier.epoch < later.epoch and earlier.confirmed_at == inf
+    if is_own and earlier.run.label not in record.liars:
+        is_given_up = earlier.unconfirmed_at <= later.accepted_at and earlier.epoch < later.epoch
+        return is_given_up and record.has_rival_folder(earlier)
     if earlier.confirmed_at > later.at:
         return True  # A call that has not returned may rank on either side.
     if is_own or _has_learnt_of(record, later, earlier):

@@ -5,8 +5,6 @@ from math import inf
 from testbed.streams.judge.events import may_split
 from testbed.streams.judge.record import COPY, MISSED, SOUND, need, show
 
-COUNTER_DIGITS = 16  # at the end of a version. The rest names the stream.
-
 
 def judge(record, rest):
     members = [run for run in rest.runs if run.label in record.newest.roster]
@@ -84,14 +82,20 @@ def _judge_verdicts(record, rest, run, may_wait):
     """A process that has confirmed in an epoch goes on confirming, unless another folder has outranked it."""
     calls = [call for call in run.folder.calls if call.at <= rest.since]
     pending = [call for call in calls if call.confirmed_at == call.unconfirmed_at == inf]
-    streams = {event.payload: event.version[:-COUNTER_DIGITS] for event in run.folder.log}
     for call in pending:
         own = (other for other in calls if other.run is call.run and other.epoch == call.epoch)
-        if record.newest.faults.has_liars:  # It opens a new stream for a blank peer, whose votes it may need.
-            own = (other for other in own if streams.get(other.payload) == streams.get(call.payload))
-        is_ranked = any(other.confirmed_at < inf for other in own) and not record.has_forgotten(call.name)
+        is_ranked = any(other.confirmed_at < inf and _goes_on(record, other, call) for other in own)
         need(may_wait and not is_ranked, "verdicts", f"{call} gets no verdict")
     return bool(pending)
+
+
+def _goes_on(record, earlier, later):
+    """Whether nothing has made their process open another stream, which needs a strong set of its own."""
+    first, second = record.stream_of(earlier), record.stream_of(later)
+    names_a_blank = first and second and second.blanks - first.blanks
+    return (first and first == second) or not (
+        names_a_blank or record.is_outranked(earlier, later.accepted_at)
+    )
 
 
 def _names_one(health, names):
@@ -143,21 +147,21 @@ def _is_correct(record, run):
 
 def _is_promised(record, call):
     """Whether `accepted` alone binds the group. Another folder may have drained in the member's name."""
-    was_stale = call.epoch < record.newest.number and call.unconfirmed_at < inf
-    was_stale &= call.by_a_fault or record.has_forgotten_since(call.run.label, call.at)
+    was_stale = call.unconfirmed_at < inf and record.has_rival_folder(call)
     was_gone = call.run.label in record.newest.gone and call.run.ended > record.removed_at(call.run.label)
-    return not (was_stale or was_gone or record.forced_at(call.epoch) < inf)
+    was_cut_off = call.unconfirmed_at < inf and record.forced_at(call.epoch) < inf
+    return not (was_stale or was_gone or was_cut_off or record.is_beyond_the_model(call.epoch))
 
 
 def _survives(record, payload, events):
-    """Whether deliveries bind the group. After a forced closing only those of a quorum's honest part do."""
+    """Whether deliveries bind the group. After a forced closing only those of an honest set do."""
     call = record.calls.get(payload)
     signers = [terms for terms in record.certificates.values() if _signer(record, payload) in terms.roster]
     epoch = call.epoch if call and call.epoch else signers[0].number
     forced_at = record.forced_at(epoch)
     if forced_at < inf or record.is_beyond_the_model(epoch):
         holders = {label for label, _ in events if label in record.newest.roster}
-        return record.newest.faults.is_quorum(holders)
+        return record.newest.faults.is_honest(holders)
     by_faults = (
         event.by_a_fault or record.has_forgotten_since(event.run.label, event.at) for _, event in events
     )
@@ -166,6 +170,23 @@ def _survives(record, payload, events):
 
 def _signer(record, payload):
     return record.calls[payload].run.label if payload in record.calls else record.lies[payload][0]
+
+
+def _awaited(record, rest, run):
+    """The names whose silence may keep it `recovering`. Only these can have a vote that it has forgotten."""
+    epochs = [
+        terms for terms in record.certificates.values() if terms.number >= rest.healths[run.label].closed
+    ]
+    seated = {record.seat_holder(label) for terms in epochs for label in terms.roster} - {None}
+    present = {other.label for other in rest.runs}
+    unheard = seated - present - run.heard if run.folder.is_blank else set()
+    origins = {
+        origin
+        for voter, origin in record.voted
+        if voter.label[0] == run.label[0] and voter.folder is not run.folder
+        if any(origin in terms.roster and terms.faults.has_liars for terms in epochs)
+    }
+    return {label[0] for label in unheard | (origins - present)}
 
 
 def _judge_health(record, rest, members):
@@ -179,8 +200,8 @@ def _judge_health(record, rest, members):
             need(False, "health", f"{run.label} shows {label} as up, which is down")
         for label in sorted(unwell & present):
             state, own = health.states.get(label[0]), rest.healths[label]
-            silent = {key[0] for terms in record.certificates.values() for key in terms.roster - present}
-            waits = state == "recovering" and _names_one(own, silent)
+            member = next(each for each in members if each.label == label)
+            waits = state == "recovering" and _names_one(own, _awaited(record, rest, member))
             need(waits, "health", f"{run.label} shows {label} as {state}")
         most = newest.faults.most - len(unwell)
         text = f"{run.label} shows {health.faults_left} faults left, with {len(unwell)} members not up"

@@ -33,7 +33,7 @@ def _judge_repeats(record, reading):
     for event in reading.events:
         if event.kind == DELIVERY and event.id in seen and event.payload not in record.lies:
             text = f"a reader of {event.run.label} has had {show(event.payload)}, and gets it as a delivery"
-            need(record.has_lied(event.origin), "replayed", text)
+            need(record.calls[event.payload].run.label in record.liars, "replayed", text)
         seen.add(event.id)
 
 
@@ -72,7 +72,9 @@ def _judge_labels(record, events, opened):
                 call.name
             )
             has_met = opened <= at <= call.at and event.run in runs and (is_known or call.run in runs)
-            is_outranked = {call.run.label, event.run.label} & record.twins or record.has_lied(call.name)
+            is_outranked = (
+                record.runs_twice(call.run) or record.runs_twice(event.run) or call.run.label in record.liars
+            )
             need(
                 not has_met or is_outranked,
                 "replayed",

@@ -12,6 +12,7 @@ from testbed.streams.judge.faults import Faults
 DELIVERY, REPLAYED, EXPIRED, MISSED = "delivery", "replayed", "expired", "missed"
 # What a process starts on. An image is an old folder that nothing shows to be old, and a copy shows it.
 NEW, SOUND, EMPTY, COPY, IMAGE = "new", "sound", "empty", "copy", "image"
+COUNTER_DIGITS = 16  # at the end of a version. The rest names the stream.
 
 
 class Violation(Exception):
@@ -57,9 +58,10 @@ class Folder:
 
     log: list["Event"] = field(default_factory=list)  # by a reader that passes `after` and never lags
     calls: list["Call"] = field(default_factory=list)  # those that it has accepted
+    is_blank: bool = False  # It began empty or as a copy, and health has not been seen to say `up` since.
 
     def copy(self):
-        return Folder(list(self.log), list(self.calls))
+        return Folder(list(self.log), list(self.calls), self.is_blank)
 
 
 @dataclass(eq=False)
@@ -73,6 +75,18 @@ class Run:
     ended: float = inf
     exited: bool = False  # by itself, as a removed member does
     attested: list[float] = field(default_factory=list)
+    heard: frozenset[str] = frozenset()  # the correct peers whose whole status it has had
+
+
+class Stream(NamedTuple):
+    """As it was first seen on the wire. `order` is how the versions of its broadcasts begin."""
+
+    order: str
+    label: str
+    epoch: int
+    at: float
+    run: Run | None  # unless its key is a liar's
+    blanks: frozenset[bytes] = frozenset()  # the blank folders that it names
 
 
 @dataclass(eq=False)
@@ -170,7 +184,14 @@ class Rest(NamedTuple):
 class Record:
     share: int
     is_roomy: bool = True  # no member's limit on history is ever reached
-    has_even_links: bool = True  # no link has been slower than another
+    slow: list[list] = field(
+        default_factory=list
+    )  # the label at a slow link's far end, and from when to when
+    streams: list[Stream] = field(default_factory=list)
+    batches: dict[str, Stream] = field(default_factory=dict)  # by digest, with which a broadcast's id begins
+    voted: set[tuple[Run, str]] = field(
+        default_factory=set
+    )  # a process, and a key in whose slot it has voted
     certificates: dict[int, Terms] = field(default_factory=dict)
     runs: list[Run] = field(default_factory=list)
     calls: dict[bytes, Call] = field(default_factory=dict)  # by payload, in the order of their times
@@ -201,12 +222,46 @@ class Record:
     def has_lied(self, name):
         return any(label[0] == name for label in self.liars)
 
+    def is_stolen(self, label):
+        """Whether this key lies, or a later one of its name, which can outrank all that this one has sent."""
+        return any(liar[0] == label[0] and liar >= label for liar in self.liars)
+
+    def stream_of(self, call):
+        """None if its batch has never left its origin."""
+        return self.batches.get((call.id or "")[:64])
+
+    def is_outranked(self, call, by):
+        """Whether another folder of its name has shown a higher stream."""
+        own = self.stream_of(call)
+        return any(
+            (other.order > own.order if own else other.epoch >= call.epoch)
+            for other in self.streams
+            if other.label[0] == call.name and other.at <= by
+            if not (other.run and other.run.folder is call.run.folder)
+        )
+
+    def runs_twice(self, run):
+        """Whether another process of its name has run beside it."""
+        others = (other for other in self.runs if other is not run and other.label[0] == run.label[0])
+        return any(other.began < run.ended and run.began < other.ended for other in others)
+
+    def has_changed(self, epoch, by):
+        return any(terms.number > epoch and terms.at <= by for terms in self.certificates.values())
+
     def has_forgotten(self, name, by=inf):
         return any(label[0] == name and at <= by for label, at in self.forgetting)
 
     def has_forgotten_since(self, label, since):
         """Whether another folder of the name has run since, which may have drained in its place."""
         return any(other[0] == label[0] and at >= since for other, at in self.forgetting)
+
+    def has_rival_folder(self, call):
+        """Whether another folder of its name has run in a later epoch, and so may have drained in its place."""
+        changed = self.certificates.get(call.epoch + 1)
+        return changed is not None and any(
+            run.label[0] == call.name and run.folder is not call.run.folder and run.ended >= changed.at
+            for run in self.runs
+        )
 
     def removed_at(self, label):
         """When the operator signed the first certificate that no longer has this key."""
