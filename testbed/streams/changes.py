@@ -58,7 +58,7 @@ class Changes:
     def renew(self):
         """Any number of keys at once, on their folders. One more may go to a new device, beside the old."""
         world, random = self.world, self.random
-        sound = [label for label in world.correct() if label not in world.twins and world[label].run]
+        sound = [label for label in world.correct() if label not in world.twins and world[label].has_synced]
         moving = random.sample(sound, min(len(sound), random.choice((0, 1, 1, 2, len(sound)))))
         others = [label for label in world.roster if label not in moving]
         replaced = random.sample(others, len(others) > 1 and random.random() < 0.4)

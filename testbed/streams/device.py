@@ -71,6 +71,7 @@ class Device:
         self.store, self.fingerprint, self.folder = MemoryStore(), "", facts.Folder()
         self.next_start = facts.NEW
         self.machine = self.run = self.writer = None
+        self.has_synced = False  # Until then, no folder shows that it has been this key's.
         self.links, self.readers, self.alarms = {}, [], []
         self.reach = frozenset()  # the correct peers that have told it their whole status, and are connected
         self.reach_at_tick = frozenset()  # the same when it last logged events
@@ -266,6 +267,7 @@ class Device:
         if machine is self.machine and self._syncing:
             self._syncing = False
             self.store.sync()
+            self.has_synced = True
             machine.synced()
             self._perform(machine)
 

@@ -177,6 +177,7 @@ class Fate:
             alarm = world.send(origin, urgent=True, wait=ALARM_SECONDS)
             for label in members:
                 is_excused = world.network.lacking and world.liars  # A lying relay may cut connections.
+                is_excused = is_excused or world[label].health().states[label[0]] == "recovering"
                 text = f"{label} lacks {show(alarm.payload)} after {ALARM_SECONDS} s"
                 need(label[0] in world.who_has(alarm.payload) or is_excused, "alarms", text)
 

@@ -107,14 +107,20 @@ def _wait(world, repaired, since, meanwhile):
 
 
 def _attest_newcomers(world, devices, healths):
-    """Without --first-start, a new member looks emptied until a strong set has answered."""
-    faults = world.record.newest.faults
-    if faults.has_liars and not faults.is_strong({device.label for device in devices}):
-        for device in devices:
-            warnings = healths[device.label].warnings
-            is_new = not (world.record.has_forgotten(device.name) or device.run.attested)
-            if is_new and any("counts as a fault until it is attested" in warning for warning in warnings):
-                device.attest()
+    """Without --first-start, a new member looks emptied unless a strong set answers before any closing."""
+    record = world.record
+    is_strong = record.newest.faults.is_strong({device.label for device in devices})
+    for device in devices:
+        health = healths[device.label]
+        is_new = not (record.has_forgotten(device.name) or device.run.attested)
+        joined = min(
+            terms.number
+            for terms in record.certificates.values()
+            if any(label[0] == device.name for label in terms.roster)
+        )
+        is_blank = any("counts as a fault until it is attested" in warning for warning in health.warnings)
+        if is_new and is_blank and (joined < health.closed or not is_strong):
+            device.attest()
 
 
 def _attest(world, runs, away):

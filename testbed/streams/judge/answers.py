@@ -57,4 +57,6 @@ def _may_give_up(record, call, versions):
     is_ranked = any(other.confirmed_at <= at for other in own)  # Until then it may wait for a strong set.
     if record.has_changed(call.epoch, at) and record.has_rival_folder(call):
         return True
+    if record.removed_at(label) <= at and not is_ranked:
+        return True
     return is_pushed_out(record, call, at, versions) and not (is_ranked and record.is_peaceful(call.at, at))

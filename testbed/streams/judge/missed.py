@@ -1,9 +1,10 @@
 """Promise 2: `missed` is only for what a share has pushed out, at a member that had a reason to lag."""
 
 from testbed.streams.judge.events import may_split
-from testbed.streams.judge.record import MISSED, need
+from testbed.streams.judge.record import COUNTER_DIGITS, MISSED, need
 
 FRAMING_BYTES, LEAST_BYTES = 64, 512  # that a share counts beside each payload, and at least
+OPEN_END = "f" * (COUNTER_DIGITS - 1)
 
 
 def judge(record):
@@ -61,10 +62,8 @@ def _judge_gap(record, gap, had, versions):
 
 
 def _find_fault(record, gap, calls, versions):
-    for at, call in enumerate(calls):
-        is_lost = call.run.label in record.twins or record.has_forgotten_since(call.run.label, call.at)
-        if at >= gap.count and is_lost and call.confirmed_at > gap.at:
-            continue  # Where a stream's rest has died with its folder, nobody knows where the gap ends.
+    """A range that is open to its stream's end claims only its count. The rest is still due at a rest."""
+    for call in calls[: gap.count] if gap.last.endswith(OPEN_END) else calls:
         text = f"{gap.run.label} misses {call}"
         if not is_pushed_out(record, call, gap.at, versions):
             return f"{text}, though less than a share has followed it"

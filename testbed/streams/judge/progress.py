@@ -3,6 +3,7 @@
 from math import inf
 
 from testbed.streams.judge.events import may_split
+from testbed.streams.judge.missed import is_pushed_out
 from testbed.streams.judge.record import COPY, MISSED, SOUND, need, show
 
 
@@ -113,6 +114,8 @@ def _judge_same_set(record, rest, members):
                 version = versions.get(payload)
                 sent = record.calls[payload].at if payload in record.calls else record.lies[payload][1]
                 is_missed = any(sent <= gap.at and gap.covers(origin, version or gap.last) for gap in gaps)
+                if is_missed and (call := record.calls.get(payload)):
+                    is_missed = is_pushed_out(record, call, inf, versions) or record.is_stolen(call.run.label)
                 need(is_missed, "same set", f"{run.label} lacks {show(payload)} of {origin}, {why}")
 
 
@@ -147,7 +150,8 @@ def _is_correct(record, run):
 
 def _is_promised(record, call):
     """Whether `accepted` alone binds the group. Another folder may have drained in the member's name."""
-    was_stale = call.unconfirmed_at < inf and record.has_rival_folder(call)
+    has_ended = call.unconfirmed_at < inf or call.run.label not in record.newest.roster
+    was_stale = has_ended and record.has_rival_folder(call)
     was_gone = call.run.label in record.newest.gone and call.run.ended > record.removed_at(call.run.label)
     was_cut_off = call.unconfirmed_at < inf and record.forced_at(call.epoch) < inf
     return not (was_stale or was_gone or was_cut_off or record.is_beyond_the_model(call.epoch))
