@@ -114,13 +114,13 @@ class Device:
         )
         self.store = WatchedStore(self.store.rows, self._on_saved)
         self._on_saved(tag for value in self.store.rows.values() for tag in TAG.findall(value))
+        self.folder.is_blank |= self.next_start == facts.COPY or not (self.store.rows or first_start)
         chain, bundle, drained, _ = self.files
         options = {"first_start": first_start, "drained": drained}
         self.machine = Machine(self.key, chain, bundle, self.store, surroundings, self.limits, **options)
         self.run = facts.Run(self.label, self.folder, self.next_start, timeline.now)
         self.next_start, self._wake_at, self._syncing = facts.SOUND, inf, False
         self.reach_at_tick = frozenset()
-        self.folder.is_blank |= self.run.start not in (facts.SOUND, facts.IMAGE) and not first_start
         self._begin_programs()
         world.network.join(self)
         self.wake()
@@ -296,6 +296,7 @@ class Device:
         if pipe.receiver.label in self.reach and _UNFOLD in frame and _has(frame, wire.Unfold):
             self.reach -= {pipe.receiver.label}
             self.reach_at_tick -= {pipe.receiver.label}
+            self.run.heard -= {pipe.receiver.label}
         self.world.network.send(pipe, frame)
 
     def _tell_programs(self, effects):

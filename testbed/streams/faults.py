@@ -142,9 +142,9 @@ class Faults:
 
     def empty(self):
         world, label = self.world, self._any()
-        if label in world.roster and self.random.random() < 0.7:
-            world[label].files = world.files
-        if self._may_forget(label, world[label].files.closed):
+        files = world.files if label in world.roster and self.random.random() < 0.7 else world[label].files
+        if self._may_forget(label, files.closed):
+            world[label].files = files
             world.restore(label)
 
     def restore(self):

@@ -268,6 +268,6 @@ def the_limit_of_promise_4():
     lower = world.send(first, wait=A_WHILE)
     assert is_confirmed(world, higher) and is_confirmed(world, lower)
     world.judge()
-    world.record.twins.clear()
+    world.record.runs.remove(twin.run)
     with pytest.raises(Violation, match="versions"):
         world.judge()

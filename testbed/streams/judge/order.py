@@ -95,7 +95,11 @@ def _has_learnt_of(record, later, earlier):
 
 
 def _could_tell(record, call, peers):
-    """Whether an honest set of the peers had the call when it was confirmed, and still has its folders."""
+    """Whether enough of the peers had the call when it was confirmed, and still have their folders.
+
+    That is an honest set. Beside crashes, that may be a liar and a member that is alone with its batch.
+    """
     sound = {label for label in call.holders & peers if not record.has_forgotten_since(label, call.at)}
-    epochs = [terms for terms in record.certificates.values() if terms.number >= call.epoch]
-    return all(terms.faults.is_honest(sound - record.liars.keys() - record.twins) for terms in epochs)
+    sound -= record.liars.keys() | record.twins
+    models = [terms.faults for terms in record.certificates.values() if terms.number >= call.epoch]
+    return all(not each.allow(crashers=sound) if each.has_liars else each.is_honest(sound) for each in models)

@@ -1,0 +1,74 @@
+"""When a fault ends. Once health says `up`, the next fault may follow at once."""
+
+from dataclasses import replace
+
+from testbed.streams.cases.stage import A_WHILE, all_data, is_confirmed
+from testbed.streams.designs import BRACHA
+from testbed.streams.world import World
+
+
+def _states(world, label):
+    return set(world[label].health().states.values())
+
+
+def an_old_image_is_not_up_before_it_has_what_its_partner_shows():
+    world = World.running("pair")
+    image = world["a"].backup()
+    call = world.send("a", 3000, confirm=True, wait=1)
+    assert is_confirmed(world, call)
+    world.drop(all_data)
+    world.restore("a", image)
+    for _ in range(100):
+        world["a"].health()
+        world.run(0.01)
+    assert world.who_has(call.payload) == "b" and _states(world, "a") != {"up"}
+    world.rest()
+
+
+def a_new_device_is_not_up_while_an_open_epoch_needs_its_vote():
+    """The seat's vote has stayed with the old folder, so c's slot needs d, which dies."""
+    world = World.running("liar-4", source=BRACHA)
+    world.drop(all_data)
+    world.send("c", wait=1)
+    world.crash("a")
+    world.change(["a2", *"bcd"], gone="a")
+    world.run(A_WHILE)
+    assert world["a2"].health().closed == 1 and world["a2"].health().states["a"] == "recovering"
+    world.rest()
+
+
+def a_change_to_byzantine_faults_does_not_make_a_member_that_is_up_a_fault():
+    world = World.running("two-crashes-5")
+    world.kill("e")
+    world.restore("a")
+    world.run(A_WHILE)
+    assert world["a"].health().states["a"] == "up"
+    world.change("abcde", "liar-5")
+    world.run(A_WHILE)
+    assert world["a"].health().states["a"] == "up"
+    world.rest()
+
+
+def an_empty_folder_follows_what_it_has_delivered_of_an_epoch_that_closed_without_it():
+    """Otherwise a member that gets the later broadcast before any whole status delivers that one first."""
+    world = World.running("crash-3")
+    first = world.send("b", confirm=True, wait=1)
+    for _ in range(2):
+        world.change(via="abc")
+        world.rest()
+    world.restore("b")
+    world.rest()
+    second = world.send("b", confirm=True, wait=1)
+    header = world.tap.headers[bytes.fromhex(second.id[:64])]
+    assert header.after and header.after.order.id == world.tap.stream_of(first)
+
+
+def a_member_with_a_small_window_does_not_hold_up_alarms():
+    """Its peers tell their counts only after half of their own, larger windows."""
+    world = World.running("uniform-3")
+    world["c"].limits = replace(world.limits, slots=3)
+    world.kill("b")
+    world.restart("c")
+    world.rest()
+    for _ in range(12):
+        assert world.who_has(world.send("a", urgent=True, wait=0.3).payload) == "ac"
