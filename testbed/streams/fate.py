@@ -32,6 +32,7 @@ class Fate:
         world.gives_first_start, world.shuffles_plans = random.random() < 0.6, random.random() < 0.5
         world.pins_bundles = random.random() < 0.85
         world.network.latencies = random.choice(((0.001,), (0.001,), (0.001, 0.002, 0.02)))
+        world.record.has_even_delays = len(world.network.latencies) == 1
         self.counts = Counter()
         self.faults, self.changes = Faults(world, random, self.counts), Changes(world, random, self.counts)
         world.on_install = self.faults.equip
@@ -90,7 +91,7 @@ class Fate:
         faults.hero = None
 
     def _relapses(self):
-        """Members lose their folders in turn, each as soon as the last is `up`. The last blow may be a death."""
+        """Members lose their folders in turn, and the next blow falls as soon as one is `up`."""
         world, random, faults = self.world, self.random, self.faults
         for _ in range(random.choice((2, 3, 4))):
             faults.hero = random.choice(world.correct())

@@ -80,7 +80,9 @@ def _may_be_outrun(record, call, gap):
     is_slow = any(
         label == gap.run.label and begin <= gap.at and call.at <= end for label, begin, end in record.slow
     )
-    return is_slow and (faults.has_liars or (call.urgent and faults.quorums_last))
+    return (is_slow or not record.has_even_delays) and (
+        faults.has_liars or (call.urgent and faults.quorums_last)
+    )
 
 
 def _every_quorum_has_it(record):

@@ -184,6 +184,7 @@ class Rest(NamedTuple):
 class Record:
     share: int
     is_roomy: bool = True  # no member's limit on history is ever reached
+    has_even_delays: bool = True  # no link is longer than another
     slow: list[list] = field(
         default_factory=list
     )  # the label at a slow link's far end, and from when to when
@@ -256,7 +257,7 @@ class Record:
         return any(other[0] == label[0] and at >= since for other, at in self.forgetting)
 
     def has_rival_folder(self, call):
-        """Whether another folder of its name has run in a later epoch, and so may have drained in its place."""
+        """Whether another folder of its name has run after a change, and so may have drained for it."""
         changed = self.certificates.get(call.epoch + 1)
         return changed is not None and any(
             run.label[0] == call.name and run.folder is not call.run.folder and run.ended >= changed.at
