@@ -3,7 +3,7 @@
 import pytest
 
 from rbfoundry.live.audit import Record, audit
-from rbfoundry.live.orders import Decided, Delivered, Proposed, read_log
+from rbfoundry.live.orders import Decided, Delivered, Heard, Proposed, read_log
 
 
 def log(payloads, kind="delivery"):
@@ -49,7 +49,7 @@ def test_a_liars_id_names_one_payload_and_one_version():
 
 
 def test_an_instance_that_nobody_decides_counts_though_the_programs_may_still_wait():
-    begun = [Proposed("s", 0)]
+    begun = [Proposed("n0", "s", 0, "a")]
     assert found([], [], [], held_up=True) == set()
     assert found(begun, [], [], held_up=True) == {"validity"}
     assert found(begun, [], [], held_up=True, crashers=frozenset({0})) == set()
@@ -59,19 +59,25 @@ def test_an_instance_that_nobody_decides_counts_though_the_programs_may_still_wa
 
 @pytest.mark.parametrize(("uniform", "expected"), [(False, set()), (True, {"totality"})])
 def test_a_crashers_delivery_counts_only_if_uniform(uniform, expected):
-    assert (
-        found([Decided("n0", "s", 0, "a", "a")], [], [], crashers=frozenset({0}), uniform=uniform) == expected
-    )
+    alone = [Proposed("n0", "s", 0, "a"), Decided("n0", "s", 0, "a")]
+    assert found(alone, [], [], crashers=frozenset({0}), uniform=uniform) == expected
 
 
-@pytest.mark.parametrize(("uniform", "expected"), [(False, set()), (True, {"integrity", "consistency"})])
-def test_a_slot_that_an_origin_used_again_after_losing_its_disk(uniform, expected):
-    decided = [[Decided("n0", "s", 0, payload, payload)] for payload in "abb"]
-    assert found(*decided, crashers=frozenset({0}), uniform=uniform) == expected
+def test_a_batch_that_its_origin_did_not_propose():
+    begun, other = [Proposed("n0", "s", 0, "a")], [Decided("n0", "s", 0, "b")]
+    assert found(begun, other, other, crashers=frozenset({0})) == {"integrity"}
+
+
+def test_under_a_signed_protocol_a_forgery_may_not_even_be_counted():
+    logs = [Proposed("n0", "s", 0, "a")], [Heard("n0", "s", 0, "a")], [Heard("n0", "s", 1, "a")]
+    crashed, signed = {"crashers": frozenset({0})}, {"signed": frozenset({"n0"})}
+    assert found(*logs, **crashed) == found(*logs[:2], [], **crashed, **signed) == set()
+    assert found(*logs, **crashed, **signed) == {"integrity"}
+    assert found(*logs, liars=frozenset({0}), **signed) == set()
 
 
 def test_two_values_in_one_instance():
-    decided = [[Decided("n0", "s", 0, "t", payload)] for payload in "xy"]
+    decided = [[Decided("n0", "s", 0, batch)] for batch in "xy"]
     assert found([], *decided, liars=frozenset({0})) == {"consistency"}
 
 

@@ -14,6 +14,7 @@ from tests.catalog.bench import committee
 from tests.live.planted import plant
 from tests.live.test_plans import saved
 from tests.live.test_runs import SUBTLE
+from tests.live.test_signed import SIGNED_BRACHA
 
 DIES = """
 import os, pathlib
@@ -106,3 +107,25 @@ def test_each_fault_model_of_a_network_gets_its_own_faults(tmp_path, seed):
     assert (crashing.models, crashing.liars, len(crashing.crashers)) == (["crash:1"], [], 1)
     assert (lying.models, len(lying.liars), lying.crashers) == (["byzantine:1"], 1, [])
     assert b"forgery" in (tmp_path / "storm-2" / f"node-{lying.liars[0]}.jsonl").read_bytes()
+
+
+@pytest.mark.parametrize("text", [source("bracha"), SIGNED_BRACHA], ids=["unsigned", "signed"])
+@pytest.mark.parametrize("method", ["attack", "_say"])
+def test_a_storm_in_which_no_lie_is_told_is_not_confirmed(tmp_path, monkeypatch, text, method):
+    plant(monkeypatch, f"from rbfoundry.live.liar import Liar\nLiar.{method} = lambda *_: None\n")
+    result = run_live(text, Model(4, 1), folder=tmp_path, proven=True)
+    assert result.outcome == "unfinished" and "no lie" in result.reason
+
+
+def test_each_storm_of_a_network_needs_its_own_lie(tmp_path, monkeypatch):
+    plant(monkeypatch, "from rbfoundry.live.liar import Liar\nLiar._say = lambda *_: None\n")
+    problem = Problem.on_network(problem_of("pair-8").network_text, ["crash:1", "byzantine:1"])
+    result = run_plans(saved("pair-8")[0], problem, folder=tmp_path, proven=True, slowest=5)
+    assert (result.outcome, len(result.storms)) == ("unfinished", 2) and "no lie" in result.reason
+
+
+@pytest.mark.parametrize(("faulty", "lacking"), [([], "no lie"), ([3], "no node was killed")])
+def test_a_caller_that_picks_too_few_faulty_nodes_gets_no_confirmation(tmp_path, faulty, lacking):
+    model = Model.parse(7, "byzantine:1,crash:1")
+    result = run_live(source("bracha"), model, folder=tmp_path, faulty=faulty, proven=True)
+    assert result.outcome == "unfinished" and lacking in result.reason

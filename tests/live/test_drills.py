@@ -7,7 +7,7 @@ from random import Random
 import numpy as np
 import pytest
 
-from rbfoundry.controller.machine.wire import MAX_FRAME_BYTES
+from rbfoundry.controller.streams.wire import MAX_FRAME_BYTES
 from rbfoundry.core.accounts import tally_placements
 from rbfoundry.core.model import Model
 from rbfoundry.core.properties import violations

@@ -22,12 +22,12 @@ async def checked(self):
 actor.Actor.status = checked
 """
 DEAR_VOTES = """
-from rbfoundry.live import faults
-cast = faults.DisturbedVoting.cast
+from rbfoundry.live import voting
+cast = voting.DisturbedVoting.cast
 def twice(self, instance, *vote):
-    for _ in range(1 + (instance.lane.name == "b2")):
+    for _ in range(1 + (instance.slots.row.lane.name == "b2")):
         cast(self, instance, *vote)
-faults.DisturbedVoting.cast = twice
+voting.DisturbedVoting.cast = twice
 """
 
 
@@ -64,7 +64,12 @@ def test_links_hold_frames_for_their_delays(tmp_path):
     source = "protocol back\non broadcast: send A to others\non A from all: send A to origin, deliver\n"
     result = run_plans([OriginPlan(("y", "x"), source)], problem, folder=tmp_path, blind=True)
     assert (result.outcome, result.prices, result.speed) == ("confirmed", {"y": 6}, 1)
-    assert result.seconds > 3 * 0.8  # Three broadcasts follow each other.
+    lines = (tmp_path / "report.txt").read_text().splitlines()
+    start, calm, storm = (
+        next(float(line.split()[0]) for line in lines if note in line)
+        for note in ("all are connected", "votes are delayed", "held back arrive")
+    )
+    assert min(calm - start, storm - calm) > 0.79  # Each has a broadcast, which goes there and back.
 
 
 TRAPS = [case for case in ANSWERS if case["verdict"] == "failed" and case["traps"]]

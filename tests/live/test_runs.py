@@ -175,9 +175,9 @@ Node.receive = receive
     "takes a first vote for the origin's": (
         {"integrity"},
         """
-from rbfoundry.controller.machine.voting import Voting
-honest = Voting.receive
-Voting.receive = lambda self, instance, rank, kind, hash: honest(self, instance, kind and rank, kind, hash)
+from rbfoundry.core.step import Node
+honest = Node.receive
+Node.receive = lambda self, sender, kind, value: honest(self, kind and sender, kind, value)
 """,
     ),
     "goes quiet after delivery": (
@@ -191,22 +191,35 @@ Node.run = lambda self, *step: ([], False) if self.delivered is not None else ho
     "delivers a repeat": (
         {"duplicate"},
         """
-from rbfoundry.controller.machine.chains import Chains
-honest = Chains.has_passed
-Chains.has_passed = lambda self, lane, ref: ref.epoch == self._context.epoch.id and honest(self, lane, ref)
+from rbfoundry.controller.streams.log import Log
+honest = Log.add_batch
+def add_batch(self, place, *rest):
+    if place.stream[3] == 2:  # of the second epoch
+        honest(self, place, *rest)
+    return honest(self, place, *rest)
+Log.add_batch = add_batch
 """,
     ),
-    "gives a fork's payloads one id": (
+    "gives the payloads of a slot one id": (
+        {"consistency", "duplicate"},
+        """
+from rbfoundry.controller.streams import history
+history.line_id = lambda digest, index: digest.hex()
+""",
+    ),
+    "gives a broadcast a version of its own": (
         {"consistency"},
         """
-from rbfoundry.controller.machine import reader
-reader.line_id = lambda ref, index: f"{ref.place} {index}"
+import os
+from rbfoundry.controller.streams import history
+honest = history.version
+history.version = lambda *place: f"{honest(*place)}{os.getpid()}"
 """,
     ),
     "swaps two alarms": (
         {"order"},
         """
-from rbfoundry.controller.machine.reader import Reader
+from rbfoundry.controller.streams.readers import Reader
 from msgspec.structs import replace
 honest = Reader.read
 def read(self):
@@ -218,10 +231,10 @@ Reader.read = read
     "never catches up": (
         {"catch-up"},
         """
-from rbfoundry.controller.machine import rules, wire
+from rbfoundry.controller.streams import rules, wire
 honest = rules.Rules.dispatch
 def dispatch(self, link, message):
-    if self.readers.first_start or not isinstance(message, wire.Batch):
+    if self._setup.disk is None or not isinstance(message, wire.Piece):
         honest(self, link, message)
 rules.Rules.dispatch = dispatch
 """,
@@ -229,25 +242,15 @@ rules.Rules.dispatch = dispatch
     "cannot broadcast in a new epoch": (
         {"validity"},
         """
-from rbfoundry.controller.machine.origin import Origin
-honest = Origin._sign
-Origin._sign = lambda self, *lane: self._context.epoch.id[0] == 1 and honest(self, *lane)
-""",
-    ),
-    "passes on nothing that it is handed": (
-        {"totality", "validity"},  # the second, if the change overtakes a correct node's broadcast
-        """
-from rbfoundry.controller.machine.handover import Handovers
-def vouch(self, lane, ref, named):
-    del self.named[lane][ref]
-    self._deliveries.deliver(lane, ref)
-Handovers._vouch = vouch
+from rbfoundry.controller.streams.signing import Signing
+honest = Signing._sign
+Signing._sign = lambda self, *lane: self._context.entered.number == 1 and honest(self, *lane)
 """,
     ),
     "sends a message too many": (
         {"cost"},
         """
-from rbfoundry.controller.machine.voting import Voting
+from rbfoundry.controller.streams.voting import Voting
 honest = Voting.cast
 Voting.cast = lambda self, *step: honest(self, *step[:-1], step[-1] | 1)
 """,
@@ -270,7 +273,7 @@ def test_the_audit_catches_a_runtime_that(tmp_path, monkeypatch, bug):
     ("code", "seconds", "reason"),
     [
         (
-            "from rbfoundry.controller.machine.rules import Rules\nRules._tidy = lambda *_: None\n",
+            "from rbfoundry.controller.streams.rules import Rules\nRules._note_start = lambda *_: None\n",
             120,
             "still had work to do",
         ),
@@ -280,7 +283,7 @@ def test_the_audit_catches_a_runtime_that(tmp_path, monkeypatch, bug):
             "not quiet after 2 seconds",
         ),
         (
-            "from rbfoundry.controller.machine.delivery import Deliveries\nDeliveries._deliver = None\n",
+            "from rbfoundry.controller.streams.vouching import Vouching\nVouching._deliver = None\n",
             120,
             "stopped on an error",
         ),
@@ -335,10 +338,10 @@ async def test_a_faulty_nodes_machine_may_be_lost_at_any_point(tmp_path, order):
 
 KILL_IN_THE_DRILLS = """
 import os, pathlib
-from rbfoundry.live.faults import DisturbedMachine
+from rbfoundry.live.machine import DisturbedMachine
 honest, deaths = DisturbedMachine.enter_phase, pathlib.Path({deaths!r})
 def enter_phase(self, number):
-    if self.context.number == 3 and len(deaths.read_text()) < {times}:
+    if self._me == 3 and len(deaths.read_text()) < {times}:
         deaths.write_text(deaths.read_text() + "x")
         {death}
     honest(self, number)

@@ -8,8 +8,8 @@ from testbed.known import source
 from tests.live.planted import plant
 
 LOSES_VOTES_WITH_A_CONNECTION = """
-from rbfoundry.controller.machine.voting import Voting
-Voting._repeat = lambda *_: None
+from rbfoundry.controller.streams.voting import Voting
+Voting.repeat = lambda *_: None
 """
 GROUPS = [
     ("bracha", 7, "byzantine:2"),
@@ -40,7 +40,7 @@ def test_a_runtime_that_loses_votes_is_caught(tmp_path, monkeypatch):
 @pytest.mark.parametrize(
     ("text", "n", "fault", "violation"),
     [
-        (NAIVE, 7, "crash:2", "totality"),  # which vouching or a handover would mend
+        (NAIVE, 7, "crash:2", "totality"),  # which an offer would mend
         (source("wrong-init-from-anyone"), 4, "byzantine:1", "integrity"),  # which signatures would stop
     ],
     ids=["a partial broadcast", "a forgery"],

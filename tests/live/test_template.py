@@ -9,15 +9,15 @@ import pytest
 
 from rbfoundry.core.model import Model
 from rbfoundry.launch.roles import live_template
-from rbfoundry.live import LocalHost, forker, orders, rehearsal, run_live_async
+from rbfoundry.live import LocalHost, forker, orders, run_live_async
 from rbfoundry.system.processes import fork
 from testbed.known import source
 
 
 @pytest.fixture
-def template(monkeypatch, tmp_path):
+def template(monkeypatch):
     monkeypatch.setattr("rbfoundry.system.template.socket_name", None)
-    process = psutil.Process(fork(live_template(tmp_path)))
+    process = psutil.Process(fork(live_template()))
     while (line := forker._call_template()) is None:
         assert process.status() != psutil.STATUS_ZOMBIE
         time.sleep(0.05)
@@ -64,16 +64,6 @@ def test_another_users_process_is_not_taken_for_the_template(template, monkeypat
     user = os.geteuid()
     monkeypatch.setattr(os, "geteuid", lambda: user + 1)
     assert forker._call_template() is None
-
-
-def test_the_rehearsal_is_a_whole_run_and_leaves_nothing_behind(tmp_path, capfd):
-    (folder := tmp_path / "rehearsal").mkdir()
-    (folder / "left by one that was killed").touch()
-    assert rehearsal.rehearse(str(folder)) == "confirmed"
-    assert capfd.readouterr() == ("", "")
-    assert list(tmp_path.iterdir()) == []
-    folder.touch()
-    assert rehearsal.rehearse(str(folder)) == "unfinished"
 
 
 def test_the_template_is_safe_to_fork(template):

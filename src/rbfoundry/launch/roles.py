@@ -46,12 +46,9 @@ def preload(role: Role, *, lasting: bool = True) -> None:
         importlib.import_module(module)
 
 
-def live_template(data: Path, *, lasting: bool = True) -> Child:
+def live_template(*, lasting: bool = True) -> Child:
     """It forks the nodes of live runs. Keep it running beside the workers that this process will fork."""
-    program = (
-        "from rbfoundry.live import forker, rehearsal; "
-        f"rehearsal.rehearse({str(data / '.live-rehearsal')!a}); forker.serve_template(sys.argv[1])"
-    )
+    program = "from rbfoundry.live import forker; forker.serve_template(sys.argv[1])"
     return template.child("live-template", program, 0.0 if lasting else TEMPLATE_DELAY_SECONDS)
 
 

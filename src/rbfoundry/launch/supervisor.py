@@ -164,7 +164,7 @@ def _parent(plan: Plan, role: Role, gate: int, lock: int, metrics: _MetricsPorts
     """The roles start once the pipe `gate` closes, and they all hold `lock`."""
     roles.preload(role, lasting=plan.lasting)
     count, may_resize = WorkerCount(plan.data, plan.workers), plan.lasting and role is Role.WORKER
-    helpers = [roles.live_template(plan.data / "run", lasting=plan.lasting)] if role is Role.WORKER else []
+    helpers = [roles.live_template(lasting=plan.lasting)] if role is Role.WORKER else []
 
     @lru_cache(maxsize=1)
     def children(workers: int) -> list[Child]:

@@ -28,23 +28,21 @@ from rbfoundry.controller.config import Limits, Timing
 from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.events import Delivery, Event, Missed
 from rbfoundry.controller.keys import Keys, verify
-from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.sending import Broadcast
 from rbfoundry.controller.store import MemoryStore, Store
+from rbfoundry.controller.streams.member import Machine
 from rbfoundry.core.protocol import mask, ranks
 from rbfoundry.live import orders
 from rbfoundry.live.drills.wire import MARK, pack
-from rbfoundry.live.faults import DisturbedMachine
 from rbfoundry.live.liar import Liar
+from rbfoundry.live.machine import DisturbedMachine, SteeredMachine
 from rbfoundry.live.orders import WINDOW, Delivered, Reply, Setup, Status, encode, fingerprint
-from rbfoundry.live.steering import Refused, SteeredMachine
+from rbfoundry.live.voting import Refused
 from rbfoundry.system.durable import write_file
 
 LOG, ERRORS, DATA, OLD_DATA = "log.jsonl", "errors.txt", "data", "old-data"
 
-# The quotas are small enough for a short flood to fill. A node whose clock stands still sends no heartbeats,
-# so no silence may close a connection.
-# No node asks for a round, since that would free a broadcast that a wrong protocol has left stuck.
+# A node whose clock stands still sends no heartbeats, so no silence may close a connection.
 _TIMING = Timing(pace=0, lag=0, redial=0.01)
 _LIMITS = Limits(window=WINDOW, silence_seconds=1e9, timing=_TIMING)
 _AWAIT_SECONDS = 0.05
@@ -64,9 +62,12 @@ class Actor(Controller):
     machine: DisturbedMachine
 
     def __init__(self, setup: Setup, folder: Path, listening: socket.socket) -> None:
-        kind = SteeredMachine if setup.steered else DisturbedMachine
-        self.machine_class = cast(type[Machine], partial(kind, seed=setup.seed))
-        self.surroundings = self.surroundings._replace(monotonic=lambda: self._now, verify=lambda *_: True)
+        kind = SteeredMachine if setup.values else DisturbedMachine
+        self.machine_class = cast(type[Machine], partial(kind, setup=setup))
+        certificate = setup.group.certificate
+        plans = zip(certificate.keys, setup.bundle.plans(certificate), strict=True)
+        self._signers = {key for key, plan in plans if plan.protocol.signed}
+        self.surroundings = self.surroundings._replace(monotonic=lambda: self._now, verify=self._verify)
         self._setup, self._names = setup, setup.group.names
         self._now, self._unanswered = 0.0, 0
         self._awaited: tuple[Callable[[], bool], asyncio.Future[None]] | None = None
@@ -80,6 +81,10 @@ class Actor(Controller):
             limits=_LIMITS,
             on_alarm=lambda text: _complain(f"alarm: {text}\n"),
         )
+
+    def _verify(self, key: bytes, purpose: bytes, data: bytes, signature: bytes) -> bool:
+        """Unless an origin's protocol is `signed`, a forgery reaches the rules as if it had signed that."""
+        return key not in self._signers or verify(key, purpose, data, signature)
 
     def open_store(self, folder: Path) -> Store:
         return super().open_store(folder) if self._setup.keeps_disk else MemoryStore()
@@ -97,10 +102,7 @@ class Actor(Controller):
         """It goes on from the last position that was logged, as one that wants each delivery once does."""
         machine, disk = self.machine, self._setup.disk
         self.links.second_dial_seconds = math.inf
-        # No dial times out here, so one through a dead relay would never end. Plans need only direct links.
-        self.links.router._has_sure_link = lambda *_: True  # type: ignore[method-assign]
         self._lines = machine.voting.lines
-        machine.withholds_votes = self._setup.liar and self._setup.steered
         self._log = self._resources.enter_context(self.folder.with_name(LOG).open("a+b"))
         self._log.seek(0)
         data = self._log.read()
@@ -108,12 +110,6 @@ class Actor(Controller):
         positions = [line.position for line in orders.read_log(data) if isinstance(line, Delivered)]
         self._reader = machine.open_reader(max(positions, default=0) if disk == "current" else None)
         self._lines.append(orders.Started(disk or "current"))
-        machine.tariff = [link.price if link else 0 for link in self._setup.links]
-        for key, link in zip(self._setup.group.certificate.keys, self._setup.links, strict=True):
-            if link is None:
-                self.links._dialers[key].cancel()
-        if None in self._setup.links:
-            machine.start_alone()
 
     def _add_delays(self) -> None:
         """Each frame waits here for its link's delay, except the drills', on which timing has no effect."""
@@ -205,7 +201,7 @@ class Actor(Controller):
             case orders.Do("Straddle") if machine.liar:
                 machine.liar.straddle_epochs()
             case orders.Step() if isinstance(machine, SteeredMachine):
-                machine.take(order, lies=self._setup.liar)
+                machine.take(order)
         self.wake()
 
     async def _pose(self, order: orders.Pose) -> None:
@@ -279,8 +275,6 @@ class Actor(Controller):
     async def status(self) -> Status:
         await self._until(self._is_at_rest)
         machine = self.machine
-        if machine.chains.met_a_fork and not self._setup.liar and not self._setup.steered:
-            machine.voting.log_faults("fork")
         self._write_log()
         return Status(
             connected=self._connected(),
@@ -288,7 +282,7 @@ class Actor(Controller):
             received=machine.received,
             reconnections=machine.reconnections,
             midway=bool(self._unanswered) or machine.midway,
-            votes=sum(traffic.votes_received for traffic in machine.traffic.values()),
+            votes=machine.votes,
             prices=machine.prices,
         )
 

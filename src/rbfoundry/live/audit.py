@@ -5,11 +5,12 @@ from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
 from msgspec import Struct
+from msgspec.structs import astuple
 
 from rbfoundry.core.properties import PROPERTIES, violations
 from rbfoundry.live.drills.judge import broken_drills
 from rbfoundry.live.drills.placements import Placements
-from rbfoundry.live.orders import Decided, Delivered, Drilled, Line, Proposed
+from rbfoundry.live.orders import REFUSED, Decided, Delivered, Drilled, Heard, Injected, Line, Proposed
 
 LACKS = "validity", "totality", "catch-up"  # what more time might mend
 
@@ -33,6 +34,7 @@ class Record:
     liars: frozenset[int] = frozenset()
     crashers: frozenset[int] = frozenset()
     uniform: bool = False
+    signed: frozenset[str] = frozenset()  # the origins whose protocols rely on their signatures
     restarted: frozenset[int] = frozenset()  # faulty nodes that are running again, and must have caught up
     lost_disk: frozenset[int] = frozenset()
     drills: Placements | None = None
@@ -42,6 +44,20 @@ class Record:
     @property
     def correct(self) -> list[int]:
         return [node for node in range(len(self.names)) if node not in self.liars | self.crashers]
+
+    def unproposed(self) -> Iterator[tuple[int, Heard]]:
+        """The batches that have reached an honest node's rules, though no origin began them honestly."""
+        proposed = {astuple(line) for log in self.logs for line in log if isinstance(line, Proposed)}
+        for node, log in enumerate(self.logs):
+            for line in log if node not in self.liars else ():
+                if isinstance(line, Heard) and astuple(line) not in proposed:
+                    yield node, line
+
+    @property
+    def met_a_lie(self) -> bool:
+        """By the logs of honest nodes, and not by a liar's own word."""
+        honest = (log for node, log in enumerate(self.logs) if node not in self.liars)
+        return any(self.unproposed()) or any(Injected(REFUSED) in log for log in honest)
 
     @property
     def drill_results(self) -> list[Drilled]:
@@ -54,7 +70,8 @@ def audit(record: Record) -> list[Finding]:
     """Some examples of each violation, the four properties first."""
     found: defaultdict[str, list[Finding]] = defaultdict(list)
     deliveries = (one for one in _audit_deliveries(record) if not (record.held_up and one.violation in LACKS))
-    for finding in (*_audit_drills(record), *_audit_instances(record), *deliveries):
+    instances = *_audit_instances(record), *_audit_signatures(record)
+    for finding in (*_audit_drills(record), *instances, *deliveries):
         if len(found[finding.violation]) < _EXAMPLES:
             found[finding.violation].append(finding)
     return [finding for name in _RANKING for finding in found[name]]
@@ -71,19 +88,18 @@ def _audit_drills(record: Record) -> Iterator[Finding]:
 
 def _audit_instances(record: Record) -> Iterator[Finding]:
     """Each instance by itself, as the proof sees it. Ordering can hide a bad one behind a stuck one."""
-    instances: defaultdict[tuple[str, str, int], dict[int, tuple[str, str]]] = defaultdict(dict)
+    instances: defaultdict[tuple[str, str, int], dict[int, str]] = defaultdict(dict)
+    proposals = {}
     for node, log in enumerate(record.logs):
         for line in log if node not in record.liars else ():
             if isinstance(line, Decided):
-                instances[line.origin, line.lane, line.slot].setdefault(node, (line.id, line.payload))
+                instances[line.origin, line.lane, line.slot].setdefault(node, line.batch)
             elif isinstance(line, Proposed):
-                instances.setdefault((record.names[node], line.lane, line.slot), {})
+                instances.setdefault(key := (line.origin, line.lane, line.slot), {})
+                proposals[key] = line.batch
     for (name, lane, slot), values in instances.items():
-        origin = record.names.index(name)
-        # An origin that has lost its disk may have put two of its broadcasts in one slot.
-        correct_first = sorted(values, key=lambda node: node in record.crashers)
-        true = [values[node] for node in correct_first if values[node][1] in record.broadcast.get(origin, ())]
-        numbers = {true[0]: 0} if true else {}
+        origin, proposed = record.names.index(name), proposals.get((name, lane, slot))
+        numbers = {proposed: 0} if proposed else {}
         for value in values.values():
             numbers.setdefault(value, len(numbers) + 1)
         # The properties tell only the origin from the rest, so any ranks will do that give it 0.
@@ -96,11 +112,20 @@ def _audit_instances(record: Record) -> Iterator[Finding]:
         crashers = frozenset(ranks[node] for node in record.crashers)
         for violation in violations(delivered, crashers, uniform=record.uniform, final=not record.caught_up):
             groups = {value: [node for node in values if values[node] == value] for value in numbers}
-            seen = [f"nodes {nodes} delivered {payload[:8]}" for (_, payload), nodes in groups.items()]
+            seen = [f"nodes {nodes} delivered {batch[:8]}" for batch, nodes in groups.items() if nodes]
             if idle := [node for node in record.correct if node not in values]:
                 seen.append(f"nodes {idle} delivered nothing")
             detail = f"in instance {lane}/{slot} of node {origin}, {', and '.join(seen)}"
             yield Finding(violation, detail, name)
+
+
+def _audit_signatures(record: Record) -> Iterator[Finding]:
+    """The proof of a signed protocol assumes that no such vote counts, whether or not it did harm here."""
+    for node, line in record.unproposed() if record.signed else ():
+        if line.origin in record.signed and (origin := record.names.index(line.origin)) not in record.liars:
+            where = f"in instance {line.lane}/{line.slot} of node {origin}"
+            detail = f"{where}, node {node} counted a vote for {line.batch[:8]}, which was not signed"
+            yield Finding("integrity", detail, line.origin)
 
 
 def _audit_deliveries(record: Record) -> Iterator[Finding]:

@@ -10,11 +10,14 @@ from msgspec import Meta, Struct
 from rbfoundry.controller.bundle import Bundle, Plan
 from rbfoundry.controller.certificate import Certificate
 from rbfoundry.controller.group import Group, Keys
+from rbfoundry.controller.streams.batches import Batch
+from rbfoundry.controller.streams.wire import Stream
 from rbfoundry.core.network import Link
 from rbfoundry.core.protocol import Protocol
 
 WINDOW = 6  # of a node's own unconfirmed broadcasts: small, so that a run can overflow it
 STEERED = b"value 0", b"value 1"  # the payloads that stand for a counterexample's two values
+REFUSED = "refused forgery"  # what a node logs when a signature is false
 
 Disk = Literal["current", "old", "empty"]
 
@@ -47,7 +50,8 @@ class Setup(Struct):
     keys: Keys
     seed: int
     liar: bool
-    steered: bool
+    streams: tuple[Stream, ...]  # every node's first
+    values: tuple[Batch, ...]  # the two of the trace that it follows, if it follows one
     keeps_disk: bool  # only a node that will read its disk again has a use for one
     disk: Disk | None = None  # what a restart finds
     links: tuple[Link | None, ...] = ()  # to each node
@@ -87,7 +91,7 @@ class Do(Struct, tag=True):
 
 
 class Disturb(Struct, tag=True):
-    """Reorder votes from now on. Those of `crashers` are lost now and then."""
+    """Reorder votes from now on. A crasher is told of all the `crashers`, and loses some of its votes."""
 
     crashers: list[int]
 
@@ -209,21 +213,23 @@ class Started(Struct, tag="started", tag_field="event"):
     disk: Disk
 
 
-class Proposed(Struct, gc=False, tag="proposed", tag_field="event"):
+class InstanceLine(Struct, gc=False, tag_field="event"):
+    origin: str
+    lane: str  # with its epoch and stream
+    slot: int
+    batch: str  # how its digest begins
+
+
+class Proposed(InstanceLine, tag="proposed"):
     """This node has begun an instance as its origin."""
 
-    lane: str
-    slot: int
+
+class Heard(InstanceLine, tag="heard"):
+    """This node has taken its first vote for the batch."""
 
 
-class Decided(Struct, gc=False, tag="decided", tag_field="event"):
+class Decided(InstanceLine, tag="decided"):
     """The protocol's deliver step, before the runtime puts the batch in its origin's order."""
-
-    origin: str
-    lane: str  # with its epoch
-    slot: int
-    id: str
-    payload: str  # the fingerprint of its first
 
 
 class Delivered(Struct, gc=False, tag="delivered", tag_field="event"):
@@ -253,7 +259,7 @@ class Died(Struct, tag="died", tag_field="event"):
     """The last line of a node that dies as it was told to. It shows that the log is whole."""
 
 
-Line = Started | Proposed | Decided | Delivered | Drilled | Injected | Died
+Line = Started | Proposed | Heard | Decided | Delivered | Drilled | Injected | Died
 
 _decode_lines = msgspec.json.Decoder(Line).decode_lines
 

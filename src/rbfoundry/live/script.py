@@ -18,6 +18,7 @@ from rbfoundry.live.drills.player import PHASES
 from rbfoundry.live.drills.wire import pack
 from rbfoundry.live.orders import STEERED, WINDOW, Disk, fingerprint, read_log
 from rbfoundry.live.stage import NodeLost, Spoiled, Stage, together
+from rbfoundry.live.subject import placement_of
 
 _TALKERS = 3  # origins, where an act does not need them all
 _CRASHER_ALARMS = 2  # each loses different messages
@@ -44,6 +45,7 @@ class Script:
         self._rng, self._began = rng, time.monotonic()
         self._disks: dict[int, Disk] = {}
         self._told_to_die: list[int] = []
+        self._met_a_lie = False
         self._vouching = False  # until then, nothing but the protocol can deliver
 
     def _note(self, text: str, *faults: str) -> None:
@@ -87,6 +89,7 @@ class Script:
             frozenset(stage.liars) - behaving,
             frozenset(stage.crashers) - behaving,
             stage.uniform,
+            frozenset(self._subject.names[at] for at in stage.nodes if self._subject.protocol(at).signed),
             restarted=frozenset(self._disks.keys() & stage.alive),
             lost_disk=frozenset(node for node, disk in self._disks.items() if disk != "current"),
             drills=drills,
@@ -94,6 +97,7 @@ class Script:
             held_up=held_up or bool(unsent),
         )
         self.findings = audit(record)
+        self._met_a_lie |= bool(record.liars) and record.met_a_lie
         if drills and record.drill_results:
             self.drills, self.placements_covered = drills.drills, drills.covered
             self._note(f"judged {self.drills} drills")
@@ -133,9 +137,21 @@ class Script:
         await (self._calm() if with_drills else self._warm_up())
         if not self.findings:
             await self._cut_links(listed(placement.cut))
-        goes_on = not self.findings and await self._storm(old) and not subject.network
-        if goes_on and await self._change_epoch() and disks:
+        if self.findings or not await self._storm(old):
+            return
+        self._require_faults(placement)
+        if not subject.network and await self._change_epoch() and disks:
             await self._repair(disks)
+
+    def _require_faults(self, placement: Placement) -> None:
+        """A storm that lacked one of its model's kinds of fault shows nothing about that model."""
+        faults = self._subject.faults
+        if isinstance(faults, Model):  # The caller may have picked fewer nodes.
+            placement = placement_of(range(min(faults.f, faults.n - 1)), faults)
+        if placement.liars and not self._met_a_lie:
+            raise NodeLost("no lie reached an honest node in the storm, so it says nothing about liars")
+        if placement.crashers and "kill" not in self.faults:
+            raise NodeLost("no node was killed in the storm, so it says nothing about crashes")
 
     async def _cut_links(self, pairs: Sequence[tuple[int, int]]) -> None:
         if pairs:
@@ -149,15 +165,19 @@ class Script:
         disks = {node: self._rng.choice(_DISKS) for node in crashers}
         return disks | {self._rng.choice(crashers): self._rng.choice(_DISKS[1:])}
 
-    async def _warm_up(self) -> None:
-        """Stands for the calm before each later storm. Liars overhear broadcasts that they can replay."""
+    async def _connect(self, given: _Orders) -> None:
+        """From here on, liars overhear broadcasts that they can replay."""
         stage = self._stage
-        given: _Orders = {node: [orders.Do("AddDelays")] for node in stage.nodes}
         for node in stage.liars:
             given[node].append(orders.Listen([stage.keys[liar] for liar in stage.liars]))
         await self._tell(given)
         await stage.settle()
         self._note("all are connected")
+
+    async def _warm_up(self) -> None:
+        """Stands for the calm before each later storm."""
+        stage = self._stage
+        await self._connect({node: [orders.Do("AddDelays")] for node in stage.nodes})
         talker = self._rng.choice(self._talkers())
         await stage.tell(talker, self._order_to_broadcast(talker, 1))
         await stage.settle()
@@ -174,11 +194,7 @@ class Script:
             node: [drills([*map(pack, placed.cut_from(node))], subject.drilled), orders.Park("origin")]
             for node in stage.nodes
         }
-        for node in stage.liars:
-            given[node].append(orders.Listen([stage.keys[liar] for liar in stage.liars]))
-        await self._tell(given)
-        await stage.settle()
-        self._note("all are connected")
+        await self._connect(given)
         reconnections = stage.reconnections
         talkers = subject.origins if subject.network else self._some(stage.nodes, _TALKERS)
         for number in range(len(PHASES)):
@@ -222,7 +238,8 @@ class Script:
         """The model's faults. The protocol alone must finish each instance, since a change would cure any."""
         stage, rng, correct = self._stage, self._rng, self._stage.correct
         given: _Orders = {
-            node: [orders.Disturb(stage.crashers), orders.Park("random")] for node in correct + stage.crashers
+            node: [orders.Disturb(stage.crashers * (node not in correct)), orders.Park("random")]
+            for node in correct + stage.crashers
         }
         for node in old:
             given[node].append(orders.Do("CopyDisk"))
@@ -274,7 +291,7 @@ class Script:
             self._note(f"node {cut} was cut off from {peers}", "reset", "partition")
 
     async def _change_epoch(self) -> bool:
-        """One node is given a certificate. The handover spreads what the storm has left with only a few."""
+        """One node is given a certificate. Statuses and offers then spread what only a few have."""
         stage, self._vouching = self._stage, True
         stage.change_epoch()
         first = self._rng.choice(stage.correct)

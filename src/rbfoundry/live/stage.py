@@ -10,12 +10,14 @@ from typing import Literal, TypeVar
 import msgspec
 
 from rbfoundry.controller.group import Member, make_group, split_address
+from rbfoundry.controller.streams.batches import Line, make_batch, sign_stream, stream_id
+from rbfoundry.controller.streams.wire import Stream
 from rbfoundry.core.adversary import Placement
 from rbfoundry.core.network import Link
 from rbfoundry.core.protocol import mask, ranks
 from rbfoundry.live import orders
 from rbfoundry.live.host import Host
-from rbfoundry.live.orders import Disk, Reply, Setup, Status, encode
+from rbfoundry.live.orders import STEERED, Disk, Reply, Setup, Status, encode
 from rbfoundry.live.subject import Subject
 
 # Each passes most of the runtime's timeouts, and the last ones together pass the longest.
@@ -94,12 +96,18 @@ class Stage:
             Member(subject.names[node], address.decode())
             for node, address in enumerate(await together(reserve))
         ]
-        self._certify = partial(
-            make_group, "live", members, subject.models, bundle=subject.bundle, network=subject.network
-        )
+        self._certify = partial(make_group, "live", members, subject.certified, bundle=subject.bundle)
         self.group, self.keys = self._certify()
+        group, bundle = self.group.certificate.group, subject.bundle.digest
+        self._streams = tuple(
+            sign_stream(own, group, Stream(own.public, 1, 1, b"", bundle, ())) for own in self.keys
+        )
+        first = stream_id(group, self._streams[0])
+        self._values = tuple(
+            make_batch(self.keys[0], first, False, 0, [Line(payload, 1)]) for payload in STEERED if steered
+        )
         slowest_first = sorted(self.nodes, key=lambda node: node not in with_disks)
-        await together(self.start(node, steered=steered) for node in slowest_first)
+        await together(self.start(node) for node in slowest_first)
 
     def cut_off_from(self, node: int) -> list[int]:
         return [other for pair in self.cut if node in pair for other in pair if other != node]
@@ -117,13 +125,12 @@ class Stage:
         """One node must be given the new certificate. Those that start again have it."""
         self.group, _ = self._certify(after=self.group)
 
-    async def start(self, node: int, disk: Disk | None = None, *, steered: bool = False) -> None:
+    async def start(self, node: int, disk: Disk | None = None) -> None:
         """With a `disk` it is a restart, and a liar comes back honest."""
         liar, keeps_disk = node in self.liars and disk is None, node in self._with_disks
-        member = self.subject.bundle, self.group, self.keys[node]
-        setup = Setup(
-            *member, self._seed, liar, steered, keeps_disk, disk, tuple(self._links[node]), self.subject.speed
-        )
+        member = self.subject.bundle, self.group, self.keys[node], self._seed, liar
+        links = tuple(self._links[node]), self.subject.speed
+        setup = Setup(*member, self._streams, self._values, keeps_disk, disk, *links)
         _, port = split_address(self.group.members[node].address)
         request = orders.Start(self._run, node, port, encode(setup), self._lease)
         self.alive.add(node)

@@ -35,7 +35,7 @@ class Subject:
 
     @classmethod
     def of_protocol(cls, text: str, model: Model) -> "Subject":
-        protocol, nodes = parse(text, model), range(model.n)
+        protocol, nodes = parse(text, model, may_be_signed=True), range(model.n)
         messages = dict.fromkeys(nodes, sum(traffic(protocol).values()))
         names = tuple(f"n{node}" for node in nodes)
         return cls(names, model, Unproven.of(text, protocol), messages, (0,), None, {})
@@ -49,7 +49,7 @@ class Subject:
         if not plans or len({plan.ranks[:1] for plan in plans}) < len(plans):
             raise InputError("expected one plan at least, and one at most from each origin")
         sources = list(dict.fromkeys([_NO_PLAN, *(plan.source for plan in plans)]))
-        protocols = tuple(parse(source, adversary) for source in sources)
+        protocols = tuple(parse(source, adversary, may_be_signed=True) for source in sources)
         chosen, messages, prices = list(Unproven.of(_NO_PLAN, protocols[0]).chosen), {}, {}
         distinct: dict[object, int] = {}
         for plan in plans:
@@ -74,6 +74,16 @@ class Subject:
     def models(self) -> list[str]:
         faults = self.faults
         return [faults.fault] if isinstance(faults, Model) else [model.fault for model in faults.models]
+
+    @property
+    def certified(self) -> list[str]:
+        """The fault models in the nodes' certificate, which names no network, so that no node relays.
+
+        A run on a network ends before any rule needs a quorum. It matters only whether there are liars.
+        """
+        if isinstance(self.faults, Model):
+            return self.models
+        return ["byzantine:1" if any(self.faults.liar_sets) else "crash:0"]
 
     @property
     def longest_seconds(self) -> float:

@@ -74,7 +74,7 @@ def command(
             worker, layout, folder, shard, advertise, scrapes, shard_memory, training, count=lambda: count
         )
 
-    children = [roles.live_template(folder)]
+    children = [roles.live_template()]
     for index in range(count):
         sockets = listen_at(listen, index), listen_at(metrics, index) if metrics else None
         keep = [sock.fileno() for sock in sockets if sock]

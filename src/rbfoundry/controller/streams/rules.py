@@ -37,8 +37,8 @@ from rbfoundry.controller.streams.wire import Malformed, Message
 
 
 class Rules:
-    # Live runs replace these two, so that only the protocol under test can deliver.
-    voting_class = Voting
+    # Live runs replace these, so that only the protocol under test can deliver.
+    voting_class, statuses_class = Voting, Statuses
     follows_offers = True
 
     def __init__(
@@ -62,7 +62,7 @@ class Rules:
         self.serving = Serving(context, history)
         self.voting = self.voting_class(context, history, cache, self.serving)
         self.ballots = Ballots(context, history, cache)
-        self.statuses = Statuses(context, self.listing, self.voting, self.ballots)
+        self.statuses = self.statuses_class(context, self.listing, self.voting, self.ballots)
         self.forgetting = Forgetting(context, history, self.readers)
         self.pulling = Pulling(context, cache, self.voting, self.forgetting, self.follows_offers)
         self.vouching = Vouching(

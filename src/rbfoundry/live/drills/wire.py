@@ -2,8 +2,8 @@
 
 import msgspec
 
-from rbfoundry.controller.machine.wire import MAX_FRAME_BYTES
-from rbfoundry.controller.machine.wire import pack as encode
+from rbfoundry.controller.streams.wire import MAX_FRAME_BYTES
+from rbfoundry.controller.streams.wire import pack as encode
 from rbfoundry.live.drills.player import Message
 
 MARK = b"\xff"  # begins a frame of drills, and no frame of the runtime's
