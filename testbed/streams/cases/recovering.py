@@ -2,13 +2,28 @@
 
 from dataclasses import replace
 
-from testbed.streams.cases.stage import A_WHILE, all_data, is_confirmed
-from testbed.streams.designs import BRACHA
+from testbed.streams.cases.stage import (
+    A_WHILE,
+    all_data,
+    all_vote,
+    idle_and_denying,
+    is_confirmed,
+    listed_stream,
+    set_moods,
+)
+from testbed.streams.designs import BRACHA, mixed
+from testbed.streams.liar import payload_of
+from testbed.streams.tap import is_vote
 from testbed.streams.world import World
 
 
 def _states(world, label):
     return set(world[label].health().states.values())
+
+
+def _link(world, *pairs):
+    world.network.cuts -= {frozenset(map(world.devices.get, pair)) for pair in pairs}
+    world.network.redial()
 
 
 def an_old_image_is_not_up_before_it_has_what_its_partner_shows():
@@ -72,3 +87,36 @@ def a_member_with_a_small_window_does_not_hold_up_alarms():
     world.rest()
     for _ in range(12):
         assert world.who_has(world.send("a", urgent=True, wait=0.3).payload) == "ac"
+
+
+def a_witness_that_answers_last_does_not_let_an_emptied_member_vote_again():
+    """Only c has a's votes. It ends its instance after b has answered a, and before it does so itself."""
+    world = World.running("mixed-6", liars="f", source=mixed(6, 1, 1))
+    set_moods(world, idle_and_denying)
+    liar = world["f"]
+    stream = listed_stream(world, liar, rank=9)
+    opening, closing = liar.forge(stream), liar.forge(stream)
+    world.cut("bc", "de")
+    world.drop(lambda sender, receiver, message: sender == "a" and receiver != "c" and is_vote(message))
+    world.cut("a", "de")
+    all_vote(world, opening, "abc", "abc", "abc")
+    liar.offer("ac", opening)
+    world.run(A_WHILE)
+    assert "c" in world.who_has(payload_of(opening))
+    world.crash("a")
+    world.network.drop, world.network.cuts = None, set()
+    world.cut("c", "ade")
+    world.cut("b", "de")
+    liar.offered.clear()
+    world.restore("a")
+    world.run(1)
+    all_vote(world, closing, "de")
+    silent = {"ba", "da", "bd"}  # Each pair's messages are slow from now on, in this direction.
+    world.network.drop = lambda sender, receiver, message: sender + receiver in silent
+    _link(world, "cd", "bd")
+    liar.offer("bcd", opening)
+    world.run(A_WHILE)
+    _link(world, "ac")
+    world.run(1)
+    all_vote(world, closing, "ade", "ade", "ade")
+    assert not world.who_has(payload_of(closing))

@@ -6,6 +6,7 @@ from testbed.streams.cases import CASES
 
 # The cases that the machine still fails. journal/controller/streams-judge.md says why.
 OPEN = [
+    "a_witness_that_answers_last_does_not_let_an_emptied_member_vote_again",
     "an_old_image_is_not_up_before_it_has_what_its_partner_shows",
     "a_new_device_is_not_up_while_an_open_epoch_needs_its_vote",
     "a_change_to_byzantine_faults_does_not_make_a_member_that_is_up_a_fault",
