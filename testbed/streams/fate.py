@@ -172,15 +172,21 @@ class Fate:
         world = self.world
         members = [label for label in world.correct() if world[label].is_running]
         origin = self.random.choice(members)
-        if world.allows(down=set(world.correct()) - set(members)):
+        away, down = (
+            set(world.correct()) - set(members),
+            set(world.roster) - set(members) - world.record.liars.keys(),
+        )
+        if world.allows(down=away):
             world.send(origin, urgent=True)
-            world.rest(set(world.correct()) - set(members))
+            world.rest(sorted(away))
             alarm = world.send(origin, urgent=True, wait=ALARM_SECONDS)
-            for label in members:
-                is_excused = world.network.lacking and world.liars  # A lying relay may cut connections.
-                is_excused = is_excused or world[label].health().states[label[0]] == "recovering"
+            uncovered = world.record.newest.faults.uncovered(down)
+            if origin in uncovered or (world.network.lacking and world.liars):
+                return  # A lying relay may cut a connection at any time.
+            for label in sorted(set(members) - uncovered):
+                is_a_fault = world[label].health().states[label[0]] == "recovering"
                 text = f"{label} lacks {show(alarm.payload)} after {ALARM_SECONDS} s"
-                need(label[0] in world.who_has(alarm.payload) or is_excused, "alarms", text)
+                need(label[0] in world.who_has(alarm.payload) or is_a_fault, "alarms", text)
 
     def _last_stand(self):
         """As many die as may. One member restarts, and its alarm must still reach the others."""

@@ -74,6 +74,7 @@ class Writer:
             return
         if reason:
             call.unconfirmed_at = min(call.unconfirmed_at, world.now)
+            call.given_up_by = call.given_up_by or self._device.run.folder
         elif call.confirmed_at > world.now:
             call.confirmed_at, call.holders = world.now, world.holders(call.payload)
         world.note(f"{self._device}: {'un' * bool(reason)}confirmed {show(call.payload)} {reason or ''}")

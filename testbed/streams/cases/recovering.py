@@ -13,7 +13,7 @@ from testbed.streams.cases.stage import (
 )
 from testbed.streams.designs import BRACHA, mixed
 from testbed.streams.liar import payload_of
-from testbed.streams.tap import is_vote
+from testbed.streams.tap import is_data, is_vote
 from testbed.streams.world import World
 
 
@@ -76,6 +76,19 @@ def an_empty_folder_follows_what_it_has_delivered_of_an_epoch_that_closed_withou
     second = world.send("b", confirm=True, wait=1)
     header = world.tap.headers[bytes.fromhex(second.id[:64])]
     assert header.after and header.after.order.id == world.tap.stream_of(first)
+
+
+def a_member_that_alone_has_followed_a_removed_one_does_not_call_the_others_recovering():
+    """Only the pair's epoch trusts a's word, and a dies. The batch is never delivered in the new group."""
+    world = World.running("pair")
+    world.cut("a", "b")
+    world.send("a", wait=1)
+    world.drop(lambda _, receiver, message: receiver != "c" and is_data(message))
+    world.change("bcde", "liar-4", via="ab")
+    world.run(A_WHILE)
+    world.kill("a")
+    world.restart("b")
+    world.rest()
 
 
 def a_member_with_a_small_window_does_not_hold_up_alarms():

@@ -49,7 +49,7 @@ def _is_saved(record, call):
 
 def _may_give_up(record, call, versions):
     at, label = call.unconfirmed_at, call.run.label
-    if record.is_outranked(call, at) or record.forced_at(call.epoch) <= at:
+    if record.is_outranked(call, at, call.given_up_by) or record.forced_at(call.epoch) <= at:
         return True
     if label in record.newest.gone and record.removed_at(label) <= at:
         return True

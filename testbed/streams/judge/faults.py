@@ -42,6 +42,11 @@ class Faults(NamedTuple):
             liars <= lying and faulty <= lying | crashing for lying, crashing in self.placements
         )
 
+    def uncovered(self, down):
+        """The rest of a site of which several members are down. No plan is proved for them."""
+        sites = [crashing for _, crashing in self.placements if len(crashing & {*down}) > 1]
+        return frozenset.intersection(*sites) - {*down} if sites else frozenset()
+
     def is_honest(self, members):
         return not self.allow(liars=members)
 

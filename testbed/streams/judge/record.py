@@ -12,6 +12,7 @@ from testbed.streams.judge.faults import Faults
 DELIVERY, REPLAYED, EXPIRED, MISSED = "delivery", "replayed", "expired", "missed"
 # What a process starts on. An image is an old folder that nothing shows to be old, and a copy shows it.
 NEW, SOUND, EMPTY, COPY, IMAGE = "new", "sound", "empty", "copy", "image"
+RANK_DIGITS = 25  # at the start of a version, with the epoch
 COUNTER_DIGITS = 16  # at the end of a version. The rest names the stream.
 
 
@@ -102,6 +103,7 @@ class Call:
     refused_at: float = inf
     confirmed_at: float = inf
     unconfirmed_at: float = inf
+    given_up_by: Folder | None = None  # its own folder, or a copy of that
     epoch: int = 0  # the one that its member ran when it was accepted
     by_a_fault: bool = False  # its member then counted as one
     heard: frozenset[str] = frozenset()  # the correct peers whose whole status its process had then had
@@ -231,14 +233,14 @@ class Record:
         """None if its batch has never left its origin."""
         return self.batches.get((call.id or "")[:64])
 
-    def is_outranked(self, call, by):
-        """Whether another folder of its name has shown a higher stream."""
+    def is_outranked(self, call, by, folder=None):
+        """Whether another folder of its name has shown a stream of at least its rank. Ids break ties."""
         own = self.stream_of(call)
         return any(
-            (other.order > own.order if own else other.epoch >= call.epoch)
+            (other.order[:RANK_DIGITS] >= own.order[:RANK_DIGITS] if own else other.epoch >= call.epoch)
             for other in self.streams
-            if other.label[0] == call.name and other.at <= by
-            if not (other.run and other.run.folder is call.run.folder)
+            if other.label[0] == call.name and other.at <= by and other != own
+            if not (other.run and other.run.folder is (folder or call.run.folder))
         )
 
     def runs_twice(self, run):
