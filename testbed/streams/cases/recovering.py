@@ -6,14 +6,15 @@ from testbed.streams.cases.stage import (
     A_WHILE,
     all_data,
     all_vote,
+    data_to,
     idle_and_denying,
     is_confirmed,
     listed_stream,
     set_moods,
 )
-from testbed.streams.designs import BRACHA, EAGER, mixed
+from testbed.streams.designs import BRACHA, EAGER, MAJORITY, mixed
 from testbed.streams.liar import payload_of
-from testbed.streams.tap import is_data, is_vote
+from testbed.streams.tap import is_data, is_offer, is_vote
 from testbed.streams.world import World
 
 
@@ -151,3 +152,22 @@ def a_lost_folders_count_does_not_confirm_once_its_member_is_up():
     _link(world, "ac")
     world.run(A_WHILE)
     assert not (is_up and is_confirmed(world, call)), "the deaths of a and c would lose it"
+
+
+def a_lost_folders_vote_does_not_decide_once_its_member_is_up():
+    """Under `uniform`. The origin keeps b's vote, but b does not get the body again. Then c makes a third."""
+    world = World.running("uniform-5", source=MAJORITY)
+    world.drop(data_to("cde"))
+    call = world.send("a", 3000, wait=1)
+    assert world.holders(call.payload) == {"a", "b"}
+    world.crash("b")
+    world.network.drop = lambda _, receiver, message: (
+        is_offer(message) or (receiver != "b" and is_vote(message))
+    )
+    world.restore("b")
+    world.run(A_WHILE)
+    is_up = world["b"].health().states["b"] == "up"
+    world.cut("ac", "bde")
+    world.drop(None)
+    world.run(A_WHILE)
+    assert not (is_up and world.who_has(call.payload)), "the deaths of a and c would lose it"

@@ -6,6 +6,7 @@ from testbed.streams.cases import CASES
 
 # The cases that the machine still fails. journal/controller/streams-judge.md says why.
 OPEN = [
+    "a_lost_folders_vote_does_not_decide_once_its_member_is_up",
     "a_lost_folders_count_does_not_confirm_once_its_member_is_up",
     "a_member_that_alone_has_followed_a_removed_one_does_not_call_the_others_recovering",
     "a_witness_that_answers_last_does_not_let_an_emptied_member_vote_again",
