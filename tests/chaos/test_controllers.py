@@ -188,9 +188,9 @@ def has(event: h.Event, other: h.NodeOutput) -> bool:
 
 
 def test_a_bug_of_a_first_epoch_with_liars_is_caught(tmp_path: Path) -> None:
-    right = "key.sign(BATCH, ref.hash)"
-    wrong = "key.sign(BATCH if ref.certificate > 1 else READY, ref.hash)"  # a batch that peers must refuse
-    source = planted(tmp_path / "source", "controller/machine/batches.py", right, wrong)
+    right = "key.sign(STREAM, "
+    wrong = "key.sign(STREAM if stream.epoch > 1 else BATCH, "  # a stream that peers must refuse
+    source = planted(tmp_path / "source", "controller/streams/batches.py", right, wrong)
     options = "--n=4", "--fault=byzantine:1", "--patience=20", f"--folder={tmp_path / 'run'}"
     done = rbfoundry_command("chaos", "controllers", BRACHA, *options, source=source)
     assert done.returncode == 10, done.stdout + done.stderr

@@ -128,7 +128,8 @@ class Liar:
         return rows[max(rows, key=lambda order: (order.epoch < before, order))]
 
     def _protocol(self, row: Row) -> Protocol:
-        epoch = self._context.entered
+        epoch = self._context.epochs[row.stream.epoch]
+        epoch = epoch if epoch.plans else self._context.entered  # A closed one has none, and takes no votes.
         return epoch.plans[epoch.certificate.names.index(row.lane.name)].protocol
 
     def _sign(self, row: Row, payload: bytes, plan: Random) -> Batch:

@@ -16,9 +16,11 @@ from rbfoundry.chaos.controllers.subjects import Plans, Subject
 from rbfoundry.chaos.history import DiskState, Recorder
 from rbfoundry.chaos.processes import NotRecovering, Processes
 from rbfoundry.controller.bundle import Bundle, Proof, save_bundle
+from rbfoundry.controller.closing import Drained, closed_before
 from rbfoundry.controller.group import Group as Files
 from rbfoundry.controller.group import Member, make_group
 from rbfoundry.controller.keys import public_key
+from rbfoundry.system.durable import write_file
 
 _RELAY = "protocol relay\non broadcast: send M to all\non M from all: send M to all, deliver\n"
 _REMOVED = 3  # the exit code of `rbfoundry node`
@@ -85,7 +87,7 @@ class Group(Processes):
             [member for member in self._signed if member.name in names],
             faults,
             foundry=public_key(self._foundry).hex() if self._foundry else None,
-            after=self._last,
+            after=self._last and self._last.with_drained(self._closings()),
             bundle=bundle,
             network=network,
             share=self._share_mib << 20,
@@ -98,13 +100,23 @@ class Group(Processes):
                 self._rosters[own.member][one.name] if one.name in linked else one for one in group.members
             )
             protocol_file, group_file, keys_file = self._files(own.member)
-            group_file.write_bytes(msgspec.json.encode(replace(group, members=roster)))
+            write_file(group_file, msgspec.json.encode(replace(group, members=roster)))
             keys_file.write_bytes(msgspec.json.encode(own))
             if self._foundry:
                 protocol_file.unlink(missing_ok=True)
                 save_bundle(protocol_file, bundle, self._foundry)
             else:
                 protocol_file.write_text(bundle.source)
+
+    def _closings(self, *names: str) -> list[Drained]:
+        """The signatures that the members, or those named, have written into their group files."""
+        files = (self._files(name)[1] for name in names or self.names)
+        return [one for file in files if file.exists() for one in Files.load(file).drained or ()]
+
+    def has_closed(self, name: str) -> bool:
+        """Whether the member's group file proves that only the latest epoch is open."""
+        signed = {(one.key, one.number) for one in self._closings(name)}
+        return self._last is not None and closed_before(self._last.chain, signed) == self.epoch
 
     def is_running(self, name: str) -> bool:
         return name in self._processes

@@ -22,10 +22,12 @@ from rbfoundry.chaos.judge.controllers import CLOSING, REMOVAL, REPLACEMENT
 from rbfoundry.chaos.processes import CLOCK_JUMPS, NotRecovering
 from rbfoundry.chaos.record import Load
 from rbfoundry.controller.config import Limits, Timing
+from rbfoundry.controller.streams.health import Wait
 
+FORCED_CLOSING = f"{CLOSING}, by force"
 FAULTS = (
     *("kill", "kill all", "stop", "pause", "cut off", "cut off one way", "clock jump", "new epoch", "storm"),
-    *("new epoch, given to one", "new epoch, in a storm", CLOSING),
+    *("new epoch, given to one", "new epoch, in a storm", CLOSING, FORCED_CLOSING),
     *("empty disk", "old disk", "barely old disk", "full disk"),
     *("clock set back, empty disk", "clock set back, old disk"),
     *(REPLACEMENT, f"{REPLACEMENT}, past a sleeper"),
@@ -213,10 +215,14 @@ class _Striker:
 
     async def _strike(self, fault: str) -> None:
         group, random = self._group, self._random
+        if fault == FORCED_CLOSING:
+            return await self._close_by_force()
         if fault.startswith(("new epoch,", CLOSING)):
             self._history.add(Struck(fault, chosen := [random.choice(group.honest)]))
-            group.make_epoch(close=fault == CLOSING)
+            group.make_epoch()
             await self._reload(chosen, 0)
+            if fault == CLOSING:
+                await self._until("the earlier epochs stayed open", lambda: group.has_closed(chosen[0]))
         if fault.endswith("storm"):
             for _ in range(STORM_FAULTS):
                 stop = random.choice(self._power_losses[:2] or ["kill"])
@@ -226,6 +232,24 @@ class _Striker:
             await self._shrink_and_grow(fault)
         elif not fault.startswith(("new epoch,", CLOSING)):
             await self._strike_some(fault)
+
+    async def _close_by_force(self) -> None:
+        """Force may lose unfinished broadcasts, so the load pauses for it, and then nothing may be lost."""
+        group = self._group
+        programs = [group.programs[name] for name in group.members]
+        for program in programs:
+            program.is_paused = True
+        await self._until(
+            "lines were not accepted", lambda: all(len(p.sent) == len(p.accepted) for p in programs)
+        )
+        await self._caught_up()
+        self._history.add(Struck(FORCED_CLOSING, chosen := [self._random.choice(group.members)]))
+        group.make_epoch(close=True)
+        await self._reload(chosen, 0)
+        await self._caught_up()
+        for program in programs:
+            program.is_paused = False
+        await self._new_lines_pass(programs, "after a forced closing")
 
     async def _strike_some(self, fault: str) -> None:
         group, random = self._group, self._random
@@ -266,8 +290,11 @@ class _Striker:
         self._history.add(Struck(REMOVAL, [leaver]))
         await self._shrink(group.names[-1], leaver, others)
 
-    async def _shrink(self, without: str, leaver: str, running: list[str], restarts: bool = False) -> None:
-        group = self._group
+    async def _shrink(
+        self, without: str, leaver: str, running: list[str], restarts: bool = False, sleeper: str = ""
+    ) -> None:
+        """A removed member runs until the closing, which waits for a `sleeper`. Health must say so."""
+        group, warnings = self._group, [Wait.CLOSING.value + sleeper] * bool(sleeper)
         group.make_epoch(without=without)
         await self._reload(running, 0 if restarts else self._random.uniform(0.0, 2.0))
         for name in running * restarts:
@@ -277,9 +304,14 @@ class _Striker:
         programs = [group.programs[name] for name in running]
         await self._until(
             "the smaller group did not begin its epoch",
-            lambda: all(p.health.get("epoch") == group.epoch and not p.health["warnings"] for p in programs),
+            lambda: all(
+                p.health.get("epoch") == group.epoch and p.health["warnings"] == warnings for p in programs
+            ),
         )
-        await self._until(f"{leaver} ran on, though it was removed", lambda: not group.is_running(leaver))
+        if not sleeper:
+            await self._until(f"{leaver} ran on, though it was removed", lambda: not group.is_running(leaver))
+        elif not group.is_running(leaver):
+            raise NotRecovering(f"{leaver} stopped before its epoch had closed")
 
     async def _grow(self) -> None:
         """The group is a member short, under another model and protocol. Mostly that member starts first.
@@ -320,7 +352,8 @@ class _Striker:
         others = others[len(lagging) :]
         self._history.add(Struck(fault, [leaver, *lagging]))
         await group.kill(lagging)
-        await self._shrink(leaver, leaver, others, restarts=fault.endswith("restarts"))
+        await self._shrink(leaver, leaver, others, fault.endswith("restarts"), *lagging)
+        await group.kill([leaver])
         group.disks[leaver].empty()
         group.next_disks[leaver] = "empty"
         group.make_epoch()

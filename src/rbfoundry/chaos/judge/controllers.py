@@ -20,7 +20,7 @@ REMOVAL = "remove"
 REPLACEMENT = "shrink and grow"
 """The first victim is removed, and returns with a new key and an empty disk."""
 CLOSING = "close"
-"""A certificate closes the epochs before the one that runs."""
+"""A new certificate, after which the earlier epochs close."""
 URGENT = "!"
 """How an urgent line begins."""
 
