@@ -22,6 +22,13 @@ def is_data(message):
     return is_vote(message) or is_offer(message)
 
 
+def _lane_of_part(message):
+    """Of a piece that is not a whole body."""
+    if type(message) is not wire.Piece or (message.header and len(message.data) == message.header.size):
+        return None
+    return "urgent body" if message.header and message.header.urgent else "ordinary body"
+
+
 class Tap:
     def __init__(self, world, shows_frames):
         self._world, self._shows_frames = world, shows_frames
@@ -107,7 +114,7 @@ class Tap:
                     digest = self.note_batch(message.batch, message.body)
                 if digest in self.headers and not sender.is_lying:
                     self._note_vote(sender, message.type, digest)
-            elif kind is wire.Piece and not message.offset:
+            elif kind is wire.Piece and message.header and not message.offset:
                 self.note_batch(message.header, message.data)
             elif kind is wire.Listed:
                 self.note_stream(message.stream, sender)
@@ -158,10 +165,14 @@ class Tap:
         """
         lost = pipe.lost
         for message in messages:
-            is_tail = type(message) is wire.Piece and message.offset
-            is_lost = (
-                message.header in lost if is_tail else drop(pipe.sender.name, pipe.receiver.name, message)
-            )
+            if type(message) in (wire.Ping, wire.Received):
+                yield message
+                continue
+            lane = _lane_of_part(message)
+            is_tail = lane and (message.header is None or (message.offset and lane in lost))
+            is_lost = lane in lost if is_tail else drop(pipe.sender.name, pipe.receiver.name, message)
+            if lane and not is_lost:
+                lost.pop(lane, None)
             if not (is_lost or "status" in lost):
                 first = lost.pop(message.batch, None) if is_vote(message) else None
                 yield (
@@ -169,8 +180,8 @@ class Tap:
                 )
                 continue
             lost["any"] = None
-            if type(message) is wire.Piece:
-                lost[message.header] = None
+            if lane:
+                lost[lane] = None
             elif is_vote(message) and type(message.batch) is wire.Header:
                 lost[batches.digest_of(message.batch)] = message
             elif not is_data(message):

@@ -150,9 +150,10 @@ def test_an_emptied_member_catches_up_about_as_fast_as_its_spare_capacity_allows
     world["g"].sync_seconds = 0.02
     world.restore("g")
     due = world.now + 1.5 * len(origins) * MIB / (capacity * (1 - load))
-    while not world.are_up(world.roster):
-        assert world.now < due
-        world.send(world.random.choice(origins), 60_000, wait=60_000 / (capacity * load))
+    for labels, by in ("g", due), (world.roster, due + world.limits.timing.heartbeat):
+        while not world.are_up(labels):  # The peers learn of its counts with a heartbeat.
+            assert world.now < by
+            world.send(world.random.choice(origins), 60_000, wait=60_000 / (capacity * load))
     world.rest()
 
 

@@ -4,15 +4,17 @@ Only when no honest set can serve a slot does the member skip, and then only as 
 """
 
 import math
+from collections import defaultdict
 
 from rbfoundry.controller.streams.batches import Batch, digest_of
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.forgetting import Forgetting
 from rbfoundry.controller.streams.history import Cache
 from rbfoundry.controller.streams.peers import Link, Peer
+from rbfoundry.controller.streams.pieces import Joiner
 from rbfoundry.controller.streams.state import Lane, Row, StreamState
 from rbfoundry.controller.streams.voting import Voting
-from rbfoundry.controller.streams.wire import MAX_BODY_BYTES, MAX_PULL, Header, Malformed, Offers, Piece, Pull
+from rbfoundry.controller.streams.wire import MAX_BODY_BYTES, MAX_PULL, Offers, Piece, Pull
 
 _MOST_PATIENCE = 64  # times as long as a source gets at first
 _FAILURES_TO_SKIP = 3
@@ -42,7 +44,7 @@ class Pulling:
         self._follows_offers = follows_offers
         self._gaps: dict[Row, _Gap] = {}
         self._offers: dict[Row, dict[int, dict[Peer, bytes]]] = {}  # only for rows that have a gap
-        self._parts: dict[tuple[Peer, bool], tuple[Header, bytearray]] = {}  # the body that is arriving
+        self._joiners = defaultdict[tuple[Peer, bool], Joiner](Joiner)
         self._patience: dict[Lane, int] = {}  # grows while the member's own link is what is slow
         self._turns: dict[Peer, float] = {}  # the source with the lowest is asked next
 
@@ -70,27 +72,20 @@ class Pulling:
             self._offers[row].pop(slot, None)
 
     def on_piece(self, peer: Peer, piece: Piece) -> None:
-        context, header, key = self._context, piece.header, (peer, piece.header.urgent)
-        if not piece.offset:
-            self._parts[key] = header, bytearray()
-        begun, body = self._parts.get(key, (None, bytearray()))
-        if begun != header or piece.offset != len(body) or len(body) + len(piece.data) > header.size:
-            raise Malformed("a piece of no body")
-        body += piece.data
-        if len(body) == header.size:
-            del self._parts[key]
+        context = self._context
+        header, body = self._joiners[peer, bool(piece.header and piece.header.urgent)].add(piece)
         if (row := context.row(header.stream, header.urgent)) is None or header.slot < row.at.count:
             return
         if gap := self._gaps.get(row):
-            self._allow_for(row, gap, peer, len(piece.data))
-        if len(body) == header.size:
+            self._allow_for(row, gap, peer, header.slot, len(piece.data))
+        if body is not None:
             context.check_header(row, digest := digest_of(header), header)
-            self._cache.add(row, Batch(digest, header, bytes(body)))
+            self._cache.add(row, Batch(digest, header, body))
 
-    def _allow_for(self, row: Row, gap: _Gap, peer: Peer, size: int) -> None:
-        """An origin's uplink serves everyone at once. While it makes progress, nobody else is asked."""
+    def _allow_for(self, row: Row, gap: _Gap, peer: Peer, slot: int, size: int) -> None:
+        """An origin's uplink serves everyone at once. While it sends the next body, nobody else is asked."""
         context, patience = self._context, self._patience.get(row.lane, 1)
-        is_push = gap.source is None and peer.key == row.stream.origin.key
+        is_push = gap.source is None and peer.key == row.stream.origin.key and slot <= row.at.held
         if gap.credited_at != (row.at.count, row.at.held, gap.asked_at):
             gap.credit, gap.credited_at = 2 * MAX_BODY_BYTES, (row.at.count, row.at.held, gap.asked_at)
         if (is_push or peer is gap.source) and gap.credit > 0:
@@ -114,7 +109,7 @@ class Pulling:
 
     def on_disconnect(self, link: Link) -> None:
         for urgent in (False, True):
-            self._parts.pop((link.peer, urgent), None)
+            self._joiners[link.peer, urgent].on_disconnect()
         for row, gap in self._gaps.items():
             if gap.source is link.peer:
                 gap.source, gap.due = None, self._context.now
@@ -141,7 +136,11 @@ class Pulling:
         is_filled = gap and gap.source is None and gap.count <= at.count and gap.held <= at.held
         if gap is None or is_filled:
             is_far = count > at.count + context.limits.slots or row.stream.order < row.lane.highest
-            gap = self._gaps[row] = _Gap(count, held, context.now + (0 if is_far else context.timing.lag))
+            pause = 0 if is_far else context.timing.lag
+            pushed = self._joiners[context.peers[row.stream.origin.key], row.urgent]
+            if pushed.is_joining(row.stream.id, at.held):
+                pause = context.timing.stall  # as for any source
+            gap = self._gaps[row] = _Gap(count, held, context.now + pause)
         has_moved = gap.asked_at > -math.inf and gap.asked_from != (at.count, at.held)
         if context.now >= gap.due or (has_moved and gap.source is None):
             if gap.source:
@@ -180,8 +179,11 @@ class Pulling:
         """One source is asked for the bodies. Unless its word is enough, all others are asked for offers."""
         context, at, stream = self._context, row.at, row.stream
         bodies = self._first_lacking(row, stop)
+        stop = next((slot for slot in range(bodies + 1, stop) if self._has_large(row, slot)), stop)
         ahead = self._servers(row, at.count)
         sources = self._servers(row, bodies) or self._voters(row, bodies) or ahead
+        if gap.asked in sources and self._turns[gap.asked] <= context.now and not context.entered.has_liars:
+            sources = [gap.asked]  # It has served well, and its link's window has grown.
         gap.asked_at, gap.asked_from = context.now, (at.count, at.held)
         gap.asked = gap.source = min(sources, key=lambda peer: self._turns.get(peer, -math.inf), default=None)
         if gap.source is None:
@@ -190,11 +192,18 @@ class Pulling:
         gap.due = context.now + context.timing.stall * self._patience.get(row.lane, 1)
         self._turns[gap.source] = max(self._turns.get(gap.source, context.now), context.now)
         is_enough = gap.source in ahead and context.is_honest(stream.epoch, [gap.source])
-        for peer in dict.fromkeys([gap.source, *(() if is_enough and not gap.failures else ahead)]):
-            if peer.link:
-                peer.link.say(
-                    Pull(stream.id, row.urgent, at.count, bodies if peer is gap.source else stop, stop)
-                )
+        if link := gap.source.link:
+            offset = self._joiners[gap.source, row.urgent].kept(stream.id, bodies)
+            link.say(Pull(stream.id, row.urgent, at.count, bodies, stop, offset))
+        origin = context.peers[stream.origin.key]  # which then stops pushing these slots
+        for peer in dict.fromkeys([origin, *(() if is_enough and not gap.failures else ahead)]):
+            if peer.link and peer is not gap.source:
+                peer.link.say(Pull(stream.id, row.urgent, at.count, stop, stop))
+
+    def _has_large(self, row: Row, slot: int) -> bool:
+        """Whether it has a body for the slot that came in pieces, and so should not come again."""
+        most = self._context.limits.inline_bytes
+        return any(batch.header.size > most for batch in self._cache.at(row, slot).values())
 
     def _first_lacking(self, row: Row, stop: int) -> int:
         """A body that it has may be a rival of the one that it needs."""

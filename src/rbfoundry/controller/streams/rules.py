@@ -145,6 +145,7 @@ class Rules:
             case wire.Certified(certificate):
                 self._on_certified(link, certificate)
             case wire.Standing():
+                self.statuses.on_standing(link, message)
                 peer.standing, context.must_review = message, True
                 link.wake()
             case wire.HasDrained(key, number, signature):
@@ -160,9 +161,10 @@ class Rules:
                     self._dispatch_for_row(link, row, message)
             case wire.Piece():
                 self.pulling.on_piece(peer, message)
-                self.serving.acknowledge(link, message)
-            case wire.Received(pieces):
-                self.serving.on_received(link, pieces)
+            case wire.Ping(nonce):
+                self.serving.on_ping(link, nonce)
+            case wire.Received(nonce):
+                self.serving.on_received(link, nonce)
             case wire.Offers():
                 self.pulling.on_offers(peer, message)
             case wire.Mark(name, urgent, place) if name in context.lanes:
@@ -368,32 +370,36 @@ class Rules:
         return self.started and not abstains and not self.voting.bound
 
     def _write(self, link: Link) -> None:
-        """Give the link one frame, with what is urgent first."""
+        """Give the link one frame, with what is urgent first, and then frames of ordinary bodies."""
         context, peer, frame = self.context, link.peer, Frame()
         if link.queued_bytes > MOST_QUEUED_BYTES:
             return self._hang_up(link)
         if link.congested:
             return None
         is_told = self.statuses.fill_epochs(link, frame)
-        if is_told and peer.is_seated and self.statuses.fill_streams(link, frame):
+        if is_told := is_told and peer.is_seated and self.statuses.fill_streams(link, frame):
             self.ballots.fill(link, frame, urgent=True)
-            self.serving.fill(link, frame, urgent=True)
+            self.serving.fill(link, frame)
             self.ballots.fill(link, frame, urgent=False)
             self.statuses.fill_counts(link, frame)
             link.fill(frame)
-            self.serving.fill(link, frame, urgent=False)
         if frame.parts or link.beats:
-            data, link.beats = wire.pack(frame.parts), False
-            context.effects.frames.append((peer.key, data))
-            peer.traffic.frames_sent += 1
-            peer.traffic.bytes_sent += len(data)
+            self._send(link, frame)
         if frame.room <= 0:
             context.wake(context.now)
         elif not peer.is_seated and peer.standing:
-            self._hang_up(link)
+            return self._hang_up(link)
         else:
             del context.busy_links[link]
+        for bodies in self.serving.frames(link) if is_told else ():
+            self._send(link, bodies)
         return None
+
+    def _send(self, link: Link, frame: Frame) -> None:
+        data, link.beats = wire.pack(frame.parts), False
+        self.context.effects.frames.append((link.peer.key, data))
+        link.peer.traffic.frames_sent += 1
+        link.peer.traffic.bytes_sent += len(data)
 
     def save(self) -> None:
         self.voting.save()

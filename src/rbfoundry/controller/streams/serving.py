@@ -1,21 +1,19 @@
 """Answers a peer's pulls, and pushes an origin's own large batches. Each waits as a range of slots.
 
-An alarm cannot pass what is already on its way. So a link gets only as many pieces of ordinary bodies at once
-as it carries without a queue, which the delay of their acknowledgements shows.
+An alarm cannot pass what is already on its way, so ordinary bodies keep to the window of `pieces.py`.
 """
 
-import math
-from collections import deque
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.history import History
-from rbfoundry.controller.streams.peers import Frame, Link
+from rbfoundry.controller.streams.peers import FRAME_BYTES, Frame, Link
+from rbfoundry.controller.streams.pieces import Flow
 from rbfoundry.controller.streams.state import Row
-from rbfoundry.controller.streams.wire import MAX_PULL, Header, Offers, Piece, Pull, Pulled, Received
+from rbfoundry.controller.streams.wire import MAX_PULL, Header, Offers, Piece, Ping, Pull, Pulled, Received
 
-_QUEUE_SECONDS = 0.03  # that pieces may add to a link's delay, or a quarter of a long round trip
-_LONGEST_TRIP_SECONDS = 2.0  # which bounds the queue that a peer can gain by feigning distance
+_TICK_BYTES = 2 << 20  # for all links together, since they stay in memory until the sockets take them
 _ANSWER_BYTES = 2 << 20  # of bodies, after which an answer takes no more batches
 
 
@@ -24,7 +22,16 @@ class _Range:
     offers: int  # the next slot to offer
     bodies: int  # the next slot whose body is owed
     stop: int
+    offset: int = 0  # in that body
     room: int = _ANSWER_BYTES
+
+
+@dataclass(slots=True)
+class _Sending:
+    header: Header
+    body: bytes
+    offset: int
+    has_begun: bool = False
 
 
 @dataclass(slots=True)
@@ -32,85 +39,120 @@ class _Owed:
     """To one peer, in the ordinary or the urgent lanes."""
 
     ranges: dict[tuple[Row, bool], _Range] = field(default_factory=dict)  # by row, and whether it is a push
-    sending: tuple[Header, bytes, int] | None = None  # a body, and how much of it has left
+    sending: _Sending | None = None
 
-
-@dataclass(slots=True)
-class _Flow:
-    """The pieces of ordinary bodies on one link."""
-
-    sent_at: deque[float] = field(default_factory=deque)  # of those that are on their way
-    acknowledged: int = 0
-    window: float = 1
-    least_delay: float = math.inf
-    received: int = 0
-    told: int = 0  # how many of those the peer knows of
+    def __bool__(self) -> bool:
+        return bool(self.sending or self.ranges)
 
 
 class Serving:
     def __init__(self, context: Context, history: History) -> None:
         self._context, self._history = context, history
         self._owed: dict[Link, tuple[_Owed, _Owed]] = {}
-        self._flows: dict[Link, _Flow] = {}
+        self._flows: dict[Link, Flow] = {}
+        self._pings: dict[Link, int] = {}  # the last of each peer, until it is answered
 
     def on_connect(self, link: Link) -> None:
-        self._owed[link], self._flows[link] = (_Owed(), _Owed()), _Flow()
+        """One round trip is timed while the link is still empty."""
+        self._owed[link] = _Owed(), _Owed()
+        self._flows[link] = Flow(max(1, self._context.chain.latest.n - 1))
+        link.say(self._ping(link, 0))
+
+    def _ping(self, link: Link, size: int) -> Ping:
+        nonce = int.from_bytes(self._context.world.random_bytes(7))
+        self._flows[link].on_sent(nonce, size, self._context.now)
+        return Ping(nonce)
 
     def on_disconnect(self, link: Link) -> None:
         del self._owed[link], self._flows[link]
+        self._pings.pop(link, None)
 
-    def acknowledge(self, link: Link, piece: Piece) -> None:
-        if not piece.header.urgent:
-            self._flows[link].received += 1
-            link.wake()
+    def on_ping(self, link: Link, nonce: int) -> None:
+        self._pings[link] = nonce
+        link.wake()
 
-    def on_received(self, link: Link, pieces: int) -> None:
-        context, flow = self._context, self._flows[link]
-        while flow.sent_at and flow.acknowledged < pieces:
-            delay = context.now - flow.sent_at.popleft()
-            flow.acknowledged, flow.least_delay = flow.acknowledged + 1, min(flow.least_delay, delay)
-            allowed = max(_QUEUE_SECONDS, min(flow.least_delay, _LONGEST_TRIP_SECONDS) / 4)
-            change = 1 if delay < flow.least_delay + allowed else -0.5
-            flow.window = max(1, min(flow.window + change, _ANSWER_BYTES / context.limits.piece_bytes))
+    def on_received(self, link: Link, nonce: int) -> None:
+        self._flows[link].on_received(nonce, self._context.now)
         link.wake()
 
     def on_pull(self, link: Link, row: Row, pull: Pull) -> None:
-        ranges, stop = self._owed[link][row.urgent].ranges, min(pull.stop, pull.start + MAX_PULL)
-        ranges.pop((row, False), None)
+        """No body should cross twice. So what the peer pulls, from whichever source, is no longer pushed."""
+        owed, stop = self._owed[link][row.urgent], min(pull.stop, pull.start + MAX_PULL)
+        owed.ranges.pop((row, False), None)
+        bodies, offset = max(pull.bodies, pull.start), pull.offset
+        if bodies >= stop and (pushed := owed.ranges.get((row, True))):
+            pushed.bodies = max(pushed.bodies, stop)
+        if (sending := owed.sending) and (sending.header.stream, sending.header.slot) == (
+            pull.stream,
+            bodies,
+        ):
+            bodies, offset = bodies + 1, 0
         if pull.start < stop and row.stream.listed:
-            ranges[row, False] = _Range(pull.start, max(pull.bodies, pull.start), stop)
+            asked = {(row, False): _Range(pull.start, bodies, stop, offset)}
+            owed.ranges = asked | owed.ranges if offset else owed.ranges | asked
             link.wake()
 
     def push(self, row: Row, slot: int) -> None:
-        for link, owed in self._owed.items():
-            if link.peer in self._context.epochs[row.stream.epoch].bits:
-                owed[row.urgent].ranges.setdefault((row, True), _Range(slot, slot, slot)).stop = slot + 1
+        """A few alarms together need not wait for the window, which a lost packet may have closed."""
+        header, most = self._history.held(row, slot).header, self._context.limits.piece_bytes
+        for link, both in self._owed.items():
+            if link.peer not in self._context.epochs[row.stream.epoch].bits or row.count_of(link.peer) > slot:
+                continue
+            if both[row.urgent] or row.urgent or link.congested or max(header.size, link.queued_bytes) > most:
+                both[row.urgent].ranges.setdefault((row, True), _Range(slot, slot, slot)).stop = slot + 1
                 link.wake()
+            else:
+                link.say(Piece(header, 0, self._history.body(row, slot) or b""))
 
-    def fill(self, link: Link, frame: Frame, urgent: bool) -> None:
-        """The rows take turns, a body at a time."""
-        owed, flow = self._owed[link][urgent], self._flows[link]
-        if flow.told < flow.received:
-            flow.told = flow.received
-            frame.add(Received(flow.received))
-        while frame.room > 0 and (owed.sending or owed.ranges):
-            if owed.sending:
-                if not urgent and len(flow.sent_at) >= flow.window:
-                    return
-                header, body, offset = owed.sending
-                stop = offset + self._context.limits.piece_bytes
-                frame.add(Piece(header, offset, body[offset:stop]))
-                if not urgent:
-                    flow.sent_at.append(self._context.now)
-                owed.sending = (header, body, stop) if stop < len(body) else None
+    def fill(self, link: Link, frame: Frame) -> None:
+        """With what waits for no window: an acknowledgement, and the urgent lanes' answers and bodies."""
+        if link in self._pings:
+            frame.add(Received(self._pings.pop(link)))
+        if owed := self._owed[link][True]:
+            self._fill(link, frame, owed, frame.room)
+
+    def frames(self, link: Link) -> Iterator[Frame]:
+        """The ordinary lanes get as many as fill the window, so that slow ticks do not slow them."""
+        context, owed, flow = self._context, self._owed[link][False], self._flows[link]
+        flow.adjust(context.now)
+        if not owed:
+            return
+        if flow.is_idle:  # so that even one frame of pieces can show a stall
+            (frame := Frame()).add(self._ping(link, 0))
+            yield frame
+        allowance = _TICK_BYTES // sum(bool(ordinary) for ordinary, _ in self._owed.values())
+        while owed and flow.in_flight < flow.window and allowance > 0:
+            if size := self._fill(link, frame := Frame(), owed, flow.portion):
+                frame.add(self._ping(link, size))
+            allowance -= FRAME_BYTES - frame.room
+            if frame.parts:
+                yield frame
+        if owed and allowance <= 0:
+            link.wake()
+            context.wake(context.now)
+
+    def _fill(self, link: Link, frame: Frame, owed: _Owed, portion: int) -> int:
+        """The rows take turns, a body at a time. Returns the bytes of bodies that it has added."""
+        size = 0
+        while frame.room > 0 and size < portion and owed:
+            if sending := owed.sending:
+                header, offset = sending.header, sending.offset
+                data = sending.body[offset : offset + min(portion - size, self._context.limits.piece_bytes)]
+                frame.add(Piece(None if sending.has_begun else header, offset, data))
+                size += len(data)
+                sending.offset, sending.has_begun = offset + len(data), not header.urgent
+                owed.sending = sending if sending.offset < header.size else None
                 continue
             row, is_push = key = next(iter(owed.ranges))
             wanted = owed.ranges.pop(key)
             if self._push(link, row, wanted, owed) if is_push else self._answer(frame, row, wanted, owed):
                 owed.ranges[key] = wanted
+        return size
 
     def _push(self, link: Link, row: Row, wanted: _Range, owed: _Owed) -> bool:
         """A peer that has fallen far behind would have no room for it, and pulls instead."""
+        if (row, False) in owed.ranges:
+            return True  # The earlier slots go first.
         limits = self._context.limits
         slot = max(wanted.bodies, row.count_of(link.peer), row.at.low, wanted.stop - MAX_PULL)
         if slot < wanted.stop and self._history.held(row, slot).header.size > limits.inline_bytes:
@@ -125,13 +167,17 @@ class Serving:
             frame.add(Offers(row.stream.id, row.urgent, wanted.offers, digests))
         wanted.offers = wanted.stop
         if wanted.room > 0 and at.low <= wanted.bodies < min(wanted.stop, at.held):
-            wanted.room -= self._begin(row, wanted.bodies, owed)
-            wanted.bodies += 1
+            wanted.room -= self._begin(row, wanted.bodies, owed, wanted.offset)
+            wanted.bodies, wanted.offset = wanted.bodies + 1, 0
+            if pushed := owed.ranges.get((row, True)):
+                pushed.bodies = max(pushed.bodies, wanted.bodies)
             return True
         frame.add(Pulled(row.stream.id, row.urgent))
         return False
 
-    def _begin(self, row: Row, slot: int, owed: _Owed) -> int:
+    def _begin(self, row: Row, slot: int, owed: _Owed, offset: int = 0) -> int:
         header = self._history.held(row, slot).header
-        owed.sending = header, self._history.body(row, slot) or b"", 0
+        owed.sending = _Sending(
+            header, self._history.body(row, slot) or b"", offset if offset < header.size else 0
+        )
         return header.size

@@ -71,6 +71,16 @@ class Statuses:
         if link.peer.answered and stream in link.unlisted and any(row.at.count for row in stream.rows):
             self._show(link, stream)
 
+    def on_standing(self, link: Link, standing: Standing) -> None:
+        """A closing deletes the streams that are empty at the peer. So it is shown each that has begun."""
+        context, peer = self._context, link.peer
+        before = peer.standing.closed if peer.standing else context.folder.closed
+        for stream in context.streams.values() if before < standing.closed else ():
+            is_kept = any(row.count_of(peer) for row in stream.rows)
+            has_begun = any(row.at.count for row in stream.rows)
+            if before <= stream.epoch < standing.closed and not is_kept and has_begun:
+                self._show(link, stream)
+
     def on_unfold(self, link: Link, names: list[str]) -> None:
         for name in names:
             for stream in link.folded.pop(name, ()):
@@ -120,12 +130,12 @@ class Statuses:
         context = self._context
         if context.untold and (beats or self._tells_all):
             untold = {row: None for row in context.untold if row.at.count or row.at.stable}
-            # A peer may have deleted a stream that was empty when its epoch closed.
             begun = {row.stream: None for row in untold if row.at.count and not row.told[0]}
             for row in untold:
                 row.told = row.at.count, row.at.weight
             for link in context.links:
-                link.listings |= begun
+                closed = link.peer.standing.closed if link.peer.standing else context.folder.closed
+                link.listings |= {stream: None for stream in begun if stream.epoch < closed}
                 link.counts |= untold
                 link.wake()
             context.untold.clear()

@@ -218,6 +218,7 @@ class Pull(_Message, frozen=True, tag=12):
     start: Count
     bodies: Count
     stop: Count
+    offset: Count = 0  # the sender has so much of the first body, from an earlier connection
 
 
 class Offers(_Message, frozen=True, tag=13):
@@ -232,7 +233,7 @@ class Offers(_Message, frozen=True, tag=13):
 class Piece(_Message, frozen=True, tag=14):
     """A part of a body. On one connection, the bodies of one urgency come one after the other."""
 
-    header: Header
+    header: Header | None  # an ordinary body has it only in the first piece that is sent
     offset: Count
     data: bytes
 
@@ -244,10 +245,16 @@ class Pulled(_Message, frozen=True, tag=15):
     urgent: bool
 
 
-class Received(_Message, frozen=True, tag=18):
-    """The sender has had so many pieces of ordinary bodies on this connection."""
+class Ping(_Message, frozen=True, tag=30):
+    """Ends a frame of ordinary bodies. It is random, so that the receiver cannot answer too early."""
 
-    pieces: Count
+    nonce: Count
+
+
+class Received(_Message, frozen=True, tag=18):
+    """Answers this `Ping`, and all before it."""
+
+    nonce: Count
 
 
 class FetchBundle(_Message, frozen=True, tag=16):
@@ -281,6 +288,7 @@ Message = (
     | Offers
     | Piece
     | Pulled
+    | Ping
     | Received
     | FetchBundle
     | BundlePiece
