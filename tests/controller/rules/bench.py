@@ -88,5 +88,9 @@ class Bench:
     def kinds(self, sender, receiver):
         return [type(message).__name__ for *ends, message in self.sent if ends == [sender, receiver]]
 
+    def body_bytes(self, sender, receiver):
+        sent = (message for *ends, message in self.sent if ends == [sender, receiver])
+        return sum(len(message.data) for message in sent if type(message) is wire.Piece)
+
     def payloads(self, name):
         return [event.payload for event in self.events[name]]

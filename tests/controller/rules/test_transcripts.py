@@ -74,7 +74,7 @@ def test_a_connection_costs_the_same_however_many_streams_there_have_been():
         bench.run()
         transcripts.append(bench.kinds("b", "c"))
     status = ["Certified", "Standing", "Summary", *["Listed"] * 5, "Running", *["Counts"] * 2, "Complete"]
-    assert transcripts == [status, status]
+    assert transcripts == [[*status, "Ping", "Received"]] * 2
 
 
 def test_an_emptied_member_asks_for_the_folded_streams_and_replays_them():
@@ -95,11 +95,11 @@ def test_a_file_follows_its_acknowledgements_and_an_alarm_passes_it():
     bench.record()
     bench["a"].broadcast(bytes(1 << 20))
     bench.round()
-    assert bench.kinds("a", "b").count("Piece") == 1
+    assert bench.body_bytes("a", "b") == 2048
     bench["a"].broadcast(b"alarm", urgent=True)
     bench.run()
     assert bench.payloads("b") == [b"alarm", bytes(1 << 20)]
-    assert bench.kinds("a", "b").count("Piece") == 65 and "Pull" not in bench.kinds("b", "a")
+    assert bench.body_bytes("a", "b") // 100 == (1 << 20) // 100 and "Pull" not in bench.kinds("b", "a")
 
 
 def test_a_member_with_no_link_to_the_origin_pulls_a_file_from_one_peer():
@@ -109,7 +109,7 @@ def test_a_member_with_no_link_to_the_origin_pulls_a_file_from_one_peer():
     bench["a"].broadcast(bytes(100_000))
     bench.run(0.3)
     assert bench.payloads("d") == [bytes(100_000)]
-    assert sorted(bench.kinds(name, "d").count("Piece") for name in "bc") == [0, 7]
+    assert sorted(bench.body_bytes(name, "d") // 100 for name in "bc") == [0, 1000]
 
 
 class _WithoutOffers(Machine):

@@ -44,6 +44,8 @@ MESSAGES = [
     wire.Offers(*ROW, 1, [HASH]),
     wire.Piece(BATCH.header, 0, b"data"),
     wire.Pulled(*ROW),
+    wire.Piece(None, 4, b"more"),
+    wire.Ping(3),
     wire.Received(3),
     wire.FetchBundle(HASH, 1),
     wire.BundlePiece(HASH, 4, 0, b"data"),
