@@ -1,1 +1,0 @@
-"""One member of a group as a pure state machine. Start at `member.py`."""
