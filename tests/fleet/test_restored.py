@@ -228,9 +228,11 @@ def test_controllers_are_also_asked_where_the_inventory_has_them(rolled, stack, 
 
 def test_a_deleted_status_key_is_replaced_before_a_step_that_needs_all_up(rolled, devices):
     shows("ok")
+    rolled.roll("--renew", "all")
+    keys = certificate("west").keys
     Path("out/status.key").unlink()
-    assert "give the option again" in rolled.run(*ONLINE, "--close", "all")
-    assert (certificate("west").number, certificate("west").closed_before) == (2, 0)
+    assert "give the option again" in rolled.run(*ONLINE, "--continue-keys")
+    assert (certificate("west").number, certificate("west").keys) == (3, keys)
 
 
 def test_a_dossier_cites_no_build_that_was_withdrawn(desk, monkeypatch):

@@ -22,6 +22,7 @@ from rbfoundry.fleet.differences import trust_in
 from rbfoundry.fleet.inventory import ReadOptions, read_inventory
 from testbed.known import source
 from testbed.record_controllers import FIXTURES
+from tests.controller.certificates.commands import run
 from tests.fleet.rollouts import NORTH, SOUTH, inventory, roll, rows  # noqa: F401
 
 
@@ -111,6 +112,11 @@ def group_at(tmp_path, home):
     return Group.load(tmp_path / "out" / home / "group.json")
 
 
+def archive_for(tmp_path, home):
+    folder = tmp_path / "out" / home
+    run("archive", folder.parents[1] / epochs.ARCHIVE, folder / "group.json", "--empty")
+
+
 @pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
 def test_an_earlier_releases_rollout_opens_whole_and_is_upgraded_on_request(tmp_path, roll, release):
     with tarfile.open(FIXTURES / f"{release}.tar.xz") as archive:
@@ -123,13 +129,15 @@ def test_an_earlier_releases_rollout_opens_whole_and_is_upgraded_on_request(tmp_
     assert all("--upgrade" in why for _, _, why in got.values())
     assert roll(NORTH + SOUTH, close=["North"])["North"][0] == "blocked"
     assert files(tmp_path / "out") == before
-    state, folder, why = roll(NORTH + SOUTH[:3])["South"]
-    assert (state, folder, why.startswith("removed s4; "), "stop them all" in why) == (
-        "changed",
-        "epoch-2",
-        True,
-        True,
-    )
+    for orders, lack in ({}, "needs --upgrade"), ({"upgrade": True}, "south/history.archive"):
+        state, folder, why = roll(NORTH + SOUTH[:3], **orders)["South"]
+        assert (state, folder, lack in why) == ("blocked", "epoch-1", True)
+    assert files(tmp_path / "out") == before
+    archive_for(tmp_path, "south/epoch-1/s1")
+    got = roll(NORTH + SOUTH[:3], upgrade=True)
+    assert [got[name][:2] for name in got] == [("blocked", "epoch-2"), ("changed", "epoch-2")]
+    assert got["South"][2].startswith("removed s4; it has a new archive")
+    archive_for(tmp_path, "north/epoch-2/n1")
     got = roll(NORTH + SOUTH[:3], "eager", upgrade=True)
     assert [got[name][:2] for name in got] == [("changed", "epoch-3"), ("unchanged", "epoch-2")]
     bundles = [(tmp_path / f"out/north/epoch-{number}/n1/protocol.bundle").read_bytes() for number in (2, 3)]
@@ -137,16 +145,24 @@ def test_an_earlier_releases_rollout_opens_whole_and_is_upgraded_on_request(tmp_
     assert roll(NORTH[:3] + SOUTH[:3])["North"] == ("changed", "epoch-4", "removed n4")
     assert [each.number for each in group_at(tmp_path, "north/epoch-4/n1").chain] == [3, 4]
     assert before.items() <= files(tmp_path / "out").items()
+    home = tmp_path / "out/north/epoch-4/n1"
+    assert (home / epochs.ARCHIVE).samefile(tmp_path / "out/north" / epochs.ARCHIVE)
+    assert "--archive" in (home / "start").read_text()
+    (tmp_path / "out/north" / epochs.ARCHIVE).unlink()
+    assert "history.archive is not here" in roll(NORTH + SOUTH[:3])["North"][2]
+    assert "--archive" not in (tmp_path / "out/north/epoch-5/n1/start").read_text()
 
 
 def test_a_key_is_replaced_and_its_epoch_closed_under_the_same_protocol(tmp_path, roll):
     roll(NORTH + SOUTH, "eager")
     got = roll(NORTH + SOUTH, new_keys=[("NORTH", "N2")])
     assert (got["North"][:2], got["South"][0]) == (("changed", "epoch-2"), "unchanged")
-    assert roll(NORTH, close=["North"])["North"] == ("changed", "epoch-3", "the epochs before 2 were closed")
+    why = "its earlier epochs were closed by force"
+    assert roll(NORTH, close=["North"])["North"] == ("changed", "epoch-3", why)
     first, second, third = group_at(tmp_path, "north/epoch-3/n1").chain
     assert [old == new for old, new in zip(first.keys, second.keys, strict=True)] == [True, False, True, True]
-    assert (third.closed_before, third.bundle, third.keys) == (2, first.bundle, second.keys)
+    assert (second.gone, third.force) == (first.keys[1:2], True)
+    assert (third.bundle, third.keys) == (first.bundle, second.keys)
     assert (
         tuple(Keys.load(path).public for path in sorted(tmp_path.glob("out/north/epoch-3/*/*.keys")))
         == third.keys

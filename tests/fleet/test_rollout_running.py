@@ -146,12 +146,8 @@ def test_a_group_that_is_started_anew_refuses_a_data_folder_of_the_old_one(
     assert "another" in capfd.readouterr().err
 
 
-def fresh(events):
-    return [event for event in events if not isinstance(event, Replayed)]
-
-
 @pytest.mark.parametrize("release", ["0.3.0", "0.5.0"])
-def test_a_group_goes_on_from_an_earlier_releases_data_folders(tmp_path, roll, stack, ports, capfd, release):
+def test_a_group_goes_on_from_an_earlier_releases_data_folders(tmp_path, roll, stack, ports, release):
     with tarfile.open(FIXTURES / f"{release}.tar.xz") as archive:
         archive.extractall(tmp_path / "old", filter="data")
     saved = {
@@ -161,31 +157,30 @@ def test_a_group_goes_on_from_an_earlier_releases_data_folders(tmp_path, roll, s
         (home := tmp_path / "out/group/epoch-2" / name).mkdir(parents=True)
         shutil.copy(tmp_path / "old/now/group.json", home)
         shutil.copy(tmp_path / "old/bracha.bundle", home / "protocol.bundle")
+    folders = (f"{name}={tmp_path}/old/{name}" for name in "abcd")
+    run("archive", tmp_path / "out/group/history.archive", home / "group.json", *folders)
     roll(listed(named("abcd", ports), group="group"), "bracha", key="old/foundry.key", upgrade=True)
     devices = [Device(stack, tmp_path / "out/group/epoch-3" / name, tmp_path / name) for name in "abcd"]
     for device in devices:
         shutil.copytree(tmp_path / "old" / device.name, device.state / "data")
-    assert devices[0].start().process.wait() == 2
-    assert "--resend" in capfd.readouterr().err
-    run(
-        "enrol",
-        "a",
-        "--keys",
-        devices[0].files / "member.keys",
-        "--data",
-        devices[0].state / "data",
-        "--resend",
-    )
     settle([device.start() for device in devices])
+    last = devices[1].client.send(b"new")
     for device in devices:
-        # What a member had pruned before the upgrade comes again from its peers, as `Replayed`.
-        every = device.read_until(lambda got: len(fresh(got)) == 3, saved[device.name]["position"])
-        events = fresh(every)
-        assert sorted(every, key=lambda event: event.version)[-3:] == sorted(
-            events, key=lambda event: event.version
+        *old, new = device.read_until(
+            lambda got: got and is_event(got[-1], last), saved[device.name]["position"]
         )
-        assert sorted(event.payload[:5] for event in events) == [b"ALARM", b"large", b"uncon"]
-        assert all(isinstance(event, Delivery) for event in events)
+        replayed = [event for event in old if isinstance(event, Replayed)]
+        assert sorted(event.payload[:5] for event in replayed if b"unconfirmed" in event.payload) == [
+            b"ALARM",
+            b"large",
+            b"uncon",
+        ]
+        assert [isinstance(event, Delivery) for event in (*old, new)] == [False] * len(old) + [True]
+        assert all(event.version < new.version for event in replayed)
+
+
+def is_event(event, id):
+    return getattr(event, "id", None) == id
 
 
 KINDS = {"1 crash": (2, "ring"), "2 crashes": (3, "ring"), "1 liar": (4, "bracha")}

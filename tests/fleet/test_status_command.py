@@ -7,10 +7,14 @@ from pathlib import Path
 
 import pytest
 
+from rbfoundry.controller.group import Group
+from rbfoundry.controller.streams.health import Wait
 from rbfoundry.fleet.status.overview import fleet_status
 from testbed.rollout import PATIENCE, started
 from tests.fleet.desk import HEADER, certificate, desk, files  # noqa: F401
 from tests.fleet.test_rollout_running import ports, stack  # noqa: F401
+
+ONLINE = "fleet", "fleet.csv", "--rollout", "out"
 
 
 @pytest.fixture
@@ -80,18 +84,46 @@ def test_a_restored_rollout_writes_no_epoch_until_it_has_the_controllers_own(rol
     shows("ok")
 
 
-def test_a_closing_waits_until_all_are_up_in_the_latest_epoch(rolled, devices):
-    rolled.change("--renew-protocol", "West")
-    close = "fleet", "fleet.csv", "--rollout", "out", "--close", "West"
-    assert "up in epoch 2, but epoch 2 has not been copied out" in rolled.run(*close, code=20)
-    install(devices, 2)
-    shows("ok")
+def test_a_step_of_a_renewal_waits_until_all_are_up_in_the_latest_epoch(rolled, devices):
+    rolled.change("--renew", "West")
+    step = *ONLINE, "--continue-keys"
+    assert "up in epoch 2, but epoch 2 has not been copied out" in rolled.run(*step, code=20)
     devices[0].stop()
-    assert "but a does not answer" in rolled.run(*close, code=20)
-    devices[0].start()
+    install(devices[1:], 2)
+    devices[0].install(Path("out/west/epoch-2/a")).start()
     shows("ok")
-    rolled.run(*close)
-    assert certificate("west").closed_before == 2
+    devices[2].stop()
+    assert "but c does not answer" in rolled.run(*step, code=20)
+    devices[2].start()
+    shows("ok")
+    rolled.run(*step)
+    assert certificate("west").number == 3
+
+
+def test_a_group_that_has_closed_by_itself_is_not_forced(rolled, devices):
+    shows("ok")
+    assert "leave out --close" in rolled.run(*ONLINE, "--close", "all", code=20)
+    devices[0].stop()
+    rolled.run(*ONLINE, "--close", "all")
+    assert certificate("west").force
+
+
+def test_a_dead_controller_holds_up_the_closing_and_new_keys_until_it_is_gone(rolled, devices):
+    shows("ok")
+    devices.pop().stop()
+    Path("fleet.csv").write_text(Path("fleet.csv").read_text().rpartition("\n")[0])
+    rolled.run(*ONLINE)
+    install(devices, 2)
+    shows("warning", f"each of a, b warns that {Wait.CLOSING.value}c")
+    assert "trust the retired key of c" in rolled.run(*ONLINE, "--new-key", "West", "a", code=20)
+    assert rolled.change("--gone", "West", "c")["West"]["why"] == "c is gone"
+    install(devices, 3)
+    shows("ok")
+    assert rolled.change("--gone", "West", "c")["West"]["state"] == "unchanged"
+    while Group.load(devices[0].files / "group.json").closed_before < 3:
+        time.sleep(0.05)
+    rolled.run(*ONLINE, "--new-key", "West", "a")
+    assert Group.load(Path("out/west/epoch-4/a/group.json")).closed_before == 3
 
 
 def test_a_new_status_key_shuts_the_old_one_out(rolled, devices):

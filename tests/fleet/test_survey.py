@@ -10,6 +10,7 @@ import msgspec
 import pytest
 
 from rbfoundry.controller.channel import Channel, Owner
+from rbfoundry.controller.events import Replayed
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.controller.queries import MONITOR, Queries
 from rbfoundry.fleet.status.assessment import assess
@@ -19,7 +20,7 @@ from rbfoundry.fleet.status.survey import survey_all
 from testbed.certificates import Operator
 from testbed.ports import reserved_ports
 from testbed.stand_ins import StandIn
-from tests.controller.runtime.rig import PATIENCE_SECONDS, Rig
+from tests.controller.runtime.rig import PATIENCE_SECONDS, Rig, until
 
 KEY = Keys.generate("monitor")
 
@@ -44,6 +45,23 @@ async def test_only_the_key_that_the_latest_certificate_names_gets_an_answer(tmp
             await node.reconfigure(*rig.files(name))
         assert (await status_of(rig.operator.group)).verdict == "no answer"
         assert (await status_of(rig.operator.group, successor)).verdict != "no answer"
+
+
+async def test_a_member_that_cannot_vote_yet_is_a_fault_and_names_the_peer_that_it_waits_for(tmp_path):
+    async with Monitored(tmp_path, names="abcdefg", fault="byzantine:2") as rig:
+        await rig.nodes["a"].confirmed(await rig.nodes["a"].broadcast(b"alarm"))
+        for name in "ag":
+            await rig.stop(name)
+        rig.sockets.pop("g").close()
+        rig.lose_disk("a")
+        await rig.start("a", resume=False)
+        await until(lambda: rig.payloads("a", kind=Replayed))
+        status = await status_of(rig.operator.group)
+        assert (status.verdict, status.margin, status.members[0].up) == ("no margin", 0, False)
+        assert any(text.startswith("a ") and text.endswith("peers answer: g") for text in status.problems)
+        rig.nodes["a"].attest()
+        await until(lambda: all(node.health().members["a"] == "up" for node in rig.nodes.values()))
+        assert (await status_of(rig.operator.group)).margin == 1
 
 
 async def test_the_key_can_change_nothing(tmp_path):

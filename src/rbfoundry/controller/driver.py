@@ -113,9 +113,7 @@ class Driver:
         except Outdated:
             if self._first_start:
                 raise InputError(f"{folder} has been used, so this is not a first start") from None
-        migrate_folder(
-            folder, self._keys.member, self._group.chain, self._bundle, self._archive, self._rehearse
-        )
+        migrate_folder(folder, self._keys.member, self._group.chain, self._archive, self._rehearse)
         return Disk(folder)
 
     def _rehearse(self, draft: Store) -> Machine:

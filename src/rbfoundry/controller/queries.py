@@ -20,7 +20,7 @@ MAX_REPORT_BYTES = 32 << 10
 
 _RATE, _BURST = 20, 40  # queries a second, and at once. One takes about half a millisecond.
 _KNOWN_HOSTS = 16
-_MOST_WARNINGS, _LONGEST_WARNING = 16, 400
+_MOST_WARNINGS, _LONGEST_WARNING = 16, 200
 _MOST_SIGNATURES = 64
 
 

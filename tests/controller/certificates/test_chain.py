@@ -69,8 +69,6 @@ def test_another_group_of_the_same_name_and_operator_is_refused():
         ("abc", {}, "the key that c had"),
         ("ab", {"share": 1}, "another name or share"),
         ("ab", {"name": "other"}, "another name or share"),
-        ("ab", {"closed_before": 0}, "open a closed epoch"),
-        ("ab", {"closed_before": 3}, "cannot close"),
         ("ab", {"number": 4}, "does not follow"),
     ],
 )

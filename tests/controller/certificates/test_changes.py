@@ -1,6 +1,5 @@
 """Which epoch may follow which, in a program."""
 
-from contextlib import nullcontext
 from itertools import combinations, product
 from pathlib import Path
 
@@ -12,15 +11,18 @@ from rbfoundry.controller.group import Group, Member, make_group, save_group
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from testbed.certificates import Operator
+from testbed.streams.world import World
 
 
 def members(names):
     return [Member(name, f"{name}:1") for name in names]
 
 
-def change(old, old_fault, new, new_fault, new_keys=""):
+def change(old, old_fault, new, new_fault, new_keys="", gone="", close=False):
     before, _ = make_group("test", members(old), [old_fault])
-    return make_group("test", members(new), [new_fault], after=before, new_keys=new_keys)[0]
+    return make_group(
+        "test", members(new), [new_fault], after=before, new_keys=new_keys, gone=gone, close=close
+    )[0]
 
 
 @pytest.mark.parametrize(
@@ -33,6 +35,10 @@ def change(old, old_fault, new, new_fault, new_keys=""):
         ("ab", "crash:0", "a", "crash:0"),
         ("abcd", "crash:1", "abcd", "byzantine:1"),
         ("abcd", "byzantine:1", "abcd", "byzantine:1", "d"),
+        ("abcdefg", "byzantine:2", "abcdefg", "byzantine:2", "fg"),
+        ("abcd", "byzantine:1", "abcd", "byzantine:1", "", "", True),
+        ("abcd", "byzantine:1", "abxy", "byzantine:1", "", "cd", True),
+        ("abcd", "byzantine:1", "abcd", "byzantine:1", "cd", "", True),
     ],
 )
 def test_a_safe_change_is_accepted_and_names_the_epoch_before(step):
@@ -46,6 +52,12 @@ def test_a_safe_change_is_accepted_and_names_the_epoch_before(step):
         (("a", "crash:0", "b", "crash:0"), "no member would stay"),
         (("abcd", "byzantine:1", "abxy", "byzantine:1"), "Remove at most 1 in this epoch"),
         (("abcd", "byzantine:1", "abcx", "byzantine:1", "c"), r"c \(with its old key\), d would leave"),
+        (("abcdefg", "byzantine:1", "abcdefg", "byzantine:1", "fg"), "only as many keys at once as may fail"),
+        (("abcdefg", "byzantine:1", "abcde", "byzantine:1", "", "fg"), "--gone and --close"),
+        (("abcd", "byzantine:1", "abce", "byzantine:1", "", "", True), "Leave out --close"),
+        (("ab", "crash:1", "abcd", "byzantine:1", "", "", True), "Leave out --close"),
+        (("abcd", "byzantine:1", "abcdefg", "byzantine:2", "", "", True), "Leave out --close"),
+        (("ab", "crash:1", "xy", "crash:1", "", "ab", True), "no member would stay"),
     ],
 )
 def test_an_unsafe_change_is_refused_with_the_safe_steps(step, message):
@@ -54,22 +66,23 @@ def test_an_unsafe_change_is_refused_with_the_safe_steps(step, message):
 
 
 @pytest.mark.parametrize(
-    ("old", "old_fault", "new", "new_fault", "is_safe"),
+    ("old", "new", "roster"),
     [
-        ("ab", "crash:1", "abcd", "byzantine:1", False),
-        ("abcd", "byzantine:1", "abcdefg", "byzantine:2", False),
-        ("abcd", "byzantine:1", "abcdefg", "byzantine:1", True),
-        ("abcd", "byzantine:1", "abce", "byzantine:1", True),
-        ("abcd", "crash:3", "axyz", "crash:3", True),
-        ("a", "crash:0", "ab", "byzantine:1", True),
+        ("pair", "liar-4", "abcd"),
+        ("liar-4", "two-liars-7", "abcdefg"),
+        ("two-crashes-3", "liar-4", "abxy"),
     ],
 )
-@pytest.mark.parametrize("closes_now", [False, True])
-def test_enough_must_stay_to_vouch_for_closed_epochs(old, old_fault, new, new_fault, is_safe, closes_now):
-    group, _ = make_group("test", members(old), [old_fault])
-    group, _ = make_group("test", members(old), [old_fault], after=group, close=not closes_now)
-    with nullcontext() if is_safe else pytest.raises(InputError, match="First add the new members"):
-        make_group("test", members(new), [new_fault], after=group, close=closes_now)
+def test_newcomers_get_closed_epochs_however_few_members_stay(old, new, roster):
+    """So no such change is refused."""
+    world = World.running(old)
+    call = world.send("a", wait=1)
+    world.change()
+    world.rest()
+    world.change(roster, new)
+    world.rest()
+    assert world.closed == 3
+    assert set(roster) <= set(world.who_has(call.payload))
 
 
 def test_a_program_gets_every_key_in_each_epoch_and_signs_each_number_once():

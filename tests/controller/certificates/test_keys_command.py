@@ -65,6 +65,12 @@ NEXT = "g", "--after", "one/group.json"
         ([*ALONE, "--prefix", f"a={'x' * 129}"], "1 to 128 bytes"),
         ([*ALONE, "--operator", "foundry.key.pub"], "a public key"),
         ([*NEXT, "--new-key", "x"], "'x' is not in the group"),
+        ([*NEXT, "--gone", "x"], "never been in the group"),
+        ([*NEXT, "--gone", "d", "d=h:1"], "--new-key d"),
+        ([*NEXT, "--remove", "d", "x=h:1", "--close"], "Leave out --close"),
+        ([*NEXT, "--closing", "one/a.keys"], "expected a group file"),
+        ([*NEXT, "--archive", "0" * 64], "a file of an earlier release"),
+        ([*ALONE, "--archive", "0" * 64], "a file of an earlier release"),
         ([*NEXT, "--remove", "x"], "expected a member"),
         ([*NEXT, "--remove", "d", "d=h:1"], "--new-key d"),
         ([*NEXT, "--name", "other"], "keeps its name"),
@@ -122,7 +128,7 @@ def test_a_stolen_key_is_replaced_and_never_comes_back():
     assert "expected a new key" in follow("three", "two", "--key", f"d={stolen.hex()}", code=2)
 
 
-def test_prefixes_the_share_and_closing_are_taken_over():
+def test_prefixes_and_the_share_are_taken_over_and_force_is_not():
     provision(
         "--prefix", "a=ALARM", "--prefix", "a=set x=", "--listener", "b", "--prefix", "c=é", "--share", 8
     )
@@ -130,7 +136,7 @@ def test_prefixes_the_share_and_closing_are_taken_over():
     follow("three", "two", "--close")
     follow("four", "three")
     chain = group_in("four").chain
-    assert [(each.closed_before, each.share) for each in chain] == [(0, 8 << 20)] * 2 + [(2, 8 << 20)] * 2
+    assert [(each.force, each.share) for each in chain] == [(number == 2, 8 << 20) for number in range(4)]
     rights = [
         [one.may_send(text) for text in (b"ALARM 1", b"set x=1", b"set y", b"")]
         for one in chain.latest.members
@@ -139,15 +145,33 @@ def test_prefixes_the_share_and_closing_are_taken_over():
     assert chain.first.members[2].prefixes == ("é".encode(),)
 
 
-def test_one_number_is_signed_once_unless_the_operator_discards_it():
-    provision()
-    follow("two", "one", "--remove", "c", "--fault", "crash:1")
+def test_one_number_is_signed_once_even_if_the_operator_discards_it():
+    first = provision("--prefix", "a=ALARM").certificate
+    follow("two", "one", "--remove", "c", "e=h:1", "--prefix", "a=", "--fault", "crash:1")
+    mistake = group_in("two").certificate
     shutil.rmtree("two")
-    assert "signed already" in follow("two", "one", "--remove", "d", "--fault", "crash:1", code=2)
+    assert "signed already" in follow("two", "one", "b=h:2", code=2)
     assert not Path("two").exists()
-    follow("again", "one", "--remove", "c", "--fault", "crash:1")
-    follow("two", "one", "--remove", "d", "--fault", "crash:1", "--discard")
-    assert "signed already" in follow("other", "one", "--remove", "c", "--fault", "crash:1", code=2)
+    assert "earlier keys of c, e" in follow("two", "one", "b=h:2", "--discard")
+    *earlier, right = group_in("two").certificates
+    assert (earlier, {*right.gone}) == ([first, mistake], {first.keys[2], mistake.keys[3]})
+    assert (right.names, right.faults, right.members[0]) == (first.names, first.faults, first.members[0])
+    assert [old == new for old, new in zip(first.keys, right.keys, strict=True)] == [True, True, False, True]
+    assert "signed already" in follow("other", "one", "b=h:3", code=2)
+
+
+def test_no_key_is_added_while_the_files_let_a_retired_key_or_model_mislead_it():
+    provision()
+    follow("two", "one", "--remove", "d", "e=h:1")
+    follow("three", "two", "a=h:2")
+    for change in ["f=h:3"], ["--new-key", "a"]:
+        assert "trust the retired key of d" in follow("four", "three", *change, code=2)
+    run("keys", "other", *MEMBERS, *LIAR)
+    assert "another group's" in follow("four", "three", "--closing", "other/group.json", code=2)
+    follow("four", "three", "f=h:3", "--gone", "d", "--fault", "crash:1")
+    assert "the earlier fault model byzantine:1" in follow("five", "four", "g=h:4", code=2)
+    follow("five", "four", "--close")
+    follow("six", "five", "g=h:4")
 
 
 def test_the_operators_key_may_be_kept_elsewhere_and_replaced():
@@ -234,7 +258,7 @@ def test_no_epoch_follows_one_that_was_discarded():
     provision()
     follow("two", "one", "--new-key", "c")
     follow("three", "two")
-    follow("instead", "one", "--new-key", "d", "--discard")
+    follow("instead", "one", "--discard")
     for discarded in "two", "three":
-        assert "another epoch 2" in follow("next", discarded, code=2)
+        assert "follows epoch 4" in follow("next", discarded, "a=h:1", code=2)
     follow("next", "instead")

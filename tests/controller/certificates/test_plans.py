@@ -168,14 +168,13 @@ def test_quorums_on_a_drawn_network_are_those_of_its_placements(seed):
             check_quorums(adversary, problem.network)
 
 
-@pytest.mark.parametrize("close", [False, True])
 @pytest.mark.parametrize("faults", list(product(["crash:1", "byzantine:1,crash:1", "byzantine:2"], repeat=2)))
-def test_a_change_is_judged_alike_with_a_network_and_without(faults, close):
+def test_a_change_is_judged_alike_with_a_network_and_without(faults):
     def is_safe(rosters, on_network):
         operator = Operator()
         operator.certify(rosters[0], faults[:1])
         certificates = [
-            operator.certify(names, [fault], network=has and parse_network(mesh(names)), close=close)
+            operator.certify(names, [fault], network=has and parse_network(mesh(names)))
             for names, fault, has in zip(rosters, faults, on_network, strict=True)
         ]
         try:

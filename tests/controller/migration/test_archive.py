@@ -190,7 +190,6 @@ async def test_making_refuses_what_is_no_stopped_earlier_folder_of_that_member()
     Path("level/c").rename("level/b")
     for path, sources, refusal in (
         (ARCHIVE, "e", "exists"),
-        (Path("new"), "", "folders of some of a, b, c, e"),
         (Path("new"), "d", "folders of some of a, b, c, e"),
         (Path("new"), "a", "has been converted"),
         (Path("new"), "b", "belongs to c"),

@@ -65,7 +65,7 @@ def contents_of(folder, member, group="group"):
         return contents, list(contents.delivered())
 
 
-def alone(folder, name, operator=None, group="group"):
+def alone(folder, name, operator=None, group="group", **options):
     """For a folder whose group file is not at hand. Its archive is made from that folder alone."""
     bundle, path = unproven(source("eager"), 1, ["crash:0"]), Path(f"{folder}.archive")
     before = EarlierGroup(group, 99, ("crash:0",), (EarlierMember(name, "?"),))
@@ -75,7 +75,7 @@ def alone(folder, name, operator=None, group="group"):
     operator.certify(
         [name], ["crash:0"], bundle, addresses={name: "127.0.0.1:0"}, archive=made.digest, **fields
     )
-    return Controller(bundle, operator.group, operator.keys(name), Path(folder), archive=path)
+    return Controller(bundle, operator.group, operator.keys(name), Path(folder), archive=path, **options)
 
 
 def test_the_recording_of_0_7_0_has_every_kind_of_event():

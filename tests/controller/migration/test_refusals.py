@@ -7,25 +7,19 @@ import sqlite3
 from contextlib import closing
 from pathlib import Path
 
-import msgspec
 import pytest
+from msgspec.structs import replace
 
 from rbfoundry.controller.disk import FORMAT, format_of
+from rbfoundry.controller.group import Group
 from rbfoundry.controller.upgrade import migration
 from rbfoundry.core.errors import InputError
 from rbfoundry.system.durable import locked
 from testbed.record_controllers import RELEASES
-from tests.controller.migration.upgraded import ARCHIVE, Recorded, Upgraded, files_in, logged
+from tests.controller.migration.upgraded import ARCHIVE, Upgraded, assert_refused, logged
 
 EARLIER = [(release, ".") for release in RELEASES.values()]
 every_format = pytest.mark.parametrize(("release", "stage"), [*EARLIER, ("0.7.0", "uneven")])
-
-
-async def assert_refused(node, refusal):
-    before = files_in(node.folder)
-    with pytest.raises(InputError, match=refusal):
-        await node.__aenter__()
-    assert files_in(node.folder) == before
 
 
 @every_format
@@ -44,55 +38,64 @@ async def test_a_refused_start_changes_no_byte(release, stage):
         await assert_refused(group.node(name, listening=f"127.0.0.1:{taken.getsockname()[1]}"), "in use")
     with locked(group.stage / name):
         await assert_refused(group.node(name), "another controller is running")
-    async with group.node(name):
+    async with group.node(name, archive=ARCHIVE):
         pass
     with pytest.raises(InputError, match="not a first start"):
         await group.node(name, first_start=True).__aenter__()
 
 
-@pytest.mark.parametrize("fields", [{}, {"force": True}, {"archive": bytes(32)}])
+@pytest.mark.parametrize("fields", [None, {}, {"force": True}, {"archive": bytes(32)}])
 async def test_the_files_must_close_the_old_epochs_and_name_the_archive(fields):
-    group = Recorded("0.7.0", "level")
-    group.sign(**fields)
-    await assert_refused(group.node("a"), "make its archive, and sign")
-
-
-async def test_a_folder_of_0_7_0_refuses_another_group_with_the_same_names():
     group = Upgraded("0.7.0", "level")
-    group.sign(after=None, archive=group.made.digest)
-    await assert_refused(
-        group.node("a", archive=ARCHIVE), "ran an epoch 1 that this group file does not have"
+    last, signer = group.group.certificate, group.group.keyring.operator()
+    others = (
+        [replace(last, **{"force": False, "archive": None} | fields).signed(signer)]
+        if fields is not None
+        else []
     )
+    group.group = Group.of([*group.before.chain, *others])
+    await assert_refused(group.node("a"), "make its archive with `rbfoundry archive`, and sign")
 
 
 @pytest.mark.parametrize("release", RELEASES.values())
-@pytest.mark.parametrize("follows", [(), ("0" * 32,)], ids=["signed as by 0.6.0", "other keys"])
-async def test_an_older_folder_refuses_another_group_before_and_after_its_migration(release, follows):
-    ours = Upgraded(release)
-    other = Recorded(release)
-    other.sign(follows=follows, archive=bytes(32))
-    await assert_refused(other.node("c"), "these files do not follow")
-    async with ours.node("c"):
-        pass
-    with pytest.raises(InputError, match="belongs to another group"):
-        await other.node("c").__aenter__()
+async def test_a_database_that_an_earlier_release_has_open_is_left_as_it_is(release):
+    group = Upgraded(release)
+    with closing(
+        sqlite3.connect("c/history.db")
+    ) as earlier:  # All that releases before 0.5.0 had for a lock.
+        earlier.executescript("PRAGMA locking_mode = EXCLUSIVE; BEGIN EXCLUSIVE; COMMIT")
+        with pytest.raises(InputError, match="another controller is running"):
+            await group.node("c", archive=ARCHIVE).__aenter__()
+    assert format_of(Path("c/history.db")) < FORMAT
 
 
-async def test_a_folder_that_cannot_tell_its_group_goes_by_the_archive_that_was_made_from_it():
-    group = Upgraded("0.3.0")
+FIRST_ENTRY = "WHERE key = (SELECT min(key) FROM rows WHERE key > x'6c')"
+
+
+@pytest.mark.parametrize(
+    ("release", "damage"),
+    [
+        ("0.7.0", f"UPDATE rows SET value = value || x'00' {FIRST_ENTRY}"),
+        ("0.7.0", f"UPDATE rows SET key = x'6d' || key {FIRST_ENTRY}"),
+        ("0.5.0", "UPDATE small SET key = x'6d' || key WHERE key = x'6c0000000000000002'"),
+        ("0.5.0", "UPDATE large SET value = CAST(replace(value, 'open', 'shut') AS BLOB)"),
+        (
+            "0.4.0",
+            "UPDATE large SET value = CAST(replace(value, 'file 3', 'file 4') AS BLOB) WHERE key < x'63'",
+        ),
+        ("0.4.0", "DELETE FROM large"),
+        ("0.3.0", "UPDATE log SET tag = 7"),
+        ("0.3.0", "DROP TABLE log"),
+    ],
+)
+async def test_a_damaged_folder_is_neither_converted_nor_archived(release, damage):
+    group = Upgraded(release, "level" if release == "0.7.0" else ".")
+    with closing(sqlite3.connect(group.stage / "c/history.db")) as db, db:
+        db.execute(damage)
+    await assert_refused(group.node("c"), "is damaged, and has not been converted")
     group.group = group.before
-    group.sign(follows=(), archive=group.made.digest)
-    await assert_refused(group.node("b"), "archive with this folder too")
-    async with group.node("b", archive=ARCHIVE) as node:
-        assert await logged(node)
-
-
-@pytest.mark.parametrize("damage", ["value = value || x'00'", "key = x'6d' || key"])
-async def test_a_damaged_folder_of_0_7_0_is_not_converted(damage):
-    group = Upgraded("0.7.0", "level")
-    with closing(sqlite3.connect("level/a/history.db")) as db, db:
-        db.execute(f"UPDATE rows SET {damage} WHERE key = (SELECT min(key) FROM rows WHERE key > x'6c')")
-    await assert_refused(group.node("a"), "is damaged, and has not been converted")
+    with pytest.raises(InputError, match="is damaged"):
+        group.make(Path("other"), "c")
 
 
 @pytest.mark.parametrize(("release", "stage"), [("0.3.0", "."), ("0.5.0", "."), ("0.7.0", "uneven")])
@@ -108,7 +111,7 @@ async def test_a_migration_that_is_killed_at_any_step_can_be_run_again(release, 
         async with group.node("b", "copy", archive=ARCHIVE) as node:
             events = await logged(node)
         # The positions of what the archive adds are random.
-        results.append((was_converted, [msgspec.structs.replace(each, position=0) for each in events]))
+        results.append((was_converted, [replace(each, position=0) for each in events]))
         shutil.rmtree("copy")
         if status != 9:
             break

@@ -8,6 +8,8 @@ import socket
 from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
 
+import pytest
+
 from rbfoundry.controller.bundle import load_bundle
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.controller import Controller
@@ -15,6 +17,7 @@ from rbfoundry.controller.events import Missed
 from rbfoundry.controller.group import Group, Member, make_group
 from rbfoundry.controller.upgrade.collecting import make_archive
 from rbfoundry.controller.upgrade.groups import key_sets, load_any_group
+from rbfoundry.core.errors import InputError
 from testbed.ports import reserved_ports
 from testbed.record_controllers import FIXTURES
 from tests.controller.runtime.rig import PATIENCE_SECONDS, QUICK
@@ -93,7 +96,7 @@ class Upgraded(Recorded):
     def __init__(self, release, stage=".", sources=None):
         super().__init__(release, stage)
         self.made = self.make(ARCHIVE, sources or self.group.names)
-        self.sign(archive=self.made.digest, force=isinstance(self.group, Group))
+        self.sign(archive=self.made.digest)
 
 
 async def logged(node, after=0, **options):
@@ -125,3 +128,10 @@ async def up_to(node, id, after=0):
             events.append(event)
             if getattr(event, "id", None) == id:
                 return events
+
+
+async def assert_refused(node, refusal):
+    before = files_in(node.folder)
+    with pytest.raises(InputError, match=refusal):
+        await node.__aenter__()
+    assert files_in(node.folder) == before

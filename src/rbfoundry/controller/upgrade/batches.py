@@ -12,15 +12,14 @@ from hashlib import sha256
 from itertools import accumulate
 from typing import Any, NamedTuple
 
-from msgspec import Struct, convert
+from msgspec import Struct
 from msgspec.msgpack import decode
 
 from rbfoundry.controller.certificate import Certificate
 from rbfoundry.controller.config import DEFAULT_READER
 from rbfoundry.controller.events import Delivery, Missed, Replayed
 from rbfoundry.controller.upgrade.database import Rows
-from rbfoundry.controller.upgrade.history import TAG_BYTES, broadcast_of
-from rbfoundry.controller.upgrade.lineage import Lineage
+from rbfoundry.controller.upgrade.history import TAG_BYTES, Lineage, broadcast_of
 from rbfoundry.controller.upgrade.logs import Contents, Logged, Record, Span
 
 _NOTE, _CERTIFICATE, _ENTRY, _RUN, _BATCH, _BODY = b"n", b"c", b"l", b"g", b"r", b"b"
@@ -150,7 +149,7 @@ class BatchFolder:
         return Contents(
             owner=(stored[0].name, self._names[self._me]) if stored else None,
             certificates=stored[:1] + [each for each in stored[1:] if each.number <= self._begun],
-            lineage=convert(rows.note("lineage", []), Lineage),
+            lineage=Lineage(*rows.note("lineage", [])[:3]),
             log=self._log,
             last=last,
             spans=dict(self._spans(last)),

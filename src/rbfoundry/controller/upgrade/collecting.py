@@ -22,7 +22,7 @@ from rbfoundry.controller.upgrade.archive_file import (
     scratch_table,
     write_archive,
 )
-from rbfoundry.controller.upgrade.contents import LAST_EARLIER_FORMAT, check_certificates, read_contents
+from rbfoundry.controller.upgrade.contents import LAST_EARLIER_FORMAT, check_group, read_contents
 from rbfoundry.controller.upgrade.database import read_only
 from rbfoundry.controller.upgrade.drafts import guarding
 from rbfoundry.controller.upgrade.groups import EarlierGroup
@@ -108,7 +108,7 @@ class _Witnesses:
                 raise InputError(f"{folder} has been converted: expected a copy from before the upgrade")
             with read_only(path) as db:
                 contents = read_contents(db, path, member, group.name)
-                check_certificates(contents, folder, group.chain if isinstance(group, Group) else None)
+                check_group(contents, folder, group.chain if isinstance(group, Group) else group)
                 self.add(chain(contents.delivered(), contents.undelivered(), contents.unconfirmed), [member])
                 kept = sum(not isinstance(each.event, Missed) for each in contents.log())
                 self.is_partial |= kept < contents.last

@@ -9,6 +9,7 @@ from rbfoundry.controller.config import DEFAULT_READER
 from rbfoundry.controller.events import Missed
 from rbfoundry.controller.upgrade.batches import BatchFolder
 from rbfoundry.controller.upgrade.database import Rows
+from rbfoundry.controller.upgrade.groups import EarlierGroup, key_sets
 from rbfoundry.controller.upgrade.history import History, events_of, position_of
 from rbfoundry.controller.upgrade.logs import Contents, Logged, Record, Span
 from rbfoundry.controller.upgrade.rows import read_rows
@@ -20,45 +21,38 @@ LAST_EARLIER_FORMAT = 6
 
 def read_contents(db: sqlite3.Connection, path: Path, member: str, group: str) -> Contents:
     """Raises `InputError` if the folder is another member's."""
-    if (version := _version(db)) < 5:
-        contents = _contents_of(read_history(db, path))
+    (version,) = db.execute("PRAGMA user_version").fetchone()  # The file's header may lack it after a crash.
+    if not db.execute("SELECT * FROM sqlite_master").fetchone():
+        contents = _contents_of(History(None, lambda: iter(()), 0, 0, [], {}, []))
+    elif version < 5:
+        contents = _contents_of((read_tables if version < 3 else read_rows)(db, path, version))
     else:
         folder = BatchFolder(Rows(db, path, version))
         contents = folder.contents()
         contents.unconfirmed.extend(folder.unsent(member))
-    check_owner(contents.owner, path.parent, member, group)
+    if (owner := contents.owner) and owner != (group, member):
+        raise InputError(
+            f"{path.parent} belongs to {owner[1]} of group {owner[0]}: "
+            f"expected the folder of {member} of group {group}"
+        )
     return contents
 
 
-def read_history(db: sqlite3.Connection, path: Path) -> History:
-    """Of a release before 0.6.0."""
-    if not db.execute("SELECT * FROM sqlite_master").fetchone():
-        return History(None, lambda: iter(()), 0, 0, [], {}, [])
-    return (read_tables if _version(db) < 3 else read_rows)(db, path, _version(db))
-
-
-def check_owner(owner: tuple[str, str] | None, folder: Path, member: str, group: str | None) -> None:
-    if owner and owner != (group or owner[0], member):
+def check_group(contents: Contents, folder: Path, group: Chain | EarlierGroup) -> bool:
+    """Raises `InputError` if the folder has run another group. Returns False if it cannot tell."""
+    if isinstance(group, EarlierGroup):
+        is_ours = not contents.certificates and contents.lineage.leads_to(group.epoch, key_sets(group))
+    elif contents.certificates:
+        is_ours = {each.digest for each in contents.certificates} <= {each.digest for each in group}
+    else:
+        is_ours = contents.lineage.leads_to(group.first.number - 1, group.first.follows)
+    if is_ours is False:
+        epoch = contents.certificates[-1].number if contents.certificates else contents.lineage.epoch
         raise InputError(
-            f"{folder} belongs to {owner[1]} of group {owner[0]}: expected the folder of "
-            f"{member}{f' of group {group}' if group else ''}"
+            f"{folder} ran an epoch {epoch} that this group file does not follow: "
+            "expected that group's last file, or one that was made from it with `rbfoundry keys --after`"
         )
-
-
-def check_certificates(contents: Contents, folder: Path, chain: Chain | None) -> None:
-    """Raises `InputError` unless the chain has every certificate whose epoch the folder has run."""
-    for certificate in contents.certificates:
-        given = chain.get(certificate.number) if chain else None
-        if given is None or given.digest != certificate.digest:
-            raise InputError(
-                f"{folder} ran an epoch {certificate.number} that this group file does not have: "
-                "expected that group's last file, or one that was made from it with `rbfoundry keys --after`"
-            )
-
-
-def _version(db: sqlite3.Connection) -> int:
-    """The file's header may lack it after a crash."""
-    return int(db.execute("PRAGMA user_version").fetchone()[0])
+    return bool(is_ours)
 
 
 def _contents_of(history: History) -> Contents:

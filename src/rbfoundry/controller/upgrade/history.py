@@ -2,13 +2,12 @@
 
 import struct
 import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from hashlib import sha256
 from pathlib import Path
 from typing import NamedTuple
 
 from rbfoundry.controller.events import Delivery, Missed, Replayed
-from rbfoundry.controller.upgrade.lineage import Lineage
 
 TAG_BYTES = 24  # every id began with the time of acceptance, the origin's run, and a number in that run
 
@@ -47,6 +46,22 @@ class Blank(NamedTuple):
     """A number that was spent on a repeat, and that no program saw."""
 
     entry: int
+
+
+class Lineage(NamedTuple):
+    """What the folder knew of its group."""
+
+    epoch: int = 0  # the last that it ran
+    key_sets: Sequence[str] = ()  # the names of the keys that it has known; none before 0.4.0
+    lists_epochs: bool = True  # its release's group files name the key sets of earlier epochs too
+
+    def leads_to(self, epoch: int, key_sets: Sequence[str]) -> bool | None:
+        """Whether it ran a group that had come to that epoch with those key sets. None if it cannot tell."""
+        if epoch < self.epoch:
+            return False
+        if set(self.key_sets) & set(key_sets):
+            return True
+        return False if self.key_sets and key_sets and (self.lists_epochs or epoch == self.epoch) else None
 
 
 class History(NamedTuple):

@@ -5,8 +5,7 @@ from typing import NamedTuple
 
 from rbfoundry.controller.certificate import Certificate
 from rbfoundry.controller.events import Delivery, Missed, Replayed
-from rbfoundry.controller.upgrade.history import Broadcast
-from rbfoundry.controller.upgrade.lineage import Lineage
+from rbfoundry.controller.upgrade.history import Broadcast, Lineage
 
 
 class Record(NamedTuple):

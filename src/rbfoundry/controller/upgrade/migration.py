@@ -8,7 +8,6 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import TypeVar
 
-from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.certificate import Chain
 from rbfoundry.controller.disk import DATABASE, format_of
 from rbfoundry.controller.events import Missed
@@ -18,15 +17,15 @@ from rbfoundry.controller.streams.member import Machine
 from rbfoundry.controller.streams.readers_positions import Doubt, Positions
 from rbfoundry.controller.streams.rows import FOLDER
 from rbfoundry.controller.upgrade.archive_file import ArchiveFile, digest_of, hash_of, scratch_table
-from rbfoundry.controller.upgrade.contents import LAST_EARLIER_FORMAT, check_certificates, read_contents
+from rbfoundry.controller.upgrade.contents import LAST_EARLIER_FORMAT, check_group, read_contents
 from rbfoundry.controller.upgrade.database import read_only
 from rbfoundry.controller.upgrade.drafts import guarding, open_draft, replacing_database
-from rbfoundry.controller.upgrade.lineage import VOUCH
 from rbfoundry.controller.upgrade.logs import Contents, Logged, Record
 from rbfoundry.core.errors import InputError
 
 _COMMIT_BYTES = 4 << 20
 _EVENT_BYTES = 256  # what an event is taken to cost besides its payload
+_VOUCH = "make the group's archive with this folder too, and start with that archive"
 
 Item = TypeVar("Item", Logged, Record)
 
@@ -35,7 +34,6 @@ def migrate_folder(
     folder: Path,
     member: str,
     chain: Chain,
-    bundle: Bundle,
     archive: Path | None,
     open_machine: Callable[[Store], Machine],
 ) -> bool:
@@ -51,7 +49,7 @@ def migrate_folder(
             return False
         with replacing_database(folder) as draft, read_only(path) as db:
             contents = read_contents(db, path, member, chain.first.name)
-            check_certificates(contents, folder, chain)
+            is_known = check_group(contents, folder, chain)
             digest = _named_archive(contents, folder, chain)
             file = ArchiveFile(archive).check(digest) if archive else None
             _check_unconfirmed(contents, folder, file)
@@ -59,8 +57,11 @@ def migrate_folder(
                 _write_log(contents, disk)
                 machine = open_machine(disk)
                 is_source = _take(machine, file) if file else _claim(machine, contents, digest)
-                if not contents.certificates:
-                    contents.lineage.check(chain, bundle, is_vouched=is_source)
+                if not (is_known or is_source) and any(contents.delivered()):
+                    raise InputError(
+                        f"{folder} cannot tell these files from those of another group, and shares no "
+                        f"broadcast with an archive that it was given. If they are its own, {_VOUCH}"
+                    )
                 machine.close()
                 # To the rules the folder is empty. As a copy, it would wait for every member of the group.
                 disk.put(FOLDER, None)
@@ -99,7 +100,7 @@ def _check_unconfirmed(contents: Contents, folder: Path, file: ArchiveFile | Non
         raise InputError(
             f"{folder} is from rbfoundry 0.7.0 or earlier, and {len(unsaved):,} of its broadcasts are "
             "unconfirmed, so it has not been changed. Either run the group with that release until they are "
-            f"confirmed, or {VOUCH}"
+            f"confirmed, or {_VOUCH}"
         )
 
 

@@ -21,10 +21,10 @@ from rbfoundry.controller.upgrade.history import (
     Damaged,
     Gap,
     History,
+    Lineage,
     broadcast_of,
     version_of,
 )
-from rbfoundry.controller.upgrade.lineage import Lineage
 
 _STREAM, _VALUE, _PART, _ENTRY, _PENDING = b"s", b"v", b"b", b"l", b"p"
 _NEW, _UNSURE, _REPLAYED, _MISSED, _BLANK = range(5)
@@ -61,8 +61,7 @@ def _lineage(rows: Rows, epoch: int) -> Lineage:
     """Both releases kept the group files of the epochs that they still ran, and 0.5.0 a list of all."""
     groups, rosters = [saved[0] for saved in rows.note("epochs", [])], rows.note("rosters", [])
     key_sets = tuple(dict.fromkeys(each["key_set"] for each in rosters + groups))
-    addresses = {one["name"]: one["address"] for group in groups[-1:] for one in group["members"]}
-    return Lineage(epoch, key_sets, bool(rosters), addresses)
+    return Lineage(epoch, key_sets, bool(rosters))
 
 
 def _origin(stream: bytes) -> str | None:

@@ -18,10 +18,10 @@ from rbfoundry.controller.upgrade.history import (
     Broadcast,
     Gap,
     History,
+    Lineage,
     broadcast_of,
     redo_records,
 )
-from rbfoundry.controller.upgrade.lineage import Lineage
 
 _NEW, _LATE, _REPLAYED, _REPEAT, _MISSED, _UNSURE = range(6)
 
@@ -52,7 +52,7 @@ def read_tables(db: sqlite3.Connection, path: Path, version: int) -> History:
                     entry=entry, is_new=is_new, late=kind == _LATE
                 )
 
-    group, member, epoch, digest, *_ = notes.get("epoch", ("", "", 0, b""))
+    group, member, epoch, *_ = notes.get("epoch", ("", "", 0))
     return History(
         owner=(group, member) if member else None,
         entries=entries,
@@ -61,7 +61,7 @@ def read_tables(db: sqlite3.Connection, path: Path, version: int) -> History:
         offsets=[],
         undelivered=Counter(origin for (origin,) in held),
         unconfirmed=[_broadcast(member, tag, payload) for tag, payload in sorted(map(tuple, outgoing))],
-        lineage=Lineage(epoch, digest=digest),
+        lineage=Lineage(epoch),
     )
 
 

@@ -13,6 +13,7 @@ from rbfoundry.fleet.status.assessment import assess, possible_epochs
 from rbfoundry.fleet.status.survey import Survey, survey_all
 
 _OR_OFFLINE = "or go on regardless with --offline"
+_NOTHING_TO_FORCE = "all are up and its earlier epochs have closed by themselves, so leave out --close"
 
 
 class Heard(NamedTuple):
@@ -89,9 +90,13 @@ def against_next(
                 f"{name} runs with a key that was replaced, and its new one is not here. Restart it with "
                 f"that one, or if it never got it, pass --new-key {coming.name} {name}"
             )
-    if coming.certificate.force or not heard.epochs:
+    if not heard.epochs:
         return ""
-    if danger := exposure(before.chain, before.with_drained(heard.drained).closed_before, coming.chain):
+    closed = before.with_drained(heard.drained).closed_before
+    if coming.certificate.force:
+        is_needless = closed == before.epoch and not (heard.not_up or coming.certificate.gone)
+        return _NOTHING_TO_FORCE * is_needless
+    if danger := exposure(before.chain, closed, coming.chain):
         return (
             f"its epochs before {before.epoch} are still open, so a new key would trust {danger}. Wait until "
             f"they close, or name a dead controller with --gone {coming.name} CONTROLLER"
