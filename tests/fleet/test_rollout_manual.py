@@ -27,7 +27,7 @@ def test_from_an_inventory_to_a_checked_dossier(tmp_path):
             with suppress(ProcessLookupError):
                 os.killpg(shell.pid, signal.SIGKILL)
     said = (tmp_path / "output").read_text()
-    assert (code, said.count("APPLIED: wrote 1 epoch."), said.count("\nCOMPLETE")) == (0, 9, 2), said
-    chain = list(epochs.roster_of(tmp_path / "rollout/north/epoch-9").chain)
-    assert [one.bundle == chain[0].bundle for one in chain] == [True] * 7 + [False, True]
+    assert (code, said.count("APPLIED: wrote 1 epoch."), said.count("\nCOMPLETE")) == (0, 8, 2), said
+    chain = list(epochs.roster_of(tmp_path / "rollout/north/epoch-8").chain)
+    assert [one.bundle == chain[0].bundle for one in chain] == [True] * 6 + [False, True]
     assert set(chain[1].keys).isdisjoint(chain[-1].keys)

@@ -58,11 +58,15 @@ def first_events(name, count):
 
 def test_a_node_gives_its_old_events_and_then_what_only_the_archive_has(upgraded):
     before = recorded("c")
-    events = first_events("c", len(before) + 3)
-    assert [(each["position"], each["id"]) for each in events[:-3]] == [
+    events = first_events("c", len(before) + 4)
+    assert [(each["position"], each["id"]) for each in events[:-4]] == [
         (each["position"], each["id"]) for each in before
     ]
-    assert sorted((each["event"], each.get("text", "")[:5]) for each in events[-3:]) == [
+    assert (events[-4]["event"], events[-4]["origin"]) == (
+        "missed",
+        "a",
+    )  # since b had pruned
+    assert sorted((each["event"], each["text"][:5]) for each in events[-3:]) == [
         ("replayed", text) for text in ("ALARM", "large", "uncon")
     ]
 
