@@ -309,5 +309,11 @@ def test_an_earlier_releases_rollout_is_upgraded_by_a_proposal(desk, release):
     assert desk.run("fleet", "log", "out").startswith("The log has 0 runs.")
     assert "no certificate" in desk.run("fleet", "dossier", "fleet.csv", "--rollout", "out", code=20)
     assert states(desk.change()) == ["unchanged"] * 2
+    for group, home in ("north", "epoch-2/n1"), ("south", "epoch-1/s1"):
+        desk.run("archive", f"out/{group}/history.archive", f"out/{group}/{home}/group.json", "--empty")
+    desk.propose("--upgrade")
+    (archive := Path("out/north/history.archive")).write_bytes((made := archive.read_bytes())[:-1] + b"\1")
+    assert "North was to be changed" in desk.run("fleet", "apply", "change.json", code=10)
+    archive.write_bytes(made)
     assert [step["protocol"] for step in desk.change("--upgrade").values()] == ["kept"] * 2
     assert certificate("north").number == 3 and before.items() <= files().items()

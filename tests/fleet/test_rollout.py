@@ -136,7 +136,7 @@ def test_an_earlier_releases_rollout_opens_whole_and_is_upgraded_on_request(tmp_
     archive_for(tmp_path, "south/epoch-1/s1")
     got = roll(NORTH + SOUTH[:3], upgrade=True)
     assert [got[name][:2] for name in got] == [("blocked", "epoch-2"), ("changed", "epoch-2")]
-    assert got["South"][2].startswith("removed s4; it has a new archive")
+    assert got["South"][2].startswith("removed s4; it gets the archive")
     archive_for(tmp_path, "north/epoch-2/n1")
     got = roll(NORTH + SOUTH[:3], "eager", upgrade=True)
     assert [got[name][:2] for name in got] == [("changed", "epoch-3"), ("unchanged", "epoch-2")]

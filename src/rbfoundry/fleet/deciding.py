@@ -141,8 +141,8 @@ class Decider:
                 others.append("only that key can show that all are up, so give the option again afterwards")
                 is_renewing = needs_all_up = False
         others += _ordered(before, orders)
-        if orders.upgrade and self._archive_for(before, orders):
-            others.append("it has a new archive, so start each controller anew with these files")
+        if archive := self._archive_for(before, orders):
+            others.append(f"it gets the archive {archive.hex()[:16]}, so restart each controller with it")
         rises = list(installed.rises(group.network, before, bundle)) if group.network and home else []
         if not (reasons or others or is_renewing or orders.new_keys or (orders.renew_keys and not due)):
             return joined([*rises, *_hints(result, before, choice, trusts, len(due), orders)])
