@@ -158,6 +158,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [A second reading of the machine with streams](controller/streams-review.md)
 - [The machine with streams](controller/streams-machine.md)
 - [Moving data folders to the machine with streams](controller/streams-migration.md)
+- [The operator's side of the machine with streams](controller/streams-operator.md)
 - [An exhaustive model of the stream rules](controller/streams-model.md)
 - [The real runtime on the machine with streams, and the switch](controller/streams-runtime.md)
 

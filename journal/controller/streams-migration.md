@@ -72,40 +72,6 @@ to the rules. That is also right for a backup from before the upgrade that is re
 - If every folder has pruned the whole of a lane, the archive does not show that lane. A member that lagged only there reports no `missed`.
 - An archive can be made only from folders that have not been converted. Keep the copies, or the file.
 - The file is taken at a start, not on SIGHUP.
-- `upgrade/` has about 1,580 lines, of which the switch deletes about 120. The old formats already go straight to the new log, but their readers are most of it.
+- `upgrade/` has about 1,370 lines. The old formats already go straight to the new log, but their readers are most of it.
 
-## What the switch must wire up
-
-testbed/migrating.py has the first two steps as running code. Delete it afterwards, with the fixture in tests/controller/migration/conftest.py that raises the format.
-
-1. **`disk.py`.** Set `FORMAT` to 7, and raise `Outdated` for anything lower. Delete `OLDEST_FORMAT` and `_raise_format`, and drop `enrol` from the message.
-2. **`driver.py`.** Add the argument `archive: Path | None`. `open_store` calls `migrate_folder`, `_rehearse` returns its machine, and a real
-   start calls `take_archive` before the first tick. Delete `expiry_of_resent`.
-3. **`node`.** Add `--archive FILE`. It may stay in the unit file, since the file is not read once the log has it. It is refused if no certificate names one.
-4. **A command that makes the archive**, such as `rbfoundry archive FILE GROUP.json NAME=FOLDER... [--earlier FILE]`. It calls `load_any_group` and
-   `make_archive`, and prints the digest and both counts. A `left_out` above 0 means that more folders should be given.
-5. **`keys`.** Add `--archive FILE|DIGEST`, so that an air-gapped operator needs only the digest. Pass `archive` to `make_group`, and also `force=True`
-   if the last certificate names no archive. After a group file of 0.5.0 or earlier, demand it, and leave `force` out. Later certificates keep the digest
-   by themselves. Print the steps below in place of `UPGRADE_STEPS`. Drop `upgrades=` from `check_change`, since no member needs holders of the old history any more.
-6. **`enrol`.** Refuse `--data` and `--resend`, with a message that names the archive.
-7. **Rollouts.** An upgrade of a group needs its archive before it can be signed, so `fleet` must take one for each group, such as
-   `--archives DIR` with `GROUP.archive`, and must hold back a group that has none. It passes the digest and `force` as `keys` does, copies the file into each
-   member's folder of that and every later epoch, and adds `--archive` to the command that it writes. A rollout folder does not say which machine a group runs,
-   but every epoch that it recorded before the switch is the old one's. `fleet status` gets `LACKS_ARCHIVE` among the warnings.
-8. **Delete** `upgrade/folder.py`, `History.pruned` with `_pruned_bounds` and `_FLOW`, and `_ENROL` in `lineage.py`. Keep `Lineage.enrolled`, which folders have stored.
-   `upgrade/` imports only `store` and `quorums` of `machine/`. In tests/controller/certificates, move the tests of redo files, damaged folders, a full disk, a
-   database that is in use and old group files to tests/controller/migration, and delete the other tests of today's conversion.
-
-### Upgrade steps, for the changelog
-
-Members of earlier releases cannot talk to this one, so each group stops once.
-
-1. Stop the programs that broadcast. Wait until every member that runs shows `unconfirmed` as 0, and its programs have read all events. Then stop all members.
-2. Copy the members' data folders to one machine, and make the archive from them. Give all that you can. Keep the copies: a converted folder cannot go back.
-3. Sign one certificate with `keys NEW --after OLD/group.json --archive FILE`.
-4. Start each member with this release, the new `group.json` and `--archive FILE`, on its old folder and without `--first-start`. It needs free space for its
-   history and the archive's additions, and about a minute for each 750,000 events. From 0.5.0 or earlier it needs its new key file too.
-5. Give the archive to each member that joins or loses its folder later. Until then that member reports `missed`.
-
-Programs go on from their saved positions, and the bookmark is the reader `default`. Every new version is higher than every old one. What a member
-lacked comes as `replayed`. `confirmed(id)` does not know ids from before the upgrade. `enrol --data` and `--resend` are gone.
+The commands are in [the operator's entry](streams-operator.md), and the steps in [the manual](../../docs/controller-changes.md#upgrade-from-070-or-earlier).

@@ -112,9 +112,10 @@ def test_a_dead_controller_holds_up_the_closing_and_new_keys_until_it_is_gone(ro
     shows("ok")
     devices.pop().stop()
     Path("fleet.csv").write_text(Path("fleet.csv").read_text().rpartition("\n")[0])
-    rolled.run(*ONLINE)
+    assert "if it is dead, pass --gone west c" in rolled.run(*ONLINE, code=20)
+    rolled.roll()
     install(devices, 2)
-    shows("warning", f"each of a, b warns that {Wait.CLOSING.value}c")
+    shows("warning", *(f"each of a, b warns that {wait.value}c" for wait in (Wait.RANKING, Wait.CLOSING)))
     assert "trust the retired key of c" in rolled.run(*ONLINE, "--new-key", "West", "a", code=20)
     assert rolled.change("--gone", "West", "c")["West"]["why"] == "c is gone"
     install(devices, 3)
@@ -124,6 +125,16 @@ def test_a_dead_controller_holds_up_the_closing_and_new_keys_until_it_is_gone(ro
         time.sleep(0.05)
     rolled.run(*ONLINE, "--new-key", "West", "a")
     assert Group.load(Path("out/west/epoch-4/a/group.json")).closed_before == 3
+
+
+def test_a_dead_controller_is_removed_in_one_step(rolled, devices):
+    shows("ok")
+    devices.pop().stop()
+    Path("fleet.csv").write_text(Path("fleet.csv").read_text().rpartition("\n")[0])
+    rolled.run(*ONLINE, "--gone", "West", "c")
+    install(devices, 2)
+    shows("ok")
+    devices[0].client.send(b"alarm", confirm=True)
 
 
 def test_a_new_status_key_shuts_the_old_one_out(rolled, devices):

@@ -26,6 +26,7 @@ class Heard(NamedTuple):
     taken: tuple[str, ...] = ()  # the addresses at which another group's controllers answer
     outdated: tuple[str, ...] = ()  # those that answer with a key that has been replaced
     drained: tuple[Drained, ...] = ()  # unchecked
+    silent: tuple[str, ...] = ()  # the controllers that have shown no key
 
 
 Ask = Callable[[Sequence[Group], Keys], dict[str, Heard]]
@@ -50,7 +51,8 @@ def _heard(survey: Survey) -> Heard:
     outdated = [name for name, one in answers.items() if one.key and one.key not in group.certificate.index]
     texts = survey.why_stale, problems * (not is_heard), problems * (not are_up)
     drained = {one for answer in answers.values() if answer.report for one in answer.report.drained}
-    return Heard(*texts, tuple(epochs), tuple(taken), tuple(outdated), tuple(drained))
+    silent = [name for name, one in answers.items() if not one.key]
+    return Heard(*texts, tuple(epochs), tuple(taken), tuple(outdated), tuple(drained), tuple(silent))
 
 
 def staleness(heard: Heard) -> str:
@@ -89,6 +91,12 @@ def against_next(
             return (
                 f"{name} runs with a key that was replaced, and its new one is not here. Restart it with "
                 f"that one, or if it never got it, pass --new-key {coming.name} {name}"
+            )
+    for one in before.certificate.members:
+        if one.name in heard.silent and one.key not in (*coming.certificate.keys, *coming.certificate.gone):
+            return (
+                f"{one.name} is to leave and does not answer, so the group would wait for it. Start it, "
+                f"or if it is dead, pass --gone {coming.name} {one.name}"
             )
     if not heard.epochs:
         return ""
