@@ -13,4 +13,4 @@ With four under `byzantine:1`, and one old folder lost during the change, three 
 
 **Fix.** `make_group` applies that check to every later change of an upgraded group, which must add members first and allow more liars afterwards.
 
-**Test.** `test_an_upgraded_pair_may_not_outgrow_the_holders_of_its_old_history_at_once` in `tests/controller/certificates/test_lineage.py`.
+**Tests.** [The archive](../controller/streams-migration.md) has since replaced this fix and its tests. See `tests/controller/migration`.

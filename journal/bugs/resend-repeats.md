@@ -15,4 +15,4 @@ as `replayed`, which `test_a_group_goes_on_from_an_earlier_releases_data_folders
 
 Such broadcasts keep a version below all that a later run reads, so a restored copy cannot revive an old setting.
 
-**Test.** `test_a_line_that_is_sent_again_is_no_delivery_where_it_may_have_been_pruned` in `tests/controller/machine/test_imported.py`, and the last in `tests/controller/certificates/test_lineage.py`.
+**Tests.** [The archive](../controller/streams-migration.md) has since replaced this fix and its tests. See `tests/controller/migration`.

@@ -14,7 +14,7 @@ The three new controllers lack all 80 confirmed broadcasts and get no `missed`, 
 
 **Fix.** Both call `check_upgrade`, which applies `check_change` with members matched by name. Old history counts like a closed epoch, so enough must stay to outvote the liars about it.
 
-**Tests.** `test_an_upgrade_is_checked_like_any_change` and the next, in `tests/controller/certificates/test_lineage.py`.
+**Tests.** [The archive](../controller/streams-migration.md) has since replaced this fix and its tests. See `tests/controller/migration`.
 
 **Later.** A reading of the fix found that a replaced device which keeps its name counted as staying. One that `--new-key` names now counts as leaving, in `keys` and in a rollout. Nothing else in the files can show a replacement, since every key is new and a member may move.
 The test is `test_keys_counts_a_replaced_device_as_leaving_in_an_upgrade`.
