@@ -22,7 +22,7 @@ from rbfoundry.chaos.judge.controllers import CLOSING, REMOVAL, REPLACEMENT
 from rbfoundry.chaos.processes import CLOCK_JUMPS, NotRecovering
 from rbfoundry.chaos.record import Load
 from rbfoundry.controller.config import Limits, Timing
-from rbfoundry.controller.streams.health import Wait
+from rbfoundry.controller.streams.health import OVERDUE, Wait
 
 FORCED_CLOSING = f"{CLOSING}, by force"
 FAULTS = (
@@ -293,8 +293,14 @@ class _Striker:
     async def _shrink(
         self, without: str, leaver: str, running: list[str], restarts: bool = False, sleeper: str = ""
     ) -> None:
-        """A removed member runs until the closing, which waits for a `sleeper`. Health must say so."""
-        group, warnings = self._group, [Wait.CLOSING.value + sleeper] * bool(sleeper)
+        """A removed member runs until the closing. That waits for a `sleeper`, and confirmations may too."""
+        group, due = self._group, {Wait.CLOSING.value + sleeper} if sleeper else set()
+        allowed = {*due, Wait.RANKING.value + sleeper, OVERDUE} if sleeper else set()
+
+        def has_begun(program: Program) -> bool:
+            health = program.health
+            return health.get("epoch") == group.epoch and due <= set(health["warnings"]) <= allowed
+
         group.make_epoch(without=without)
         await self._reload(running, 0 if restarts else self._random.uniform(0.0, 2.0))
         for name in running * restarts:
@@ -302,12 +308,7 @@ class _Striker:
             await asyncio.sleep(self._random.uniform(0.0, 0.5))
             group.start([name])
         programs = [group.programs[name] for name in running]
-        await self._until(
-            "the smaller group did not begin its epoch",
-            lambda: all(
-                p.health.get("epoch") == group.epoch and p.health["warnings"] == warnings for p in programs
-            ),
-        )
+        await self._until("the smaller group did not begin its epoch", lambda: all(map(has_begun, programs)))
         if not sleeper:
             await self._until(f"{leaver} ran on, though it was removed", lambda: not group.is_running(leaver))
         elif not group.is_running(leaver):
