@@ -247,6 +247,17 @@ honest = Signing._sign
 Signing._sign = lambda self, *lane: self._context.entered.number == 1 and honest(self, *lane)
 """,
     ),
+    "passes on nothing of an earlier epoch": (
+        {"totality", "validity", "catch-up"},
+        """
+from rbfoundry.controller.streams.serving import Serving
+honest = Serving.on_pull
+def on_pull(self, link, row, pull):
+    if row.stream.epoch == self._context.entered.number:
+        honest(self, link, row, pull)
+Serving.on_pull = on_pull
+""",
+    ),
     "sends a message too many": (
         {"cost"},
         """

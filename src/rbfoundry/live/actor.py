@@ -12,7 +12,7 @@ from collections import defaultdict, deque
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
-from operator import lt
+from operator import add, lt
 from pathlib import Path
 from random import Random
 from typing import Literal, cast
@@ -154,7 +154,9 @@ class Actor(Controller):
         match order:
             case orders.Await():
                 await self._await(order)
-                return
+                if not any(machine.unread):
+                    return
+                machine.read()
             case orders.Tick():
                 self._now += order.seconds
             case orders.Broadcast():
@@ -238,7 +240,8 @@ class Actor(Controller):
 
     async def _await(self, order: orders.Await) -> None:
         def has_all() -> bool:
-            return not any(map(lt, self.machine.received, order.frames)) and self._connected() == order.peers
+            arrived = map(add, self.machine.received, map(len, self.machine.unread))
+            return not any(map(lt, arrived, order.frames)) and self._connected() == order.peers
 
         if has_all():
             return

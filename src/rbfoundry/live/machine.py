@@ -55,6 +55,7 @@ class DisturbedMachine(Machine):
         super().__init__(*arguments, **options)
         self._keys, self._index, self._me = first.keys, first.index, first.index[setup.keys.public]
         self.sent, self.received = [0] * first.n, [0] * first.n  # frames, on the present connections
+        self.unread: list[list[bytes]] = [[] for _ in self._keys]  # those that have arrived beyond them
         self.reconnections = 0
         self.votes, self.prices = 0, [0] * first.n  # of the votes that it has received, by their origin
         self.reorders = self._drills_due = False
@@ -100,9 +101,22 @@ class DisturbedMachine(Machine):
     def disconnect(self, peer: bytes) -> None:
         self.reconnections += self.context.peers[peer].link is not None
         self.sent[self._index[peer]] = self.received[self._index[peer]] = 0
+        self.unread[self._index[peer]].clear()
         super().disconnect(peer)
 
     def receive(self, peer: bytes, frame: bytes) -> None:
+        """Once statuses flow, frames wait for `read`. Else each member would answer each of them to all."""
+        if self.voting.protocol_alone:
+            self._take(peer, frame)
+        else:
+            self.unread[self._index[peer]].append(frame)
+
+    def read(self) -> None:
+        for key, frames in zip(self._keys, self.unread, strict=True):
+            while frames:
+                self._take(key, frames.pop(0))
+
+    def _take(self, peer: bytes, frame: bytes) -> None:
         self.received[self._index[peer]] += 1
         if frame[:1] == MARK:
             for message in messages_in(frame):
@@ -161,7 +175,6 @@ class DisturbedMachine(Machine):
             self.voting.log_faults("delay")
         self._held += self._parked
         self._parking, self._parked, self._slow_senders = order.which, [], {}
-        self._begin_input()
 
     def _pick_slow_senders(self, origin: int) -> int:
         n, seed = len(self._keys), self._setup.seed
@@ -171,6 +184,8 @@ class DisturbedMachine(Machine):
         return self._rng.getrandbits(n) if may_park else 0
 
     def tick(self) -> bool:
+        if self.deadline > self.context.world.monotonic() and not self._held:
+            return False
         held, self._held = self._held, []
         if self.reorders:
             in_order = held.copy()
