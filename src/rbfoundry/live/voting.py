@@ -50,11 +50,16 @@ class DisturbedVoting(Voting):
         super().propose(slots, slot)
 
     def on_vote(self, peer: Peer, vote: Vote) -> None:
+        """The instance begins at once if it may, so that the rules meet its votes one by one."""
         known = len(self._candidates)
         super().on_vote(peer, vote)
         if len(self._candidates) > known:
             digest, candidate = next(reversed(self._candidates.items()))
-            self.lines.append(Heard(*_named(candidate.instance.slots.row, candidate.instance.slot, digest)))
+            row = candidate.instance.slots.row
+            self.lines.append(Heard(*_named(row, candidate.instance.slot, digest)))
+            if self.protocol_alone:
+                self.recount(row)
+                self.advance(row)
 
     def decide(self, instance: Instance, digest: bytes) -> None:
         row = instance.slots.row
