@@ -178,6 +178,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [What a live run costs](live/live-run-cost.md)
 - [A run that loses a node during the drills](live/live-run-lost-drills.md)
 - [Live runs on a controller that mends wrong protocols](live/live-runs-on-hash-chains.md)
+- [Live runs on the machine with streams](live/live-runs-on-streams.md)
 - [Live runs that can fail, and do not flake](live/live-runs.md)
 - [A passphrase for every key in a rollout](live/locked-keys.md)
 - [One storm for each fault model](live/one-storm-for-each-model.md)

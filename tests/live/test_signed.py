@@ -36,8 +36,7 @@ BUGS = {
     "overlooks the slot": OVERLOOKS.format(others="[{'slot': max(header.slot - 1, 0)}]", keys=OWN),
     "overlooks the lane": OVERLOOKS.format(others="[{'urgent': not header.urgent}]", keys=OWN),
     "overlooks the stream": OVERLOOKS.format(
-        others="[{'stream': id, 'urgent': False} for id in self.streams if id != header.stream]",
-        keys="self.peers",
+        others="[{'stream': id} for id in self.streams if id != header.stream]", keys=OWN
     ),
 }
 

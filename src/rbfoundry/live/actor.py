@@ -202,6 +202,7 @@ class Actor(Controller):
                 machine.voting.log_faults(*sorted(machine.liar.made))
             case orders.Do("Straddle") if machine.liar:
                 machine.liar.straddle_epochs()
+                machine.liar.replay_across_streams()
             case orders.Step() if isinstance(machine, SteeredMachine):
                 machine.take(order)
         self.wake()

@@ -78,19 +78,24 @@ class Liar:
     def forge(self) -> None:
         """Get ahead of honest origins with batches that a liar has signed, and with their own from elsewhere.
 
-        A replay keeps the origin's signature, and moves to the next slot, the other lane or another stream.
+        A replay keeps the origin's signature, and moves to the next slot or the other lane.
         """
         seen = sorted(self._seen.items(), key=lambda each: (each[0].lane.name, each[0].urgent))
         with_plans = [key for key in self._victims if self._protocol(self._row(key, urgent=True)).types]
         for key in Random(self._seed).sample(with_plans, min(len(with_plans), 1)):
             unused = self._row(key, urgent=True)
             self._back("forgery", self._invent(unused, unused.at.held))
-            for _, header in seen[:1]:
-                self._back("replay", replace(header, stream=unused.stream.id, urgent=True))
         for row, header in self._rng.sample(seen, min(len(seen), 2)):
             self._back("forgery", self._invent(row, header.slot + 1))
             self._back("replay", replace(header, slot=header.slot + 1, after=None))
             self._back("replay", replace(header, urgent=not header.urgent))
+
+    def replay_across_streams(self) -> None:
+        """Move a batch to the stream that its origin has opened since. Only a signature can stop that."""
+        for row, header in self._seen.items():
+            later = self._row(row.stream.origin.key, urgent=row.urgent)
+            if later is not row and self._protocol(later).signed:
+                self._back("replay", replace(header, stream=later.stream.id, after=None))
 
     def flood(self, bursts: int) -> None:
         """Votes for batches that do not exist or lie beyond the window, and requests for everything."""
