@@ -13,7 +13,7 @@ Where key sets cannot be compared, as with a certificate that 0.6.0 signed, a gr
 A folder of 0.3.0 or earlier names neither keys nor addresses. It has only a digest of its keys, members, faults and protocol. A start computes that digest from the first certificate and the bundle, and asks for `enrol --data` if it differs.
 A certificate that 0.6.0 signed names no earlier keys, so with one only the names and the epoch are compared.
 
-**Tests.** The last two in `tests/controller/migration/test_commands.py`, and `test_lineage.py` beside it.
+**Tests.** `test_a_refused_start_leaves_the_folder_to_the_earlier_release` in `tests/controller/migration/test_commands.py`, and `test_groups.py` beside it.
 
 **Cost.** A new group can no longer be started on old folders. Several tests did that, and now follow the old epoch.
 An upgrade from 0.3.0 or earlier that also changes the members, faults or protocol needs `enrol --data` on each member. So does a member that had missed an epoch.

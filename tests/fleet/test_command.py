@@ -148,5 +148,5 @@ def test_the_rollouts_options_reach_their_groups(run):
     assert "no such group" in str(run("--rollout", "out", "--new-key", "South", "N1").exception)
     run("--rollout", "out")
     assert "n2 got a new key" in run("--rollout", "out", "--new-key", "North", "N2").output
-    assert "before 2 were closed" in run("--rollout", "out", "--close", "North").output
+    assert "earlier epochs were closed by force" in run("--rollout", "out", "--close", "North").output
     assert "1 unchanged" in run("--rollout", "out", "--upgrade").output
