@@ -7,6 +7,7 @@ from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import Indexed
 from rbfoundry.catalog.resizing import needed_by, resizes
 from rbfoundry.core.model import Model
+from rbfoundry.core.problem import Problem
 from rbfoundry.language.cost import cost
 from rbfoundry.language.parse import parse
 from rbfoundry.language.resize import resized, savings
@@ -29,7 +30,7 @@ def test_the_estimate_of_a_shrunk_text_is_a_lower_bound():
     large, small = Model(5, crashes=1), Model(4, crashes=1)
     protocol = parse(TEXT, large)
     entry = Indexed("digest", cost(protocol, large), lines=9, savings=savings(protocol))
-    [estimate] = resizes((small,), [], {5: [entry]})
+    [estimate] = resizes(Problem.of_models((small,)), [], {5: [entry]})
     assert estimate.costs[1] <= min(one.steps for one in resized(TEXT, 5, [small]))
 
 
@@ -49,5 +50,7 @@ def test_only_a_request_whose_winner_it_could_beat_waits_for_a_shrinking_that_is
     options, waits
 ):
     own = [Indexed("own", (40, 4), 1)]
-    hopeful = resizes((Model(8, liars=1),), own, {9: [Indexed("larger", (45, 4), 1, savings=(3, 3))]})
+    hopeful = resizes(
+        Problem.of_size(8, ["byzantine:1"]), own, {9: [Indexed("larger", (45, 4), 1, savings=(3, 3))]}
+    )
     assert bool(needed_by(api.Question(8, ("byzantine:1",), 99, **options), hopeful, own)) == waits

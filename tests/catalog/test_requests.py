@@ -408,6 +408,6 @@ def test_a_check_of_a_disputed_key_reads_as_inconclusive(bench):
 
 
 def test_a_protocol_that_is_too_slow_is_not_called_optimal(bench, monkeypatch):
-    monkeypatch.setattr("rbfoundry.catalog.size_answers.lower_bound", lambda models, max_steps: 90)
+    monkeypatch.setattr("rbfoundry.api.Question.lower_bound", lambda question, max_steps: 90)
     bench.offer(BRACHA)
     assert not bench.submit("r", seconds=0, max_steps=2).answer.cheapest_over_budget.optimal

@@ -60,7 +60,7 @@ def test_known_answer(case):
     if case["verdict"] == "verified" and problem.is_threshold:
         assert impossible_together([model], case["messages"], case["steps"], signed=True) is None
     elif case["verdict"] == "verified":
-        assert impossible_plans([problem], *charges, signed=True) is None
+        assert impossible_plans([problem.with_signature()], *charges) is None
 
 
 def test_the_checkers_agree_on_signed_near_misses_and_no_theorem_rules_out_a_right_one():
@@ -77,7 +77,7 @@ def test_the_checkers_agree_on_signed_near_misses_and_no_theorem_rules_out_a_rig
         protocol = replace(plain, rules=tuple(rules), signed=True)
         verdict, charges = prove_plan(render(protocol), problem, record=id)
         assert verdict.rechecked and outcomes(protocol, problem.adversary, WAYS) == {verdict.outcome}
-        assert verdict.trace or impossible_plans([problem], *charges, signed=True) is None
+        assert verdict.trace or impossible_plans([problem.with_signature()], *charges) is None
         seen[verdict.outcome, check(replace(protocol, signed=False), problem.adversary).outcome] += 1
     assert set(seen) == {("verified", "verified"), ("verified", "failed"), ("failed", "failed")}
 
@@ -153,6 +153,6 @@ def test_lower_bounds(n, faults, least):
 def test_a_signature_lifts_the_theorems_that_need_a_forged_value_but_not_those_with_a_lying_origin():
     past_one_site = Problem.on_network(ring() + "[domains]\nweak = [['b']]", ["byzantine:1@weak", "crash:1"])
     assert "N2" in impossible_plans([past_one_site]).reason
-    assert impossible_plans([past_one_site], signed=True) is None
+    assert impossible_plans([past_one_site.with_signature()]) is None
     lying_site = Problem.on_network(problem_of("ring-15").network_text, ["byzantine:1@site"])
-    assert impossible_plans([lying_site], signed=True)
+    assert impossible_plans([lying_site.with_signature()])

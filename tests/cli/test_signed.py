@@ -1,4 +1,4 @@
-"""A signed file is checked here, and refused by all that would run it or hand it on."""
+"""A signed file is checked like any other, and answers no search that did not ask for one."""
 
 import json
 
@@ -36,13 +36,9 @@ def test_a_plan_is_checked_and_its_failure_replays(tmp_path, outcome):
     assert run("replay", plan, "--trace", trace).returncode == (10 if outcome == "failed" else 2)
 
 
-def test_other_commands_refuse_it(file, tmp_path):
-    for command in (
-        ("check", file, *FOUR, "--cluster", "127.0.0.1:1"),
-        ("bundle", file, *FOUR, "--key", tmp_path / "key", "--out", tmp_path / "bundle.json"),
-    ):
-        refused = run(*command)
-        assert refused.returncode == 2 and "the protocol is `signed`" in refused.stderr, refused.stderr
+def test_a_bundle_refuses_it(file, tmp_path):
+    refused = run("bundle", file, *FOUR, "--key", tmp_path / "key", "--out", tmp_path / "bundle.json")
+    assert refused.returncode == 2 and "the protocol is `signed`" in refused.stderr, refused.stderr
 
 
 def test_a_search_does_not_answer_with_it(file, tmp_path):

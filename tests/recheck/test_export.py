@@ -18,8 +18,8 @@ from click.testing import CliRunner
 from rbfoundry import api
 from rbfoundry.cli.commands import export as export_command
 from rbfoundry.cli.main import cli
+from rbfoundry.core.caveats import RELIES_ON_SIGNATURES
 from rbfoundry.core.model import Model
-from rbfoundry.explain.claims import RELIES_ON_SIGNATURES
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
 from rbfoundry.proof.prove import prove

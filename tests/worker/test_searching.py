@@ -173,7 +173,7 @@ def test_resizing_never_does_better_than_the_catalog_foresees(record):
     fronts = {n: [Indexed("digest", (record.messages, record.steps), 0, savings=saved)]}
     for size in {max(7, n - 8), max(7, n - 1), n + 2} - {n}:
         models = tuple(replace(model, n=size) for model in record.models)
-        hoped = resizes(models, [], fronts)
+        hoped = resizes(Problem.of_models(tuple(models)), [], fronts)
         for way in resized(text, n, models):
             assert hoped[0].costs[0] <= way.messages
             assert hoped[0].costs[1] <= way.steps

@@ -9,7 +9,7 @@ from msgspec import Struct
 from msgspec.structs import astuple
 
 from rbfoundry.api.questions import Question
-from rbfoundry.core.problem import Problem
+from rbfoundry.core.problem import Problem, serving
 
 Outcome = Literal["found", "impossible", "none-found"]
 RequestState = Literal["queued", "searching", "confirming", "done", "cancelled"]
@@ -77,7 +77,7 @@ class LiveRun(Struct, frozen=True):
     @staticmethod
     def plan_name(ranked: Problem, source: str) -> str:
         """How a report lists a plan that it ran. A key would not do, since it names no node or link."""
-        named = ranked.from_origin(ranked.ranks[0]).id, *ranked.ranks, source
+        named = serving(ranked.from_origin(ranked.ranks[0]).id)[-1], *ranked.ranks, source
         return sha256("\n".join(named).encode()).hexdigest()[:16]
 
 
@@ -97,7 +97,8 @@ class Found(Struct, frozen=True):
     """A proven protocol, with a proof for each model. `key` is the first model's, and `steps` the worst.
 
     It is `optimal` if its messages equal the lower bound of the request that it is shown for.
-    It is `offered` if it entered the atlas from an engineer's file.
+    It is `offered` if it entered the atlas from an engineer's file, and `signed` if it is right only where
+    the origin's signature is checked.
     """
 
     key: str
@@ -107,6 +108,7 @@ class Found(Struct, frozen=True):
     proofs: tuple[Proof, ...]
     optimal: bool = False
     offered: bool = False
+    signed: bool = False
 
     @property
     def costs(self) -> tuple[int, int]:
@@ -136,6 +138,7 @@ class Plan(Struct, frozen=True):
     kept: bool
     proof: Proof
     offered: bool = False
+    signed: bool = False
 
 
 class PlanPoint(Struct, frozen=True):
@@ -143,6 +146,7 @@ class PlanPoint(Struct, frozen=True):
     price: int
     delay: int
     most_sends: int
+    signed: bool = False
 
 
 class PlanFront(Struct, frozen=True):
@@ -227,7 +231,8 @@ class Request(Struct, frozen=True):
     On a network, `plans` are the answer's, or the best so far, and `unserved` are the origins that have none.
     `fronts` are what the atlas holds for its origins, whatever the limits, or held when it closed.
     `offers` has a result for each offered protocol, once all have one. `history` shows how the best improved.
-    `assumes` says which links of a network are assumed to stay up.
+    `assumes` says which links of a network are assumed to stay up. `relies_on` says what any signed protocol
+    or plan in it needs of the nodes.
     """
 
     id: str
@@ -253,6 +258,7 @@ class Request(Struct, frozen=True):
     offers: tuple[OfferResult, ...] = ()
     history: tuple[Gain, ...] = ()
     assumes: str = ""
+    relies_on: str = ""
 
     @property
     def closed(self) -> bool:
@@ -271,6 +277,7 @@ class Point(Struct, frozen=True):
     lower_bound: int | None = None
     keys: tuple[str, ...] = ()
     offered: bool = False
+    signed: bool = False
 
 
 class Cell(Struct, frozen=True):
@@ -278,7 +285,7 @@ class Cell(Struct, frozen=True):
 
     `gap` is how many messages the cheapest takes beyond the lower bound. `effort` is all that has been spent
     on it, and `requests` how often it was asked for. It is `optimal` when no search can improve its
-    front, `searching` while it has workers, and otherwise `open`.
+    front, `searching` while it has workers, and otherwise `open`. A `signed` one is for signed requests.
     """
 
     n: int
@@ -289,6 +296,11 @@ class Cell(Struct, frozen=True):
     effort: Effort = Effort()
     requests: int = 0
     state: Literal["optimal", "searching", "open"] = "open"
+    signed: bool = False
+
+    @property
+    def title(self) -> str:
+        return " or ".join(self.faults) + ", signed" * self.signed
 
 
 class Design(Struct, frozen=True):
@@ -299,6 +311,11 @@ class Design(Struct, frozen=True):
     n: int
     faults: tuple[str, ...]
     fronts: tuple[PlanFront, ...]
+    signed: bool = False
+
+    @property
+    def title(self) -> str:
+        return " or ".join(self.faults) + ", signed" * self.signed
 
 
 class Atlas(Struct, frozen=True):

@@ -16,6 +16,7 @@ from rbfoundry.core.network_file import parse_network, require_unambiguous
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.stated_ranks import stated_ranks
 from rbfoundry.language.tariff import Limits
+from rbfoundry.language.theorems import impossible_together, lower_bound
 
 MAX_MODELS = 4
 MAX_BUDGET = 1_000_000
@@ -84,6 +85,7 @@ class Question(Struct, frozen=True, forbid_unknown_fields=True):
     Then `n` may be left out, and so may `budget`, which is a price. An `installed` plan is kept if it can be.
     `prefer` chooses the winner among all that is within the limits. By default that is the cheapest.
     The `offered` protocols are proved before the search begins, and those that pass enter the atlas.
+    If it is `signed`, the answer may rely on the origin's signature, which every node must then check.
     """
 
     n: int = 0
@@ -101,6 +103,7 @@ class Question(Struct, frozen=True, forbid_unknown_fields=True):
     installed: tuple[InstalledPlan, ...] | UnsetType = UNSET
     prefer: Preference | UnsetType = UNSET
     offered: tuple[OfferedProtocol, ...] | UnsetType = UNSET
+    signed: bool | UnsetType = UNSET
 
     @property
     def preference(self) -> Preference:
@@ -149,6 +152,8 @@ class Question(Struct, frozen=True, forbid_unknown_fields=True):
         require_within("seconds", self.seconds, 0, MAX_SECONDS)
         require_within("seed", self.seed, -(2**63), 2**63 - 1)
         require_within("the label's length", len(self.label), 0, MAX_LABEL)
+        if self.signed is not UNSET and not isinstance(self.signed, bool):
+            raise InputError(f"signed is {self.signed!r:.40}: expected true or false")
         if self.prefer is not UNSET and self.prefer not in PREFERENCES:
             raise InputError(f"prefer is {self.prefer!r:.40}: expected one of {', '.join(PREFERENCES)}")
 
@@ -158,8 +163,18 @@ class Question(Struct, frozen=True, forbid_unknown_fields=True):
         On a network it has the nodes in the file's order, and is too slow for an event loop.
         """
         if self.network is UNSET:
-            return _of_size(self.n, tuple(self.faults))
-        return _on_network(self.network, self.n or None, tuple(self.faults), None)
+            problem = _of_size(self.n, tuple(self.faults))
+        else:
+            problem = _on_network(self.network, self.n or None, tuple(self.faults), None)
+        return problem.with_signature() if self.signed else problem
+
+    def lower_bound(self, max_steps: int | None) -> int | None:
+        """The fewest messages that the theorems allow in so many steps, without a network."""
+        return lower_bound(self.models(), max_steps, self.problem().signed)
+
+    def why_impossible(self) -> str | None:
+        """If a theorem rules out a question that has no network."""
+        return impossible_together(self.models(), self.most_messages, self.max_steps, self.problem().signed)
 
     @property
     def ceilings(self) -> tuple[int | None, ...]:

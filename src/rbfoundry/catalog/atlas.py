@@ -54,19 +54,18 @@ def _cells(tables: Tables, after: str | None) -> api.Atlas:
 
 def _in_atlas(tables: Tables, fronts: Fronts, problem: Problem) -> api.Cell:
     models = problem.thresholds
-    least = lower_bound(models)
+    least = lower_bound(models, None, problem.signed)
 
     def point(entry: Indexed) -> api.Point | None:
         found = fronts.found(entry.digest, models)
         if found is None:
             return None
         keys = tuple(proof.key for proof in found.proofs)
-        return api.Point(
-            found.key, found.messages, found.steps, lower_bound(models, found.steps), keys, found.offered
-        )
+        bound = lower_bound(models, found.steps, problem.signed)
+        return api.Point(found.key, found.messages, found.steps, bound, keys, found.offered, found.signed)
 
     front = tuple(filter(None, map(point, fronts.front(problem.id))))
-    optimal = [(point.messages, point.steps) for point in front] == bounds(models)
+    optimal = [(point.messages, point.steps) for point in front] == bounds(problem)
     return api.Cell(
         n=problem.n,
         faults=problem.faults,
@@ -76,6 +75,7 @@ def _in_atlas(tables: Tables, fronts: Fronts, problem: Problem) -> api.Cell:
         effort=problems.load(tables, problem.id).effort,
         requests=tables.asked.get(problem.id) or 0,
         state="optimal" if optimal else "open",
+        signed=problem.signed,
     )
 
 
@@ -83,7 +83,7 @@ def _design(tables: Tables, record: RequestRecord) -> api.Design:
     question, whole = record.question, replace(record, origins=record.origins.of_whole_network())
     held = plan_answers.with_fronts(Fronts(tables), whole).fronts
     shown = () if question.refusal else plan_answers.shown_fronts(tables, whole.origins, held)
-    return api.Design(record.id, question.label, question.n, question.faults, shown)
+    return api.Design(record.id, question.label, question.n, question.faults, shown, record.origins.is_signed)
 
 
 def report(tables: Tables, query: ShowKey) -> api.KeyReport:

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from rbfoundry.api import OfferedProtocol
 from rbfoundry.catalog import audits, problems, runs
 from rbfoundry.catalog.commands import Changes, Cursor, GetChanges, ProblemState, Proven
-from rbfoundry.catalog.fronts import Fronts, problems_after
+from rbfoundry.catalog.fronts import Fronts
 from rbfoundry.catalog.records import BACKGROUND_AUDIT, CheckJob, Indexed, LiveJob, Staff, encode
 from rbfoundry.catalog.tables import CHANGES_KEPT, Table, Tables, place
 from rbfoundry.core.problem import FamilyId, Problem, ProblemId, is_on_network
@@ -105,15 +105,14 @@ class _Page:
         self._changes.families.append(family)
         self.size += ITEM_BYTES
         recorded = {name for name, _ in self._tables.searches.items(f"{family}/")}
-        for name in recorded.union(problem.id for problem in problems_after(self._tables, f"{family}/")):
+        for name in recorded.union(problem.id for problem in self._fronts.sizes(family).values()):
             self.add("cell", name)
 
     def _add_if_new(self, family: FamilyId) -> None:
         """The coordinator would have to ask for it next, only to hear that it has no problems."""
         if ("family", family) not in self._added:
             self._added.add(("family", family))
-            by_problem: list[Table[Any]] = [self._tables.searches, self._tables.fronts]
-            if not any(next(table.items(f"{family}/"), None) for table in by_problem):
+            if not (next(self._tables.searches.items(f"{family}/"), None) or self._fronts.sizes(family)):
                 self._changes.families.append(family)
 
     def add(self, subject: str, name: str) -> None:

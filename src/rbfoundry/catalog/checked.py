@@ -29,7 +29,7 @@ def note(tables: Tables, record: CheckRecord) -> None:
 
 
 def _may_be_offered(source: str, model: Model) -> bool:
-    with suppress(InputError):  # An earlier release may have had wider limits.
+    with suppress(InputError):  # It is signed, or an earlier release had wider limits.
         return not floodable(parse(source, model), model)
     return False
 

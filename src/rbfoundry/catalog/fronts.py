@@ -1,7 +1,13 @@
-"""Each problem's index of proven texts, and its front: the entries that stand and that no other beats."""
+"""Each problem's index of proven texts, and its front: the entries that stand and that no other beats.
+
+An unsigned protocol is right for the signed problem too, so a signed size is read together with its unsigned
+twin. Plans are priced into each index that they serve (starts.py).
+"""
 
 from collections.abc import Iterator
 from functools import cache
+
+from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import proofs
@@ -10,7 +16,7 @@ from rbfoundry.catalog.records import Indexed, Models, Order
 from rbfoundry.catalog.resizing import Resize, resizes
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.catalog.verdicts.disputes import is_disputed
-from rbfoundry.core.problem import FamilyId, Problem, ProblemId, is_on_network
+from rbfoundry.core.problem import FamilyId, Problem, ProblemId, is_on_network, serving
 
 MOST_REMEMBERED = 4096
 
@@ -86,7 +92,9 @@ class Fronts:
         Of equal protocols the shortest comes first. Of equal plans the eldest does, so that a group keeps its
         plans and their live run.
         """
-        entries = self._tables.fronts.values(f"{problem_id}/")
+        entries = list(self._tables.fronts.values(f"{problem_id}/"))
+        for twin in () if is_on_network(problem_id) else serving(problem_id)[1:]:
+            entries += (replace(entry, arrival=0.0) for entry in self._tables.fronts.values(f"{twin}/"))
         return sorted(entries, key=lambda e: (e.cost, e.time, 0 if e.order else e.lines, e.number))
 
     def _standing(self, problem_id: ProblemId) -> list[Indexed]:
@@ -101,12 +109,13 @@ class Fronts:
         return any(is_disputed(tables, proof.key) for proof in made if proof.model in models)
 
     def _sizes(self, family: FamilyId) -> dict[int, Problem]:
-        return {problem.n: problem for problem in problems_after(self._tables, f"{family}/")}
+        held = {problem.n for one in serving(family) for problem in problems_after(self._tables, f"{one}/")}
+        return {n: Problem.named(f"{family}/{n}") for n in sorted(held)}
 
     def _resizes(self, problem: Problem) -> list[Resize]:
         sizes = self.sizes(problem.family)
         held = {n: self.indexed(other.id) for n, other in sizes.items()}
-        hopeful = resizes(problem.thresholds, self.front(problem.id), held)
+        hopeful = resizes(problem, self.front(problem.id), held)
         return [resize for resize in hopeful if not self.is_disputed(resize.digest, sizes[resize.n])]
 
     def brief(self, problem_id: ProblemId) -> list[Indexed]:

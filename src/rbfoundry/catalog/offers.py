@@ -16,7 +16,8 @@ from rbfoundry.catalog.tables import Tables
 from rbfoundry.catalog.verdicts.batches import credit
 from rbfoundry.catalog.verdicts.disputes import tie
 from rbfoundry.core.model import Model
-from rbfoundry.core.problem import Problem, ProblemId, family_of
+from rbfoundry.core.problem import Problem, ProblemId, family_of, is_on_network, signed_twin
+from rbfoundry.language.parse import is_signed
 
 LATEST_PLANS = 128
 """Of a family, that are tried under a new tariff."""
@@ -51,12 +52,15 @@ def save(tables: Tables, command: Offer) -> bool:
 def _index_protocol(tables: Tables, entry: Indexed, text: Text, made: Sequence[ProofRecord]) -> None:
     """Proofs under other models may have come by themselves, as they do when a text is proved again."""
     size, together = made[0].model.n, {proof.model for proof in made}
+    signed = is_signed(text.source)
     repeats.note_protocol(tables, size)
     proven = dict.fromkeys(proof.model for proof in (*made, *text.proofs))
     models = [model for model in proven if isinstance(model, Model) and model.n == size][:_MOST_MODELS]
     for count in range(1, api.MAX_MODELS + 1):
         for subset in combinations(models, count):
-            problem_id = Problem.of_models(subset).id
+            if signed and not any(model.liars for model in subset):
+                continue  # No request without liars is signed.
+            problem_id = Problem.of_models(subset, signed).id
             # Only one offer under all these models shows that the text is the same protocol under each.
             is_one = together.issuperset(subset) or tables.fronts.get(
                 fronts.name_of(problem_id, entry.digest)
@@ -94,6 +98,9 @@ def _index_plan(tables: Tables, entry: Indexed, plan: PlanListing, made: Sequenc
 def _index(tables: Tables, problem_id: ProblemId, entry: Indexed) -> None:
     """An entry that stands is left alone. One that does not gets the new costs, and keeps the rest."""
     tables.touch("cell", problem_id)
+    twin = signed_twin(problem_id)
+    if not is_on_network(twin) and next(tables.asked.items(f"{family_of(twin)}/"), None):
+        tables.touch("cell", twin)
     earlier = tables.fronts.get(name := fronts.name_of(problem_id, entry.digest, entry.order))
     if earlier is None:
         search = tables.searches.get(problem_id)

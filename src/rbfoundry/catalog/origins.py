@@ -18,7 +18,6 @@ from rbfoundry.language.parse import parse
 from rbfoundry.language.plan_bounds import floors, lowest_price
 from rbfoundry.language.refusal import impossible_plans
 from rbfoundry.language.tariff import Limits
-from rbfoundry.language.theorems import impossible_together
 
 
 def origins_of(question: api.Question, problem: Problem) -> list[Problem]:
@@ -30,8 +29,7 @@ def origins_of(question: api.Question, problem: Problem) -> list[Problem]:
 def submission(request_id: str, engineer: str, question: api.Question) -> Submit:
     """Raises InputError."""
     if not question.is_on_network:
-        reason = impossible_together(question.models(), question.most_messages, question.max_steps)
-        return Submit(request_id, engineer, question, reason)
+        return Submit(request_id, engineer, question, question.why_impossible())
     problem, limits = question.askable_problem(), question.limits
     origins, warnings = origins_of(question, problem), problem.warnings
     installed = _fitting(question, problem, warnings)
@@ -44,7 +42,7 @@ def submission(request_id: str, engineer: str, question: api.Question) -> Submit
         kept: tuple[str, Order] | None = None
         if plan := installed.get(nodes[0]):
             adversary = problem.ranked(plan.ranks).adversary
-            key = key_of(parse(plan.source, adversary), adversary)
+            key = key_of(parse(plan.source, adversary, may_be_signed=problem.signed), adversary)
             kept = plan_digest(key, plan.source), tuple(map(nodes.index, plan.ranks))
         bound = lowest_price(like, limits.max_delay, limits.max_sends) if refusal else floors(like).price
         delay = floors(like).slowest.delay if question.prefer == "fastest" and bound is not None else 0
@@ -84,7 +82,7 @@ def _shape(problem: Problem) -> Hashable:
         return frozenset(frozenset(map(nodes.index, network.names(one))) for one in sets)
 
     units = (unnamed(term.units) for model in problem.adversary.models for term in model.terms if term.domain)
-    return digest, problem.faults, unnamed(network.sites.values()), tuple(units)
+    return digest, problem.signed, problem.faults, unnamed(network.sites.values()), tuple(units)
 
 
 @lru_cache(maxsize=2048)
@@ -99,6 +97,14 @@ def _is_refused(problem: Problem, limits: Limits) -> bool:
     return least is None or (limits.budget is not None and limits.budget < least)
 
 
+def _objection(plan: api.InstalledPlan, problem: Problem) -> str | None:
+    adversary = problem.ranked(plan.ranks).adversary
+    protocol = parse(plan.source, adversary, may_be_signed=True)
+    if protocol.signed and not problem.signed:
+        return "it is signed, and this request is not, or has no liars"
+    return "it is floodable" if floodable(protocol, adversary) else None
+
+
 def _fitting(question: api.Question, problem: Problem, warnings: list[str]) -> dict[str, api.InstalledPlan]:
     """The installed plans that could be kept, by origin. Each of the others gets a warning."""
     fitting, seen = {}, set()
@@ -110,10 +116,7 @@ def _fitting(question: api.Question, problem: Problem, warnings: list[str]) -> d
             found = misfit(plan.source, plan.ranks, problem)
         except InputError as error:
             raise InputError(f"the installed plan from {origin[:64]}: {error}") from None
-        why = found and found.detail
-        if not why and floodable(parse(plan.source, faults := problem.ranked(plan.ranks).adversary), faults):
-            why = "it is floodable"
-        if why:
+        if why := (found.detail if found else _objection(plan, problem)):
             warnings.append(f"The installed plan from {origin[:64]} cannot be kept: {why}.")
         else:
             fitting[origin] = plan

@@ -23,6 +23,7 @@ from rbfoundry.catalog.records import (
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.catalog.verdicts.standing import is_ruled_out
 from rbfoundry.core.problem import Problem, ProblemId
+from rbfoundry.language.parse import is_signed
 
 RETRACTED = "a plan of this answer has since been disputed or withdrawn, or awaits a new proof: ask again"
 UNSAFE = "The installed plan from {} has no proof under these faults, and may be unsafe."
@@ -87,7 +88,7 @@ def live_jobs(tables: Tables, record: RequestRecord) -> list[LiveJob]:
 
 def ranked(record: RequestRecord, ranks: tuple[str, ...]) -> Problem:
     question = record.question
-    return Problem(question.n, question.faults, question.network or "", ranks)
+    return Problem(question.n, question.faults, question.network or "", ranks, record.origins.is_signed)
 
 
 def reopened(tables: Tables, origins: Origins) -> Origins:
@@ -146,10 +147,9 @@ def view(tables: Tables, fronts: Fronts, record: RequestRecord, request: api.Req
         costs = entry.cost, entry.time, entry.costs[2], proof.messages, proof.steps
         marks = entry.cost == origin.lower_bound, (entry.digest, entry.order) == origin.installed
         evidence = replace(proofs.shown(tables, proof), fault=" or ".join(record.question.faults), live=live)
+        kinds = text.offered, is_signed(text.source)
         shown.append(
-            api.Plan(
-                origin.name, origin.ranks, text.source, proof.key, *costs, *marks, evidence, text.offered
-            )
+            api.Plan(origin.name, origin.ranks, text.source, proof.key, *costs, *marks, evidence, *kinds)
         )
     served = {plan.origin for plan in shown}
     unserved = tuple(origin.name for origin in origins.each if origin.name not in served)
@@ -189,11 +189,10 @@ def shown_fronts(
 def shown_front(
     tables: Tables, problem_id: ProblemId, entries: list[Indexed], *origins: str
 ) -> api.PlanFront:
-    points = (
-        api.PlanPoint(proofs.key_of_plan(tables, entry.digest), *entry.costs)
-        for entry in entries
-        if still_stands(tables, problem_id, entry)
-    )
+    points = []
+    for entry in (entry for entry in entries if still_stands(tables, problem_id, entry)):
+        text, (price, delay, sends) = tables.texts[entry.digest], entry.costs
+        points.append(api.PlanPoint(text.proofs[0].key, price, delay, sends, is_signed(text.source)))
     return api.PlanFront(origins, tuple(points))
 
 

@@ -8,7 +8,8 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from rbfoundry.api import Found, Question
-from rbfoundry.catalog.records import MOST_STEPS, Costs, Indexed, Models, Origin
+from rbfoundry.catalog.records import MOST_STEPS, Costs, Indexed, Origin
+from rbfoundry.core.problem import Problem
 from rbfoundry.language.theorems import lower_bound
 
 WORTH_A_CHANGE = 5
@@ -57,11 +58,11 @@ def chosen(question: Question, entries: list[Indexed], origin: Origin) -> Indexe
 
 
 @lru_cache(maxsize=4096)
-def bounds(models: Models) -> list[tuple[int, int]]:
+def bounds(problem: Problem) -> list[tuple[int, int]]:
     """The best front that the theorems allow, as (messages, steps), cheapest first."""
     corners: list[tuple[int, int]] = []
     for steps in range(MOST_STEPS + 1):
-        least = lower_bound(models, None if steps == MOST_STEPS else steps)
+        least = lower_bound(problem.thresholds, None if steps == MOST_STEPS else steps, problem.signed)
         if least is not None and (not corners or least < corners[0][0]):
             corners.insert(0, (least, steps))
     return corners
@@ -79,5 +80,5 @@ def goals(question: Question, costs: Iterable[Costs]) -> tuple[Question, ...]:
     if fewest is None:
         return (question,)
     level, faster = (replace(question, max_steps=steps) for steps in (fewest, min(fewest, MOST_STEPS) - 1))
-    is_possible = any(faster.admits(*corner) for corner in bounds(question.models()))
+    is_possible = any(faster.admits(*corner) for corner in bounds(question.problem()))
     return (level, faster) if is_possible else (level,)

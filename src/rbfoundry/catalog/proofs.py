@@ -13,6 +13,7 @@ from rbfoundry.catalog.verdicts import batches, standing
 from rbfoundry.catalog.verdicts.disputes import is_disputed
 from rbfoundry.catalog.verdicts.parcels import wrap
 from rbfoundry.core.adversary import Faults
+from rbfoundry.language.parse import is_signed
 
 
 def save_evidence(tables: Tables, worker: str, evidence: Evidence) -> ProofRecord | None:
@@ -75,6 +76,7 @@ def found(tables: Tables, digest: str, models: tuple[Faults, ...]) -> api.Found 
         source=text.source,
         proofs=tuple(shown(tables, proof) for proof in proofs),
         offered=text.offered,
+        signed=is_signed(text.source),
     )
 
 

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from rbfoundry.catalog.records import Origins, RequestRecord, encode, text_digest
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.core.network import MAX_NETWORK_NODES
-from rbfoundry.core.problem import ProblemId, family_of
+from rbfoundry.core.problem import FamilyId, ProblemId, family_of, serving
 
 
 def note_protocol(tables: Tables, size: int) -> None:
@@ -36,7 +36,7 @@ def note_answer(tables: Tables, record: RequestRecord) -> None:
 def _has_had_news(tables: Tables, record: RequestRecord, origins: Origins) -> bool:
     """What came from elsewhere or was doubted while a request was open, its pricing may not have seen."""
     own, counts = origins.by_problem(), [tables.last_proved.get(str(record.question.n)) or 0]
-    for family in dict.fromkeys(map(family_of, own)):
+    for family in _families(origins):
         counts += [count for problem, count in tables.last_planned.get(family) or () if problem not in own]
     return max(counts) >= record.number or origins.generation != tables.meta.generation
 
@@ -46,12 +46,16 @@ def is_repeat(tables: Tables, record: RequestRecord) -> bool:
     return noted is not None and noted == _offerings(tables, record)
 
 
+def _families(origins: Origins) -> list[FamilyId]:
+    """Those whose plans are priced for a request."""
+    return sorted({family for one in origins.each for family in serving(family_of(one.problem_id))})
+
+
 def _name(record: RequestRecord) -> str:
     return text_digest(encode(replace(record.question, label="")).hex())
 
 
 def _offerings(tables: Tables, record: RequestRecord) -> str:
-    families = sorted({family_of(one.problem_id) for one in record.origins.each})
-    newest = [tables.planned.get(family) for family in families]
+    newest = [tables.planned.get(family) for family in _families(record.origins)]
     protocols = tables.last_proved.get(str(record.question.n))
     return text_digest(encode((tables.meta.generation, protocols, newest)).hex())

@@ -100,7 +100,9 @@ class Requests:
             return earlier
         if question.is_on_network != bool(command.origins and command.origins.each):
             raise InputError("expected origins for a question on a network, and for no other")
-        origins = command.origins or Origins((Origin(Problem.of_models(question.models()).id),))
+        if not question.is_on_network:
+            question.models()  # It tests every field.
+        origins = command.origins or Origins((Origin(question.problem().id),))
         number, origins = tables.counts.requests + 1, problems.begun(tables, origins)
         record = RequestRecord(
             command.id, number, command.engineer, question, origins, "searching", tables.now

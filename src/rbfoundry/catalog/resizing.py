@@ -8,7 +8,8 @@ from typing import NamedTuple
 
 from rbfoundry.api import Question
 from rbfoundry.catalog.preferences import bounds, is_beaten, winner_of
-from rbfoundry.catalog.records import Costs, Indexed, Models
+from rbfoundry.catalog.records import Costs, Indexed
+from rbfoundry.core.problem import Problem
 
 
 class Resize(NamedTuple):
@@ -25,15 +26,15 @@ class Resize(NamedTuple):
         return f"{self.n}:{self.digest[:10]}"
 
 
-def resizes(models: Models, own: Sequence[Indexed], held: Mapping[int, Sequence[Indexed]]) -> list[Resize]:
+def resizes(problem: Problem, own: Sequence[Indexed], held: Mapping[int, Sequence[Indexed]]) -> list[Resize]:
     """Those worth trying beside the problem's `own` front, of the texts that are `held` for each group size.
 
     A text that is beaten at its own size may still resize best. One of this size that nothing beats is off
     the front because it awaits a new proof. One that was grown is not grown again if its source will do,
     but it may shrink to less than that grows to, by losing the source's dearer listeners.
     """
-    size, each = models[0].n, _each(models)
-    if all(is_beaten(corner, own) for corner in bounds(models)):
+    size, each = problem.n, _each(problem)
+    if all(is_beaten(corner, own) for corner in bounds(problem)):
         return []
     sources = [(n, entry) for n, entries in held.items() for entry in entries if n < size and not entry.grown]
 
@@ -47,23 +48,24 @@ def resizes(models: Models, own: Sequence[Indexed], held: Mapping[int, Sequence[
     hopeful = []
     for n, entries in held.items():
         for entry in (entry for entry in entries if not (entry.grown and n < size and has_source(entry, n))):
-            if (least := _least(models, entry, n)) and not is_beaten(least, own):
+            if (least := _least(problem, entry, n)) and not is_beaten(least, own):
                 is_likely = not is_beaten((least[0], _likely_steps(entry, n - size)), own)
                 hopeful.append(Resize(least, n, entry.digest, is_likely))
     return hopeful
 
 
-def _least(models: Models, entry: Indexed, n: int) -> Costs | None:
+def _least(problem: Problem, entry: Indexed, n: int) -> Costs | None:
     """The least that a text for `n` nodes could cost once resized, or None if it has too few listeners.
 
-    Every node but the origin needs f+B+1 messages (docs/bounds.md, Theorem 1). So a new listener costs at
-    least that, and so does each node of a ring that closes sooner. The nodes that a text loses may have been
-    its slowest, so only the theorems bound the steps of one that shrinks.
+    Every node but the origin needs f+B+1 messages (docs/bounds.md, Theorem 1), or f+B if it is signed
+    (Theorem S4). So a new listener costs at least that, and so does each node of a ring that closes sooner.
+    The nodes that a text loses may have been its slowest, so only the theorems bound the steps of one that
+    shrinks.
     """
-    size, each = models[0].n, _each(models)
+    size, each = problem.n, _each(problem)
     if n <= size:
         return entry.cost + each * (size - n), entry.time
-    fewest_steps = bounds(models)[-1][1]
+    fewest_steps = bounds(problem)[-1][1]
     if entry.savings is None:
         return min(each, size - 1) * (size - 1), fewest_steps
     if len(entry.savings) < n - size:
@@ -96,8 +98,9 @@ def needed_by(question: Question, hopeful: Iterable[Resize], own: Sequence[Index
     ]
 
 
-def _each(models: Models) -> int:
-    return max(model.f for model in models) + max(model.liars for model in models) + 1
+def _each(problem: Problem) -> int:
+    models = problem.thresholds
+    return max(model.f for model in models) + max(model.liars for model in models) + (not problem.signed)
 
 
 def untried(hopeful: Iterable[Resize], tried: Collection[str]) -> list[Resize]:

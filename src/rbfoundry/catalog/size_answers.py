@@ -27,7 +27,6 @@ from rbfoundry.catalog.records import (
 from rbfoundry.catalog.resizing import needed_by, untried
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.catalog.withdrawals import reproof_id
-from rbfoundry.language.theorems import lower_bound
 
 _RETRACTED = "what was found has since been disputed or withdrawn, or awaits a new proof: ask again"
 
@@ -92,7 +91,7 @@ def waits_for(tables: Tables, fronts: Fronts, record: RequestRecord, job: LiveJo
     if not (winner and any(run.id == job.id for run in _runs_of(fronts, question, winner.digest))):
         return False
     costs = [entry.costs for entry in admitted(fronts, question)]
-    is_optimal = all(corner in costs for corner in bounds(question.models()) if question.admits(*corner))
+    is_optimal = all(corner in costs for corner in bounds(question.problem()) if question.admits(*corner))
     return is_optimal or problems.with_effort(tables, record).effort.seconds >= (question.seconds or 0)
 
 
@@ -153,7 +152,7 @@ def fits(fronts: Fronts, record: RequestRecord, text: str) -> bool:
 def view(tables: Tables, fronts: Fronts, record: RequestRecord, request: api.Request) -> api.Request:
     """Adds the protocols to the `request`'s view."""
     question, models, problem_id = record.question, record.question.models(), record.question.problem().id
-    least, search = lower_bound(models, question.max_steps), problems.load(tables, problem_id)
+    least, search = question.lower_bound(question.max_steps), problems.load(tables, problem_id)
 
     def shown(text: str) -> api.Found | None:
         found = fronts.found(text, models)

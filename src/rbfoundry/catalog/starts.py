@@ -1,7 +1,8 @@
 """What the atlas holds that may serve a problem on a network, for a worker to price.
 
 A text that awaits a new proof is among it. A request then has it proved in its own turn, so a restore or a
-withdrawal costs that request time, and not its answer.
+withdrawal costs that request time, and not its answer. A signed problem is also given all that its
+unsigned twin has, and an unsigned one nothing that is signed.
 """
 
 from collections import defaultdict
@@ -12,7 +13,7 @@ from rbfoundry.catalog.commands import GetStarts, PlanStart, Starts
 from rbfoundry.catalog.records import Bearings, Models, Order, Origins, encode, text_digest
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.catalog.verdicts.standing import is_ruled_out
-from rbfoundry.core.problem import ProblemId, family_of
+from rbfoundry.core.problem import ProblemId, family_of, is_signed_problem, serving
 
 SHOWN_PLANS = 16
 """Of one origin, that are tried under a new tariff."""
@@ -57,7 +58,8 @@ def _items(tables: Tables, query: GetStarts) -> Iterator[_Item]:
     while some := next(fronts.problems_after(tables, "", after), None):
         yield (after, first), None
         # Every protocol of that size counts, since one with more messages may have a lower price.
-        if problem := proven.sizes(some.family).get(len(query.nodes)):
+        may_serve = is_signed_problem(query.problem_id) or not some.signed
+        if may_serve and (problem := proven.sizes(some.family).get(len(query.nodes))):
             models = problem.thresholds
             for digest in sorted({one.digest for one in proven.indexed(problem.id) if one.digest >= first}):
                 text = tables.texts[digest]
@@ -69,14 +71,15 @@ def _items(tables: Tables, query: GetStarts) -> Iterator[_Item]:
 def _plans(tables: Tables, query: GetStarts, first: str) -> Iterator[_Item]:
     bearings, orders = defaultdict[str, list[Bearings]](list), defaultdict[str, list[Order]](list)
     names = defaultdict[str, list[tuple[str, ...]]](list)
-    for digest, hints in tables.latest_plans.get(family_of(query.problem_id)) or ():
-        bearings[digest].append(hints)
-    for origin in query.origins:
-        for digest, ranks in tables.shown_plans.get(_name(query.problem_id, query.nodes, origin)) or ():
-            names[digest].append(ranks)
-    for entry in tables.fronts.values(f"{query.problem_id}/"):
-        if not fronts.stands(tables, query.problem_id, entry):
-            orders[entry.digest].append(entry.order)
+    for problem_id in serving(query.problem_id):
+        for digest, hints in tables.latest_plans.get(family_of(problem_id)) or ():
+            bearings[digest].append(hints)
+        for origin in query.origins:
+            for digest, ranks in tables.shown_plans.get(_name(problem_id, query.nodes, origin)) or ():
+                names[digest].append(ranks)
+        for entry in tables.fronts.values(f"{problem_id}/"):
+            if problem_id != query.problem_id or not fronts.stands(tables, problem_id, entry):
+                orders[entry.digest].append(entry.order)
     for digest in sorted(one for one in {*bearings, *names, *orders} if one >= first):
         text = tables.texts[digest]
         if not is_ruled_out(tables, key := text.proofs[0].key):

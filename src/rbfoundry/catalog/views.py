@@ -11,6 +11,7 @@ from rbfoundry.catalog.fronts import Fronts
 from rbfoundry.catalog.records import RequestRecord, encode
 from rbfoundry.catalog.tables import EVERYONE, Tables, place
 from rbfoundry.catalog.verdicts.standing import is_retracted
+from rbfoundry.core.caveats import RELIES_ON_SIGNATURES
 
 MOST_SCANNED = 1000
 PAGE_BYTES = 1 << 20
@@ -39,7 +40,13 @@ def view(tables: Tables, fronts: Fronts, record: RequestRecord) -> api.Request:
     if question.refusal:  # Nothing that the atlas holds for its problems is an answer to it.
         unbounded = request.answer and replace(request.answer, lower_bound=None)
         request = replace(request, answer=unbounded, cheaper=None, unproven=None, fronts=())
-    return request
+    return replace(request, relies_on=RELIES_ON_SIGNATURES) if _shows_signed(request) else request
+
+
+def _shows_signed(request: api.Request) -> bool:
+    answer = request.answer or api.Answer("none-found")
+    shown = *request.front, *request.plans, request.cheaper, answer.simplest, answer.cheapest_over_budget
+    return any(one and one.signed for one in shown)
 
 
 def _offer_today(tables: Tables, result: api.OfferResult) -> api.OfferResult:

@@ -55,6 +55,14 @@ _QUESTION_OPTIONS = (
     network_option,
     group_faults_option,
     click.option(
+        "--signed",
+        is_flag=True,
+        help=(
+            "Allow protocols that rely on the origin's signature, which are cheaper against liars. "
+            "rbfoundry's controllers check it."
+        ),
+    ),
+    click.option(
         "--budget",
         metavar="M",
         type=int,
@@ -96,7 +104,7 @@ def question_options(command: Command) -> Command:
 
 def read_question(fields: dict[str, Any]) -> Question:
     fields["label"] = printable(fields["label"])
-    fields["prefer"] = fields["prefer"] or msgspec.UNSET
+    fields |= {name: fields[name] or msgspec.UNSET for name in ("prefer", "signed")}
     n, network = fields.pop("n"), fields.pop("network")
     offered, saved = read_sources(fields.pop("sources"), with_plans=network is not None)
     fields["offered"] = offered or msgspec.UNSET

@@ -48,9 +48,7 @@ def check_plans(
     """Returns an exit code for each kind of result. Bad input in any file stops it before the first check."""
     saved = {path: read_plan_file(path) for path in files}
     plans = [
-        (path, plan, fit_plan(path, plan, problem, has_ranks, may_be_signed=cluster is None))
-        for path in files
-        for plan in saved[path].plans
+        (path, plan, fit_plan(path, plan, problem, has_ranks)) for path in files for plan in saved[path].plans
     ]
     for warning in problem.warnings if as_json else ():
         click.echo(f"warning: {warning}", err=True)

@@ -16,9 +16,10 @@ from rbfoundry.client import Client
 from rbfoundry.client.leaving import Asked, cancelling
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.adversary import Faults
+from rbfoundry.core.caveats import RELIES_ON_SIGNATURES
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.verdict import Reason, Verdict
-from rbfoundry.explain.claims import RELIES_ON_SIGNATURES, review
+from rbfoundry.explain.claims import review
 from rbfoundry.explain.story import by_name, story
 from rbfoundry.explain.words import counted, summed_up
 from rbfoundry.shard.progress import in_words

@@ -93,10 +93,10 @@ def naming(place: object) -> Iterator[None]:
         raise InputError(f"{printable(str(place))}: {error}") from None
 
 
-def read_protocol(path: Path | str, model: Faults, *, may_be_signed: bool = False) -> tuple[str, Protocol]:
+def read_protocol(path: Path | str, model: Faults) -> tuple[str, Protocol]:
     text = read_source(path)
     with naming(path):
-        return text, parse(text, model, may_be_signed=may_be_signed)
+        return text, parse(text, model, may_be_signed=True)
 
 
 def read_plans(path: Path | str) -> list[Plan]:
@@ -127,16 +127,14 @@ def read_plan_file(path: Path | str) -> PlanFile:
     return PlanFile([Plan(plan.source, plan.ranks) for plan in plans], answer.unserved)
 
 
-def fit_plan(
-    path: Path, plan: Plan, problem: Problem, has_ranks: bool, *, may_be_signed: bool = False
-) -> Fitting | Misfit:
+def fit_plan(path: Path, plan: Plan, problem: Problem, has_ranks: bool) -> Fitting | Misfit:
     """A saved plan that no longer fits is a finding, but a protocol file that does not is bad input."""
     if plan.ranks is None:
         with naming(path):
             if not has_ranks and (stated := stated_ranks(plan.source, problem.ranks)):
                 with naming("the --ranks in its comment"):
                     problem = problem.ranked(stated)
-            protocol = parse(plan.source, problem.adversary, may_be_signed=may_be_signed)
+            protocol = parse(plan.source, problem.adversary, may_be_signed=True)
             require_links(protocol, problem.network)
             return Fitting(problem, protocol)
     if has_ranks:
@@ -145,18 +143,16 @@ def fit_plan(
         if found := misfit(plan.source, plan.ranks, problem):
             return found
         ranked = problem.ranked(plan.ranks)
-        return Fitting(ranked, parse(plan.source, ranked.adversary, may_be_signed=may_be_signed))
+        return Fitting(ranked, parse(plan.source, ranked.adversary, may_be_signed=True))
 
 
-def read_fitting_plans(
-    path: Path, problem: Problem, has_ranks: bool, *, may_be_signed: bool = False
-) -> Iterator[tuple[str, Problem]]:
+def read_fitting_plans(path: Path, problem: Problem, has_ranks: bool) -> Iterator[tuple[str, Problem]]:
     """Each text, with the problem in its ranks. A plan that does not fit is bad input."""
     plans, unserved = read_plan_file(path)
     if unserved:
         click.echo(f"warning: {lack_in_words(path, unserved)}", err=True)
     for plan in plans:
-        if isinstance(fit := fit_plan(path, plan, problem, has_ranks, may_be_signed=may_be_signed), Misfit):
+        if isinstance(fit := fit_plan(path, plan, problem, has_ranks), Misfit):
             with naming(f"{path}: from {(plan.ranks or problem.ranks)[0][:64]}"):
                 raise InputError(fit.detail)
         yield plan.source, fit.problem

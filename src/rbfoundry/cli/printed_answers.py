@@ -32,6 +32,8 @@ def print_answer(request: Request) -> None:
             f"Key {key[:12]} was once part of this answer, and is now disputed or withdrawn, or awaits a "
             "new proof. Do not use it."
         )
+    if request.relies_on:
+        paragraph(f"What is marked signed is right only on this condition. {request.relies_on}")
     print_offers(request.offers)
     if request.plans:
         _print_plans(request)

@@ -66,7 +66,10 @@ def link_bytes(problem: Problem, plans: Sequence[OriginPlan]) -> list[LinkBytes]
         for hop in () if route is None else pairwise(network.nodes[at] for at in (start, *route, end)):
             idle[link(*hop)] = idle[link(*hop)].plus(beats, beats * heartbeat)
             alarm[link(*hop)] = alarm[link(*hop)].plus(0, 2 * (vouch - heartbeat + receipt / network.n))
-    sent = {text: traffic(parse(text, problem.adversary)) for text in {plan.source for plan in plans}}
+    sent = {
+        text: traffic(parse(text, problem.adversary, may_be_signed=True))
+        for text in {plan.source for plan in plans}
+    }
     frames, sizes = Counter[tuple[str, str]](), Counter[tuple[str, str]]()
     for plan in plans:
         for (sender, receiver), votes in sent[plan.source].items():

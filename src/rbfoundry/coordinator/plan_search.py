@@ -64,9 +64,10 @@ class PlanSearch(Search):
 
     @property
     def title(self) -> str:
-        problem = self._opened_by and self.problem
+        if not (problem := self._opened_by and self.problem):
+            return "a network"
         return (
-            f"{'+'.join(problem.faults)} at n={problem.n} from {problem.ranks[0]}" if problem else "a network"
+            f"{'+'.join(problem.faults)}{'+signed' * problem.signed} at n={problem.n} from {problem.ranks[0]}"
         )
 
     # What goes in

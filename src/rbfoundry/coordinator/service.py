@@ -146,7 +146,9 @@ class Service:
     async def atlas(self, after: str | None = None) -> api.Atlas:
         page, searching = await self._call(c.GetAtlas(after)), self._coordinator.overview().searching
         cells = (
-            replace(cell, state="searching") if Problem(cell.n, cell.faults).id in searching else cell
+            replace(cell, state="searching")
+            if Problem(cell.n, cell.faults, signed=cell.signed).id in searching
+            else cell
             for cell in page.cells
         )
         return replace(page, cells=tuple(cells))
@@ -350,7 +352,7 @@ def _check_job(check_id: str, engineer: api.Engineer, question: api.CheckQuestio
     for fault in () if question.network else question.faults:
         api.require_within("the fault model's length", len(fault), 0, api.MAX_FAULT)
     problem = question.askable_problem()
-    protocol = parse(question.source, problem.models[0])
+    protocol = parse(question.source, problem.models[0], may_be_signed=True)
     if problem.is_threshold:
         if _may_be_too_large(question):
             require_few_placements(protocol, problem.thresholds[0])

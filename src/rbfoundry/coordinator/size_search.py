@@ -90,8 +90,7 @@ class Family:
         size = search.problem.n
         if size not in self._hopeful:
             held = {n: (*other.entries, *other.reserve) for n, other in self.searches.items()}
-            models = search.problem.thresholds
-            self._hopeful[size] = resizes(models, search.entries, held) if any(held.values()) else []
+            self._hopeful[size] = resizes(search.problem, search.entries, held) if any(held.values()) else []
         return self._hopeful[size]
 
     def lead_of(self, search: "SizeSearch", steps: int) -> "SizeSearch | None":
@@ -136,7 +135,7 @@ class SizeSearch(Search):
         self.depths: dict[str, float] = {}
         """The CPU time that each worker has given it, while it is active."""
         self.rest_until, self.round_end = -math.inf, policy.FIRST_ROUND
-        self._bounds = bounds(problem.thresholds)
+        self._bounds = bounds(problem)
         self._brief: tuple[Proven, ...] = ()
         self._untried: list[Resize] = []
         self._reached: list[Indexed] = []
@@ -471,4 +470,5 @@ def _cheapest(front: Iterable[Indexed], steps: int) -> Indexed | None:
 
 @lru_cache(maxsize=4096)
 def _large_enough(problem: Problem, steps: int) -> int:
-    return large_enough(problem.resized(MAX_NODES).thresholds, None if steps == MOST_STEPS else steps)
+    models = problem.resized(MAX_NODES).thresholds
+    return large_enough(models, None if steps == MOST_STEPS else steps, problem.signed)

@@ -1,10 +1,15 @@
-"""What a request on a network takes for granted, in sentences for its answer. Decides no verdict."""
+"""What a request takes for granted, in sentences for its answer. Decides no verdict."""
 
 from collections import Counter
 
 from rbfoundry.core.adversary import Adversary
 from rbfoundry.core.network import Network
 from rbfoundry.core.terms import FaultModel, Kind, Term
+
+RELIES_ON_SIGNATURES = (
+    "A controller counts a message only with the origin's signature on its value, for this very broadcast. "
+    "Nobody else can make that signature, and an origin that signs two values counts as a liar."
+)
 
 
 def assumption_of(adversary: Adversary) -> str:

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from functools import lru_cache
 from hashlib import sha256
-from typing import NamedTuple, NewType
+from typing import NamedTuple, NewType, TypeVar, cast
 
 from rbfoundry.core.adversary import Adversary, Faults, parse_adversary
 from rbfoundry.core.caveats import assumption_of, warnings_of
@@ -19,7 +19,8 @@ FamilyId = NewType("FamilyId", str)
 """Names problems whose protocols may serve each other: all the sizes of some models, or all the tariffs."""
 ProblemId = NewType("ProblemId", str)
 """Its family's id, a slash, and its name in that family. The ledger's keys hold it, so it never changes."""
-_ON_NETWORK = "network-"
+_Id = TypeVar("_Id", FamilyId, ProblemId)
+_ON_NETWORK, _SIGNED = "network-", "+signed"
 
 
 def is_on_network(problem_id: ProblemId) -> bool:
@@ -31,6 +32,22 @@ _model = lru_cache(maxsize=4096, typed=True)(Model.parse)
 
 def family_of(problem_id: ProblemId) -> FamilyId:
     return FamilyId(problem_id.partition("/")[0])
+
+
+def signed_twin(problem_id: ProblemId) -> ProblemId:
+    """The same problem with the origin's signature."""
+    family, _, name = problem_id.partition("/")
+    return ProblemId(f"{family.removesuffix(_SIGNED)}{_SIGNED}/{name}")
+
+
+def serving(name: _Id) -> tuple[_Id, ...]:
+    """The problems, or the families, whose texts are right for this one: itself, and its unsigned twin."""
+    family, slash, rest = name.partition("/")
+    return tuple(dict.fromkeys([name, cast(_Id, family.removesuffix(_SIGNED) + slash + rest)]))
+
+
+def is_signed_problem(problem_id: ProblemId) -> bool:
+    return family_of(problem_id).endswith(_SIGNED)
 
 
 class Identity(NamedTuple):
@@ -52,12 +69,14 @@ class Problem:
 
     `network_text` is a network file and `ranks` are its nodes, the origin first. Both are empty for a
     threshold problem, whose nodes are all alike. The rest is worked out over those ranks when it is needed.
+    If it is `signed`, its protocols may rely on the origin's signature, and need not.
     """
 
     n: int
     faults: tuple[str, ...]
     network_text: str = ""
     ranks: tuple[str, ...] = ()
+    signed: bool = False
 
     @classmethod
     def of_size(cls, n: int, faults: Sequence[str]) -> "Problem":
@@ -68,16 +87,17 @@ class Problem:
 
     @staticmethod
     @lru_cache(maxsize=4096)
-    def of_models(models: tuple[Model, ...]) -> "Problem":
+    def of_models(models: tuple[Model, ...], signed: bool = False) -> "Problem":
         """The threshold problem of some models of one size."""
-        return Problem(models[0].n, tuple(sorted({model.fault for model in models})))
+        return Problem(models[0].n, tuple(sorted({model.fault for model in models})), signed=signed)
 
     @staticmethod
     @lru_cache(maxsize=4096)
     def named(problem_id: str) -> "Problem":
         """The threshold problem that has this id. A network cannot be recovered from its digest."""
         family, n = problem_id.split("/")
-        return Problem.of_size(int(n), family.split("+"))
+        unsigned = Problem.of_size(int(n), family.removesuffix(_SIGNED).split("+"))
+        return replace(unsigned, signed=family.endswith(_SIGNED))
 
     @classmethod
     def on_network(cls, text: str, faults: Sequence[str], ranks: Sequence[str] | None = None) -> "Problem":
@@ -105,13 +125,17 @@ class Problem:
 
     def resized(self, n: int) -> "Problem":
         """The problem of its family that has `n` nodes. Raises InputError if its faults need more."""
-        return Problem.of_models(tuple(replace(model, n=n) for model in self.thresholds))
+        return Problem.of_models(tuple(replace(model, n=n) for model in self.thresholds), self.signed)
+
+    def with_signature(self) -> "Problem":
+        """Only liars could forge a value, so a problem that has none stays as it is."""
+        liars = (model.liars for model in self.thresholds) if self.is_threshold else self.adversary.liar_sets
+        return replace(self, signed=any(liars))
 
     @property
     def family(self) -> FamilyId:
-        return FamilyId(
-            "+".join(self.faults) if self.is_threshold else _ON_NETWORK + self.proof_identity.digest
-        )
+        name = "+".join(self.faults) if self.is_threshold else _ON_NETWORK + self.proof_identity.digest
+        return FamilyId(name + _SIGNED * self.signed)
 
     @property
     def id(self) -> ProblemId:
@@ -174,7 +198,7 @@ class Problem:
 
     @property
     def identity(self) -> Identity:
-        """Problems with one digest have the same plans, with the same costs, so they can share a search."""
+        """Problems with one digest have the same plans and costs, if both are signed or neither is."""
         return _identity(self, True)
 
     @property

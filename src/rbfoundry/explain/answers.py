@@ -13,7 +13,6 @@ from rbfoundry.explain.facts import facts
 from rbfoundry.explain.textbook import textbook
 from rbfoundry.explain.words import counted, protocol_in_words
 from rbfoundry.language.parse import parse
-from rbfoundry.language.theorems import lower_bound
 
 ATLAS = (
     "The atlas holds the proven protocols that this cluster's search has found or engineers have offered. "
@@ -30,7 +29,7 @@ class Explained(NamedTuple):
 
 
 def explain(source: str, models: Sequence[Model]) -> Explained:
-    protocol = parse(source, models[0])
+    protocol = parse(source, models[0], may_be_signed=True)
     return Explained(protocol_in_words(protocol), facts(protocol, models))
 
 
@@ -115,19 +114,17 @@ def proof_in_words(proof: Proof) -> str:
 
 
 def question_in_words(question: Question) -> str:
+    faults = " or ".join(question.faults) + ", signed" * bool(question.signed)
     if question.is_on_network:
-        return ", ".join(
-            [f"n={question.n} on a network", " or ".join(question.faults), *plans.limits_in_words(question)]
-        )
+        return ", ".join([f"n={question.n} on a network", faults, *plans.limits_in_words(question)])
     steps = f", at most {counted(question.max_steps, 'step')}" if question.max_steps is not None else ""
     prefer = f", {question.prefer} preferred" * (question.preference != "cheapest")
-    return f"n={question.n}, {' or '.join(question.faults)}, budget {question.most_messages:,}{steps}{prefer}"
+    return f"n={question.n}, {faults}, budget {question.most_messages:,}{steps}{prefer}"
 
 
 def cost_in_words(found: Found) -> str:
-    return (
-        f"{counted(found.messages, 'message')}, {counted(found.steps, 'step')}" + " (offered)" * found.offered
-    )
+    marks = " (offered)" * found.offered + " (signed)" * found.signed
+    return f"{counted(found.messages, 'message')}, {counted(found.steps, 'step')}{marks}"
 
 
 def against_textbook(messages: int, models: Sequence[Model]) -> str:
@@ -159,7 +156,7 @@ def merit(winner: Found, question: Question, least: int | None) -> str:
         return f"Its {counted(winner.lines, 'line')} are the fewest of any text in the atlas that fits."
     if question.prefer != "fastest":
         return against_bound(winner.messages, least)
-    bound = lower_bound(question.models(), winner.steps - 1) if winner.steps else None
+    bound = question.lower_bound(winner.steps - 1) if winner.steps else None
     if bound is None or bound > question.most_messages:
         return "No protocol within this budget can take fewer steps."
     return f"One with fewer steps may exist, and would send at least {counted(bound, 'message')}."

@@ -1,7 +1,7 @@
 """What a verified verdict proves, and what it takes for granted, in words for a design review."""
 
 from rbfoundry.core.adversary import Adversary, Faults
-from rbfoundry.core.caveats import assumption_of
+from rbfoundry.core.caveats import RELIES_ON_SIGNATURES, assumption_of
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.explain.facts import facts
@@ -23,28 +23,21 @@ NOT_PROVED_OF_A_FLEET = (
     "The requests, the live runs and the log. They are the signer's word, and no check repeats them.",
     "Anything after the dossier was written, such as a later epoch or a proof that is withdrawn.",
 )
-RELIES_ON_SIGNATURES = (
-    "A controller counts a message only with the origin's signature on its value, for this very broadcast. "
-    "Nobody else can make that signature, and an origin that signs two values counts as a liar."
-)
 _ALL_ARRIVE = "A message between two healthy controllers arrives in the end."
 
 
 def review(protocol: Protocol, model: Faults) -> dict[str, list[str]]:
     """All that goes with a pass, by heading."""
     if isinstance(model, Adversary):
-        parts = review_plan(model)
-    else:
-        parts = {
-            "What is proven": proven(model),
-            "What is assumed": assumed(model),
-            "Easy to miss": facts(protocol, [model]),
-        }
-    parts["What is assumed"] += [RELIES_ON_SIGNATURES] * protocol.signed
-    return parts
+        return review_plan(model, protocol.signed)
+    return {
+        "What is proven": proven(model),
+        "What is assumed": assumed(model, signed=protocol.signed),
+        "Easy to miss": facts(protocol, [model]),
+    }
 
 
-def review_plan(adversary: Adversary) -> dict[str, list[str]]:
+def review_plan(adversary: Adversary, signed: bool) -> dict[str, list[str]]:
     """The same for a plan on a network."""
     crashing = [placement for placement in adversary.placements if placement.crashers]
     counted = [adversary.placement(liars, crashers, cut) for liars, crashers, _, cut in crashing]
@@ -59,7 +52,7 @@ def review_plan(adversary: Adversary) -> dict[str, list[str]]:
             extent,
             *_properties(bool(counted) and all(each and each.uniform for each in counted)),
         ],
-        "What is assumed": [limit, *_always_assumed(adversary.liar_sets != (0,), links)],
+        "What is assumed": [limit, *_always_assumed(adversary.liar_sets != (0,), signed, links)],
     }
 
 
@@ -81,21 +74,22 @@ def _properties(counts_crashers: bool) -> list[str]:
     ]
 
 
-def assumed(*models: Model) -> list[str]:
+def assumed(*models: Model, signed: bool = False) -> list[str]:
     limit = ", or ".join(dict.fromkeys(faults_in_words(model) for model in models))
     mixture = " A mixture of these is not covered." if len(models) > 1 else ""
     return [
         f"The group has exactly {counted(models[0].n, 'controller')} and suffers {limit}.{mixture} "
         "Beyond that, nothing is promised.",
-        *_always_assumed(any(model.liars for model in models)),
+        *_always_assumed(any(model.liars for model in models), signed),
     ]
 
 
-def _always_assumed(has_liars: bool, links: str = _ALL_ARRIVE) -> list[str]:
+def _always_assumed(has_liars: bool, signed: bool, links: str = _ALL_ARRIVE) -> list[str]:
     return [
         *([] if has_liars else ["No controller lies: one that does can break it."]),
         f"{links} No time limit is proven.",
         "Links are authenticated: a controller knows who sent each message.",
+        *[RELIES_ON_SIGNATURES] * signed,
         "Healthy controllers follow the rules exactly. One that restarts and forgets counts as faulty.",
         "The proof says nothing about the order of different broadcasts, "
         "or whether a message's content is true.",

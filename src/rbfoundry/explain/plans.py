@@ -73,6 +73,7 @@ def plans_json(request: Request) -> dict[str, object]:
 def request_json(request: Request) -> dict[str, object]:
     """The last fields of `search --json`, with or without a network."""
     return {
+        "relies_on": request.relies_on,
         "id": request.id or None,
         "state": request.state,
         "question": request.question,
@@ -105,7 +106,10 @@ def served_in_words(request: Request) -> str:
 
 
 def charges_in_words(point: PlanPoint) -> str:
-    return f"price {point.price:,}, {point.delay:,} ms, at most {counted(point.most_sends, 'send')} a node"
+    return (
+        f"price {point.price:,}, {point.delay:,} ms, at most {counted(point.most_sends, 'send')} a node"
+        + ", signed" * point.signed
+    )
 
 
 def point_in_words(point: PlanPoint) -> str:
@@ -137,14 +141,15 @@ def _bytes_by_link(
 
 
 def marks_of(plan: Plan) -> list[str]:
-    return ["optimal"] * plan.optimal + (["kept"] if plan.kept else ["offered"] * plan.offered)
+    source = ["kept"] if plan.kept else ["offered"] * plan.offered
+    return ["optimal"] * plan.optimal + source + ["signed"] * plan.signed
 
 
 @lru_cache(maxsize=256)
 def flows(source: str, ranked: Problem) -> list[Flow]:
     """Dearest first. A page asks again at each refresh."""
     network, messages, prices = ranked.network, Counter[tuple[str, str]](), Counter[tuple[str, str]]()
-    for (sender, receiver), count in traffic(parse(source, ranked.adversary)).items():
+    for (sender, receiver), count in traffic(parse(source, ranked.adversary, may_be_signed=True)).items():
         one, other = sorted(_site_of(network, rank) for rank in (sender, receiver))
         link = network.links[sender][receiver]
         messages[one, other] += count

@@ -6,7 +6,6 @@ from typing import Literal, NamedTuple
 from rbfoundry.api import Cell, Found, Gain, Plan, PlanFront, PlanPoint, Question
 from rbfoundry.explain.textbook import textbook
 from rbfoundry.language.tariff import Limits
-from rbfoundry.language.theorems import lower_bound
 
 _LINE, _LETTER = 15, 8.4  # the height of a label, and at most the width of one letter
 _MARK = 8  # half the width of a point
@@ -116,7 +115,7 @@ def plot(question: Question, found: Sequence[Found], over_budget: Found | None =
         marks.append(("over", f"{over_budget.messages}", over_budget.steps, over_budget.messages))
     marks += [("textbook", f"{t.name} {t.messages:,}", t.steps, t.messages) for t in textbook(models)]
     columns = range(1, max([3, *(steps for _, _, steps, _ in marks)]) + 2)
-    bounds = {steps: least for steps in columns if (least := lower_bound(models, steps)) is not None}
+    bounds = {steps: least for steps in columns if (least := question.lower_bound(steps)) is not None}
     highest = max([1, *bounds.values(), *(messages for *_, messages in marks)])
     shows_budget = budget <= 3 * highest
 

@@ -42,10 +42,11 @@ class UselessError(Exception):
         self.outcome = outcome
 
 
-def protocols_from(source: str, n: int | None, models: Sequence[Model]) -> list[Way]:
+def protocols_from(source: str, n: int | None, problem: Problem) -> list[Way]:
     """The text as it reads at the group's size, and resized from its own. Raises UselessError."""
-    size, worst = models[0].n, max(models, key=lambda model: model.f)
-    readings = _readings(source, own := n or _stated_size(source) or size, worst)
+    models = problem.thresholds
+    size, worst = problem.n, max(models, key=lambda model: model.f)
+    readings = _readings(source, own := n or _stated_size(source) or size, worst, problem.signed)
     ways = [
         Way((way.messages, way.steps), way.source, (), own if protocol.n == size else protocol.n)
         for protocol in readings
@@ -58,10 +59,11 @@ def protocols_from(source: str, n: int | None, models: Sequence[Model]) -> list[
         raise UselessError("floodable", _FLOODABLE)
     if readings[0].n == size:
         raise UselessError("unfit", _STUCK)
+    least = lower_bound(models, None, readings[0].signed) or 0
     raise UselessError(
         "unfit",
         f"it is for n={readings[0].n}, and at n={size} it would lack nodes that it needs, leave some without "
-        f"a delivery, or send fewer than the {lower_bound(models) or 0:,} messages that these faults require",
+        f"a delivery, or send fewer than the {least:,} messages that these faults require",
     )
 
 
@@ -70,7 +72,7 @@ def _stated_size(source: str) -> int | None:
     return int(said[1] or said[2]) if (said := _SIZE.search(source)) else None
 
 
-def _readings(source: str, own: int, model: Model) -> list[Protocol]:
+def _readings(source: str, own: int, model: Model, may_be_signed: bool) -> list[Protocol]:
     """At its own size and the group's. Failing both, at the nearest size that its roles add up to."""
     errors = []
 
@@ -78,9 +80,9 @@ def _readings(source: str, own: int, model: Model) -> list[Protocol]:
         for n in dict.fromkeys(sizes):
             try:
                 sized = replace(model, n=n)
-                protocol = parse(source, sized)
+                protocol = parse(source, sized, may_be_signed=may_be_signed)
                 name = protocol.name if n == own else "resized"  # Its own may state its size and costs.
-                yield parse(render(replace(protocol, name=name)), sized)
+                yield parse(render(replace(protocol, name=name)), sized, may_be_signed=may_be_signed)
             except InputError as error:
                 errors.append(error)
 
@@ -114,8 +116,9 @@ def _plan(source: str, ranks: tuple[str, ...], problem: Problem) -> Way:
     if found := misfit(source, ranks, problem):
         raise UselessError("unfit", found.detail)
     ranked = problem.ranked(ranks)
-    text = render(parse(source, ranked.adversary))
-    if floodable(protocol := parse(text, ranked.adversary), ranked.adversary):
+    text = render(parse(source, ranked.adversary, may_be_signed=problem.signed))
+    protocol = parse(text, ranked.adversary, may_be_signed=problem.signed)
+    if floodable(protocol, ranked.adversary):
         raise UselessError("floodable", _FLOODABLE)
     price, delay, most_sends = charges(protocol, ranked.adversary, ranked.network)
     if delay is None:

@@ -1,6 +1,7 @@
 """Reads the text of a protocol into a `Protocol` for one model. Knows nothing of what the rules do."""
 
 import re
+from itertools import islice
 from pathlib import Path
 
 from rbfoundry.core.adversary import Adversary, Faults
@@ -51,10 +52,16 @@ def parse(text: str, model: Faults, *, may_be_signed: bool = False) -> Protocol:
     protocol = parse_of_any_length(text, model)
     if protocol.signed and not may_be_signed:
         raise SourceError(
-            "the protocol is `signed`, and this takes only protocols that need no signature: "
-            "`rbfoundry check` without --cluster can verify it"
+            "the protocol is `signed`, and this takes only protocols that need no signature. "
+            "A request takes it if that is signed too, and has liars"
         )
     return protocol
+
+
+def is_signed(text: str) -> bool:
+    """Whether a text that `parse` has accepted is signed. It reads no further than it must."""
+    lines = (Line(number, line) for number, line in enumerate(_NEWLINE.split(text), 1))
+    return "signed" in text and _read_signed(list(islice((line for line in lines if line.token), 1, 2)))
 
 
 def parse_of_any_length(text: str, model: Faults) -> Protocol:

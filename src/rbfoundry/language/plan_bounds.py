@@ -30,13 +30,11 @@ class Floors(NamedTuple):
     its_price: int
 
 
-def lowest_price(
-    problem: Problem, max_delay: int | None = None, max_sends: int | None = None, signed: bool = False
-) -> int | None:
+def lowest_price(problem: Problem, max_delay: int | None = None, max_sends: int | None = None) -> int | None:
     """Of a plan from the problem's origin within these limits, or None if a theorem allows none."""
-    if obstacle_to(problem.adversary, problem.network, signed):
+    if obstacle_to(problem.adversary, problem.network, problem.signed):
         return None
-    least = floors(problem, signed)
+    least = floors(problem)
     too_slow = max_delay is not None and max_delay < least.slowest.delay
     too_busy = max_sends is not None and max_sends * problem.n < least.messages
     return None if too_slow or too_busy else least.price
@@ -59,9 +57,9 @@ def obstacle_to(adversary: Adversary, network: Network, signed: bool = False) ->
 
 
 @lru_cache(maxsize=8192)
-def floors(problem: Problem, signed: bool = False) -> Floors:
+def floors(problem: Problem) -> Floors:
     """Only for a problem that has no obstacle."""
-    network, known = problem.network, obstacles(problem.adversary, signed)
+    network, known = problem.network, obstacles(problem.adversary, problem.signed)
     lowest = min(link.price for row in network.links for link in row if link and link.price)
 
     def link_price(writers: int, readers: int) -> float:
@@ -88,7 +86,7 @@ def floors(problem: Problem, signed: bool = False) -> Floors:
         )
 
     nodes = [1 << rank for rank in range(1, network.n)]
-    threshold = _threshold_bound(problem.adversary, signed)
+    threshold = _threshold_bound(problem.adversary, problem.signed)
     messages = max(sum(map(fewest_writers, nodes)), (threshold and threshold.messages) or 0)
     by_node = {node: cover(node) for node in nodes}
     by_site = {site: excess(site) for site in _sites(network)}

@@ -33,22 +33,21 @@ def impossible_plans(
     budget: int | None = None,
     max_delay: int | None = None,
     max_sends: int | None = None,
-    signed: bool = False,
 ) -> Refusal | None:
     """The first origin that a theorem rules out, if any. `origins` share a network and its faults.
 
     A suggested change is one after which no theorem rules out any of them, for that cause.
     """
     for problem in origins:
-        if obstacle := obstacle_to(problem.adversary, problem.network, signed):
+        if obstacle := obstacle_to(problem.adversary, problem.network, problem.signed):
             theorem, why = _obstacle_in_words(obstacle, problem)
             return _refusal(
                 problem,
                 theorem,
                 why,
-                [*_more_links(problem, origins, signed), *islice(_milder_faults(origins, signed), 1)],
+                [*_more_links(problem, origins), *islice(_milder_faults(origins), 1)],
             )
-    least = [floors(problem, signed) for problem in origins]
+    least = [floors(problem) for problem in origins]
     for problem, (price, messages, (delay, target, silent, cut), dearest, its_price) in zip(
         origins, least, strict=True
     ):
@@ -163,13 +162,13 @@ def _named(network: Network, nodes: int, word: str = "and") -> str:
     return f"{', '.join(firsts)} {word} {last}" if firsts else last
 
 
-def _more_links(refused: Problem, origins: Sequence[Problem], signed: bool) -> Iterator[str]:
+def _more_links(refused: Problem, origins: Sequence[Problem]) -> Iterator[str]:
     """One new link, one between two sites, or else a set of links of which none can be spared."""
     file = parse_network(refused.network_text)
 
     def lifts(pairs: Sequence[Pair]) -> bool:
         return not any(
-            obstacle_to(each.adversary, _with_links(each.network, pairs), signed)
+            obstacle_to(each.adversary, _with_links(each.network, pairs), each.signed)
             for each in (refused, *origins)
         )
 
@@ -205,7 +204,7 @@ def _with_links(network: Network, pairs: Sequence[Pair]) -> Network:
     return replace(network, links=tuple(map(tuple, links)))
 
 
-def _milder_faults(origins: Sequence[Problem], signed: bool) -> Iterator[str]:
+def _milder_faults(origins: Sequence[Problem]) -> Iterator[str]:
     """Fault models that have no obstacle, those with the fewest changes first."""
     tried = [origins[0].adversary.models]
     for models in islice(tried, MOST_MILDER_MODELS):
@@ -213,7 +212,7 @@ def _milder_faults(origins: Sequence[Problem], signed: bool) -> Iterator[str]:
         with suppress(InputError):  # Dropping a term may leave some node in no unit.
             milder = (Problem.on_network(each.network_text, faults, each.ranks) for each in origins)
             if not any(
-                each.adversary.idle_uniform or obstacle_to(each.adversary, each.network, signed)
+                each.adversary.idle_uniform or obstacle_to(each.adversary, each.network, origins[0].signed)
                 for each in milder
             ):
                 yield f"milder faults, {' or '.join(faults)}"

@@ -28,37 +28,37 @@ class Resized(NamedTuple):
 
 
 def resized(source: str, n: int, models: Sequence[Model]) -> list[Resized]:
-    """Texts for the group of `models`, cheapest first, from one for `n` nodes."""
+    """Texts for the group of `models`, cheapest first, from one for `n` nodes. They are signed if it is."""
     size, worst = models[0].n, max(models, key=lambda model: model.f)
-    protocol = parse(source, replace(worst, n=n))
+    protocol = parse(source, replace(worst, n=n), may_be_signed=True)
     if size == n:
         messages, steps = cost(protocol, worst)
         return [] if steps is None else [Resized(messages, steps, source)]
     found = []
     for rules in _grown(protocol, models) if size > n else _shrunk(protocol, size):
-        candidate = with_roles(size, rules)
+        candidate = replace(with_roles(size, rules), signed=protocol.signed)
         try:
             messages, steps = cost(candidate, worst)
             text = written(candidate, Cost(messages, steps))
-            parse(text, models[0])
+            parse(text, models[0], may_be_signed=True)
         except InputError:  # It has outgrown a limit of the language.
             continue
         if steps is None or any(floodable(candidate, model) for model in models):
             continue
-        least = lower_bound(models, steps)
+        least = lower_bound(models, steps, protocol.signed)
         if least is not None and messages >= least:
             found.append(Resized(messages, steps, text))
     return sorted(dict.fromkeys(found), key=lambda one: (one.messages, one.steps))
 
 
-def large_enough(models: Sequence[Model], max_steps: int | None) -> int:
+def large_enough(models: Sequence[Model], max_steps: int | None, signed: bool = False) -> int:
     """The size from which a group is taken to hold the best voters, so that larger ones only add listeners.
 
     It is a rule of thumb: the fewest nodes possible, and one more for each liar.
     """
     faults, liars = max(model.f for model in models), max(model.liars for model in models)
     groups = ([replace(model, n=n) for model in models] for n in range(faults + 2, MAX_NODES + 1))
-    possible = (group[0].n for group in groups if lower_bound(group, max_steps) is not None)
+    possible = (group[0].n for group in groups if lower_bound(group, max_steps, signed) is not None)
     return next(possible, MAX_NODES) + max(liars, 1)
 
 

@@ -112,7 +112,12 @@ class Learner:
         elif record.outcome == "verified":
             if record.plan:
                 problem = record.plan.problem
-                name = short_digest(repr((problem.network_text, problem.faults, problem.ranks[:1])).encode())
+                request = (
+                    problem.network_text,
+                    problem.faults + ("signed",) * problem.signed,
+                    problem.ranks[:1],
+                )
+                name = short_digest(repr(request).encode())
                 finder = state.trial.winner_after(name, finder)
             if finder and finder.lineage in ("", self._lineage):
                 state.trial.count(finder, self._rounds())

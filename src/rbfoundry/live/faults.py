@@ -29,10 +29,15 @@ _PARKED_SHARE = 0.15  # of the lanes, at each node
 
 
 class CredulousChains(Chains):
-    """A forgery counts as held, so it meets the protocol. It is in no chain, so no handover spreads it."""
+    """A forgery counts as held, so it meets the protocol. It is in no chain, so no handover spreads it.
+
+    A signed protocol relies on the real test, so its lanes keep that.
+    """
 
     def attach(self, lane: Lane, ref: Ref) -> bool:
-        return ref.hash.startswith(UNSIGNED) or super().attach(lane, ref)
+        epoch = self._context.running
+        is_credulous = not epoch.plans[epoch.certificate.index[lane.key]].protocol.signed
+        return (is_credulous and ref.hash.startswith(UNSIGNED)) or super().attach(lane, ref)
 
     @property
     def met_a_fork(self) -> bool:

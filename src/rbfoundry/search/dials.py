@@ -10,7 +10,6 @@ from random import Random
 
 from msgspec.structs import replace
 
-from rbfoundry.language.theorems import lower_bound
 from rbfoundry.search.crowds.tactics import Table, Tactics
 from rbfoundry.search.goal import Goal
 from rbfoundry.search.nodes import tactics as per_node
@@ -86,7 +85,7 @@ class Dials:
         self._age += seconds
         self._best = min(self._best, (fewest, self._age))
         if self._turns and self._age >= _MOMENTS[self._moment]:
-            bound = lower_bound(self._goal.models, self.limit) or 1
+            bound = self._goal.lower_bound(self.limit) or 1
             cost = min(
                 self._best[0] + self._best[1] / self._age, 4 * bound
             )  # Of equal costs, the sooner wins.

@@ -1,10 +1,9 @@
 """The costs that have been reached, those that are asked for, and what follows for the search's effort."""
 
 import math
-from functools import cache, partial
+from functools import cache
 from random import Random
 
-from rbfoundry.language.theorems import lower_bound
 from rbfoundry.search.goal import Goal, Target
 
 _UNASKED = 0.1  # the share of effort for limits on steps that no request has, once all are met
@@ -15,7 +14,7 @@ _CHEAPEST_END = 0.6  # and for no limit, when there is no request
 class Front:
     def __init__(self, goal: Goal) -> None:
         self._goal = goal
-        self._bound = cache(partial(lower_bound, goal.models))
+        self._bound = cache(goal.lower_bound)
         self.targets: list[Target] = [(goal.budget, goal.max_steps)]
         self.points: dict[str, tuple[int, int]] = {}  # messages and steps, by a name that can withdraw them
 

@@ -17,22 +17,29 @@ Target = tuple[int, int | None]
 
 
 class Goal(Struct, frozen=True):
-    """One protocol for `n` nodes that is correct under every model and costs no more than the bounds."""
+    """One protocol for `n` nodes that is correct under every model and costs no more than the bounds.
+
+    If it is `signed`, the protocol may rely on the origin's signature.
+    """
 
     n: int
     models: tuple[Model, ...]
     budget: int = UNLIMITED
     max_steps: int | None = None
+    signed: bool = False
+
+    def lower_bound(self, max_steps: int | None = None) -> int | None:
+        return lower_bound(self.models, max_steps, self.signed)
 
     def for_group(self, n: int) -> "Goal":
         """The same faults and bounds in a group of another size."""
         models = tuple(Model(n, model.liars, model.crashes, model.uniform) for model in self.models)
-        return Goal(n, models, self.budget, self.max_steps)
+        return Goal(n, models, self.budget, self.max_steps, self.signed)
 
     def smallest_group(self, max_steps: int | None = None) -> int:
         """The fewest nodes worth searching for these faults: two are correct, and no theorem forbids it."""
         n, faults = self.n, max(model.f for model in self.models)
-        while n > faults + 2 and lower_bound(self.for_group(n - 1).models, max_steps) is not None:
+        while n > faults + 2 and self.for_group(n - 1).lower_bound(max_steps) is not None:
             n -= 1
         return n
 

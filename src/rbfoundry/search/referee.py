@@ -103,7 +103,7 @@ class Referee:
         if not self.wants_a_failure or self.clock < self._examined or not (protocol := near_miss()):
             return
         with suppress(InputError):  # It is past a limit of the language.
-            self._verdicts(canonical(protocol), _SHORT_CHECK_STATES)
+            self._verdicts(canonical(replace(protocol, signed=self._goal.signed)), _SHORT_CHECK_STATES)
         self._examined = self.clock + min(time.thread_time() - began, _CHECK_SECONDS) / _FAILURE_SHARE
         self._postpone_failures()
 
@@ -111,10 +111,11 @@ class Referee:
         """False if it is wrong, or cannot be served."""
         models = self._goal.models
         try:
-            protocol = polish(candidate.build(), models, self._polish_seconds(candidate))
+            built = replace(candidate.build(), signed=self._goal.signed)
+            protocol = polish(built, models, self._polish_seconds(candidate))
             messages, steps = reckoned = cost(protocol, max(models, key=lambda model: model.f))
             source = written(protocol, reckoned)
-            form = canonical(parse(source, models[0]))
+            form = canonical(parse(source, models[0], may_be_signed=self._goal.signed))
             if steps is None or source in self._rejected or any(floodable(protocol, one) for one in models):
                 return False
             began, outcome = time.thread_time(), self._verdicts(form)[-1].outcome

@@ -67,7 +67,7 @@ async def _atlas(call: Call) -> pages.AtlasPage:
             shown.cells.extend(cell for cell in page.cells if _is_wanted(cell, asked))
             if page.next is None or page.next.startswith(NETWORKS):
                 break
-            if len({cell.faults for cell in shown.cells}) >= (1 if asked.faults else ATLAS_ROWS):
+            if len({cell.title for cell in shown.cells}) >= (1 if asked.faults else ATLAS_ROWS):
                 shown = shown._replace(next=page.next)
                 break
     networks: list[api.Design] = []
@@ -87,7 +87,7 @@ async def _atlas_pages(call: Call, after: str | None) -> AsyncIterator[api.Atlas
 
 
 def _is_wanted(cell: api.Cell | api.Design, asked: Query) -> bool:
-    name = " or ".join(cell.faults)
+    name = cell.title
     return asked.n in (None, cell.n) and asked.faults in (None, name) and (asked.text or "").lower() in name
 
 

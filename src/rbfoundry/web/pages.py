@@ -138,7 +138,7 @@ def _plans_form(question: api.Question) -> dict[str, object]:
 
 def atlas(shown: AtlasPage) -> str:
     """An index of the sets of fault models, or the table and plot of the only one."""
-    families = [(faults, list(cells)) for faults, cells in groupby(shown.cells, lambda cell: cell.faults)]
+    families = [(title, list(cells)) for title, cells in groupby(shown.cells, lambda cell: cell.title)]
     filters = {name: value for name in ("text", "n") if (value := getattr(shown.asked, name))}
     return _render(
         "atlas",
@@ -184,7 +184,7 @@ def _plans(shown: api.Request) -> str:
         drawn=[
             (plan, own, site_map(plan, problem, own)) for plan, own in zip(shown.plans, flowing, strict=True)
         ],
-        claims=review_plan(problem.adversary),
+        claims=review_plan(problem.adversary, bool(shown.relies_on)),
         links=bytes_by_link(shown) if shown.closed and shown.plans else [],
         saved=msgspec.json.encode(plans_json(shown)).decode() if shown.closed else "",
     )
@@ -193,7 +193,7 @@ def _plans(shown: api.Request) -> str:
 def key(shown: KeyPage) -> str:
     report = shown.report
     model = report.faults()
-    protocol = parse(report.source, model)
+    protocol = parse(report.source, model, may_be_signed=True)
     return _protocol_page(
         protocol,
         model,
@@ -228,7 +228,7 @@ def check_again(earlier: api.Check) -> str:
 def check(shown: api.Check) -> str:
     problem = shown.question.problem()
     (model,) = problem.models
-    protocol = parse(shown.question.source, model)
+    protocol = parse(shown.question.source, model, may_be_signed=True)
     verdict = shown.result()
     notes = [verdict and verdict.detail]
     if verdict and verdict.steps is not None:
@@ -291,12 +291,13 @@ def _protocol_page(
     return _render(
         "protocol",
         model=model,
+        signed=protocol.signed,
         source=source,
         ranks=ranks,
         notes=overridden(source, ranks) + slips(protocol, model),
         is_floodable=floodable(protocol, model),
         subject=subject(model, ranks),
-        claims=review_plan(model) if is_verified and isinstance(model, Adversary) else None,
+        claims=review_plan(model, protocol.signed) if is_verified and isinstance(model, Adversary) else None,
         standing=standing,
         meaning=STANDINGS.get(standing, ""),
         words=ranks_in_words(ranks) + protocol_in_words(protocol),

@@ -86,11 +86,7 @@ def prepare(question: api.Question) -> _Prepared:
 
     for number, one in enumerate(question.offered or ()):
         try:
-            ways = (
-                plans_from(one.source, origins)
-                if origins
-                else protocols_from(one.source, one.n, question.models())
-            )
+            ways = plans_from(one.source, origins) if origins else protocols_from(one.source, one.n, problem)
             tries += [(number, way, job_for(way)) for way in ways]
         except (UselessError, InputError) as error:
             outcome = error.outcome if isinstance(error, UselessError) else "unfit"

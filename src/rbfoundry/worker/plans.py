@@ -66,7 +66,7 @@ def best_start(job: PriceJob, pages: list[c.Starts]) -> tuple[Find, ...]:
     for source, order, key in notes:
         with suppress(InputError):  # It needs a link that this network lacks.
             ranked = in_order(job.problem, order)
-            protocol = parse(source, ranked.adversary)
+            protocol = parse(source, ranked.adversary, may_be_signed=ranked.signed)
             at_best = Charges(undelayed(protocol, ranked.network).price, 0, 0)
             if text_digest(source) not in job.rejected:
                 priced.append((rank(at_best, source), source, order, key, ranked, protocol))
@@ -99,7 +99,7 @@ def _starts(job: PriceJob, pages: list[c.Starts]) -> Iterator[tuple[tuple[str, O
             )
         for source, models, teaches in page.protocols:
             if problem.adversary.is_covered_by(*models):
-                without_f = render(parse(source, models[0]))
+                without_f = render(parse(source, models[0], may_be_signed=problem.signed))
                 yield from (((without_f, order, None), teaches) for order in job.rotations)
 
 
@@ -134,7 +134,7 @@ def listing(source: str, ranked: Problem, order: Order = ()) -> tuple[c.PlanList
     """
     order = order or tuple(map(ranked.identity.ranks.index, ranked.ranks))
     problem = ranked.ranked([node for _, node in sorted(zip(order, ranked.ranks, strict=True))])
-    protocol = parse(source, ranked.adversary)
+    protocol = parse(source, ranked.adversary, may_be_signed=ranked.signed)
     charged = charges(protocol, ranked.adversary, ranked.network)
     second = recheck_plan(source, ranked.network_text, ranked.faults, ranked.ranks, None, costs_only=True)
     bearings = Bearings(ranked.ranks, *(tuple(map(nodes.index, ranked.ranks)) for nodes in _orders(problem)))

@@ -181,7 +181,7 @@ def _replaces(later: Find, find: Find) -> bool:
 
 def _searcher_for(problem: Problem, seed: int, weights: bytes) -> "AnySearcher":
     if problem.is_threshold:
-        return Searcher(Goal(problem.n, problem.thresholds), seed, weights or None)
+        return Searcher(Goal(problem.n, problem.thresholds, signed=problem.signed), seed, weights or None)
     from rbfoundry.search.plans.searcher import PlanSearcher  # A threshold request is spared its 15 ms.
 
     return PlanSearcher(problem, seed)

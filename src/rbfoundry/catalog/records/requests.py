@@ -5,7 +5,7 @@ from msgspec import field
 from rbfoundry.api import MAX_BUDGET, Effort, Gain, OfferResult, Outcome, Question, RequestState, Rigour
 from rbfoundry.catalog.records.encoding import Record, text_digest
 from rbfoundry.catalog.records.proofs import Costs, Indexed, Order
-from rbfoundry.core.problem import ProblemId
+from rbfoundry.core.problem import ProblemId, is_signed_problem
 
 MOST_STEPS = 12
 """A looser limit on steps is searched for as if there were none."""
@@ -53,6 +53,10 @@ class Origins(Record, frozen=True):
     unasked: tuple[Origin, ...] = ()
     """The network's other origins. Only the atlas reads them."""
     assumes: str = ""
+
+    @property
+    def is_signed(self) -> bool:
+        return any(is_signed_problem(origin.problem_id) for origin in self.each)
 
     def of_whole_network(self) -> "Origins":
         each = sorted((*self.each, *self.unasked), key=lambda one: self.nodes.index(one.name))

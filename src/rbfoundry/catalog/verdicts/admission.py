@@ -56,7 +56,7 @@ def flaw_in(record: VerdictRecord) -> str | None:
     try:
         _require_placements(record)
         if record.outcome == "verified":
-            return _verdict_in(record).gap(parse(record.source, record.model).classes())
+            return _verdict_in(record).gap(parse(record.source, record.model, may_be_signed=True).classes())
     except InputError as error:
         return str(error)
     return None
@@ -69,7 +69,7 @@ def flaw_in_depth(record: VerdictRecord, *, saved: bool = True) -> str | None:
     """
     try:
         _require_placements(record)
-        verdict, protocol = _verdict_in(record), parse(record.source, record.model)
+        verdict, protocol = _verdict_in(record), parse(record.source, record.model, may_be_signed=True)
         if record.plan:
             require_links(protocol, record.plan.problem.network)
         with suppress(*[KeyTooHard] if saved else ()):
@@ -125,7 +125,7 @@ def require_fit_to_index(plan: PlanListing, evidence: Sequence[Evidence]) -> Non
     if len(evidence) > 1 or not all(is_hex(twin.key, 64) for twin in plan.twins):
         raise InputError("expected one piece of evidence at most, and a key for each twin")
     ranked = problem.ranked([problem.ranks[place] for place in plan.order])
-    protocol = parse(plan.source, ranked.adversary)
+    protocol = parse(plan.source, ranked.adversary, may_be_signed=problem.signed)
     if evidence:
         require_sound(evidence[0])
         record = evidence[0].verdict
@@ -150,7 +150,7 @@ def require_fit_to_offer(evidence: Sequence[Evidence]) -> None:
     for piece in evidence:
         require_sound(piece)
     passes = [piece.verdict for piece in evidence if piece.verdict.outcome == "verified"]
-    protocols = [parse(verdict.source, verdict.model) for verdict in passes]
+    protocols = [parse(verdict.source, verdict.model, may_be_signed=True) for verdict in passes]
     if any(protocol != protocols[0] for protocol in protocols):
         raise InputError("the text means different protocols under its models")
     if any(floodable(protocols[0], verdict.model) for verdict in passes):

@@ -41,7 +41,7 @@ def command(client: Client, n: int | None, faults: tuple[str, ...], as_json: boo
         ("Faults", "n", "Front", "Bound", "Gap", "CPU s", "Requests", "State", "Messages"),
         (
             (
-                " or ".join(cell.faults),
+                cell.title,
                 cell.n,
                 " ".join(f"{point.messages}@{point.steps}{'*' * point.offered}" for point in cell.front)
                 or None,
@@ -68,7 +68,7 @@ def command(client: Client, n: int | None, faults: tuple[str, ...], as_json: boo
                 (
                     one.request,
                     one.label,
-                    " or ".join(one.faults),
+                    one.title,
                     one.n,
                     ",".join(front.origins),
                     front_in_words(front) or None,

@@ -106,7 +106,7 @@ def command(
     if not problem.is_threshold:
         _exit(check_plans(files, problem, options, cluster, has_ranks=ranks is not None, as_json=as_json))
     (model,) = problem.thresholds
-    sources = [read_protocol(path, model, may_be_signed=cluster is None) for path in files]
+    sources = [read_protocol(path, model) for path in files]
     codes, checked = set(), []
     with ExitStack() as stack:
         decide = _decide_here

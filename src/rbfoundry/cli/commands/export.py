@@ -163,7 +163,7 @@ def _require_room(folder: Path) -> None:
 
 def _prove_file(path: str, n: int, faults: tuple[str, ...], seconds: float) -> list[_Result]:
     first, *others = models = list(dict.fromkeys(Model.parse(n, fault) for fault in faults))
-    text, protocol = read_protocol(path, first, may_be_signed=True)
+    text, protocol = read_protocol(path, first)
     for model in others:
         if canonical(parse(text, model, may_be_signed=True)).key(first) != canonical(protocol).key(first):
             raise InputError(
@@ -174,7 +174,7 @@ def _prove_file(path: str, n: int, faults: tuple[str, ...], seconds: float) -> l
 
 
 def _prove_plans(path: str, problem: Problem, seconds: float, *, has_ranks: bool) -> list[_Result]:
-    plans = list(read_fitting_plans(Path(path), problem, has_ranks, may_be_signed=True))
+    plans = list(read_fitting_plans(Path(path), problem, has_ranks))
     with naming(path):
         if len({ranked.ranks[0] for _, ranked in plans}) < len(plans):
             raise InputError("two plans have the same origin")
@@ -236,14 +236,17 @@ def _confirm_saved(text: str, report: KeyReport, seconds: float) -> _Result:
         saved = _sound(passes[0].result(), checked, text, report.faults())
         return _evidence(text, confirm(text, saved, seconds=seconds), report)
     saved = _sound(passes[0].result(), checked, checked, problem.adversary)
-    first = PlanVerdict(saved, charges(parse(checked, problem.adversary), problem.adversary, problem.network))
+    first = PlanVerdict(
+        saved,
+        charges(parse(checked, problem.adversary, may_be_signed=True), problem.adversary, problem.network),
+    )
     return _plan_evidence(checked, problem, confirm_plan(checked, problem, first, seconds=seconds), report)
 
 
 def _sound(saved: Verdict, checked: str, text: str, model: Faults) -> Verdict:
-    protocol = parse(checked, model)
+    protocol = parse(checked, model, may_be_signed=True)
     try:
-        keys = {key_of(protocol, model), key_of(parse(text, model), model)}
+        keys = {key_of(protocol, model), key_of(parse(text, model, may_be_signed=True), model)}
     except KeyTooHard:  # It is older than that limit. The re-checker still proves the text itself.
         keys = {saved.key}
     if keys != {saved.key} or saved.faults != model:

@@ -107,13 +107,13 @@ def _from_plan(path: str, failure: PlanFailure, network: Path | None) -> Replaye
 
 def _from_file(path: str, failure: Failure) -> Replayed:
     model, trace, violation = failure
-    source, protocol = read_protocol(path, model, may_be_signed=True)
+    source, protocol = read_protocol(path, model)
     return source, protocol, model, replayed(protocol, model, trace, violation)
 
 
 def _from_ledger(report: KeyReport) -> Replayed:
     model = report.faults()
-    protocol = parse(report.source, model)
+    protocol = parse(report.source, model, may_be_signed=True)
     broken = saved_counterexample(report, protocol, model)
     if broken is None:
         raise InputError(f"{report.key[:12]} is {report.standing}, and has no counterexample; try `show`")

@@ -12,7 +12,6 @@ from rbfoundry.cli.options import json_option
 from rbfoundry.client.leaving import Asked, cancelling
 from rbfoundry.core.errors import InputError
 from rbfoundry.explain.answers import cost_in_words
-from rbfoundry.language.theorems import impossible_together, lower_bound
 
 
 @click.command()
@@ -43,8 +42,8 @@ def command(
     if question.is_on_network:
         if cluster is None and (refused := _refused(question)):  # A cluster applies the theorems itself.
             finish(refused, as_json)
-    elif reason := impossible_together(question.models(), question.most_messages, question.max_steps):
-        least = lower_bound(question.models(), question.max_steps)
+    elif reason := question.why_impossible():
+        least = question.lower_bound(question.max_steps)
         answer = api.Answer("impossible", reason=reason, lower_bound=least)
         finish(api.Request("", "", question, "done", submitted=0, answer=answer, lower_bound=least), as_json)
 

@@ -87,6 +87,7 @@ def draw_part(
     divided = lying[0] | shared.half()
     rivals = [everywhere ^ camp[node] & divided for node in nodes]
     two_values = shared.half() if any(lying) else 0
+    two_values &= lying[0] if protocol.signed else everywhere  # Only a lying origin signs a second value.
     reach: list[list[tuple[int, int]]] = []
     early = []
     for kind in range(len(protocol.types)):

@@ -100,9 +100,11 @@ class PlanReferee:
         problem = self._problem
         rules = to_rules(live, locks_matter=any(problem.adversary.liar_sets))
         protocol, order = arranged(net.size, _without_repeats(rules))
-        source, ranks = render(replace(protocol, name="plan")), tuple(problem.ranks[rank] for rank in order)
+        source = render(replace(protocol, name="plan", signed=problem.signed))
+        ranks = tuple(problem.ranks[rank] for rank in order)
         try:
-            return self.judge_plan(source, ranks, parse(source, problem.ranked(ranks).adversary), is_new=True)
+            protocol = parse(source, problem.ranked(ranks).adversary, may_be_signed=problem.signed)
+            return self.judge_plan(source, ranks, protocol, is_new=True)
         except InputError:  # It is past a limit of the language.
             return None
 

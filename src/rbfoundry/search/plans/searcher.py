@@ -133,7 +133,7 @@ class PlanSearcher(BaseSearcher):
 
     def _take_seed(self, source: str, ranks: tuple[str, ...]) -> None:
         problem, is_own = self._problem, ranks[:1] == self._problem.ranks[:1]
-        protocol = parse(source, problem.ranked(ranks).adversary)
+        protocol = parse(source, problem.ranked(ranks).adversary, may_be_signed=problem.signed)
         ranks = ranks if is_own else self._moved(ranks)
         fits = is_own and not missing_links(protocol, problem.ranked(ranks).network)
         charges = self._referee.judge_plan(source, ranks, protocol) if fits else None

@@ -3,6 +3,7 @@
 import math
 import time
 from collections.abc import Sequence
+from dataclasses import replace
 from random import Random
 from typing import NamedTuple
 
@@ -54,7 +55,7 @@ def polish(protocol: Protocol, models: Sequence[Model], seconds: float, seed: in
     Raises InputError if the protocol is past a limit of the checker.
     """
     started = time.monotonic()
-    protocol = with_roles(protocol.n, protocol.rules)
+    protocol = replace(with_roles(protocol.n, protocol.rules), signed=protocol.signed)
     if protocol.uses_next:  # The search makes only short ones with rings.
         return protocol
     atoms = protocol.classes()
@@ -62,7 +63,7 @@ def polish(protocol: Protocol, models: Sequence[Model], seconds: float, seed: in
     if seconds > 0 and any(line.tests for line in best.lines):
         oracle, end = Oracle(protocol, models, started + seconds), started + (1 - _LAST_SHARE) * seconds
         best = _without_idle_names(_annealed(best, atoms, oracle, Random(seed), end), atoms, oracle)
-    return arranged(protocol.n, rules_of(best.lines))[0]
+    return replace(arranged(protocol.n, rules_of(best.lines))[0], signed=protocol.signed)
 
 
 def arranged(n: int, rules: Sequence[Rule]) -> tuple[Protocol, list[int]]:

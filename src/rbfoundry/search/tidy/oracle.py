@@ -65,6 +65,7 @@ class _Screen:
 
     def __init__(self, protocol: Protocol, model: Model, deadline: float) -> None:
         self._model, self._types, self._deadline = model, len(protocol.types), deadline
+        self._is_signed = protocol.signed
         listed = placements(protocol.classes(), model, only_full=model.f + 2 <= model.n)
         self._placements = ffi.from_buffer("Placement[]", listed)
         self._suspects = list(range(len(self._placements)))
@@ -94,7 +95,9 @@ class _Screen:
         sends, deliveries = zip(*map(_code_of, lines), strict=True)
         code = ffi.from_buffer("uint32_t[]", b"".join(sends + deliveries))
         rules = sum(len(line.acts) for line in lines)
-        space = lay_out(self._model, self._types, Reduction.FULL, code, rules, self._placements)
+        space = lay_out(
+            self._model, self._types, Reduction.FULL, code, rules, self._placements, signed=self._is_signed
+        )
         for branch in range(lib.BRANCHES):
             lib.space_set_order(space, branch, SWEEPING)
         return space

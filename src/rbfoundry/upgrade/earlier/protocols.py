@@ -184,7 +184,7 @@ def resizes(
 
     A find is resized while it is being proved, so its source may not be held. Then, with `regrow`, it counts.
     """
-    size, corners = models[0].n, bounds(models)
+    size, corners = models[0].n, bounds(Problem.of_models(models))
     if all(is_beaten(*corner, own) for corner in corners):
         return []
     each = _each(models)
@@ -260,7 +260,7 @@ def goals(question: api.Question, costs: Iterable[tuple[int, int]]) -> tuple[api
     if fewest is None:
         return (question,)
     level, faster = (replace(question, max_steps=steps) for steps in (fewest, min(fewest, MOST_STEPS) - 1))
-    is_possible = any(faster.admits(*corner) for corner in bounds(question.models()))
+    is_possible = any(faster.admits(*corner) for corner in bounds(question.problem()))
     return (level, faster) if is_possible else (level,)
 
 

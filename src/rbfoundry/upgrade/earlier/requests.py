@@ -247,7 +247,7 @@ class Requests:
         if not (winner and any(proof.key == job.key for proof in winner.proofs)):
             return False
         costs = [(one.messages, one.steps) for one in self._admitted(question)]
-        is_optimal = all(one in costs for one in bounds(problem.thresholds) if question.admits(*one))
+        is_optimal = all(one in costs for one in bounds(problem) if question.admits(*one))
         return is_optimal or (self._search(problem).effort - record.searched).seconds >= (
             question.seconds or 0
         )

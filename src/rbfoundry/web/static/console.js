@@ -400,6 +400,7 @@ const forms = {
       installed: installedPlans(values.installed),
       ...steering(values),
       first: "first" in values,
+      signed: "signed" in values || undefined,
       label: values.label,
     };
     return create(form, "requests", withSeed(JSON.stringify(question), values.seed));
@@ -413,6 +414,7 @@ const forms = {
       ...steering(values),
       seconds: optional(values.seconds),
       first: "first" in values,
+      signed: "signed" in values || undefined,
       label: values.label,
     };
     return create(form, "requests", withSeed(JSON.stringify(question), values.seed));
