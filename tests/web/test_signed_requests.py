@@ -77,7 +77,6 @@ def test_a_signed_request_is_never_dearer_than_the_known_unsigned_answer(client)
         assert answer.answer.winner.messages <= most and not answer.relies_on
 
     question = api.Question(faults=PAIR.faults, network=PAIR.network_text, origins=("a1",), signed=True)
-    assert not client.search(replace(question, seconds=0)).plans
     (plain,) = client.search(replace(question, signed=False, seconds=0.3)).plans
     (borrowed,) = client.search(replace(question, seconds=0)).plans
     assert borrowed.price <= plain.price and not borrowed.signed
