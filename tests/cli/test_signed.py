@@ -36,11 +36,6 @@ def test_a_plan_is_checked_and_its_failure_replays(tmp_path, outcome):
     assert run("replay", plan, "--trace", trace).returncode == (10 if outcome == "failed" else 2)
 
 
-def test_a_bundle_refuses_it(file, tmp_path):
-    refused = run("bundle", file, *FOUR, "--key", tmp_path / "key", "--out", tmp_path / "bundle.json")
-    assert refused.returncode == 2 and "the protocol is `signed`" in refused.stderr, refused.stderr
-
-
 def test_a_search_does_not_answer_with_it(file, tmp_path):
     searched = run(
         "search",

@@ -5,6 +5,7 @@ outside, so a replica opens a parcel only for a reader. Owns that form, and no r
 """
 
 from collections.abc import Sequence
+from dataclasses import asdict
 
 import msgspec
 import zstandard
@@ -60,9 +61,12 @@ def wrap(verdicts: Sequence[VerdictRecord], flaws: Sequence[str | None], *, comp
 
 
 def _fields(verdict: VerdictRecord) -> tuple[object, ...]:
-    """Without a plan it lacks that last field, as the rows from before there were plans do."""
-    fields = msgspec.structs.astuple(verdict)
-    return fields if verdict.plan else fields[:-1]
+    """It leaves out an absent plan and a false `signed`, as the rows from before those fields do."""
+    *fields, plan = msgspec.structs.astuple(verdict)
+    if plan is None:
+        return tuple(fields)
+    problem = {name: value for name, value in asdict(plan.problem).items() if name != "signed" or value}
+    return *fields, (problem, plan.charges)
 
 
 def unwrap(content: bytes, unsaved: Sequence[int]) -> list[VerdictRecord]:

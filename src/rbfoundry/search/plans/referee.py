@@ -97,9 +97,12 @@ class PlanReferee:
         """As `judge_plan`, for the text that the net is written as."""
         if not (live := without_dead_gates(net)):
             return None
+        return self.judge_rules(to_rules(live, locks_matter=any(self._problem.adversary.liar_sets)))
+
+    def judge_rules(self, rules: list[Rule]) -> Charges | None:
+        """As `judge_plan`, for rules over the problem's ranks. Their text is signed if the problem is."""
         problem = self._problem
-        rules = to_rules(live, locks_matter=any(problem.adversary.liar_sets))
-        protocol, order = arranged(net.size, _without_repeats(rules))
+        protocol, order = arranged(problem.n, _without_repeats(rules))
         source = render(replace(protocol, name="plan", signed=problem.signed))
         ranks = tuple(problem.ranks[rank] for rank in order)
         try:
