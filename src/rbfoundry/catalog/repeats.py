@@ -4,8 +4,10 @@ A new request has workers price other tariffs' plans and the threshold protocols
 since the same question was last asked, that would find nothing, and the ledger can answer by itself.
 """
 
+from msgspec import to_builtins
 from msgspec.structs import replace
 
+from rbfoundry.api import Question
 from rbfoundry.catalog.records import Origins, RequestRecord, encode, text_digest
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.core.network import MAX_NETWORK_NODES
@@ -30,7 +32,7 @@ def note_answer(tables: Tables, record: RequestRecord) -> None:
         record.outcome == "found" and question.seconds is None and not (question.offered or record.given_up)
     )
     if is_whole and not _has_had_news(tables, record, record.origins):
-        tables.repeats.put(_name(record), _offerings(tables, record))
+        tables.repeats.put(name_of(record.question), _offerings(tables, record))
 
 
 def _has_had_news(tables: Tables, record: RequestRecord, origins: Origins) -> bool:
@@ -42,7 +44,7 @@ def _has_had_news(tables: Tables, record: RequestRecord, origins: Origins) -> bo
 
 
 def is_repeat(tables: Tables, record: RequestRecord) -> bool:
-    noted = tables.repeats.get(_name(record))
+    noted = tables.repeats.get(name_of(record.question))
     return noted is not None and noted == _offerings(tables, record)
 
 
@@ -51,8 +53,9 @@ def _families(origins: Origins) -> list[FamilyId]:
     return sorted({family for one in origins.each for family in serving(family_of(one.problem_id))})
 
 
-def _name(record: RequestRecord) -> str:
-    return text_digest(encode(replace(record.question, label="")).hex())
+def name_of(question: Question) -> str:
+    """As a plain map, since a struct's encoding changes with its number of fields, even of unset ones."""
+    return text_digest(encode(to_builtins(replace(question, label=""))).hex())
 
 
 def _offerings(tables: Tables, record: RequestRecord) -> str:

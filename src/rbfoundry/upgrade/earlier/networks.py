@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from rbfoundry import api
+from rbfoundry.catalog import repeats
 from rbfoundry.catalog.proofs import proof_of
 from rbfoundry.catalog.records import (
     encode,
@@ -146,7 +147,7 @@ def note_answer(tables: Tables, record: RequestRecord) -> None:
         record.outcome == "found" and question.seconds is None and not (question.offered or record.given_up)
     )
     if is_whole and record.origins and not _has_had_news(tables, record, record.origins):
-        tables.repeats.put(_name(record), _offerings(tables, record))
+        tables.repeats.put(repeats.name_of(record.question), _offerings(tables, record))
 
 
 def _has_had_news(tables: Tables, record: RequestRecord, origins: Origins) -> bool:
@@ -158,12 +159,8 @@ def _has_had_news(tables: Tables, record: RequestRecord, origins: Origins) -> bo
 
 
 def is_repeat(tables: Tables, record: RequestRecord) -> bool:
-    noted = tables.repeats.get(_name(record))
+    noted = tables.repeats.get(repeats.name_of(record.question))
     return noted is not None and noted == _offerings(tables, record)
-
-
-def _name(record: RequestRecord) -> str:
-    return text_digest(encode(replace(record.question, label="")).hex())
 
 
 def _offerings(tables: Tables, record: RequestRecord) -> str:
