@@ -48,8 +48,8 @@ def finds(goal, count, seed=1):
 
 
 def walk_for(goal, vector_bytes=64, **changes):
-    walk = Walk(goal.models, goal.max_steps, 1, vector_bytes)
-    walk.steer(draw(TABLE, degree_of(goal.models), Random(1)) | {"proof_states": 1e6} | changes)
+    walk = Walk(goal, goal.max_steps, 1, vector_bytes)
+    walk.steer(draw(TABLE, degree_of(goal), Random(1)) | {"proof_states": 1e6} | changes)
     return walk
 
 

@@ -105,7 +105,7 @@ def test_what_a_walk_proves_the_checker_verifies_at_that_cost(n, faults, counts,
     )
     for _ in range(200):
         if not walk.lows[0]:
-            assert walk.start(two_rounds(n, counts).resized(group.size, group.degree, group.liars, random))
+            assert walk.start(two_rounds(n, counts).resized(group.size, group.degree, group.trusted, random))
         walk.run(2000)
         proved += [one for one in walk.take_cheapest() if not one.brief]
     assert len(proved) > 8
@@ -174,7 +174,7 @@ def test_a_net_with_imagined_nodes_is_right_without_them(core, imagined):
     models = goal_for(5, "crash:2,uniform", 0).models
     group = Group(models, core, imagined)
     walk = Walk(group, Tactics(full_calm=0), None, 5)
-    walk.start(two_rounds(5, (1, 1, 3)).resized(group.size, group.degree, 0, Random(1), told=1))
+    walk.start(two_rounds(5, (1, 1, 3)).resized(group.size, group.degree, 1, Random(1), told=1))
     fitting = [one for one in proved_by(walk, 60) if one.fits]
     assert fitting
     for one in fitting[:: len(fitting) // 8 + 1]:
@@ -186,7 +186,7 @@ def test_a_net_with_imagined_nodes_is_right_without_them(core, imagined):
 
 def test_a_start_over_the_limit_on_steps_is_brought_within_it():
     group = Group((Model(9, liars=2),), 7)
-    start = two_rounds(7, (5, 3, 5)).resized(group.size, group.degree, 2, Random(1), told=1)
+    start = two_rounds(7, (5, 3, 5)).resized(group.size, group.degree, 3, Random(1), told=1)
     [verdict] = verdicts(start.with_copies(group.copies), group.models)
     assert (verdict.outcome, verdict.steps) == ("verified", 4)
     assert reads(start.gates[delivery(7)]).bit_count() == group.degree

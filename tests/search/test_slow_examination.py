@@ -3,6 +3,7 @@
 from random import Random
 from unittest.mock import Mock
 
+from rbfoundry.core.protocol import Protocol
 from rbfoundry.search import referee
 from tests.search.support import goal_for
 
@@ -12,7 +13,7 @@ def test_one_slow_check_holds_back_the_next_note_only_briefly(monkeypatch):
     monkeypatch.setattr(referee, "canonical", Mock())
     monkeypatch.setattr(referee.Referee, "_verdicts", Mock())
     judge = referee.Referee(goal_for(8, "byzantine:2", 999), Mock(), Random(1))
-    judge.examine(Mock())
+    judge.examine(lambda: Protocol("missed", 8, (), (), ()))
     judge.has_note, judge.clock = True, 10.0
     judge.examine(near_miss := Mock(return_value=None))
     near_miss.assert_called_once()

@@ -101,6 +101,9 @@ def _grown(protocol: Protocol, models: Sequence[Model]) -> Iterator[list[Rule]]:
     for count in sorted({liars + 1, f + 1}):
         if count + f <= n:
             yield _told(protocol, count, count + f, new)
+    # A signed value can be forged only by liars that include the origin, so one teller fewer may do.
+    if protocol.signed and liars and liars + f < n:
+        yield _told(protocol, liars, liars + f, new, first=1)
 
 
 def _signals_to(protocol: Protocol, rank: int) -> set[tuple[int, int]]:
@@ -147,9 +150,9 @@ def _imitating(protocol: Protocol, rank: int, new: int) -> list[Rule]:
     return rules
 
 
-def _told(protocol: Protocol, count: int, tellers: int, new: int) -> list[Rule]:
-    """Lemma 5: the nodes with fewest `deliver` rules tell the new ones what they deliver."""
-    by_brevity = sorted(range(protocol.n), key=lambda rank: len(_delivering(protocol, 1 << rank)))
+def _told(protocol: Protocol, count: int, tellers: int, new: int, first: int = 0) -> list[Rule]:
+    """Lemma 5: the nodes from `first` on with fewest `deliver` rules tell the new ones what they deliver."""
+    by_brevity = sorted(range(first, protocol.n), key=lambda rank: len(_delivering(protocol, 1 << rank)))
     chosen, done = mask(by_brevity[:tellers]), len(protocol.types)
     telling = [
         Rule(rule.at & chosen, rule.tests, Action.RELAY, done, new) for rule in _delivering(protocol, chosen)

@@ -33,11 +33,10 @@ OnFind = Callable[[Snapshot, int, Callable[[], None]], None]
 class Explorer:
     def __init__(self, goal: Goal, dials: Dials, random: Random, on_find: OnFind | None = None) -> None:
         self._goal, self._dials, self._random, self._on_find = goal, dials, random, on_find
-        self._faults, self._degree = max(model.f for model in goal.models), degree_of(goal.models)
+        self._faults, self._degree = max(model.f for model in goal.models), degree_of(goal)
         self._smallest = goal.smallest_group(goal.max_steps)
         self._walk, self._climber, self._hurrier = (
-            Walk(goal.models, limit, random.getrandbits(64))
-            for limit in (goal.max_steps, goal.max_steps, None)
+            Walk(goal, limit, random.getrandbits(64)) for limit in (goal.max_steps, goal.max_steps, None)
         )
         self.archive, self.seeds = Archive(goal.n), deque[Callable[[], Circuit | None]](maxlen=4)
         self._shares = Shares[Callable[[Tactics], Iterator[None]]]()

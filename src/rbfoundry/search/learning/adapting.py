@@ -271,10 +271,10 @@ class Adapter:
             senders = min(max(senders, self._smallest(limit) - 1), n)
             net = source.template.transposed(self._tolerance, senders, random)
         core = min(max(senders + (random.random() < settings.spare_core), self._smallest(limit)), n)
-        group = Group(self._goal.models, core)
+        group = Group(self._goal.models, core, signed=self._goal.signed)
         if net is None or not group.walkable:
             return None
-        net = net.resized(group.size, group.degree, group.liars, random, settings.told)
+        net = net.resized(group.size, group.degree, group.trusted, random, settings.told)
         if any(one.uniform for one in self._family) and not any(one.uniform for one in source.example.family):
             # An origin that may crash cannot deliver on its own word any more, so it waits as others do.
             net = Net(

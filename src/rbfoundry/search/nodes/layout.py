@@ -24,6 +24,7 @@ class Layout:
     def __init__(self, problem: Problem, max_delay: int | None = None) -> None:
         """Delays are counted in ticks, which are milliseconds unless `max_delay` is too long for 16 bits."""
         network, self.adversary, self.n = problem.network, problem.adversary, problem.n
+        self.signed = problem.signed
         links = [[link or _NO_LINK for link in row] for row in network.links]
         longest = _MOST_HOPS * max(link.delay for row in links for link in row)
         self.tick: int = min(max_delay or longest, longest) // lib.NEVER + 1
@@ -42,6 +43,11 @@ class Layout:
         """The threshold model with as many liars, and as many faults, as any placement."""
         liars = max(map(int.bit_count, self.adversary.liar_sets))
         return Model(self.n, liars, max(map(int.bit_count, self.adversary.faulty_sets)) - liars)
+
+    @cached_property
+    def forgers(self) -> list[int]:
+        """The largest sets of liars that can make a second value. To sign one, they need the origin."""
+        return [liars for liars in self.adversary.liar_sets if liars & ORIGIN or not self.signed] or [0]
 
     @cached_property
     def is_threshold(self) -> bool:
@@ -82,7 +88,7 @@ class Layout:
     @cached_property
     def enough_writers(self) -> bytes:
         """Bit `node << n | writers` says whether Theorem N3 allows these to be all that write to the node."""
-        known = obstacles(self.adversary)
+        known = obstacles(self.adversary, self.signed)
         table = sum(known.enough_writers(1 << node) << (node << self.n) for node in range(1, self.n))
         return table.to_bytes((self.n << self.n) // 8 + 1, "little")
 

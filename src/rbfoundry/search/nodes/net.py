@@ -163,7 +163,7 @@ class Net:
         more = {delivery(node): last for node in range(self.size, self.size + copies - 1)}
         return Net(self.size + copies - 1, {**self.gates, **more})
 
-    def resized(self, size: int, degree: int, liars: int, random: Random, told: float = 0.4) -> "Net":
+    def resized(self, size: int, degree: int, trusted: int, random: Random, told: float = 0.4) -> "Net":
         """A guess at a net of another size, with its listeners last. It often needs repair.
 
         A smaller one loses listeners first, and then nodes at random. A larger one gains listeners. With the
@@ -179,16 +179,16 @@ class Net:
         model = net.gates[delivery(net.size - 1 if listeners else random.randrange(1, net.size))]
         heard = reads(model).bit_count()
         if heard < degree or (heard > degree and random.random() < told):
-            net = net.among(list(range(len(senders))))._with_told_listener(degree, liars, random)
+            net = net.among(list(range(len(senders))))._with_told_listener(degree, trusted, random)
         elif not listeners:
             net = Net(net.size + 1, {**net.gates, delivery(net.size): model})
         return net.with_copies(size - net.size + 1).pruned()
 
-    def _with_told_listener(self, degree: int, liars: int, random: Random) -> "Net":
+    def _with_told_listener(self, degree: int, trusted: int, random: Random) -> "Net":
         """It delivers when enough nodes tell it that they have."""
         gates, others, told = dict(self.gates), range(1, self.size), 0
         for node in [*random.sample(others, len(others)), 0][:degree]:
             free = (slot for slot in slots(owned_by(node) & ~BROADCAST) if slot not in gates)
             if (slot := next(free, None)) is not None:
                 gates[slot], told = gates[delivery(node)], told | 1 << slot
-        return Net(self.size + 1, {**gates, delivery(self.size): (Term((Quorum(liars + 1, told),)),)})
+        return Net(self.size + 1, {**gates, delivery(self.size): (Term((Quorum(trusted, told),)),)})

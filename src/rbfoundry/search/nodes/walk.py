@@ -42,10 +42,11 @@ class Group(NamedTuple):
     core: int
     imagined: int = 0
     layout: Layout | None = None
+    signed: bool = False
 
     @classmethod
     def on(cls, layout: Layout) -> "Group":
-        return cls((layout.covering,), layout.n, 0, layout)
+        return cls((layout.covering,), layout.n, 0, layout, layout.signed)
 
     @property
     def terms(self) -> int:
@@ -72,9 +73,14 @@ class Group(NamedTuple):
         return max(model.f for model in self.models)
 
     @property
+    def trusted(self) -> int:
+        """The fewest nodes besides the origin that cannot all forge a value."""
+        return self.liars + (not self.signed)
+
+    @property
     def degree(self) -> int:
-        """The fewest nodes that each but the origin must hear from (docs/bounds.md, Theorem 1)."""
-        return self.faults + self.liars + 1
+        """The fewest nodes that each but the origin must hear from (docs/bounds.md, Theorems 1 and S4)."""
+        return self.faults + self.trusted
 
     @property
     def walkable(self) -> bool:
@@ -121,7 +127,7 @@ def _links(group: Group) -> tuple[Any, ...]:
     """The native links, and then the arrays that they point to."""
     if not (layout := group.layout):
         return (ffi.NULL,)
-    liar_sets = [group.slots_of(slots(liars)) for liars in layout.adversary.liar_sets]
+    liar_sets = [group.slots_of(slots(liars)) for liars in layout.forgers]
     arrays = {
         "enough": ffi.from_buffer("uint8_t[]", layout.enough_writers),
         "liar_sets": ffi.new("uint64_t[]", liar_sets),
@@ -183,7 +189,8 @@ class Walk:
         self._tactics, self.progress = _native_tactics(tactics, group.degree, steps), ffi.new("Progress *")
         self._tactics.most_sends = most_sends
         degree = group.degree if not group.layout or group.layout.is_threshold else 0
-        shape = group.size, group.core, group.stride, group.copies, group.liars, degree
+        shape: tuple[int, ...] = group.size, group.core, group.stride, group.copies, group.liars, degree
+        shape += group.signed, group.trusted
         discount, pool = group.imagined * group.degree, max(round(tactics.pool), 1)
         walk = lib.walk_new(
             ffi.new(

@@ -46,7 +46,7 @@ class Counting:
         faults = sorted({(placement.faulty, placement.cut) for placement in layout.placements})
         self._every_lane, self.alive, self._cut = lanes_of(faults, n)
         self._false_origins = [liars for liars in layout.adversary.liar_sets if liars & ORIGIN]
-        self._lying = subsets(family_of(layout.adversary.liar_sets, n), n)
+        self._lying = subsets(family_of(layout.forgers, n), n)
         honest, false = family_of(layout.silent_sets, n), family_of(self._false_origins, n)
         self.outvoted = subsets(unions(honest, false, n), n) | self._lying & ~holding(0, n)
         """The sets that could vote for one value while the rest decide on another."""

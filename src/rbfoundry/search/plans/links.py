@@ -15,7 +15,9 @@ _MOST_SENDS = 1 << 16  # a higher limit is as good as none
 
 def fewest_writers(layout: Layout) -> float:
     """That Theorem N3 allows the last node. Many placements count as more, since they slow a search alike."""
-    writers = cheapest(obstacles(layout.adversary).enough_writers(1 << layout.n - 1), [1] * layout.n)[0]
+    writers = cheapest(
+        obstacles(layout.adversary, layout.signed).enough_writers(1 << layout.n - 1), [1] * layout.n
+    )[0]
     placements = len(layout.adversary.placements)
     return writers + (2 if placements > _VERY_MANY else placements > _MANY and writers == DENSE_WRITERS - 1)
 
@@ -38,6 +40,7 @@ def network_fields(ffi: Any, layout: Layout, most_sends: int) -> dict[str, Any]:
         "limit": layout.limit or 0,
         "most_sends": min(most_sends, _MOST_SENDS),
         "sure_of_itself": layout.sure_of_itself,
+        "is_signed": layout.signed,
         "price": layout.prices,
         "delay": layout.ticks,
         "linked": layout.linked,

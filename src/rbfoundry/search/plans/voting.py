@@ -45,9 +45,9 @@ class Vote(NamedTuple):
 class Voting:
     def __init__(self, layout: Layout, random: Random) -> None:
         self._layout, self._random, n = layout, random, layout.n
-        liar_sets = layout.adversary.liar_sets
-        self._honest = largest((liars & ~ORIGIN for liars in liar_sets), n)
-        self._false = largest([liars for liars in liar_sets if liars & ORIGIN], n)
+        self._others = largest((liars & ~ORIGIN for liars in layout.forgers), n)
+        self._honest = [0] if layout.signed else self._others  # the forgers under an origin that does not lie
+        self._false = largest([liars for liars in layout.forgers if liars & ORIGIN], n)
         self._silent = subsets(silent := family_of(layout.silent_sets, n), n)
         self._too_few = subsets(unions(unions(silent, family_of(self._false, n), n), silent, n), n)
         units = {unit for model in layout.adversary.models for term in model.terms for unit in term.units}
@@ -64,7 +64,7 @@ class Voting:
         """
         n, everyone = self._layout.n, (1 << self._layout.n) - 1
         hostile = family_of((one.faulty for one in self._layout.placements if one.faulty & ORIGIN), n)
-        unsure = subsets(unions(unions(self._silent, hostile, n), family_of(self._honest, n), n), n)
+        unsure = subsets(unions(unions(self._silent, hostile, n), family_of(self._others, n), n), n)
         able = self._within(everyone - ORIGIN) & ~self._too_few
         return [everyone - rest for rest in largest(sets_of(complements(able & ~unsure or able, n)), n)]
 

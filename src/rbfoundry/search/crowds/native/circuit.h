@@ -34,15 +34,6 @@ static inline Set just(int member) {
 static inline bool has(Set set, int member) {
     return set >> member & 1;
 }
-static inline int count_of(Set set) {
-    return __builtin_popcountll(set);
-}
-static inline int min(int a, int b) {
-    return a < b ? a : b;
-}
-static inline int max(int a, int b) {
-    return a > b ? a : b;
-}
 
 /* 0 if the set is empty. */
 static inline int pick(Rng *rng, Set set) {
@@ -145,10 +136,10 @@ static inline bool is_changed(const Draft *draft) {
 }
 
 static inline int most_forged(const Draft *draft, int crowd, Set signals) {
-    int forged = 0;
-    for (Set layer; signals; signals ^= layer)
-        forged +=
-            min(draft->group.liars, mass_from_others(draft, crowd, layer = first_of_each_crowd(signals)));
+    Set signers = draft->group.is_signed ? signals & slots_of(0) : 0;
+    int forged = count_of(signers), others = draft->group.trusted - 1;
+    for (Set rest = signals ^ signers, layer; rest; rest ^= layer)
+        forged += min(others, mass_from_others(draft, crowd, layer = first_of_each_crowd(rest)));
     return forged;
 }
 
@@ -168,7 +159,7 @@ static inline float price_gate(const Draft *draft, int slot) {
     float price = tactics->input * inputs + tactics->doubled * doubled;
     if (has(DELIVERIES, slot)) return price + tactics->delivery_term * gate->terms;
     if (lowest_relay < MOST_MASS)
-        price += tactics->relay + tactics->relay_count * abs(lowest_relay - draft->group.liars - 1);
+        price += tactics->relay + tactics->relay_count * abs(lowest_relay - draft->group.trusted);
     return price + tactics->signal + tactics->signal_term * gate->terms + tactics->low_count * lowest +
            tactics->forward * (lowest == 1);
 }
@@ -221,9 +212,9 @@ static inline bool wire(Draft *draft, int crowd) {
     for (int slot = crowd * STRIDE; slot < delivery; slot++)
         for_signals |= draft->gate[slot].reads;
     Set heard = (for_signals | for_delivery) & ~(is->size[crowd] == 1 ? own : 0);
-    if (crowd && !((heard | for_delivery) & own) && mass(draft, heard) == group->liars + group->faults + 1) {
+    if (crowd && !((heard | for_delivery) & own) && mass(draft, heard) == group->trusted + group->faults) {
         Gate *gate = edit_gate(draft, delivery);
-        gate->term[0] = (Term){heard, .count = group->liars + 1}, gate->terms = 1,
+        gate->term[0] = (Term){heard, .count = group->trusted}, gate->terms = 1,
         gate->reads = for_delivery = heard;
         gate->price = price_gate(draft, delivery);
         is->live |= just(delivery), is->derived |= (Set)!for_signals << delivery;

@@ -21,7 +21,7 @@ static inline int draw_sign(Rng *rng) {
 /* Call it before the inputs or the sizes change. */
 static inline void respond(const Site *at, Term *T, Response response, int change) {
     if (response == FOLLOW_BY_CHANCE) change *= rng_coin(at->rng);
-    if (response == FOLLOW_IF_HIGH) change *= T->count > at->draft->group.liars + 1;
+    if (response == FOLLOW_IF_HIGH) change *= T->count > at->draft->group.trusted;
     if (response == FOLLOW_PARTLY) change = min(change, 0) + rng_below(at->rng, abs(change) + 1);
     if (response != STAY) T->count = max(T->count + change, 1);
 }
@@ -81,8 +81,8 @@ static inline bool append(Gate *gate, Term term) {
 static inline Term term_over(const Draft *draft, Rng *rng, Set inputs) {
     const Group *group = &draft->group;
     int all = mass(draft, inputs), any = 1 + rng_below(rng, all);
-    int safe = group->liars + 1 + rng_below(rng, max(all - group->faults - group->liars, 1));
-    int counts[] = {group->liars + 1, all - group->faults, (all + group->liars) / 2 + 1, safe, any};
+    int safe = group->trusted + rng_below(rng, max(all - group->faults - group->trusted + 1, 1));
+    int counts[] = {group->trusted, all - group->faults, (all + group->liars) / 2 + 1, safe, any};
     int count = counts[rng_below(rng, 9) / 2];
     count -= rng_chance(rng, 0.15f);
     return (Term){inputs, 0, count > 0 && count <= all ? count : any, rng_coin(rng)};
@@ -205,7 +205,7 @@ static bool hear_least(const Site *at) {
         heard |= just(signal), left &= ~slots_of(sender);
     }
     EACH (slot, gates_at(draft, at->crowd)) {
-        Gate gate = {{{heard, 0, draft->group.liars + 1, true}}, 1};
+        Gate gate = {{{heard, 0, draft->group.trusted, true}}, 1};
         EACH_TERM (T, &draft->gate[slot])
             if (!(T->inputs & ~heard & ~BROADCAST)) append(&gate, *T);
         *edit_gate(draft, slot) = gate;

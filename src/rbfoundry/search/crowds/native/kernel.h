@@ -35,6 +35,7 @@ typedef struct {
 
 typedef struct {
     int n, liars, faults;
+    int is_signed, trusted; /* trusted: the fewest nodes besides the origin that cannot all forge a value */
     int degree, least_senders; /* the fewest writers of a node, and senders in all, that the theorems allow */
     bool rings;                /* whether `next` may be used */
     int model_count;

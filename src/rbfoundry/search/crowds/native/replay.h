@@ -42,7 +42,7 @@ typedef struct {
 } Firing;
 
 typedef struct {
-    Lanes liars[CROWDS], crashers[CROWDS], correct[CROWDS];
+    Lanes liars[CROWDS], forgers[CROWDS], crashers[CROWDS], correct[CROWDS]; /* forgers can send value 1 */
     Lanes ones[SLOTS], contested[SLOTS]; /* the senders of 1, and whether it can take the signal's locks */
     Lanes sure[SLOTS], offered[SLOTS];   /* the correct senders of 0, and all of its senders */
 } Run;
@@ -89,7 +89,7 @@ static inline Lanes spread_one(const Draft *draft, const Block *block, int part,
     Firing firing = fire(&draft->gate[slot], run->ones);
     run->contested[slot] = firing.any;
     run->ones[slot] =
-        run->liars[crowd] + only_if(firing.any, correct + crashers - only_if(~firing.relay, kept));
+        run->forgers[crowd] + only_if(firing.any, correct + crashers - only_if(~firing.relay, kept));
     return before - run->ones[slot];
 }
 
@@ -188,6 +188,7 @@ static inline void place_faults(const Draft *draft, const Block *block, int part
         Lanes size = splat(draft->is.size[crowd]);
         liars -= run->liars[crowd] = least_of(least_of(FIELD(LIARS + crowd), size), liars);
         size -= run->liars[crowd];
+        run->forgers[crowd] = run->liars[crowd] & (draft->group.is_signed ? -run->liars[0] : splat(-1));
         crashers -= run->crashers[crowd] = least_of(least_of(FIELD(CRASHERS + crowd), size), crashers);
         run->correct[crowd] = size - run->crashers[crowd];
     }
@@ -204,7 +205,7 @@ __attribute__((flatten)) static Outcome replay(const Draft *draft, const Order *
         Run *run = &runs[part];
         place_faults(draft, block, part, run);
         EACH (slot, signals_in(draft))
-            run->ones[slot] = run->offered[slot] = run->liars[crowd_of(slot)],
+            run->ones[slot] = run->forgers[crowd_of(slot)], run->offered[slot] = run->liars[crowd_of(slot)],
             run->sure[slot] = run->contested[slot] = splat(0);
         run->sure[0] = run->correct[0], run->offered[0] = splat(1);
         if (draft->group.liars) spread(draft, order, block, part, run, spread_one);

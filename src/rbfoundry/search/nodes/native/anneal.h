@@ -104,7 +104,7 @@ WIDE static bool is_doomed(Walk *walk, float limit) {
         for (int value = 0; value < 2; value++)
             kept[value][net->owner[slot]] = replay->fired[value][slot],
             deliver_at(block, net, replay, slot, value);
-    judge_with(block, net, replay, true, &broken);
+    judge(block, net, replay, true, &broken);
     EACH_SLOT (slot, net->touched & net->deliveries)
         for (int value = 0; value < 2; value++) {
             walk->changed[value][slot] = replay->fired[value][slot] ^ kept[value][net->owner[slot]];
@@ -135,7 +135,7 @@ WIDE static float replay_pool(Walk *walk, const uint8_t *order, bool same_signal
         } else {
             replay_block(block, net, order, replay);
         }
-        judge(block, net, replay, &block->trial);
+        judge(block, net, replay, false, &block->trial);
         keep_ordered(block, net, order, replay, &block->trial);
         sum += weigh(walk, block, &block->trial, limit - sum);
         if (net->tactics->steps && !net->group.links && sum <= limit && any_lane(&block->honest)) {
@@ -219,9 +219,8 @@ static void remember(Walk *walk, const Scenario *scenario) {
 /* Brings a scenario that stopped an edit into the first block, where it can stop the next one sooner. */
 static void promote(Walk *walk, int lane) {
     Scenario scenario = scenario_in(&walk->blocks[lane / LANES], lane % LANES, &walk->net);
-    int place = walk->filled < LANES && walk->filled < walk->room
-                    ? walk->filled++
-                    : idle_lane(walk, smaller(walk->room, LANES));
+    int place = walk->filled < LANES && walk->filled < walk->room ? walk->filled++
+                                                                  : idle_lane(walk, min(walk->room, LANES));
     if (lane < walk->room) {
         Scenario displaced = scenario_in(walk->blocks, place, &walk->net);
         store(walk, lane, &displaced);

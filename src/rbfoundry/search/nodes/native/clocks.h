@@ -73,7 +73,7 @@ static inline void time_net(const Clocks *clocks, const Net *net, const uint8_t 
 static inline int count_excess(const Clocks *clocks, const Net *net, const uint8_t *order) {
     int excess = 0, limit = net->tactics->steps, most_sends = net->tactics->most_sends;
     for (int node = 0; most_sends && node < net->group.size; node++)
-        excess += SEND_LATENESS * larger(sends_of(net, node) - most_sends, 0);
+        excess += SEND_LATENESS * max(sends_of(net, node) - most_sends, 0);
     if (!limit) return excess;
     Times delivered[MOST_NODES];
     time_net(clocks, net, order, delivered);

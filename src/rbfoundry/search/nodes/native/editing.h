@@ -17,7 +17,7 @@ static inline void edit_twins(Net *net, int node, Slots among) {
     EACH_SLOT (slot, net->touched & net->wiring_before.live) {
         const Gate *was = &net->before[slot];
         EACH_SLOT (twin, untouched & (net->deliveries >> slot & 1 ? net->deliveries : ~net->deliveries)) {
-            if (how_many(net->gate[twin].reads) != how_many(was->reads)) continue;
+            if (count_of(net->gate[twin].reads) != count_of(was->reads)) continue;
             Gate image = mirrored(net, *was, node, net->owner[twin]);
             if (same_gate(&net->gate[twin], &image))
                 *edit_gate(net, twin) = mirrored(net, net->gate[slot], node, net->owner[twin]);
@@ -38,7 +38,7 @@ static inline void keep_symmetry(Net *net, Rng *rng) {
                 T->from[test] = with_rotations(net, from & ~was) | ~with_rotations(net, ~from);
                 if (T->from[test] != from)
                     T->count[test && T->count[1]] +=
-                        following(rng) * (how_many(T->from[test]) - how_many(from));
+                        following(rng) * (count_of(T->from[test]) - count_of(from));
             }
     for (Slots waiting = edited & net->cycled; waiting;) {
         Slots place = one_slot(rng_member(rng, waiting));

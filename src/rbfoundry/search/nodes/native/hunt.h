@@ -70,7 +70,7 @@ WIDE static bool hunt(Walk *walk) {
             block->helps[node][slot] |= helped & ~(partly & (noise_of(walk, 0) | noise_of(walk, 0)));
         block->kept[gate] |= helped;
         replay_block(block, net, walk->order, replay);
-        judge(block, net, replay, &broken);
+        judge(block, net, replay, false, &broken);
         keep_ordered(block, net, walk->order, replay, &broken);
         walk->clock += PROBE_WORK, walk->progress->probes++;
         if (any_lane(&broken)) {

@@ -60,7 +60,7 @@ static inline bool reread(const Spot *at, uint32_t nodes, int signal, Slots out,
                     T->from[test] = (old & ~out) | in;
                     if (odds == 0 || !rng_chance(at->rng, odds)) continue;
                     bool second = test && T->count[1];
-                    T->count[second] += how_many(T->from[test]) - how_many(old);
+                    T->count[second] += count_of(T->from[test]) - count_of(old);
                     if (second && !T->count[1]) T->from[1] = 0;
                 }
         }
@@ -108,7 +108,7 @@ static inline void draw_test(const Spot *at, Term *T, int test) {
     Slots choices[] = {heard_at(at->net, at->node),     most,         half,
                        one_slot(rng_member(rng, have)), have & ~used, used};
     T->from[test] = choices[rng_below(rng, 6)];
-    T->count[test] = 1 + rng_below(rng, how_many(T->from[test]));
+    T->count[test] = 1 + rng_below(rng, count_of(T->from[test]));
 }
 
 static inline int free_slot(const Spot *at) {
@@ -127,7 +127,7 @@ static inline Slots unheard_at(const Spot *at) {
 }
 
 static inline bool can_drop(const Spot *at) {
-    return !at->node || how_many(heard_at(at->net, at->node)) != at->net->group.degree ||
+    return !at->node || count_of(heard_at(at->net, at->node)) != at->net->group.degree ||
            at->net->own[at->node] >> at->heard & 1;
 }
 

@@ -33,15 +33,6 @@ enum {
 static inline Slots one_slot(int slot) {
     return (Slots)1 << slot;
 }
-static inline int how_many(Slots set) {
-    return __builtin_popcountll(set);
-}
-static inline int smaller(int a, int b) {
-    return a < b ? a : b;
-}
-static inline int larger(int a, int b) {
-    return a > b ? a : b;
-}
 
 typedef struct {
     Slots live;              /* the gates in use */
@@ -99,7 +90,7 @@ static inline Slots doubled_in(const Term *T) {
 }
 
 static inline bool term_holds(const Term *T, Slots heard) {
-    int second = how_many(heard & T->from[1]), first = how_many(heard & T->from[0]) + second * !T->count[1];
+    int second = count_of(heard & T->from[1]), first = count_of(heard & T->from[0]) + second * !T->count[1];
     return (first >= T->count[0]) & (second >= T->count[1]);
 }
 
@@ -146,15 +137,15 @@ static inline bool same_gate(const Gate *a, const Gate *b) {
 }
 
 static inline bool implies_test(const Term *T, Slots from, Slots doubled, int count) {
-    return T->count[0] - how_many(T->from[0] & ~from) - how_many(doubled_in(T) & ~doubled) >= count ||
-           T->count[1] - how_many(T->from[1] & ~from) >= count;
+    return T->count[0] - count_of(T->from[0] & ~from) - count_of(doubled_in(T) & ~doubled) >= count ||
+           T->count[1] - count_of(T->from[1] & ~from) >= count;
 }
 
 /* Whether liars alone can meet one test of a gate at `node`. */
 static inline bool forgeable(const Net *net, int node, Slots from, int count) {
     if (count <= 0) return true;
     for (Slots rest = from & ~net->own[node], layer; rest && count > 0; rest ^= layer)
-        count -= smaller(net->group.liars, how_many(layer = one_of_each(net, rest)));
+        count -= min(net->group.liars, count_of(layer = one_of_each(net, rest)));
     return count <= 0;
 }
 
@@ -170,12 +161,13 @@ static bool can_forge(const Net *net, const Term *T, Slots forged, Slots rest, i
 /* Whether liars alone can meet a term of a gate at `node`. */
 static inline bool floodable(const Net *net, int node, const Term *T) {
     const Links *links = net->group.links;
-    int needed = T->count[0] - how_many(doubled_in(T) & ~net->own[node]);
+    int needed = T->count[0] - count_of(doubled_in(T) & ~net->own[node]);
     if (!forgeable(net, node, T->from[0], needed) || !forgeable(net, node, T->from[1], T->count[1]))
         return false;
     for (int index = 0; links && index < links->liar_set_count; index++)
         if (term_holds(T, links->liar_sets[index] & ~net->own[node])) return true;
-    return !links && can_forge(net, T, 0, (T->from[0] | T->from[1]) & ~net->own[node], net->group.liars);
+    Slots signer = net->group.is_signed ? net->own[0] : 0, rest = (T->from[0] | T->from[1]) & ~net->own[node];
+    return !links && can_forge(net, T, signer, rest & ~signer, net->group.trusted - 1);
 }
 
 /* The slots that a node may read. */
@@ -189,20 +181,20 @@ static inline bool normalize_term(Term *T, Slots allowed) {
     if (!T->count[1]) {
         T->from[1] &= T->count[0] > 1 ? T->from[0] : 0;
         if (T->from[1] == T->from[0]) T->from[1] = 0, T->count[0] = (T->count[0] + 1) / 2;
-        int votes = how_many(T->from[0]) + how_many(T->from[1]);
-        return T->count[0] > 0 && T->count[0] <= smaller(MOST_COUNT, votes);
+        int votes = count_of(T->from[0]) + count_of(T->from[1]);
+        return T->count[0] > 0 && T->count[0] <= min(MOST_COUNT, votes);
     }
-    if (T->count[0] <= 0 || T->count[1] - how_many(T->from[1] & ~T->from[0]) >= T->count[0])
+    if (T->count[0] <= 0 || T->count[1] - count_of(T->from[1] & ~T->from[0]) >= T->count[0])
         T->from[0] = T->from[1], T->count[0] = T->count[1], T->count[1] = 0;
-    if (T->count[1] <= 0 || T->count[0] - how_many(T->from[0] & ~T->from[1]) >= T->count[1])
+    if (T->count[1] <= 0 || T->count[0] - count_of(T->from[0] & ~T->from[1]) >= T->count[1])
         T->from[1] = 0, T->count[1] = 0;
-    return T->count[0] > 0 && T->count[0] <= smaller(MOST_COUNT, how_many(T->from[0])) &&
-           T->count[1] <= smaller(MOST_COUNT, how_many(T->from[1]));
+    return T->count[0] > 0 && T->count[0] <= min(MOST_COUNT, count_of(T->from[0])) &&
+           T->count[1] <= min(MOST_COUNT, count_of(T->from[1]));
 }
 
 /* The odds that a test holds if each of its signals comes by the toss of a coin. */
 static inline float odds_of(const Net *net, Slots from, int count) {
-    return net->tails[smaller(how_many(from), MOST_INPUTS)][count];
+    return net->tails[min(count_of(from), MOST_INPUTS)][count];
 }
 
 /* A delivery that is easier than it need be gains nothing, and the attacks on it are rare and slow to find.
@@ -221,18 +213,18 @@ static inline float worth_of(const Net *net, int slot) {
     int doubling = 0, doubled = 0;
     EACH_TERM (T, gate) {
         int count = T->count[0] + T->count[1];
-        seconds += T->count[1] > 0, inputs += how_many(T->from[0]) + how_many(T->from[1]), relays += T->relay;
-        doubling += doubled_in(T) != 0, doubled += how_many(doubled_in(T));
-        least = smaller(least, count), least_relay = T->relay ? smaller(least_relay, count) : least_relay;
+        seconds += T->count[1] > 0, inputs += count_of(T->from[0]) + count_of(T->from[1]), relays += T->relay;
+        doubling += doubled_in(T) != 0, doubled += count_of(doubled_in(T));
+        least = min(least, count), least_relay = T->relay ? min(least_relay, count) : least_relay;
     }
     float worth = value[SECOND_TESTS] * seconds + value[INPUTS] * inputs / 5 +
-                  value[OWN_INPUTS] * how_many(gate->reads & net->own[net->owner[slot]]);
+                  value[OWN_INPUTS] * count_of(gate->reads & net->own[net->owner[slot]]);
     worth += value[DOUBLING_TERMS] * doubling + value[FURTHER_DOUBLED] * (doubled - doubling);
     if (net->deliveries >> slot & 1 && value[EASY_DELIVERIES])
         worth += value[EASY_DELIVERIES] * ease_of(net, gate);
     if (net->deliveries >> slot & 1) return worth + value[DELIVERY_TESTS] * gate->terms;
     if (relays)
-        worth += value[RELAYS] + value[RELAY_COUNT] * (least_relay - net->group.liars - 1) +
+        worth += value[RELAYS] + value[RELAY_COUNT] * (least_relay - net->group.trusted) +
                  value[relays < gate->terms ? SENDS_AND_RELAYS : ONLY_RELAYS];
     worth += value[FOLLOWS] * gate->follows;
     return worth + value[TESTS] * gate->terms + value[LEAST_COUNT] * least +
@@ -297,7 +289,7 @@ static inline bool wire_links(Net *net, int node, Slots heard, Slots was) {
     return !node || links->enough[bit / 8] >> bit % 8 & 1;
 }
 
-/* Works out what one node hears. With just `degree` messages, any `liars` + 1 of them must make it deliver
+/* Works out what one node hears. With just `degree` messages, any `trusted` of them must make it deliver
    and no fewer may, so its delivery is written for it, unless that consults a lock of its own. False if it
    has fewer writers than that. */
 static inline bool wire_node(Net *net, int node) {
@@ -309,17 +301,17 @@ static inline bool wire_node(Net *net, int node) {
     Slots heard = (for_signals | net->gate[delivery].reads) & ~own;
     wiring->forced &= ~own;
     bool has_lock = net->group.liars && wiring->live & own & ~net->deliveries;
-    bool is_tight = node && heard && how_many(heard) == net->group.degree;
+    bool is_tight = node && heard && count_of(heard) == net->group.degree;
     if (is_tight && !(has_lock && net->gate[delivery].reads & own)) {
         Gate *gate = edit_gate(net, delivery);
-        gate->term[0] = (Term){{heard}, {net->group.liars + 1}}, gate->terms = 1, gate->reads = heard;
+        gate->term[0] = (Term){{heard}, {net->group.trusted}}, gate->terms = 1, gate->reads = heard;
         gate->worth = worth_of(net, delivery), wiring->forced |= (Slots)!has_lock << delivery;
     }
     wiring->hears[node] = for_signals | net->gate[delivery].reads;
     EACH_SLOT (slot, heard ^ was)
         wiring->fan[slot] += heard >> slot & 1 ? 1 : -1;
     if (net->group.links) return wire_links(net, node, heard, was);
-    return !node || how_many(one_of_each(net, heard)) >= net->group.degree;
+    return !node || count_of(one_of_each(net, heard)) >= net->group.degree;
 }
 
 /* Brings the wiring up to date with the edited gates, and clears the signals that nobody reads any more.
@@ -347,7 +339,7 @@ static inline bool settle(Net *net) {
     EACH_SLOT (slot, wiring->sharing)
         for (int node = 0; node < net->group.size; node++)
             viable &= !(wiring->hears[node] >> slot & 1) ||
-                      how_many(wiring->hears[node] & with_lock_mates(net, one_slot(slot))) == 1;
+                      count_of(wiring->hears[node] & with_lock_mates(net, one_slot(slot))) == 1;
     return viable;
 }
 
@@ -360,9 +352,9 @@ static inline int sends_of(const Net *net, int node) {
 
 static inline int messages_of(const Net *net) {
     if (net->group.links) return net->wiring.price;
-    int last = net->group.size - 1, messages = (net->group.copies - 1) * how_many(heard_at(net, last));
+    int last = net->group.size - 1, messages = (net->group.copies - 1) * count_of(heard_at(net, last));
     for (int node = 0; node <= last; node++)
-        messages += how_many(heard_at(net, node));
+        messages += count_of(heard_at(net, node));
     return messages - net->group.discount;
 }
 
@@ -376,11 +368,11 @@ static inline float shape_value(const Net *net) {
                  tactics->fan_value[2 - (net->gate[slot].reads & BROADCAST)][net->wiring.fan[slot]];
     for (int node = 0; node < net->group.size; node++) {
         Slots heard = heard_at(net, node);
-        value += net->gate[delivery_of(net, node)].worth + tactics->heard_value[node > 0][how_many(heard)];
-        doubles += how_many(heard ^ one_of_each(net, heard));
+        value += net->gate[delivery_of(net, node)].worth + tactics->heard_value[node > 0][count_of(heard)];
+        doubles += count_of(heard ^ one_of_each(net, heard));
     }
     for (int node = 0; tactics->toll && node < net->group.size; node++)
-        tolls += how_many(heard_at(net, node) & tactics->shunned[node]);
+        tolls += count_of(heard_at(net, node) & tactics->shunned[node]);
     return value + tactics->toll * tolls + tactics->double_value * doubles +
-           tactics->sender_value * how_many(one_of_each(net, signals_of(net)));
+           tactics->sender_value * count_of(one_of_each(net, signals_of(net)));
 }

@@ -15,7 +15,7 @@ static uint64_t outline_of(const Net *net) {
             if (!gate_holds(&net->gate[slot], ~waiting)) continue;
             int least = 2 * MOST_COUNT;
             EACH_TERM (T, &net->gate[slot])
-                least = smaller(least, T->count[0] + T->count[1]);
+                least = min(least, T->count[0] + T->count[1]);
             fresh |= one_slot(slot), outline += net->wiring.fan[slot] ? hashed(round << 8 | least) : 0;
         }
     }
@@ -25,7 +25,7 @@ static uint64_t outline_of(const Net *net) {
 static void describe(const Net *net, int messages, Proved *copy) {
     memcpy(copy->gate, net->gate, sizeof copy->gate);
     copy->messages = messages, copy->worth = shape_value(net), copy->outline = outline_of(net);
-    copy->senders = how_many(one_of_each(net, signals_of(net)));
+    copy->senders = count_of(one_of_each(net, signals_of(net)));
 }
 
 /* Keeps the cheapest outlines of a run, and for each the last of its cheapest nets. */

@@ -33,7 +33,7 @@ typedef struct {
 static inline int count_lanes(const Lanes *lanes) {
     int count = 0;
     for (int word = 0; word < WORDS; word++)
-        count += how_many((*lanes)[word]);
+        count += count_of((*lanes)[word]);
     return count;
 }
 
@@ -120,6 +120,11 @@ static inline Lanes by_lock(const Net *net, const Lanes *lanes, int slot) {
     return any;
 }
 
+/* Where a node sends a value by lying. If values are signed, only a lying origin has signed value 1. */
+static inline Lanes lying(const Block *block, const Net *net, int node, int value) {
+    return block->liar[node] & block->liar[value && net->group.is_signed ? 0 : node];
+}
+
 /* What one signal does with `value`, given the rest of the replay. For value 1 it also finds `lost`. */
 static inline void send_signal(const Block *block, const Net *net, const Replay *replay, int slot, int value,
                                Lanes *sent, Lanes *lost) {
@@ -128,7 +133,7 @@ static inline void send_signal(const Block *block, const Net *net, const Replay 
     fire(&net->gate[slot], replay->fired[value], value ? NULL : block->helps[node], &any, &relayed);
     if (value) *lost = any & ~by_lock(net, block->kept, slot);
     Lanes barred = net->wiring.sharing >> slot & 1 ? *lost | by_lock(net, replay->lost, slot) : *lost;
-    *sent = block->liar[node] | relayed | (value ? *lost : any & ~barred);
+    *sent = lying(block, net, node, value) | relayed | (value ? *lost : any & ~barred);
 }
 
 static inline void deliver_at(const Block *block, const Net *net, Replay *replay, int slot, int value) {
@@ -142,7 +147,7 @@ static inline void spread_value(const Block *block, const Net *net, const uint8_
                                 int value) {
     Lanes *fired = replay->fired[value];
     for (const uint8_t *slot = order; *slot; slot++)
-        fired[*slot] = block->liar[net->owner[*slot]];
+        fired[*slot] = lying(block, net, net->owner[*slot], value);
     fired[0] = value ? block->liar[0] : ~(Lanes){0};
     for (Slots news = ~(Slots)0, first = news; news; first = 0) {
         for (const uint8_t *slot = order; *slot; slot++) {
@@ -218,8 +223,8 @@ static inline void follow_deliveries(const Block *block, const Net *net, const R
 
 /* The lanes whose deliveries break a property. A `hasty` judge assumes that following signals would leave
    no node starved. */
-static inline void judge_with(const Block *block, const Net *net, const Replay *replay, bool hasty,
-                              Lanes *broken) {
+static inline void judge(const Block *block, const Net *net, const Replay *replay, bool hasty,
+                         Lanes *broken) {
     Lanes zero = {0}, one = {0}, starved = {0};
     for (int node = 0; node < net->group.size; node++) {
         int slot = delivery_of(net, node);
@@ -232,10 +237,6 @@ static inline void judge_with(const Block *block, const Net *net, const Replay *
     else if (net->wiring.following)
         follow_deliveries(block, net, replay, starved & block->used, &zero, &starved);
     *broken = block->used & ((one & (zero | ~block->liar[0])) | (starved & (zero | block->honest)));
-}
-
-static inline void judge(const Block *block, const Net *net, const Replay *replay, Lanes *broken) {
-    judge_with(block, net, replay, false, broken);
 }
 
 /* A relay takes an empty lock, so it must wait while that is meant for the other value. Clears the lanes of

@@ -245,11 +245,12 @@ static bool refute(Refuter *r, Placement placement, int limit, int *steps) {
     for (int node = 0; node < net->group.size; node++)
         r->sure[node] = r->correct & net->own[node] ? sure_at(placement, node) : ~(Slots)0;
     Slots signals = signals_of(net);
-    Branch root = {.contested = placement.liars ? signals : 0,
+    bool can_forge = placement.liars & (net->group.is_signed ? BROADCAST : ~(Slots)0);
+    Branch root = {.contested = can_forge ? signals : 0,
                    .least = BROADCAST | placement.liars,
                    .most = signals,
                    .starved = r->correct & net->deliveries,
-                   .forged = placement.liars};
+                   .forged = can_forge};
     forge(r, &root);
     bool open = raise_least(r, &root, signals);
     if (!(r->correct & BROADCAST)) return open && lower_most(r, &root) && explore(r, &root);

@@ -1,4 +1,14 @@
-/* Random draws for the walk, with no branch on the drawn bits. */
+/* What every search kernel uses: counting, and random draws with no branch on the drawn bits. */
+
+static inline int count_of(uint64_t set) {
+    return __builtin_popcountll(set);
+}
+static inline int min(int a, int b) {
+    return a < b ? a : b;
+}
+static inline int max(int a, int b) {
+    return a > b ? a : b;
+}
 
 typedef struct {
     uint64_t state;
@@ -27,9 +37,9 @@ static inline bool rng_coin(Rng *rng) {
 
 /* One member of a set that is not empty, by halving. */
 static inline int rng_member(Rng *rng, uint64_t set) {
-    int skip = rng_below(rng, __builtin_popcountll(set)), at = 0;
+    int skip = rng_below(rng, count_of(set)), at = 0;
     for (int width = 32; width; width /= 2) {
-        int low = __builtin_popcountll(set >> at & (((uint64_t)1 << width) - 1)), above = -(skip >= low);
+        int low = count_of(set >> at & (((uint64_t)1 << width) - 1)), above = -(skip >= low);
         skip -= low & above, at += width & above;
     }
     return at;

@@ -12,8 +12,9 @@
 #include "silences.h"
 #include "walk.h"
 
-#include "net.h"
 #include "rng.h"
+
+#include "net.h"
 
 #include "moves.h"
 
@@ -51,7 +52,7 @@ WIDE static bool probe(Walk *walk) {
         }
     Replay *replay = mutants->replays;
     replay_block(mutants, net, walk->order, replay);
-    judge(mutants, net, replay, &broken);
+    judge(mutants, net, replay, false, &broken);
     keep_ordered(mutants, net, walk->order, replay, &broken);
     walk->clock += PROBE_WORK, walk->progress->probes++;
     if (!any_lane(&broken)) return false;
@@ -75,12 +76,12 @@ static inline int rank_of(const Walk *walk) {
 static void record_proof(Walk *walk) {
     Progress *progress = walk->progress;
     const Net *net = &walk->net;
-    int place = net->group.links ? walk->late > 0 : smaller(walk->steps, MOST_STEPS);
+    int place = net->group.links ? walk->late > 0 : min(walk->steps, MOST_STEPS);
     Proved *last = &progress->last, *cheapest = &progress->cheapest[place];
     if (net->group.links) walk->steps = slowest_run(net, walk->order).delay;
     last->most_sends = 0;
     for (int node = 0; node < net->group.size; node++)
-        last->most_sends = larger(last->most_sends, sends_of(net, node));
+        last->most_sends = max(last->most_sends, sends_of(net, node));
     describe(net, walk->messages, last);
     last->steps = walk->steps, last->brief = walk->brief;
     if (!cheapest->messages || last->messages < cheapest->messages ||
@@ -270,8 +271,7 @@ Walk *walk_new(const Group *group, const Tactics *tactics, Progress *progress, u
     while (hostile < count &&
            (group->placements[hostile].liars | group->placements[hostile].crashers) & BROADCAST)
         hostile++;
-    int pinned = smaller(count - hostile, MOST_PINNED),
-        block_count = (pinned + group->pool + LANES - 1) / LANES;
+    int pinned = min(count - hostile, MOST_PINNED), block_count = (pinned + group->pool + LANES - 1) / LANES;
     size_t bytes = sizeof(Walk) + block_count * sizeof(Block);
     Walk *walk =
         aligned_alloc(sizeof(Lanes), bytes + (count * sizeof(Placement) / sizeof(Lanes) + 1) * sizeof(Lanes));
@@ -307,7 +307,7 @@ Walk *walk_new(const Group *group, const Tactics *tactics, Progress *progress, u
     if (group->links) post_hunters(walk, LANES);
     /* Probes need something to mutate, so the pool starts with some scenarios drawn at random. */
     for (int drawn = 0; drawn < FIRST_SCENARIOS; drawn++) {
-        Scenario scenario = silence(walk->placements[drawn % larger(hostile, 1)]);
+        Scenario scenario = silence(walk->placements[drawn % max(hostile, 1)]);
         scenario.kept = rng_next(&walk->rng) | rng_next(&walk->rng);
         for (int node = 0; node < group->size; node++)
             scenario.helps[node] |=

@@ -48,16 +48,16 @@ typedef struct {
     uint64_t linked[MOST_NODES], near[MOST_NODES]; /* the slots of a node's neighbours, and of its site */
     const uint8_t *enough; /* a bit for each node and set of writers: whether Theorem N3 allows them */
     int liar_set_count;
-    const uint64_t *liar_sets; /* as slots */
+    const uint64_t *liar_sets; /* those that can forge a value, as slots */
     Silences silences;
 } Links;
 
 /* Only the first `core` nodes may send. The last node stands for `copies` like nodes. */
 typedef struct {
     int size, core, stride, copies, liars, degree; /* degree: the fewest nodes that each must hear from */
-    int discount;                                  /* the messages of those copies that are only imagined */
-    int pool;                                      /* the room for scenarios with a faulty origin */
-    int placement_count;
+    int is_signed, trusted; /* trusted: the fewest nodes besides the origin that cannot all forge a value */
+    int discount;           /* the messages of those copies that are only imagined */
+    int pool, placement_count; /* pool: the room for scenarios with a faulty origin */
     const Placement *placements;
     int terms;          /* the most that an edit may give a gate */
     const Links *links; /* NULL if all nodes and links are alike */

@@ -68,7 +68,7 @@ class Chooser:
         inside = (self._sets[:, None] >> np.arange(layout.n) & 1).astype(bool)
         total = (inside * (prices[0] + _MESSAGES_A_PAIR * np.einsum("ci,ij->cj", inside, prices))).sum(1)
         gaps = (inside * (self._missing[0] + np.einsum("ci,ij->cj", inside, self._missing / 2))).sum(1)
-        writers = layout.covering.f + layout.covering.liars + 1
+        writers = layout.covering.f + layout.covering.liars + (not layout.signed)
         for node in range(1, layout.n):
             far = sorted(ranks((1 << layout.n) - 1 & ~layout.near[node]), key=prices[node].__getitem__)
             wanted = max(writers + 1 - layout.near[node].bit_count(), 1)

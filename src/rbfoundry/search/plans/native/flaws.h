@@ -182,7 +182,8 @@ static bool refute(Refuter *r, Placement placement) {
     for (int node = 0; node < NODES; node++)
         r->sure[node] = r->correct & own(node) ? r->correct & ~slots_of(placement.cut[node]) : all;
     r->contested = 0, r->found = (Scenario){placement, .blocked = LOCKED}, r->states--;
-    for (Slots fresh = liars | (liars & BROADCAST ? of_kind(AUTHENTIC) : 0); fresh;)
+    Slots alone = r->circuit->network->is_signed ? 0 : liars; /* what liars can forge without the origin */
+    for (Slots fresh = liars & BROADCAST ? liars | of_kind(AUTHENTIC) : alone; fresh;)
         r->contested |= fresh, fresh = readers_of(r, fresh) & of_kind(HEARD) & ~r->contested;
     Slots judged = r->circuit->network->sure_of_itself ? r->correct & ~own(0) : r->correct;
     Branch root = {.most = r->gates, .founded = BROADCAST | liars, .starved = judged & of_kind(FINAL)};

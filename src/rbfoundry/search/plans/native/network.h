@@ -9,8 +9,8 @@ typedef struct {
 } Placement;
 
 typedef struct {
-    int n, limit, most_sends; /* a limit of 0 is none */
-    bool sure_of_itself;      /* the origin delivers at once */
+    int n, limit, most_sends;       /* a limit of 0 is none */
+    bool sure_of_itself, is_signed; /* the origin delivers at once; a second value needs a lying origin */
     int price[NODES][NODES];
     int16_t delay[NODES][NODES];
     uint16_t linked[NODES], near[NODES];

@@ -42,9 +42,10 @@ static inline void apply(const Rule *rule, const Lanes *inputs, Lanes *result) {
 /* Where another value can take each lock. A lying origin is taken to reach every AUTHENTIC signal. */
 static inline void contest(const Block *block, const Circuit *circuit, Lanes *contested) {
     Slots sent = circuit->version.sent;
+    Lanes forgeable = circuit->network->is_signed ? block->lying[0] : ~(Lanes){0};
     EACH (slot, sent)
-        contested[slot] =
-            block->lying[slot / KINDS] | block->lying[slot % KINDS == AUTHENTIC ? 0 : slot / KINDS];
+        contested[slot] = (forgeable & block->lying[slot / KINDS]) |
+                          (slot % KINDS == AUTHENTIC ? block->lying[0] : (Lanes){0});
     EACH (slot, sent & of_kind(HEARD)) {
         Slots sources = rule_at(circuit, slot)->when.reads;
         for (Slots seen = 0, fresh; (fresh = sources & of_kind(HEARD) & ~seen); seen |= fresh)
