@@ -28,37 +28,37 @@ class Resized(NamedTuple):
 
 
 def resized(source: str, n: int, models: Sequence[Model]) -> list[Resized]:
-    """Texts for the group of `models`, cheapest first, from one for `n` nodes."""
+    """Texts for the group of `models`, cheapest first, from one for `n` nodes. They are signed if it is."""
     size, worst = models[0].n, max(models, key=lambda model: model.f)
-    protocol = parse(source, replace(worst, n=n))
+    protocol = parse(source, replace(worst, n=n), may_be_signed=True)
     if size == n:
         messages, steps = cost(protocol, worst)
         return [] if steps is None else [Resized(messages, steps, source)]
     found = []
     for rules in _grown(protocol, models) if size > n else _shrunk(protocol, size):
-        candidate = with_roles(size, rules)
+        candidate = replace(with_roles(size, rules), signed=protocol.signed)
         try:
             messages, steps = cost(candidate, worst)
             text = written(candidate, Cost(messages, steps))
-            parse(text, models[0])
+            parse(text, models[0], may_be_signed=True)
         except InputError:  # It has outgrown a limit of the language.
             continue
         if steps is None or any(floodable(candidate, model) for model in models):
             continue
-        least = lower_bound(models, steps)
+        least = lower_bound(models, steps, protocol.signed)
         if least is not None and messages >= least:
             found.append(Resized(messages, steps, text))
     return sorted(dict.fromkeys(found), key=lambda one: (one.messages, one.steps))
 
 
-def large_enough(models: Sequence[Model], max_steps: int | None) -> int:
+def large_enough(models: Sequence[Model], max_steps: int | None, signed: bool = False) -> int:
     """The size from which a group is taken to hold the best voters, so that larger ones only add listeners.
 
     It is a rule of thumb: the fewest nodes possible, and one more for each liar.
     """
     faults, liars = max(model.f for model in models), max(model.liars for model in models)
     groups = ([replace(model, n=n) for model in models] for n in range(faults + 2, MAX_NODES + 1))
-    possible = (group[0].n for group in groups if lower_bound(group, max_steps) is not None)
+    possible = (group[0].n for group in groups if lower_bound(group, max_steps, signed) is not None)
     return next(possible, MAX_NODES) + max(liars, 1)
 
 
@@ -101,6 +101,9 @@ def _grown(protocol: Protocol, models: Sequence[Model]) -> Iterator[list[Rule]]:
     for count in sorted({liars + 1, f + 1}):
         if count + f <= n:
             yield _told(protocol, count, count + f, new)
+    # A signed value can be forged only by liars that include the origin, so one teller fewer may do.
+    if protocol.signed and liars and liars + f < n:
+        yield _told(protocol, liars, liars + f, new, first=1)
 
 
 def _signals_to(protocol: Protocol, rank: int) -> set[tuple[int, int]]:
@@ -147,9 +150,9 @@ def _imitating(protocol: Protocol, rank: int, new: int) -> list[Rule]:
     return rules
 
 
-def _told(protocol: Protocol, count: int, tellers: int, new: int) -> list[Rule]:
-    """Lemma 5: the nodes with fewest `deliver` rules tell the new ones what they deliver."""
-    by_brevity = sorted(range(protocol.n), key=lambda rank: len(_delivering(protocol, 1 << rank)))
+def _told(protocol: Protocol, count: int, tellers: int, new: int, first: int = 0) -> list[Rule]:
+    """Lemma 5: the nodes from `first` on with fewest `deliver` rules tell the new ones what they deliver."""
+    by_brevity = sorted(range(first, protocol.n), key=lambda rank: len(_delivering(protocol, 1 << rank)))
     chosen, done = mask(by_brevity[:tellers]), len(protocol.types)
     telling = [
         Rule(rule.at & chosen, rule.tests, Action.RELAY, done, new) for rule in _delivering(protocol, chosen)
