@@ -36,7 +36,7 @@ _add("1 it stays below a higher stream", "a_copy_is_outranked_and_confirms_nothi
 _add("1 two copies race", "twins_use_up_the_streams",
      _OPENING + "review", "self.is_wanted or has_waiting", "True")
 _add("1 no stream follows another", "a_folder_follows_its_own_broadcast_and_not_only_its_copys",
-     _SIGNING + "_after", "", "return None")
+     _SIGNING + "_afters", "", "return []")
 _add("1 it does not wait for its own tail", "a_copy_drains_while_a_broadcast_is_unfinished",
      _SIGNING + "awaited", "", "return []")
 _add("1 no new stream for a blank folder", "an_emptied_member_votes_in_new_streams_beside_a_silent_liar",
@@ -57,7 +57,7 @@ _add("2 a stream may be of any epoch", "a_stream_of_an_epoch_without_its_key",
 _add("2 only the origin's word is taken", "a_lost_folder_reverses_commands",
      _LISTING + "consider", "", "return")
 _add("2 the origin's word is not paced", "liars_pass_the_limit_on_streams",
-     _LISTING + "_take_word", "allowance < 1", "False")
+     _LISTING + "_take_word", "allowance < price", "False")
 _add("2 empty streams outlive a closing", "liars_pass_the_limit_on_streams",
      _LISTING + "on_closing", "", "return")
 _add("2 closed epochs are trusted", "a_closed_epoch_forges_at_a_new_member",
@@ -74,9 +74,9 @@ _add("3 the backlog outgrows the share", "a_burst_of_files_with_no_fault",
      _SIGNING + "_take", "", "room = 1 << 40",
      _SIGNING + "has_room", "", "return True")
 _add("3 a pair does not wait for its partner", "a_burst_of_files_in_a_pair",
-     _SIGNING + "_pass", "epoch.has_brief_quorums or not (epoch.has_liars or row.urgent)", "False")
+     _SIGNING + "_pass", "epoch.has_brief_quorums or not epoch.has_liars", "False")
 _add("3 only a pair waits for a slower member", "a_burst_of_files_beside_one_slower_member",
-     _SIGNING + "_pass", "not (epoch.has_liars or row.urgent)", "False")
+     _SIGNING + "_pass", "not epoch.has_liars", "False")
 _add("3 a pair waits for ever", "a_stalled_partner_does_not_stop_its_pair",
      _SIGNING + "_pass", "context.timing.overdue", "1e9")
 
@@ -85,10 +85,10 @@ _add("4 batches are not checked for signatures", "a_liar_signs_for_a_correct_ori
 _add("4 it votes before it has caught up", "an_old_image_hears_only_a_liar",
      _VOTING + "may_begin", "instance.slot < slots.open_from", "False")
 _add("4 it votes where an honest set shows the slot as stable",
-     "an_emptied_member_forgets_a_slot_that_a_quorum_knows_to_be_stable",
+     "an_old_image_is_handed_its_vote_or_kept_out_of_the_slot",
      _VOTING + "recount", "epoch.reach(HONEST, stable, row.at.stable)", "0")
 _add("4 an instance ends before a quorum knows it to be stable",
-     "an_emptied_member_forgets_a_slot_that_its_only_witness_holds_to_be_stable",
+     "an_old_image_is_handed_its_vote_or_kept_out_of_the_slot",
      _VOTING + "recount", "min(epoch.reach(QUORUM, stable, 0), row.at.stable)", "row.at.stable")
 _add("4 votes are not saved", "a_restart_keeps_its_vote",
      _VOTING + "save", "", "self._unsaved.clear()")
@@ -106,7 +106,7 @@ _add("4 any vote that is handed back is believed", "a_liar_hands_back_a_vote_tha
 _add("4 blank folders vote", "one_liar_and_one_empty_folder",
      _VOTING + "may_begin", "folder.blank not in row.stream.signed.blanks", "False")
 _add("4 a new key votes in its name's old epochs", "a_new_key_on_an_empty_folder_does_not_vote_twice",
-     _VOTING + "_takes_part", "stream.epoch >= since", "True",
+     _VOTING + "_takes_part", "stream.epoch >= context.folder.votes_since", "True",
      _VOTING + "may_begin", "folder.blank not in row.stream.signed.blanks", "False")
 _add("4 a new key has no seat", "a_renewal_of_keys_silences_an_origin",
      _VOTING + "_takes_part", "context.me in epoch.bits", "context.me.key in epoch.certificate.index")
@@ -199,7 +199,7 @@ _add("9 it owes only what it has delivered", "a_change_overtakes_an_accepted_bro
      _CHANGING + "_debt", "", "count = min(count, row.at.done)")
 _add("9 it owes all of a closed epoch", "a_forced_closing_cuts_off_a_broadcast",
      _CHANGING + "_debt", "", "return count")
-_add("9 it owes no marks", "",
+_add("9 it owes no marks", "a_member_drains_only_once_its_marks_have_spread",
      _CHANGING + "drain", "self._owed_marks.items()", "()")
 _add("9 a predecessor outlives a closing without it", "another_folder_drains_in_its_name",
      _CHANGING + "close", "folder.drained < closed", "False")

@@ -62,9 +62,9 @@ def test_signed_things_keep_their_hashes_and_ids():
     assert ORDER.id.hex() == "70549be7f82896c9a5661cc30ca4f9203ddb6de5f35b90b3"
     assert (
         batches.line_id(BATCH.digest, 1)
-        == "b895e10c258f0bea3963b3ea784f6a183da614eb354f19fbf3eef62af9b54730001"
+        == "f3616f2622433c92bbfc83759f12877f2bd9a871ea527fbbd783e71b28a3f71f001"
     )
-    assert batches.version(ORDER, 6) == f"x00000001{2:016x}{ORDER.id.hex()}{6:016x}"
+    assert batches.version(ORDER, 6, True) == f"x00000001{2:016x}{ORDER.id.hex()}{13:016x}"
 
 
 @given(st.integers(0, len(wire.encode(MESSAGES)) - 1), st.binary(max_size=4), st.integers(0, 4))
@@ -133,7 +133,8 @@ _counts = st.integers(0, wire.MAX_COUNT)
 _orders = st.builds(Order, st.integers(0, (1 << 32) - 1), _counts, st.binary(min_size=24, max_size=24))
 
 
-@given(st.lists(st.tuples(_orders, _counts)))
+@given(st.lists(st.tuples(_orders, _counts, st.booleans())))
 def test_versions_sort_as_strings_and_above_earlier_releases(versions):
     texts = [batches.version(*each) for each in sorted(versions)]
     assert texts == sorted(texts) and all(text > "w" + "f" * 200 for text in texts)
+    assert len(set(texts)) == len(set(versions))

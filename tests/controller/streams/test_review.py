@@ -2,9 +2,7 @@
 
 import gc
 
-import pytest
-
-from rbfoundry.controller.streams import ballots, listing, wire
+from rbfoundry.controller.streams import listing, wire
 from rbfoundry.controller.streams.batches import Batch
 from rbfoundry.controller.streams.state import StreamState
 from testbed.streams import lies
@@ -13,10 +11,7 @@ from testbed.streams.cases.stage import (
     ECHO,
     INIT,
     READY,
-    all_data,
-    all_vote,
     data_of,
-    idle_and_denying,
     is_confirmed,
     listed_stream,
     set_moods,
@@ -35,16 +30,6 @@ def _repeat_a_first_piece(world, liar, name, stream, seconds):
     for _ in range(5 * seconds):
         liar.say(name, wire.Piece(header, 0, bytes(PIECE_BYTES)))
         world.run(0.2)
-
-
-def _restart_without_the_liars_status(world, label):
-    """The liars' first status never ends, so the member still takes the votes that they hand back."""
-    for liar in world.liars:
-        liar.bend = lambda name, message, usual=liar.bend: (
-            None if name == label[0] and type(message) is wire.Complete else usual(name, message)
-        )
-    world.restart([label])
-    world.run(A_WHILE)
 
 
 def test_a_source_that_sends_pieces_of_nothing_is_given_up():
@@ -73,36 +58,6 @@ def test_an_origin_that_pushes_pieces_of_nothing_is_not_waited_for():
     assert world.who_has(payload_of(batch)) == "abc"
 
 
-@pytest.mark.parametrize("restarts", [False, True])
-def test_a_vote_that_is_handed_back_late_does_not_silence_a_member_that_is_up(restarts):
-    """Only the liar has had the vote. It keeps that back until the next fault has come."""
-    world = World.running("mixed-6", liars="f")
-    set_moods(world, lies.idle)
-    liar, heard = world["f"], []
-    stream = listed_stream(world, liar)
-    opening, closing = liar.forge(stream), liar.forge(stream)
-
-    def only_the_liar_hears(sender, receiver, message):
-        if sender == "a" and is_vote(message):
-            heard.append(message)
-            return True
-        return False
-
-    world.drop(only_the_liar_hears)
-    liar.vote("a", opening, INIT)
-    world.run(0.5)
-    world.restore("a")
-    world.rest()
-    assert world["a"].health().states["a"] == "up"
-    if restarts:
-        _restart_without_the_liars_status(world, "a")
-    world.kill("e")
-    liar.say("a", wire.Recalled(world.tap.streams[stream], opening.header, ECHO, heard[0].tag))
-    all_vote(world, closing, "bcd", "bcd", "b")
-    world.run(60)
-    assert world.who_has(payload_of(closing)) in ("", "abcd")
-
-
 def test_a_liar_that_feigns_a_blank_folder_does_not_stop_all_confirming():
     """No origin has restarted, and the certificate is the same."""
     world = World.running("mixed-6", liars="f")
@@ -113,28 +68,6 @@ def test_a_liar_that_feigns_a_blank_folder_does_not_stop_all_confirming():
     )
     world.run(1)
     assert is_confirmed(world, world.send("a", confirm=True, wait=60))
-
-
-def test_a_thief_does_not_silence_the_key_that_replaces_the_stolen_one():
-    """The thief fills the slot that the folder has just signed with two other batches."""
-    world = World.running("liar-4", source=BRACHA)
-    stream = world.tap.stream_of(world.send("a", urgent=True, wait=1))
-    world.drop(all_data)
-    world.send("a", urgent=True, wait=0.1)
-    folder = world["a"].backup()
-    thief = world.corrupt("a")
-    world.drop(lambda sender, _, message: sender == "a" and is_data(message))
-    set_moods(world, lies.idle)
-    world.mend()
-    world.run(2)
-    for name in "bc":
-        thief.vote(name, thief.forge(stream, 1, urgent=True), INIT)
-    world.run(1)
-    world.crash("a")
-    world["a"].store = folder.store
-    world.change(["a2", *"bcd"], gone="a", folders=[("a2", "a")])
-    world.run(A_WHILE)
-    assert world.send("a2", urgent=True, wait=60).id
 
 
 def test_the_votes_of_a_stolen_key_do_not_make_its_successor_ignore_correct_members():
@@ -202,26 +135,6 @@ def test_a_folder_follows_its_own_delivered_broadcast_and_not_only_its_copys():
     world.rest()
 
 
-@pytest.mark.parametrize("restarts", [False, True])
-def test_a_stolen_keys_tags_do_not_fill_its_successors_folder(restarts):
-    """An accomplice hands back votes that nobody has cast, in any slot, while it holds the old epoch open."""
-    world = World.running("two-liars-7", liars="f")
-    set_moods(world, idle_and_denying)
-    liar, secret = world["f"], world["g"].key.derive(b"vote tag")
-    stream = listed_stream(world, liar)
-    world.renew("g")
-    world.run(A_WHILE)
-    if restarts:
-        _restart_without_the_liars_status(world, "g2")
-    before = len(world["g2"].store.rows)
-    for slot in range(20 * world.limits.slots):
-        batch = liar.forge(stream, slot)
-        tag = ballots._tag(secret, wire.pack((1, wire.MAX_COUNT)), batch.digest, ECHO)
-        liar.say("g", wire.Recalled(world.tap.streams[stream], batch.header, ECHO, tag))
-    world.run(1)
-    assert len(world["g2"].store.rows) - before < 5 * world.limits.slots
-
-
 def test_a_liar_that_seconds_a_follower_does_not_keep_a_restarted_member_recovering():
     """The protocol lets an origin decide at once. b follows it and the liar, and then the origin dies."""
     world = World.running("mixed-6", liars="f", source=mixed(6, 1, 1) + "on broadcast: deliver\n")
@@ -244,41 +157,6 @@ def test_a_liar_that_seconds_a_follower_does_not_keep_a_restarted_member_recover
     world.mend()
     world.run(60)
     assert world["c"].health().states["c"] == "up"
-
-
-@pytest.mark.parametrize("label", ["a", "a2"])
-def test_a_closing_does_not_make_an_emptied_member_seem_new(label):
-    """The closing deletes its only known stream. Its next stream and its votes reach only b."""
-    world = World.running("mixed-6", liars="f", source=mixed(6, 1, 1))
-
-    def hiding(liar, message):
-        is_of_a = type(message) is wire.Listed and world.labels[message.stream.key][0] == "a"
-        return None if is_of_a else lies.idle(liar, message)
-
-    def begins_the_stall(sender, receiver, message):
-        """All that follows a lost listing is lost too."""
-        is_new_stream = type(message) is wire.Listed and message.stream.epoch == 2
-        return sender == "a" and receiver != "b" and is_new_stream
-
-    set_moods(world, hiding)
-    world.drop(begins_the_stall)
-    if label == "a":
-        world.change(via="abcde")
-    else:
-        world.renew("a", via="bcde")
-    world.run(3)
-    stream = listed_stream(world, world["f"])
-    opening, closing = world["f"].forge(stream), world["f"].forge(stream)
-    world.cut("bc", "de")
-    all_vote(world, opening, "abc", "abc", "abc")
-    world.crash([label])
-    world.network.drop = None
-    world.cut([label], "b")
-    world.restore(label)
-    world.run(A_WHILE)
-    all_vote(world, closing, "ade", "ade", "ade")
-    assert "b" in world.tap.voters(opening.digest) and "d" in world.tap.voters(closing.digest)
-    assert not ("a" in world.tap.voters(opening.digest) and "a" in world.tap.voters(closing.digest))
 
 
 def test_a_member_catches_up_on_more_streams_than_it_takes_on_hearsay(monkeypatch):

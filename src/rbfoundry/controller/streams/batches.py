@@ -83,11 +83,12 @@ def make_batch(
     lines: Sequence[Line],
     asks: bool = False,
     after: Place | None = None,
+    after_own: Place | None = None,
 ) -> Batch:
     body = pack(lines)
     counters = lines[0].counter, lines[-1].counter
     header = Header(
-        stream, urgent, slot, sha256(body).digest(), len(body), len(lines), *counters, asks, after
+        stream, urgent, slot, sha256(body).digest(), len(body), len(lines), *counters, asks, after, after_own
     )
     digest = digest_of(header)
     return Batch(digest, replace(header, signature=key.sign(BATCH, digest)), body)
@@ -122,6 +123,9 @@ def line_id(digest: bytes, index: int) -> str:
     return f"{digest.hex()}{index:03x}"
 
 
-def version(order: Order, counter: int) -> str:
-    """Versions sort as strings, and above those of earlier releases, which begin with `w` at most."""
-    return f"x{order.epoch:08x}{order.rank:016x}{order.id.hex()}{counter:016x}"
+def version(order: Order, counter: int, urgent: bool = False) -> str:
+    """Versions sort as strings, and above those of earlier releases, which begin with `w` at most.
+
+    A Byzantine origin may use one counter in both lanes, whose order differs from member to member.
+    """
+    return f"x{order.epoch:08x}{order.rank:016x}{order.id.hex()}{2 * counter + urgent:016x}"

@@ -15,7 +15,7 @@ from rbfoundry.controller.streams.history import History
 from rbfoundry.controller.streams.peers import Peer
 from rbfoundry.controller.streams.rows import OwnBatch
 from rbfoundry.controller.streams.state import Row, StreamState
-from rbfoundry.controller.streams.wire import NOWHERE, Ask, pack
+from rbfoundry.controller.streams.wire import NOWHERE, pack
 from rbfoundry.core.errors import InputError
 
 OUTRANKED = "another folder has run under this member's name, and what that has sent may outrank it"
@@ -104,7 +104,11 @@ class Confirming:
         pending = self.pending[row]
         while pending:
             failure = self._failure(row)
-            if not failure and not (stream.ranked and now.is_lasting(now.mask(self.holders(row)))):
+            # Among liars a count may be for a thief's batch, which the origin sees when it vouches.
+            is_its_own = at.judged < at.count or not context.epochs[stream.epoch].has_liars
+            if not (
+                failure or (stream.ranked and is_its_own and now.is_lasting(now.mask(self.holders(row))))
+            ):
                 return
             batch = pending.popleft()
             ids = [line_id(batch.digest, index) for index in range(batch.lines)]
@@ -147,6 +151,5 @@ class Confirming:
 
     def ask(self, id: str) -> None:
         row, slot = self._find(id)
-        for link in self._context.links:
-            if max(row.at.judged, row.count_of(link.peer)) <= slot:
-                link.say(Ask(row.stream.id, row.urgent, slot + 1))
+        if row.at.judged <= slot:
+            self._context.ask(row, slot + 1)

@@ -16,7 +16,7 @@ from rbfoundry.controller.streams.epochs import HONEST, LASTING, Epoch, Value
 from rbfoundry.controller.streams.peers import Link, Peer
 from rbfoundry.controller.streams.rows import Folder, Progress, SavedStream
 from rbfoundry.controller.streams.state import Lane, Row, StreamState
-from rbfoundry.controller.streams.wire import MAX_COUNT, Header, Malformed, Order, Place, Stream, pack
+from rbfoundry.controller.streams.wire import MAX_COUNT, Ask, Header, Malformed, Order, Place, Stream, pack
 
 _KEPT_ALARMS = 32
 
@@ -105,8 +105,12 @@ class Context:
 
     def ceiling(self, row: Row) -> int:
         """No member is expected to pass this count. What only a few have may never spread."""
+        if not self.takes_in(row.stream):
+            return 0
         epoch = self.epochs[row.stream.epoch]
-        may_stay_alone = epoch.number < self.folder.closed or (epoch.has_liars and epoch.has_mortal_witnesses)
+        may_stay_alone = epoch.number < self.entered.number or (
+            epoch.has_liars and epoch.has_mortal_witnesses
+        )
         return self.entered.reach(LASTING, self.counts(row), 0) if may_stay_alone else MAX_COUNT
 
     def marks(self, lane: Lane) -> dict[Peer, Place]:
@@ -152,11 +156,16 @@ class Context:
         return stream
 
     def check_header(self, row: Row, digest: bytes, header: Header) -> None:
-        after = header.after
-        if after and (header.slot or not after.slot or after.order >= row.stream.order):
+        if any(header.slot or not after.slot or after.order >= row.stream.order for after in header.afters):
             raise Malformed("a batch that comes after the wrong place")
         if not self.world.verify(row.stream.signed.key, BATCH, digest, header.signature):
             raise Malformed("a batch that its origin has not signed")
+
+    def ask(self, row: Row, count: int) -> None:
+        """Have the peers tell their counts now, and again once those have reached this one."""
+        for link in self.links:
+            if row.count_of(link.peer) < count:
+                link.say(Ask(row.stream.id, row.urgent, count))
 
     # Work that is due.
 

@@ -15,7 +15,7 @@ def facts_of(rules: Rules, syncing_since: float) -> Facts:
     context, now = rules.context, rules.context.entered
     rows = _uneven_rows(rules)
     own = Standing(
-        can_vote=rules.is_sound,
+        can_vote=rules.recovering.is_up,
         epoch=now.number,
         counts={row: min(row.at.count, most) for row, most in rows.items()},
         unreachable=now.everyone & ~now.mask([context.me, *(link.peer for link in context.links)]),
@@ -32,7 +32,7 @@ def facts_of(rules: Rules, syncing_since: float) -> Facts:
         warnings=[
             f"{context.peers[key].name} {MANY_STREAMS}"
             for (key, epoch), streams in rules.listing.first_hand.items()
-            if epoch == now.number and streams > 8 * listing.SLOWING_STREAMS
+            if epoch == now.number and streams > 4 * listing.SLOWING_STREAMS
         ]
         + [LACKS_ARCHIVE] * rules.archive.is_lacking(context.chain),
         alarms=context.alarms,
@@ -62,11 +62,12 @@ def _uneven_rows(rules: Rules) -> dict[Row, int]:
 def _standing(rules: Rules, peer: Peer, rows: dict[Row, int]) -> Standing:
     now, said = rules.context.entered, peer.standing
     has_other_bundle = bool(peer.link and now.bundle) and bundle_of(peer, now) not in (b"", now.bundle)
+    is_heard = peer.answered and peer not in rules.recovering.unread and peer not in rules.opening.ahead
     return Standing(
         is_connected=peer.link is not None,
         is_refused=peer.refused or has_other_bundle or bool(peer.link and peer.link.has_rival),
         is_byzantine=peer.liar,
-        can_vote=bool(said and peer.answered and said.started),
+        can_vote=bool(said and said.started and is_heard),
         epoch=said.entered if said else 0,
         counts={row: min(row.count_of(peer), most) for row, most in rows.items() if peer.link},
         unreachable=said.down if said and said.entered == now.number else 0,
@@ -78,7 +79,7 @@ def _waits(rules: Rules) -> dict[Wait, list[str]]:
     folder, now = context.folder, context.entered
     waits: dict[Wait, list[str]] = {}
     unheard = [peer.name for peer in opening.unheard()]
-    if folder.blank and now.has_liars:
+    if folder.blank:
         waits[Wait.VOTING] = unheard
     if not folder.knows_past:
         waits[Wait.SENDING] = unheard

@@ -54,7 +54,7 @@ class History:
         slot, at = batch.header.slot, row.at
         if slot < at.held:
             self.notice_theft(row, batch.header)
-            self.delete(row, self.held(row, slot))
+            self._add_weight(row, -weight_of(self.held(row, slot).header))
         self.put_record(row, Record(batch.digest, batch.header))
         self._store.put(slot_key(rows.BODY, row.key, slot), batch.body)
         row.records[slot] = Record(batch.digest, batch.header)
@@ -100,7 +100,7 @@ class History:
             log.Line(
                 line_id(record.digest, index),
                 line.payload,
-                version(row.stream.order, line.counter),
+                version(row.stream.order, line.counter, row.urgent),
                 line.time / 1e6,
                 (line.time + line.lifetime) / 1e6 if line.lifetime else None,
             )

@@ -1,8 +1,8 @@
 """Rule 2: a member lists a stream if an honest set does, or on its origin's word, which is paced.
 
 A listing is never taken back while its epoch is open, since votes rest on it. So a Byzantine member's streams
-are held down at the door. The pace slows as a key's streams add up, so they grow only with the square root of
-the time, and yet no member is ever refused for good.
+are held down at the door. Their price doubles as a key's streams add up, so a century pays for about 16,000,
+and yet no member is ever refused for good.
 """
 
 from collections import Counter
@@ -15,7 +15,7 @@ from rbfoundry.controller.streams.state import StreamState
 
 BURST = 256  # streams that one key may open at once
 SECONDS_PER_STREAM = 30.0  # after that
-SLOWING_STREAMS = 1024  # of one key in one epoch, which add as much again to that pause
+SLOWING_STREAMS = 1024  # of one key in one epoch, which double the price of the next
 MOST_HEARSAY = 1024  # streams of one name that a peer lists and this member does not
 _REPEATS = 64  # listings that a peer is sent again with each heartbeat
 
@@ -63,15 +63,15 @@ class Listing:
             return
         if origin not in context.epochs[stream.epoch].bits:
             return
-        pause = SECONDS_PER_STREAM * (1 + self.first_hand[tally] / SLOWING_STREAMS)
+        price = 2 ** (self.first_hand[tally] // SLOWING_STREAMS)
         allowance, since = self._allowances.get(origin, (BURST, context.now))
-        allowance = min(allowance + (context.now - since) / pause, BURST)
-        if allowance < 1:
+        allowance = min(allowance + (context.now - since) / SECONDS_PER_STREAM, max(BURST, price))
+        if allowance < price:
             context.alarm_once(f"{origin.name} opens streams too often: its key may be in use twice")
             highest = max(self._paced.get(origin, (stream,))[0], stream, key=lambda each: each.order)
-            self._paced[origin] = highest, context.now + (1.001 - allowance) * pause
+            self._paced[origin] = highest, context.now + (price + 0.001 - allowance) * SECONDS_PER_STREAM
             return
-        self._allowances[origin] = allowance - 1, context.now
+        self._allowances[origin] = allowance - price, context.now
         self.first_hand[tally] += 1
         stream.first_hand = True
         self.add(stream)

@@ -20,7 +20,7 @@ from rbfoundry.controller.streams.listing import Listing
 from rbfoundry.controller.streams.peers import Peer
 from rbfoundry.controller.streams.rows import Folder
 from rbfoundry.controller.streams.state import StreamState
-from rbfoundry.controller.streams.wire import MAX_COUNT, NONCE_BYTES, NOWHERE, Stream
+from rbfoundry.controller.streams.wire import MAX_COUNT, NONCE_BYTES, NOWHERE, Counts, Stream
 from rbfoundry.core.errors import InputError
 
 _FIRST_PAUSE = 0.05  # seconds
@@ -72,6 +72,7 @@ class Opening:
         self.is_wanted = True  # though nothing waits to be sent. Two copies of a key would race for ever.
         self.is_attested = False  # the next stream needs no strong set
         self.heard: dict[Peer, None] = {}  # the peers that have answered this process
+        self.ahead: dict[Peer, list[tuple[int, Counts]]] = {}  # what they then showed as stable, by epoch
         self.must_settle = False  # all have, so it needs a stream above those of its name's earlier processes
         self._known_at_start = context.folder.known
         self._open_at = -math.inf  # Two copies of a key outrank each other ever more slowly.
@@ -87,6 +88,13 @@ class Opening:
             folder.rival = max(folder.rival, stream.order)
             self._on_rival()
 
+    def on_answered(self, peer: Peer) -> None:
+        """What a peer shows as stable may rest on a lost folder's word, and it hands no vote back there."""
+        if peer not in self.heard:
+            rows = (row for stream in self._context.streams.values() for row in stream.rows)
+            self.heard[peer] = None
+            self.ahead[peer] = [(row.stream.epoch, row.said[peer]) for row in rows if peer in row.said]
+
     def attest(self) -> None:
         folder = self._context.folder
         folder.blank, folder.knows_past, self.is_attested = b"", True, True
@@ -95,6 +103,12 @@ class Opening:
         context, folder = self._context, self._context.folder
         if folder.blank or not folder.knows_past:
             self._learn_past()
+        for peer, shown in list(self.ahead.items()):
+            while shown and self._is_stable(*shown[-1]):
+                shown.pop()
+            if not shown:
+                del self.ahead[peer]
+                context.must_review = True
         if context.now < self._open_at:
             context.wake(self._open_at)
         elif self._open_at > -math.inf:
@@ -137,18 +151,18 @@ class Opening:
         epochs = [
             each for each in context.open_epochs() if each.number < now.number and context.me in each.bits
         ]
+        epochs.append(now)
         has_no_past = folder.rival == NOWHERE.order and not folder.is_copy
-        is_new = has_no_past and all(map(self._would_be_shown, [*epochs, now]))
-        if folder.blank and is_new:
+        answers = [(each, each.mask([context.me, *self.heard]) | each.vacant) for each in epochs]
+        if folder.blank and has_no_past and all(each.is_strong(members) for each, members in answers):
             folder.blank = b""
             context.recount_all()
-        if not folder.knows_past and (is_new or all(map(self._is_told, [*epochs, now]))) and self._has_past():
+        seems_new = has_no_past and all(
+            each.is_strong(members) if each.has_liars else each.is_lasting(members)
+            for each, members in answers
+        )
+        if not folder.knows_past and (seems_new or all(map(self._is_told, epochs))) and self._has_past():
             folder.knows_past = context.must_review = True
-
-    def _would_be_shown(self, epoch: Epoch) -> bool:
-        """Whether those that have answered include one that has each stream which a quorum has listed."""
-        members = epoch.mask([self._context.me, *self.heard]) | epoch.vacant
-        return epoch.is_strong(members) if epoch.has_liars else epoch.is_lasting(members)
 
     def _is_told(self, epoch: Epoch) -> bool:
         """Whether members of the epoch are in reach who would know the streams that its name had there."""
@@ -166,9 +180,16 @@ class Opening:
         return not lane.unfinished and all(row.ahead <= row.at.done or row.is_at_rest for row in rows)
 
     def unheard(self) -> list[Peer]:
+        """The peers that may still rely on something that a lost folder has said."""
         context = self._context
         seated = (peer for peer in context.peers.values() if peer.is_seated and peer.name != context.me.name)
-        return [peer for peer in seated if peer not in self.heard]
+        return [peer for peer in seated if peer not in self.heard or peer in self.ahead]
+
+    def _is_stable(self, epoch: int, shown: Counts) -> bool:
+        """Under crash faults a lost folder may have been a quorum alone, so only what the peer has counts."""
+        context, row = self._context, self._context.row(shown.stream, shown.urgent)
+        stable = shown.stable if context.epochs[epoch].has_liars else min(shown.stable, shown.count)
+        return epoch < context.folder.closed or stable <= (row.at.stable if row else 0)
 
     def _has_ended(self, stream: StreamState) -> bool:
         folder, now = self._context.folder, self._context.entered

@@ -28,12 +28,18 @@ class Pacing:
     def admits(self, row: Row, header: Header) -> bool:
         """Whether an instance may begin now. If so it is charged, and if not the row runs again in time."""
         context, lane = self._context, row.lane
-        now, pace = context.now, context.timing.pace * _HASTE
-        if not pace:
-            return True
-        if now < (free_at := self._free_at.get(lane, -math.inf)):
+        if context.now < (free_at := self._free_at.get(lane, -math.inf)):
             context.mark_dirty_at(row, free_at)
             return False
+        self.charge(row, header)
+        return True
+
+    def charge(self, row: Row, header: Header) -> None:
+        context, lane = self._context, row.lane
+        now, pace = context.now, context.timing.pace * _HASTE
+        if not pace:
+            return
+        free_at = self._free_at.get(lane, -math.inf)
         bulk = weight_of(header) / _LINE_BYTES
         cost = header.lines + int(bulk)
         self._rates[lane.name] = self._rate(lane.name) + cost / _MEMORY, now
@@ -41,7 +47,6 @@ class Pacing:
             seconds = max(pace, cost / self._allowed(lane.name)) if cost > pace * SURE_RATE else pace
             seconds = max(seconds, (bulk - header.lines) / SURE_RATE)
             self._free_at[lane] = max(free_at, now - context.limits.slots * pace) + seconds
-        return True
 
     def _rate(self, origin: str) -> float:
         rate, at = self._rates.get(origin, (0.0, self._context.now))

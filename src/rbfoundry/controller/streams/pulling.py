@@ -151,7 +151,7 @@ class Pulling:
             if skip_to := self._skip_to(row, gap):
                 self._close(row)
                 return skip_to
-            if self._is_in_vain(row):
+            if self._is_in_vain(row, gap):
                 return 0
             self._ask(row, gap, min(max(count, held), at.count + MAX_PULL))
         context.mark_dirty_at(row, gap.due)
@@ -256,11 +256,14 @@ class Pulling:
         start = next((low for low in lows if context.is_honest(since, self._servers(row, low))), limit)
         return start if start > at.count else 0
 
-    def _is_in_vain(self, row: Row) -> bool:
-        """Whether all that could offer the next slot of a closed epoch have done so, and to no avail."""
+    def _is_in_vain(self, row: Row, gap: _Gap) -> bool:
+        """Whether all that could serve the next slot have been asked. One that gets it later will say so."""
+        epoch, servers = self._context.epochs[row.stream.epoch], self._servers(row, row.at.count)
+        if epoch.has_liars and not servers:  # Its origin may have given nobody the body.
+            return gap.failures > epoch.certificate.n
         offers = self._offers.get(row, {}).get(row.at.count, {})
         is_closed = row.stream.epoch < self._context.folder.closed
-        has_all = bool(offers) and all(peer in offers for peer in self._servers(row, row.at.count))
+        has_all = bool(offers) and all(peer in offers for peer in servers)
         return is_closed and has_all and not self.offered(row, row.at.count)
 
     def _is_split(self, row: Row) -> bool:

@@ -27,7 +27,7 @@ class Folder(msgspec.Struct):
     """What a data folder knows of itself and of its epochs."""
 
     key: bytes
-    since: int  # it has been its name's folder from this epoch on, so it may vote there
+    since: int  # it has been its name's folder from this epoch on
     fingerprint: str = ""  # of the place where it last ran
     blank: bytes = b""  # a random id, from an empty start until its votes have been handed back
     is_copy: bool = False  # it was found in another place than it had last run in, so it may be old
@@ -45,6 +45,11 @@ class Folder(msgspec.Struct):
     secrets: dict[bytes, bytes] = {}  # with which each of its keys has tagged its votes
     met: dict[str, bytes] = {}  # the id of the latest process that it has met of each name, its own too
     starts: dict[bytes, int] = {}  # the log's number for each of its own latest processes
+
+    @property
+    def votes_since(self) -> int:
+        """The first epoch in which it has all the votes of its seat."""
+        return max(self.since, self.abstains_before)
 
 
 class SavedStream(NamedTuple):

@@ -26,6 +26,7 @@ from rbfoundry.controller.streams.opening import Opening, open_folder
 from rbfoundry.controller.streams.peers import MOST_QUEUED_BYTES, Frame, Link, Peer
 from rbfoundry.controller.streams.pulling import Pulling
 from rbfoundry.controller.streams.readers import Readers
+from rbfoundry.controller.streams.recovering import Recovering
 from rbfoundry.controller.streams.serving import Serving
 from rbfoundry.controller.streams.signing import Signing
 from rbfoundry.controller.streams.state import Row, StreamState
@@ -76,10 +77,7 @@ class Rules:
             self.forgetting,
             self.statuses,
         )
-        self.has_heard = False  # a quorum has answered since the start, and the folder knows its past
-        self.started = False  # and the member has since been level with an honest set
-        self.is_sound = False  # as the peers were last told
-        self._catching_up: list[tuple[Row, int]] = []
+        self.recovering = Recovering(context, self.opening, self.voting)
         self._seated_for: Chain | None = None
 
     def give(self, chain: Chain, bundle: Bundle, drained: Iterable[Drained]) -> None:
@@ -179,7 +177,7 @@ class Rules:
             case wire.Running():
                 self.meetings.on_running(peer, message)
             case wire.Recalled() if peer not in self.opening.heard:
-                self._on_recalled(message)
+                self._on_recalled(peer, message)
             case wire.Summary(name) if name in context.lanes and not peer.answered:
                 if not take_summary(context, link, message):
                     link.unmatched[name] = None
@@ -221,7 +219,9 @@ class Rules:
             link.say(wire.Unfold(list(link.unmatched)))
             link.unmatched = {}
         elif peer.standing and not peer.answered:
-            peer.answered, self.opening.heard[peer] = True, None
+            peer.answered = True
+            self.opening.on_answered(peer)
+            self.recovering.unread.add(peer)
             self.pulling.on_answered()
             self.meetings.on_answered(peer, peer.standing.process)
             self.context.recount_all()
@@ -235,7 +235,7 @@ class Rules:
         if row.contradicts(counts):
             context.alarm_once(f"{peer.name} has vouched for another broadcast of {row.lane.name}")
 
-    def _on_recalled(self, recalled: wire.Recalled) -> None:
+    def _on_recalled(self, peer: Peer, recalled: wire.Recalled) -> None:
         """A key has listed any stream that it has voted in. An earlier key's word is given no room."""
         context, header, epoch = self.context, recalled.header, recalled.stream.epoch
         if epoch < context.folder.closed:
@@ -245,7 +245,7 @@ class Rules:
         row = context.row(header.stream, header.urgent)
         if row:
             self.history.notice_theft(row, header)
-        if (voter := self.ballots.voter(recalled)) == context.me.key:
+        if (voter := self.ballots.voter(peer, recalled)) == context.me.key:
             stream = context.take_stream(recalled.stream)
             if not stream.listed:
                 self.listing.add(stream)
@@ -273,10 +273,8 @@ class Rules:
             self.signing.advance()
             if not context.dirty and not context.must_review:
                 break
-        self._note_start()
-        if self._is_sound() != self.is_sound:
-            self.is_sound = not self.is_sound
-            self.statuses.restate(self.is_sound)
+        if self.recovering.advance():
+            self.statuses.restate(self.recovering.is_up)
         self.forgetting.advance(beats)
         self.statuses.advance(beats)
         for link in list(context.busy_links):
@@ -342,32 +340,8 @@ class Rules:
         opening.is_attested &= not opening.is_listed
         context.dirty |= dict.fromkeys(self.confirming.pending)
         context.save_folder()
-        self.statuses.restate(self.is_sound)
+        self.statuses.restate(self.recovering.is_up)
         context.must_review = False
-
-    def _note_start(self) -> None:
-        """A member has started once it has what an honest set had when a quorum had first answered."""
-        context, now = self.context, self.context.entered
-        if self.started:
-            return
-        if not self.has_heard and context.folder.knows_past and now.is_quorum(now.mask(context.answered())):
-            self.has_heard = True
-            rows = (row for stream in context.streams.values() for row in stream.rows)
-            self._catching_up = [(row, row.ahead) for row in rows if row.ahead > row.at.count]
-        while self._catching_up:
-            row, count = self._catching_up[-1]
-            if row.at.count < min(count, row.ahead, context.ceiling(row)):
-                return
-            self._catching_up.pop()
-        can_send = not self.opening.is_wanted or context.me.key not in now.certificate.index
-        self.started = self.has_heard and can_send
-
-    def _is_sound(self) -> bool:
-        """Whether it has started, and no lost folder keeps it from voting as a correct member would."""
-        folder = self.context.folder
-        is_unsure = folder.blank or self.opening.must_settle or not folder.known[0]
-        abstains = (self.context.entered.has_liars and is_unsure) or folder.closed < folder.abstains_before
-        return self.started and not abstains and not self.voting.bound
 
     def _write(self, link: Link) -> None:
         """Give the link one frame, with what is urgent first, and then frames of ordinary bodies."""

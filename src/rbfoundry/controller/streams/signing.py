@@ -9,6 +9,7 @@ from rbfoundry.controller.config import MAX_PAYLOAD, check_payload
 from rbfoundry.controller.streams.batches import LEAST_WEIGHT, Line, line_id, make_batch, weight_of
 from rbfoundry.controller.streams.confirming import Confirming
 from rbfoundry.controller.streams.context import Context
+from rbfoundry.controller.streams.epochs import QUORUM
 from rbfoundry.controller.streams.history import History
 from rbfoundry.controller.streams.opening import Opening
 from rbfoundry.controller.streams.state import Row
@@ -152,12 +153,12 @@ class Signing:
         """The origin also waits for connected peers that keep up, so that they miss nothing.
 
         In a pair it must, since it is a quorum alone. Elsewhere it waits only before their history would run
-        out, and never with alarms, or where a Byzantine peer could hold it back.
+        out, and never where a Byzantine peer could hold it back.
         """
         context, epoch, backlog = self._context, self._context.entered, queue.unshared
         count = row.at.stable
         queue.unstable.pass_to(count, context.now)
-        if backlog.base < count and (epoch.has_brief_quorums or not (epoch.has_liars or row.urgent)):
+        if backlog.base < count and (epoch.has_brief_quorums or not epoch.has_liars):
             queue.slack = (
                 0 if epoch.has_brief_quorums else context.limits.history_bytes // (4 * len(epoch.seats))
             )
@@ -172,18 +173,20 @@ class Signing:
             return False
         return not self.awaited(row)
 
-    def _after(self, row: Row) -> Place | None:
-        """This folder's last batch if that is not yet stable and delivered, or else the highest delivered."""
-        forgotten = self._context.folder.forgotten
-        lower = [
-            each
-            for order, each in row.lane.rows.items()
-            if forgotten <= order.epoch and order < row.stream.order
-        ]
-        unfinished = [
-            each.place(each.at.signed) for each in lower if each.at.signed > min(each.at.done, each.at.stable)
-        ]
-        return max(unfinished or [each.place(each.at.done) for each in lower if each.at.done], default=None)
+    def _afters(self, row: Row) -> list[Place]:
+        """For a first batch: how far the folder has got in the highest lower stream, and in its own last."""
+        if row.at.signed:
+            return []
+        context, ends = self._context, {}
+        for each in (each for order, each in row.lane.rows.items() if order < row.stream.order):
+            at, is_forgotten = each.at, each.stream.epoch < context.folder.forgotten
+            sure = (
+                context.entered.reach(QUORUM, context.stable_counts(each), 0) if is_forgotten else MAX_COUNT
+            )
+            if end := min(at.done if is_forgotten else max(at.done, at.signed), sure):
+                ends[each.place(end)] = each.stream.mine
+        own = [place for place in ends if ends[place]]
+        return sorted({max(places) for places in (ends, own) if places}, reverse=True)
 
     def awaited(self, row: Row) -> list[str]:
         """The members that lack what the row's first batch comes after, while too few have that.
@@ -191,12 +194,13 @@ class Signing:
         A closing could lose a batch of an earlier epoch, and all that followed it would wait for ever.
         """
         context, now = self._context, self._context.entered
-        after = None if row.at.signed else self._after(row)
-        if after is None or not context.folder.closed <= after.order.epoch < row.stream.epoch:
-            return []
-        counts = context.counts(row.lane.rows[after.order])
-        past = [peer for peer, count in counts.items() if count >= after.slot]
-        return [] if now.is_quorum(now.mask(past)) else now.names_but(past)
+        for after in self._afters(row):
+            if context.folder.closed <= after.order.epoch < row.stream.epoch:
+                counts = context.counts(row.lane.rows[after.order])
+                past = [peer for peer, count in counts.items() if count >= after.slot]
+                if not now.is_quorum(now.mask(past)):
+                    return now.names_but(past)
+        return []
 
     def _sign(self, queue: _Queue, row: Row) -> bool:
         context, unstable = self._context, queue.unstable
@@ -209,8 +213,9 @@ class Signing:
         weight = queue.weight + max(sum(each.size for each in taken), LEAST_WEIGHT)
         is_filling = 2 * (unstable.lines + len(lines)) >= context.limits.window or 2 * weight >= room
         asks = is_filling or any(each.confirm for each in taken)
-        after = None if row.at.signed else self._after(row)
-        batch = make_batch(context.keys, row.stream.id, row.urgent, row.at.signed, lines, asks, after)
+        batch = make_batch(
+            context.keys, row.stream.id, row.urgent, row.at.signed, lines, asks, *self._afters(row)
+        )
         self._history.hold(row, batch)
         row.at.signed += 1
         self._signed = max(self._signed, batch.header.last)

@@ -83,8 +83,7 @@ class Voting:
 
     def _takes_part(self, stream: StreamState) -> bool:
         context, epoch = self.context, self.context.epochs[stream.epoch]
-        since = max(context.folder.since, context.folder.abstains_before)
-        is_seated = context.me in epoch.bits and (stream.mine or stream.epoch >= since)
+        is_seated = context.me in epoch.bits and (stream.mine or stream.epoch >= context.folder.votes_since)
         is_same = stream.listed and stream.signed.bundle == epoch.bundle
         return is_seated and is_same and not self._has_ended(stream)
 
@@ -332,7 +331,9 @@ class Voting:
     def decide(self, instance: Instance, digest: bytes) -> None:
         if instance.slots.epoch.has_liars:  # The votes that it has acted on must be handed back.
             self._unsaved[instance] = None
-            self.bound.pop(instance, None)
+            if digest != next(iter(instance.candidates)):  # It was charged for a rival.
+                self._pacing.charge(instance.slots.row, instance.candidates[digest].header)
+        self.bound.pop(instance, None)
         self.context.mark_dirty(instance.slots.row)
 
     def decision(self, row: Row, slot: int) -> bytes | None:
@@ -380,8 +381,7 @@ class Voting:
         for slots in self.rows.values():
             slots.dropped.pop(link.peer, None)
             self.repeat(link, slots.row)
-            if slots.epoch.has_liars:
-                link.recalls += slots.votes_of(link.peer)
+            link.recalls += slots.votes_of(link.peer)
 
     def repeat(self, link: Link, row: Row, start: int = 0, stop: int = MAX_COUNT) -> None:
         instances = slots.instances if (slots := self.rows.get(row)) else {}

@@ -80,12 +80,14 @@ class Vouching:
         return not self._waits_for(row, max(lower, default=None))
 
     def _follows(self, row: Row, header: Header) -> bool:
-        """Whether the place that the batch comes after is delivered or missed. Nothing waits across force."""
-        after = header.after
-        if after is None or self._context.is_forced(after.order.epoch, row.stream.epoch):
-            return True
-        lower = row.lane.rows.get(after.order)
-        return not self._waits_for(row, None if lower and lower.at.done >= after.slot else after.order)
+        """Whether all that the batch comes after is delivered or missed. Nothing waits across force."""
+        for order, slot in () if header.slot else header.afters:
+            lower = row.lane.rows.get(order)
+            if not (lower and lower.at.done >= slot) and not self._context.is_forced(
+                order.epoch, row.stream.epoch
+            ):
+                return not self._waits_for(row, order)
+        return True
 
     def _may_skip(self, row: Row) -> bool:
         """A member that skips slot 0 never learns what it comes after, so it finishes all lower streams."""
@@ -139,6 +141,8 @@ class Vouching:
         if at.count > before:
             context.changed(row)
             context.mark_dirty(row)
+            if at.count >= at.stable + context.limits.slots:  # Its peers' windows may be larger.
+                context.ask(row, at.count)
             row.stale |= bool(row.said) or context.entered.is_quorum(context.entered.bits.get(context.me, 0))
 
     def _next(self, row: Row) -> Record | None:
@@ -209,7 +213,9 @@ class Vouching:
             return False
         else:
             last = MAX_COUNT
-        first, is_loss = version(order, at.counter), order.epoch >= context.folder.since
-        self._log.add_missed(row.lane.name, at.low - at.done, first, version(order, last), is_loss=is_loss)
+        span = version(order, at.counter), version(order, last, urgent=True)
+        self._log.add_missed(
+            row.lane.name, at.low - at.done, *span, is_loss=order.epoch >= context.folder.since
+        )
         at.done = at.low
         return True

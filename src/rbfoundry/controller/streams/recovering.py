@@ -1,0 +1,53 @@
+"""Decides whether a member is `up`, which ends any fault that its folder may have been."""
+
+from rbfoundry.controller.streams.context import Context
+from rbfoundry.controller.streams.opening import Opening
+from rbfoundry.controller.streams.peers import Peer
+from rbfoundry.controller.streams.state import Row
+from rbfoundry.controller.streams.voting import Voting
+
+
+class Recovering:
+    def __init__(self, context: Context, opening: Opening, voting: Voting) -> None:
+        self._context, self._opening, self._voting = context, opening, voting
+        self.is_up = False
+        self.unread: set[Peer] = set()  # those that have answered since the last tick
+        self._has_started = False
+        self._heard = 0  # peers, when the targets were last raised
+        self._targets: dict[Row, int] = {}  # what an honest set had when a peer first answered
+
+    def advance(self) -> bool:
+        """Returns whether `is_up` has changed."""
+        context, opening, was_up = self._context, self._opening, self.is_up
+        self.unread.clear()
+        self._has_started = self._has_started or self._can_start()
+        if self._has_started and self._heard < len(opening.heard):
+            self._heard = len(opening.heard)
+            for row in (row for stream in context.streams.values() for row in stream.rows):
+                if any(said.count > row.at.count for said in row.said.values()):
+                    target = self._targets.get(row, 0)
+                    self._targets[row] = context.believed(row.stream.epoch, context.counts(row), target)
+        self.is_up = self._has_started and not self._lags() and not self._abstains()
+        return self.is_up != was_up
+
+    def _can_start(self) -> bool:
+        context, now = self._context, self._context.entered
+        can_send = not self._opening.is_wanted or context.me.key not in now.certificate.index
+        return can_send and context.folder.knows_past and now.is_quorum(now.mask(context.answered()))
+
+    def _lags(self) -> bool:
+        """A target counts only as far as the peers in reach can still serve it."""
+        if not self._targets:
+            return False
+        self._targets = {row: count for row, count in self._targets.items() if row.at.count < count}
+        return any(
+            row.at.count < row.ahead and row.at.count < self._context.ceiling(row) for row in self._targets
+        )
+
+    def _abstains(self) -> bool:
+        """Whether a lost folder keeps it from voting, or from keeping its word, as a correct member would."""
+        context, folder = self._context, self._context.folder
+        earlier = map(context.epochs.__getitem__, range(folder.closed, folder.votes_since))
+        if self._voting.bound or any(epoch.has_liars and context.me in epoch.bits for epoch in earlier):
+            return True
+        return bool(folder.blank) or self._opening.must_settle
