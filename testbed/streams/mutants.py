@@ -147,11 +147,11 @@ _add("6 uniform trusts a decision among liars", "a_liar_gives_one_member_the_bod
      _VOUCHING + "_deliver", "not (epoch.uniform and epoch.has_liars)", "True")
 
 _add("7 a quorum ranks a stream", "an_old_image_meets_the_members_that_never_heard_of_it",
-     _CONFIRMING + "lacks_strong_set", "each.is_strong(", "each.is_quorum(")
+     _CONTEXT + "lacks_strong_set", "each.is_strong(", "each.is_quorum(")
 _add("7 only the newest epoch ranks", "an_old_image_returns_to_the_old_group",
-     _CONFIRMING + "lacks_strong_set", "epoch.number <= context", "epoch.number == context")
+     _CONTEXT + "lacks_strong_set", "epoch.number <= self", "epoch.number == self")
 _add("7 it waits for gone keys", "written_off_members_are_not_waited_for",
-     _CONFIRMING + "lacks_strong_set", " | each.vacant", "")
+     _CONTEXT + "lacks_strong_set", " | each.vacant", "")
 _add("7 any quorum holds", "half_of_a_pair_delivers_and_does_not_confirm",
      _CONFIRMING + "advance", "now.is_lasting(", "now.is_quorum(")
 _add("7 peers in other epochs count", "a_straggler_is_not_confirmed",
@@ -206,6 +206,23 @@ _add("9 a predecessor outlives a closing without it", "another_folder_drains_in_
 _add("9 it exits before others know", "a_removed_member_stays_until_its_signature_has_arrived",
      _CHANGING + "seat", "is_known or", "True or")
 
+_add("1 a folder stays known after a closing", "a_closing_does_not_let_an_emptied_member_vote_twice",
+     _VOTING + "may_begin", "folder.known[0] < row.stream.epoch", "not folder.known[0]")
+_add("1 a new key has no past", "an_empty_folder_does_not_learn_its_past_from_a_new_device_in_an_old_seat",
+     "opening:open_folder", "joined[key] > min(joined.values())", "False")
+_add("1 a peer's stable slots are not awaited",
+     "a_witness_that_answers_last_does_not_let_an_emptied_member_vote_again",
+     _OPENING + "_is_stable", "", "return True")
+_add("2 streams keep their price", "a_liars_streams_stop_adding_up",
+     _LISTING + "_take_word", "2 **", "1 **")
+_add("3 a thief goes unnoticed", "a_thief_that_splits_a_slot_does_not_silence_the_next_key",
+     "history:History.notice_theft", "", "return")
+_add("4 votes are taken back late", "a_vote_that_is_handed_back_late_does_not_silence_a_member_that_is_up",
+     "ballots:Ballots.voter", "pack(context.folder.settled) <= ", "")
+_add("4 an earlier key's lost votes are ignored", "a_new_key_on_an_old_image_does_not_vote_twice",
+     "rules:Rules._on_recalled", "voter and ", "False and ")
+_add("7 it confirms what it has not vouched for", "a_thiefs_batch_does_not_confirm_the_one_that_it_replaces",
+     _CONFIRMING + "advance", "at.judged < at.count", "True")
 _add("every stream is newer than every start", "an_unnoticed_restore_does_not_repeat_a_command",
      "meetings:Meetings.signed_since", "", "return 1 << 30")
 _add("a stream names no process", "an_alarm_from_a_restart_beside_a_dead_member_is_new",

@@ -252,7 +252,7 @@ def a_tiny_rival_does_not_pay_for_a_file():
 def a_liars_large_alarms_do_not_starve_a_slow_link():
     """c gets their bodies only from a and b, and needs a's votes and counts on the same link."""
     world = World.running("liar-4", liars="d", source=BRACHA)
-    set_moods(world, lies.true, c=lies.bare)
+    set_moods(world, lies.true, c=lies.mute)
     world.send("a", wait=1)
     world.slow_down("ab", "c", 100_000)
     for _ in range(8):
@@ -292,7 +292,7 @@ def a_silent_source_costs_minutes_after_the_others_were_slow():
 
 
 def a_seconded_lone_count_does_not_keep_a_member_from_skipping():
-    """Only a has the old key's last slot, and a liar tells b that it has it too."""
+    """Only a has the old key's last slot, and a liar tells b that it has it too. All then skip it."""
     world = World.running("liar-4", liars="d", **CRAMPED)
     set_moods(world, idle_and_denying)
     batch = world["d"].forge(listed_stream(world, world["d"]))
@@ -308,9 +308,11 @@ def a_seconded_lone_count_does_not_keep_a_member_from_skipping():
     calls = [world.send("d2", FILE, wait=0.5) for _ in range(24)]
     world.run(A_WHILE)
     world.corrupt("c")
+    world.split("bc", "acd")
     world.start("b")
-    world.run(0.022)
+    world.run(1)
     world["c"].say("b", wire.Counts(batch.header.stream, False, 1, 0))
+    world.mend()
     world.run(6 * A_WHILE)
     assert world.missed("b") and "b" in world.who_has(calls[-1].payload)
 
@@ -349,15 +351,14 @@ def a_closing_falls_between_a_listing_and_its_counts():
 def a_silent_liar_does_not_keep_a_removed_member_from_draining():
     """With the liar, the peers in reach would be enough to rank its stream. They never will."""
     world = World.running("mixed-6", liars="f")
-    world.kill("e")
-
-    set_moods(
-        world, lies.true, a=lambda liar, message: None if type(message) is not wire.Standing else message
-    )
+    world.crash("e")
+    set_moods(world, lies.true, a=lies.unfinished)
     world.restart("a")
     assert world.send("a", wait=A_WHILE).id
-    world.change("bcdfgh", gone="e", via="b")
+    world.change("bcdfgh", via="b")
     world.kill("h")
+    world.run(A_WHILE)
+    world.start("e")
     world.run(6 * A_WHILE)
     assert world["b"].health().closed == 2
 
@@ -365,12 +366,18 @@ def a_silent_liar_does_not_keep_a_removed_member_from_draining():
 def a_member_drains_only_once_its_marks_have_spread():
     """c has every batch and no mark, and a has the mark and no batch. The newcomer needs two of one kind."""
     world = World.running("liar-4", liars="d", **CRAMPED)
-    world.drop(lambda _, receiver, message: receiver in "ce" and type(message) is wire.Mark)
+    set_moods(
+        world,
+        lies.true,
+        c=lambda _, message: None if type(message) is wire.Mark else message,
+        e=idle_and_denying,
+    )
+    world.drop(lambda sender, receiver, _: sender == "b" and receiver in "ce")
     for _ in range(24):
-        world.send("a", FILE // 2, wait=1.1)
+        world.send("a", FILE // 2, wait=1)
         world.restart("c")  # so that it never works out a mark of its own
+        world.run(1)
     world.run(A_WHILE)
-    set_moods(world, lies.true, e=idle_and_denying)
     world.change("acde")
     world.run(2 * A_WHILE)
     set_moods(world, lies.mute)

@@ -5,7 +5,7 @@ import pytest
 from testbed.streams.cases import CASES
 
 # The cases that the machine still fails. journal/controller/streams-judge.md says why.
-OPEN = ["a_closing_falls_between_a_listing_and_its_counts"]
+OPEN = []
 
 
 @pytest.mark.parametrize("name", CASES)

@@ -10,7 +10,6 @@ from rbfoundry.controller.events import NotConfirmed
 from rbfoundry.controller.streams import rows
 from rbfoundry.controller.streams.batches import Batch, line_id
 from rbfoundry.controller.streams.context import Context
-from rbfoundry.controller.streams.epochs import Epoch
 from rbfoundry.controller.streams.history import History
 from rbfoundry.controller.streams.peers import Peer
 from rbfoundry.controller.streams.rows import OwnBatch
@@ -61,22 +60,19 @@ class Confirming:
         context = self._context
         if stream.ranked or stream.order < context.folder.rival:
             return
-        if is_attested or self.lacks_strong_set(self.abreast(stream)) is None:
+        if is_attested or not context.lacks_strong_set(self.abreast(stream)):
             stream.ranked = context.must_review = True
             context.save_stream(stream)
             for row in stream.rows:
                 context.mark_dirty(row)
 
-    def lacks_strong_set(self, members: list[Peer]) -> Epoch | None:
-        """The first open epoch, up to the member's own, in which these and the vacant seats are none."""
-        context = self._context
-        epochs = (epoch for epoch in context.open_epochs() if epoch.number <= context.entered.number)
-        return next((each for each in epochs if not each.is_strong(each.mask(members) | each.vacant)), None)
-
     def expects_verdicts(self) -> bool:
-        """Whether some batch has none, though the peers in reach are enough to confirm it."""
+        """Whether some batch has none, though the peers in reach are sure to confirm it."""
         context = self._context
-        can_rank = not self.lacks_strong_set([context.me, *(link.peer for link in context.links)])
+        liars_can_stop_it = any(
+            each.has_liars and not each.has_strong_quorums for each in context.open_epochs()
+        )
+        can_rank = not (liars_can_stop_it or context.lacks_strong_set(context.connected()))
         return any(row.stream.ranked or can_rank for row in self.pending)
 
     def abreast(self, stream: StreamState) -> list[Peer]:

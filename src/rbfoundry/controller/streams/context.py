@@ -2,7 +2,7 @@
 
 import math
 from collections import deque
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 import msgspec
 
@@ -68,6 +68,14 @@ class Context:
     def open_epochs(self) -> list[Epoch]:
         """With the coming ones."""
         return [epoch for number, epoch in self.epochs.items() if number >= self.folder.closed]
+
+    def lacks_strong_set(self, members: Collection[Peer]) -> list[Epoch]:
+        """The open epochs, up to the member's own, in which these and the vacant seats are none."""
+        epochs = (epoch for epoch in self.open_epochs() if epoch.number <= self.entered.number)
+        return [each for each in epochs if not each.is_strong(each.mask(members) | each.vacant)]
+
+    def connected(self) -> list[Peer]:
+        return [self.me, *(link.peer for link in self.links)]
 
     def takes_in(self, stream: StreamState) -> bool:
         """A removed member vouches for nothing in later epochs."""

@@ -18,7 +18,7 @@ def facts_of(rules: Rules, syncing_since: float) -> Facts:
         can_vote=rules.recovering.is_up,
         epoch=now.number,
         counts={row: min(row.at.count, most) for row, most in rows.items()},
-        unreachable=now.everyone & ~now.mask([context.me, *(link.peer for link in context.links)]),
+        unreachable=now.everyone & ~now.mask(context.connected()),
     )
     peers = context.peers.values()
     return Facts(
@@ -92,8 +92,8 @@ def _waits(rules: Rules) -> dict[Wait, list[str]]:
         if names := rules.signing.awaited(row):
             waits[Wait.LISTING] = names
     for stream in [*(row.stream for row in confirming.pending), *running]:
-        if not stream.ranked and (epoch := confirming.lacks_strong_set(confirming.abreast(stream))):
-            waits[Wait.RANKING] = epoch.names_but(confirming.abreast(stream))
+        if not stream.ranked and (epochs := context.lacks_strong_set(confirming.abreast(stream))):
+            waits[Wait.RANKING] = epochs[0].names_but(confirming.abreast(stream))
     for row in confirming.pending:
         if now.is_quorum(now.mask(holders := confirming.holders(row))) and row.stream.ranked:
             waits[Wait.HOLDING] = now.names_but(holders)

@@ -210,9 +210,9 @@ class Opening:
 
     def _can_rank_without(self, peer: Peer) -> bool:
         """A peer may feign a blank folder, so that the origin gives up a ranked stream."""
-        context, now = self._context, self._context.entered
-        others = now.mask([context.me, *(link.peer for link in context.links if link.peer is not peer)])
-        return now.has_strong_quorums or now.is_strong(others)
+        context = self._context
+        lacking = context.lacks_strong_set([each for each in context.connected() if each is not peer])
+        return all(epoch.has_strong_quorums for epoch in lacking)
 
     def _blanks(self) -> dict[Peer, bytes]:
         """Under crash faults nobody abstains, so no stream needs to name them."""

@@ -23,7 +23,7 @@ from rbfoundry.controller.streams.listing import Listing
 from rbfoundry.controller.streams.log import Log
 from rbfoundry.controller.streams.meetings import Meetings
 from rbfoundry.controller.streams.opening import Opening, open_folder
-from rbfoundry.controller.streams.peers import MOST_QUEUED_BYTES, Frame, Link, Peer
+from rbfoundry.controller.streams.peers import FRAME_BYTES, MOST_QUEUED_BYTES, Frame, Link, Peer
 from rbfoundry.controller.streams.pulling import Pulling
 from rbfoundry.controller.streams.readers import Readers
 from rbfoundry.controller.streams.recovering import Recovering
@@ -353,10 +353,11 @@ class Rules:
         is_told = self.statuses.fill_epochs(link, frame)
         if is_told := is_told and peer.is_seated and self.statuses.fill_streams(link, frame):
             self.ballots.fill(link, frame, urgent=True)
-            self.serving.fill(link, frame)
+            self.serving.fill(link, frame, FRAME_BYTES // 2)  # A Byzantine origin's alarms may be large.
             self.ballots.fill(link, frame, urgent=False)
             self.statuses.fill_counts(link, frame)
             link.fill(frame)
+            self.serving.fill(link, frame, frame.room)
         if frame.parts or link.beats:
             self._send(link, frame)
         if frame.room <= 0:

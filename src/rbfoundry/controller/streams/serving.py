@@ -104,12 +104,12 @@ class Serving:
             else:
                 link.say(Piece(header, 0, self._history.body(row, slot) or b""))
 
-    def fill(self, link: Link, frame: Frame) -> None:
+    def fill(self, link: Link, frame: Frame, portion: int) -> None:
         """With what waits for no window: an acknowledgement, and the urgent lanes' answers and bodies."""
         if link in self._pings:
             frame.add(Received(self._pings.pop(link)))
         if owed := self._owed[link][True]:
-            self._fill(link, frame, owed, frame.room)
+            self._fill(link, frame, owed, portion)
 
     def frames(self, link: Link) -> Iterator[Frame]:
         """The ordinary lanes get as many as fill the window, so that slow ticks do not slow them."""

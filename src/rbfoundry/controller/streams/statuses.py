@@ -38,7 +38,7 @@ class Statuses:
     def restate(self, started: bool) -> None:
         context, folder, now = self._context, self._context.folder, self._context.entered
         bundles = tuple((each.number, each.bundle) for each in context.open_epochs() if each.bundle)
-        down = now.everyone & ~now.mask([context.me, *(link.peer for link in context.links)])
+        down = now.everyone & ~now.mask(context.connected())
         standing = Standing(
             now.number,
             folder.closed,
