@@ -129,7 +129,7 @@ _add("5 a stream does not wait for its predecessor",
 _add("5 a predecessor outlives a forced closing", "a_liar_follows_a_slot_that_force_has_cut_off",
      _VOUCHING + "_follows", "self._context.is_forced(", "not (")
 _add("5 lower streams do not go first", "a_stream_that_has_begun_waits_for_a_lower_one",
-     _VOUCHING + "_safe_count", "", "return 0")
+     _CONTEXT + "sure_count", "", "return 0")
 _add("5 a held and stable batch is not vouched for", "the_only_holders_die",
      _VOUCHING + "_next", "slot < at.stable or ", "")
 _add("5 a held batch of an ended epoch is not vouched for", "a_change_overtakes_an_accepted_broadcast",
@@ -210,9 +210,9 @@ _add("1 a folder stays known after a closing", "a_closing_does_not_let_an_emptie
      _VOTING + "may_begin", "folder.known[0] < row.stream.epoch", "not folder.known[0]")
 _add("1 a new key has no past", "an_empty_folder_does_not_learn_its_past_from_a_new_device_in_an_old_seat",
      "opening:open_folder", "joined[key] > min(joined.values())", "False")
-_add("1 a peer's stable slots are not awaited",
+_add("1 a peer's first answer is not caught up with",
      "a_witness_that_answers_last_does_not_let_an_emptied_member_vote_again",
-     _OPENING + "_is_stable", "", "return True")
+     "witnesses:Witnesses._lacks", "", "return False")
 _add("2 streams keep their price", "a_liars_streams_stop_adding_up",
      _LISTING + "_take_word", "2 **", "1 **")
 _add("3 a thief goes unnoticed", "a_thief_that_splits_a_slot_does_not_silence_the_next_key",

@@ -111,6 +111,23 @@ class Context:
         has_liars = self.epochs[stream.epoch].has_liars or self.entered.has_liars
         return has_liars and self.is_forced(stream.epoch)
 
+    def sure_count(self, row: Row, counts_absent: bool = False) -> int:
+        """How far the member is sure to get, if the peers whose counts it takes stay in reach.
+
+        A Byzantine member may count what it never offers. Its word counts only while the protocol runs, and
+        only beside that of a member which cannot crash, and so makes all others decide.
+        """
+        now, epoch, counts = self.entered, self.epochs[row.stream.epoch], self.counts(row)
+        lasting = now.reach(LASTING, counts, 0)
+        if self.may_be_split(row.stream):
+            return lasting
+        has_ended = epoch.number < self.folder.closed
+        if (epoch.has_liars or now.has_liars) and (
+            has_ended or epoch.has_mortal_witnesses or now.has_mortal_witnesses
+        ):
+            counts = self.stable_counts(row)
+        return self.believed(epoch.number, counts if counts_absent else self.in_reach(counts), lasting)
+
     def ceiling(self, row: Row) -> int:
         """No member is expected to pass this count. What only a few have may never spread."""
         if not self.takes_in(row.stream):

@@ -62,7 +62,9 @@ def _uneven_rows(rules: Rules) -> dict[Row, int]:
 def _standing(rules: Rules, peer: Peer, rows: dict[Row, int]) -> Standing:
     now, said = rules.context.entered, peer.standing
     has_other_bundle = bool(peer.link and now.bundle) and bundle_of(peer, now) not in (b"", now.bundle)
-    is_heard = peer.answered and peer not in rules.recovering.unread and peer not in rules.opening.ahead
+    # A member that is up cannot tell its own old folder from a peer's lie, so it doubts the peer.
+    is_doubted = rules.recovering.is_up and peer in rules.witnesses.ahead
+    is_heard = peer.answered and peer not in rules.recovering.unread and not is_doubted
     return Standing(
         is_connected=peer.link is not None,
         is_refused=peer.refused or has_other_bundle or bool(peer.link and peer.link.has_rival),
@@ -78,7 +80,7 @@ def _waits(rules: Rules) -> dict[Wait, list[str]]:
     context, confirming, opening = rules.context, rules.confirming, rules.opening
     folder, now = context.folder, context.entered
     waits: dict[Wait, list[str]] = {}
-    unheard = [peer.name for peer in opening.unheard()]
+    unheard = [peer.name for peer in rules.witnesses.awaited()]
     if folder.blank:
         waits[Wait.VOTING] = unheard
     if not folder.knows_past:

@@ -20,7 +20,8 @@ from rbfoundry.controller.streams.listing import Listing
 from rbfoundry.controller.streams.peers import Peer
 from rbfoundry.controller.streams.rows import Folder
 from rbfoundry.controller.streams.state import StreamState
-from rbfoundry.controller.streams.wire import MAX_COUNT, NONCE_BYTES, NOWHERE, Counts, Stream
+from rbfoundry.controller.streams.wire import MAX_COUNT, NONCE_BYTES, NOWHERE, Stream
+from rbfoundry.controller.streams.witnesses import Witnesses
 from rbfoundry.core.errors import InputError
 
 _FIRST_PAUSE = 0.05  # seconds
@@ -65,15 +66,16 @@ def open_folder(store: Store, key: bytes, chain: Chain, world: Surroundings, fir
 class Opening:
     """`on_rival` is called when a peer shows that another folder has run under this member's key."""
 
-    def __init__(self, context: Context, listing: Listing, on_rival: Callable[[], None]) -> None:
+    def __init__(
+        self, context: Context, listing: Listing, witnesses: Witnesses, on_rival: Callable[[], None]
+    ) -> None:
         self._context, self._listing, self._on_rival = context, listing, on_rival
+        self._witnesses = witnesses
         self.stream: StreamState | None = None
         self.is_listed = False  # by a quorum, so that it may be signed in
         self.is_wanted = True  # though nothing waits to be sent. Two copies of a key would race for ever.
         self.is_attested = False  # the next stream needs no strong set
-        self.heard: dict[Peer, None] = {}  # the peers that have answered this process
-        self.ahead: dict[Peer, list[tuple[int, Counts]]] = {}  # what they then showed as stable, by epoch
-        self.must_settle = False  # all have, so it needs a stream above those of its name's earlier processes
+        self.must_settle = False  # no peer is awaited, so it needs a stream above all earlier ones
         self._known_at_start = context.folder.known
         self._open_at = -math.inf  # Two copies of a key outrank each other ever more slowly.
         self._opened_at = self._pause = 0.0
@@ -88,13 +90,6 @@ class Opening:
             folder.rival = max(folder.rival, stream.order)
             self._on_rival()
 
-    def on_answered(self, peer: Peer) -> None:
-        """What a peer shows as stable may rest on a lost folder's word, and it hands no vote back there."""
-        if peer not in self.heard:
-            rows = (row for stream in self._context.streams.values() for row in stream.rows)
-            self.heard[peer] = None
-            self.ahead[peer] = [(row.stream.epoch, row.said[peer]) for row in rows if peer in row.said]
-
     def attest(self) -> None:
         folder = self._context.folder
         folder.blank, folder.knows_past, self.is_attested = b"", True, True
@@ -103,12 +98,6 @@ class Opening:
         context, folder = self._context, self._context.folder
         if folder.blank or not folder.knows_past:
             self._learn_past()
-        for peer, shown in list(self.ahead.items()):
-            while shown and self._is_stable(*shown[-1]):
-                shown.pop()
-            if not shown:
-                del self.ahead[peer]
-                context.must_review = True
         if context.now < self._open_at:
             context.wake(self._open_at)
         elif self._open_at > -math.inf:
@@ -120,7 +109,7 @@ class Opening:
         last = context.chain.last_with(context.me.key).number
         home, is_member = context.epochs[min(last, context.entered.number)], context.entered.number <= last
         past = max(self._known_at_start, folder.rival[:2] if folder.rival.epoch <= last else (0, 0))
-        self.must_settle = folder.settled <= self._known_at_start and not self.unheard()
+        self.must_settle = folder.settled <= self._known_at_start and not self._witnesses.awaited()
         is_unknown = folder.known[0] < home.number or (self.must_settle and folder.known <= past)
         if stream := self.stream:
             has_ended = self._has_ended(stream) if is_member else not is_unknown or stream.epoch < last
@@ -153,7 +142,7 @@ class Opening:
         ]
         epochs.append(now)
         has_no_past = folder.rival == NOWHERE.order and not folder.is_copy
-        answers = [(each, each.mask([context.me, *self.heard]) | each.vacant) for each in epochs]
+        answers = [(each, each.mask([context.me, *self._witnesses.heard]) | each.vacant) for each in epochs]
         if folder.blank and has_no_past and all(each.is_strong(members) for each, members in answers):
             folder.blank = b""
             context.recount_all()
@@ -178,18 +167,6 @@ class Opening:
         lane = context.lanes[context.me.name][0]
         rows = (row for row in lane.rows.values() if row.stream.epoch >= context.folder.closed)
         return not lane.unfinished and all(row.ahead <= row.at.done or row.is_at_rest for row in rows)
-
-    def unheard(self) -> list[Peer]:
-        """The peers that may still rely on something that a lost folder has said."""
-        context = self._context
-        seated = (peer for peer in context.peers.values() if peer.is_seated and peer.name != context.me.name)
-        return [peer for peer in seated if peer not in self.heard or peer in self.ahead]
-
-    def _is_stable(self, epoch: int, shown: Counts) -> bool:
-        """Under crash faults a lost folder may have been a quorum alone, so only what the peer has counts."""
-        context, row = self._context, self._context.row(shown.stream, shown.urgent)
-        stable = shown.stable if context.epochs[epoch].has_liars else min(shown.stable, shown.count)
-        return epoch < context.folder.closed or stable <= (row.at.stable if row else 0)
 
     def _has_ended(self, stream: StreamState) -> bool:
         folder, now = self._context.folder, self._context.entered

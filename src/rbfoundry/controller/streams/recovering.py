@@ -5,11 +5,12 @@ from rbfoundry.controller.streams.opening import Opening
 from rbfoundry.controller.streams.peers import Peer
 from rbfoundry.controller.streams.state import Row
 from rbfoundry.controller.streams.voting import Voting
+from rbfoundry.controller.streams.witnesses import Witnesses
 
 
 class Recovering:
-    def __init__(self, context: Context, opening: Opening, voting: Voting) -> None:
-        self._context, self._opening, self._voting = context, opening, voting
+    def __init__(self, context: Context, witnesses: Witnesses, opening: Opening, voting: Voting) -> None:
+        self._context, self._witnesses, self._opening, self._voting = context, witnesses, opening, voting
         self.is_up = False
         self.unread: set[Peer] = set()  # those that have answered since the last tick
         self._has_started = False
@@ -18,15 +19,17 @@ class Recovering:
 
     def advance(self) -> bool:
         """Returns whether `is_up` has changed."""
-        context, opening, was_up = self._context, self._opening, self.is_up
+        context, heard, was_up = self._context, len(self._witnesses.heard), self.is_up
         self.unread.clear()
         self._has_started = self._has_started or self._can_start()
-        if self._has_started and self._heard < len(opening.heard):
-            self._heard = len(opening.heard)
+        if self._has_started and self._heard < heard:
+            self._heard = heard
             for row in (row for stream in context.streams.values() for row in stream.rows):
-                if any(said.count > row.at.count for said in row.said.values()):
+                if context.takes_in(row.stream) and any(
+                    said.count > row.at.count for said in row.said.values()
+                ):
                     target = self._targets.get(row, 0)
-                    self._targets[row] = context.believed(row.stream.epoch, context.counts(row), target)
+                    self._targets[row] = max(target, context.sure_count(row, counts_absent=True))
         self.is_up = self._has_started and not self._lags() and not self._abstains()
         return self.is_up != was_up
 
@@ -40,9 +43,7 @@ class Recovering:
         if not self._targets:
             return False
         self._targets = {row: count for row, count in self._targets.items() if row.at.count < count}
-        return any(
-            row.at.count < row.ahead and row.at.count < self._context.ceiling(row) for row in self._targets
-        )
+        return any(row.at.count < row.lane.unfinished.get(row, 0) for row in self._targets)
 
     def _abstains(self) -> bool:
         """Whether a lost folder keeps it from voting, or from keeping its word, as a correct member would."""

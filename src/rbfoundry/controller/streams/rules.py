@@ -35,6 +35,7 @@ from rbfoundry.controller.streams.summaries import take_summary
 from rbfoundry.controller.streams.voting import Voting
 from rbfoundry.controller.streams.vouching import Vouching
 from rbfoundry.controller.streams.wire import Malformed, Message
+from rbfoundry.controller.streams.witnesses import Witnesses
 
 
 class Rules:
@@ -57,7 +58,8 @@ class Rules:
         self.confirming = Confirming(context, history)
         self.changing = Changing(context, self.bundles, self.confirming)
         self.listing = Listing(context, self._forget)
-        self.opening = Opening(context, self.listing, self.readers.deny_first_start)
+        self.witnesses = Witnesses(context)
+        self.opening = Opening(context, self.listing, self.witnesses, self.readers.deny_first_start)
         self.meetings = Meetings(context, self.log)
         self.signing = Signing(context, history, self.opening, self.confirming)
         self.serving = Serving(context, history)
@@ -77,7 +79,7 @@ class Rules:
             self.forgetting,
             self.statuses,
         )
-        self.recovering = Recovering(context, self.opening, self.voting)
+        self.recovering = Recovering(context, self.witnesses, self.opening, self.voting)
         self._seated_for: Chain | None = None
 
     def give(self, chain: Chain, bundle: Bundle, drained: Iterable[Drained]) -> None:
@@ -176,7 +178,7 @@ class Rules:
                     self.opening.on_shown(stream)
             case wire.Running():
                 self.meetings.on_running(peer, message)
-            case wire.Recalled() if peer not in self.opening.heard:
+            case wire.Recalled() if peer not in self.witnesses.heard:
                 self._on_recalled(peer, message)
             case wire.Summary(name) if name in context.lanes and not peer.answered:
                 if not take_summary(context, link, message):
@@ -220,7 +222,7 @@ class Rules:
             link.unmatched = {}
         elif peer.standing and not peer.answered:
             peer.answered = True
-            self.opening.on_answered(peer)
+            self.witnesses.on_answered(link)
             self.recovering.unread.add(peer)
             self.pulling.on_answered()
             self.meetings.on_answered(peer, peer.standing.process)
@@ -268,6 +270,7 @@ class Rules:
             if context.must_review:
                 self._review()
             self._advance_rows()
+            self.witnesses.advance()
             self.opening.advance()
             self.changing.drain()
             self.signing.advance()

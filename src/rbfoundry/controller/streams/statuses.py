@@ -192,6 +192,6 @@ class Statuses:
         while link.counts and frame.room > 0:
             del link.counts[row := next(iter(link.counts))]
             frame.add(Counts(row.stream.id, row.urgent, row.at.count, row.at.stable, row.at.low, row.at.tip))
-        if not (link.is_complete or link.counts or link.drained):
+        if not (link.is_complete or link.counts or link.drained or any(link.votes)):
             link.is_complete = True
             frame.add(Complete())

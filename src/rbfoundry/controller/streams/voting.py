@@ -143,6 +143,8 @@ class Voting:
 
     def _admit(self, peer: Peer, header: Header, body: bytes) -> Candidate | None:
         context, digest = self.context, digest_of(header)
+        if not peer.answered and peer.link and (row := context.row(header.stream, header.urgent)):
+            peer.link.voted[row] = max(peer.link.voted.get(row, 0), header.slot + 1)
         if (candidate := self._candidates.get(digest)) is None:
             if (row := context.row(header.stream, header.urgent)) is None or header.slot < row.base:
                 return None

@@ -65,7 +65,7 @@ class Vouching:
                 self._statuses.tell_all()
         row.lane.unfinished.pop(row, None)
         is_behind = any(said.count > at.done for said in row.said.values())
-        if is_behind and (safe := self._safe_count(row)) > at.done:
+        if is_behind and (safe := context.sure_count(row)) > at.done:
             row.lane.unfinished[row] = safe
         self._voting.recount(row)
         self._unblock(row)
@@ -101,24 +101,6 @@ class Vouching:
         if lower:
             self._blocked.setdefault((row.lane, lower), {})[row] = None
         return bool(lower)
-
-    def _safe_count(self, row: Row) -> int:
-        """How far the member is sure to get.
-
-        A Byzantine member may count what it never offers. Its word counts only while the protocol runs, and
-        only beside that of a member which cannot crash, and so makes all others decide.
-        """
-        context, now, epoch = self._context, self._context.entered, self._context.epochs[row.stream.epoch]
-        counts = context.counts(row)
-        lasting = now.reach(LASTING, counts, 0)
-        has_ended = epoch.number < context.folder.closed
-        if context.may_be_split(row.stream):
-            return lasting
-        if (epoch.has_liars or now.has_liars) and (
-            has_ended or epoch.has_mortal_witnesses or now.has_mortal_witnesses
-        ):
-            counts = context.stable_counts(row)
-        return context.believed(epoch.number, context.in_reach(counts), lasting)
 
     def _hold(self, row: Row) -> None:
         """Under crash faults a slot has one batch, and a member writes it down before it votes for it."""

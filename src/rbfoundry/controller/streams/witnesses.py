@@ -1,0 +1,73 @@
+"""What each peer's first answer to this process showed, until this member has it too.
+
+A lost folder may have counted towards any of it, and a peer may still rely on that. So the loss is a fault until
+every peer has answered, and the member has caught up with each answer.
+"""
+
+from typing import NamedTuple
+
+from rbfoundry.controller.streams.context import Context
+from rbfoundry.controller.streams.peers import Link, Peer
+from rbfoundry.controller.streams.state import Row
+
+
+class _Shown(NamedTuple):
+    """It outlives the row of a stream that is forgotten and then shown again."""
+
+    stream: bytes
+    urgent: bool
+    epoch: int
+    held: int
+    stable: int  # The peer hands no votes back below this.
+
+
+class Witnesses:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self.heard: dict[Peer, None] = {}  # the peers that have answered this process
+        self.ahead: set[Peer] = set()  # of those, the ones that it has not caught up with
+        self._shown: dict[Peer, list[_Shown]] = {}
+
+    def on_answered(self, link: Link) -> None:
+        """A later answer replaces one that is still awaited, since the peer may have lost its folder too."""
+        context, peer = self._context, link.peer
+        if peer in self._shown or peer not in self.heard:
+            rows = (row for each in context.streams.values() if context.takes_in(each) for row in each.rows)
+            self._shown[peer] = [
+                self._show(link, row) for row in rows if peer in row.said or row in link.voted
+            ]
+            self.heard[peer] = None
+            self.ahead.add(peer)
+
+    def _show(self, link: Link, row: Row) -> _Shown:
+        """Under crash faults a voter holds the batch, and a lost folder may have been a quorum alone."""
+        stream, count, said = row.stream, row.count_of(link.peer), row.said.get(link.peer)
+        stable = said.stable if said else 0
+        if not self._context.epochs[stream.epoch].has_liars:
+            count, stable = max(count, link.voted.get(row, 0)), min(stable, count)
+        return _Shown(stream.id, row.urgent, stream.epoch, count, stable)
+
+    def advance(self) -> None:
+        for peer, shown in list(self._shown.items()):
+            while shown and not self._lacks(shown[-1], is_final=True):
+                shown.pop()
+            if any(map(self._lacks, reversed(shown))) != (peer in self.ahead):
+                self.ahead ^= {peer}
+                self._context.must_review = True
+            if not shown:
+                del self._shown[peer]
+
+    def _lacks(self, shown: _Shown, is_final: bool = False) -> bool:
+        """Among liars a count is awaited only as far as it is sure, which later answers may raise."""
+        context, held = self._context, shown.held
+        row = context.row(shown.stream, shown.urgent)
+        if shown.epoch >= context.folder.closed and shown.stable > (row.at.stable if row else 0):
+            return True
+        if not is_final and (context.epochs[shown.epoch].has_liars or context.entered.has_liars):
+            held = min(held, context.sure_count(row, counts_absent=True)) if row else 0
+        return held > (row.at.held if row else 0)
+
+    def awaited(self) -> list[Peer]:
+        context = self._context
+        seated = (peer for peer in context.peers.values() if peer.is_seated and peer.name != context.me.name)
+        return [peer for peer in seated if peer not in self.heard or peer in self.ahead]
