@@ -89,7 +89,7 @@ def _frame_sizes() -> list[int]:
     slot, digest, stream, tag = 1000, bytes(32), bytes(wire.STREAM_ID_BYTES), bytes(_TAG_BYTES)
     body = wire.pack([Line(bytes(ALARM_BYTES), slot, 1 << 60)])
     header = wire.Header(
-        stream, False, slot, digest, len(body), 1, slot, slot, False, None, bytes(SIGNATURE_BYTES)
+        stream, False, slot, digest, len(body), 1, slot, slot, False, signature=bytes(SIGNATURE_BYTES)
     )
     counts = wire.Counts(stream, False, slot, slot, 0, digest[:8])
     frames: list[list[wire.Message]] = [

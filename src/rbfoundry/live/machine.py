@@ -92,7 +92,7 @@ class DisturbedMachine(Machine):
     @property
     def midway(self) -> bool:
         has_entered = self.epoch[0] == self.chain.latest.number
-        return not (self.voting.protocol_alone or (self.started and has_entered))
+        return not (self.voting.protocol_alone or (self.recovering.has_started and has_entered))
 
     def connect(self, peer: bytes, known: int = 0) -> None:
         super().connect(peer, known)

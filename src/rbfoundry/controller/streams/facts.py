@@ -99,7 +99,8 @@ def _waits(rules: Rules) -> dict[Wait, list[str]]:
     for row in confirming.pending:
         if now.is_quorum(now.mask(holders := confirming.holders(row))) and row.stream.ranked:
             waits[Wait.HOLDING] = now.names_but(holders)
-    waits[Wait.OPEN_SLOTS] = sorted({instance.slots.row.lane.name for instance in rules.voting.bound})
+    bound = {instance.slots.row.lane.name for instance in rules.voting.bound}
+    waits[Wait.OPEN_SLOTS] = sorted(bound | rules.witnesses.open_slots())
     if folder.closed < now.number:
         waits[Wait.CLOSING] = rules.changing.undrained(now)
     return waits

@@ -13,7 +13,7 @@ class Recovering:
         self._context, self._witnesses, self._opening, self._voting = context, witnesses, opening, voting
         self.is_up = False
         self.unread: set[Peer] = set()  # those that have answered since the last tick
-        self._has_started = False
+        self.has_started = False
         self._heard = 0  # peers, when the targets were last raised
         self._targets: dict[Row, int] = {}  # what an honest set had when a peer first answered
 
@@ -21,8 +21,8 @@ class Recovering:
         """Returns whether `is_up` has changed."""
         context, heard, was_up = self._context, len(self._witnesses.heard), self.is_up
         self.unread.clear()
-        self._has_started = self._has_started or self._can_start()
-        if self._has_started and self._heard < heard:
+        self.has_started = self.has_started or self._can_start()
+        if self.has_started and self._heard < heard:
             self._heard = heard
             for row in (row for stream in context.streams.values() for row in stream.rows):
                 if context.takes_in(row.stream) and any(
@@ -30,7 +30,7 @@ class Recovering:
                 ):
                     target = self._targets.get(row, 0)
                     self._targets[row] = max(target, context.sure_count(row, counts_absent=True))
-        self.is_up = self._has_started and not self._lags() and not self._abstains()
+        self.is_up = self.has_started and not self._lags() and not self._abstains()
         return self.is_up != was_up
 
     def _can_start(self) -> bool:

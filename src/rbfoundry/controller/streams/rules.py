@@ -303,9 +303,14 @@ class Rules:
         context, changing = self.context, self.changing
         context.must_review = True
         has_closed = changing.close()
+        awaited = self.witnesses.awaited() if has_closed and context.folder.blank else []
         has_bundle = self.bundles.review()
         has_entered = changing.enter()
         changing.seat()
+        if self.witnesses.heard and not all(peer.is_seated for peer in awaited):
+            self.witnesses.forget()  # One that has left may have drained on the lost folder's word.
+            for link in list(context.links):
+                self._hang_up(link)
         if has_closed:
             self.listing.on_closing()
             self.bundles.on_closing()

@@ -1,7 +1,7 @@
 """What each peer's first answer to this process showed, until this member has it too.
 
-A lost folder may have counted towards any of it, and a peer may still rely on that. So the loss is a fault until
-every peer has answered, and the member has caught up with each answer.
+A lost folder may have counted towards any of it, and a peer may still rely on that. So the loss is a fault
+until every peer has answered, and the member has caught up with each answer.
 """
 
 from typing import NamedTuple
@@ -17,7 +17,7 @@ class _Shown(NamedTuple):
     stream: bytes
     urgent: bool
     epoch: int
-    held: int
+    count: int
     stable: int  # The peer hands no votes back below this.
 
 
@@ -40,12 +40,17 @@ class Witnesses:
             self.ahead.add(peer)
 
     def _show(self, link: Link, row: Row) -> _Shown:
-        """Under crash faults a voter holds the batch, and a lost folder may have been a quorum alone."""
+        """Without liars a lost folder may have been a quorum alone, or have delivered in an open slot."""
         stream, count, said = row.stream, row.count_of(link.peer), row.said.get(link.peer)
-        stable = said.stable if said else 0
-        if not self._context.epochs[stream.epoch].has_liars:
-            count, stable = max(count, link.voted.get(row, 0)), min(stable, count)
+        epoch, stable = self._context.epochs[stream.epoch], said.stable if said else 0
+        if not epoch.has_liars:
+            stable = min(stable, count)
+            if epoch.uniform and self._context.folder.blank:
+                count = max(count, link.voted.get(row, 0))
         return _Shown(stream.id, row.urgent, stream.epoch, count, stable)
+
+    def forget(self) -> None:
+        self.heard, self.ahead, self._shown = {}, set(), {}
 
     def advance(self) -> None:
         for peer, shown in list(self._shown.items()):
@@ -59,13 +64,21 @@ class Witnesses:
 
     def _lacks(self, shown: _Shown, is_final: bool = False) -> bool:
         """Among liars a count is awaited only as far as it is sure, which later answers may raise."""
-        context, held = self._context, shown.held
+        context, count = self._context, shown.count
         row = context.row(shown.stream, shown.urgent)
         if shown.epoch >= context.folder.closed and shown.stable > (row.at.stable if row else 0):
             return True
         if not is_final and (context.epochs[shown.epoch].has_liars or context.entered.has_liars):
-            held = min(held, context.sure_count(row, counts_absent=True)) if row else 0
-        return held > (row.at.held if row else 0)
+            count = min(count, context.sure_count(row, counts_absent=True)) if row else 0
+        return count > (row.at.count if row else 0)
+
+    def open_slots(self) -> set[str]:
+        """The origins of the awaited slots that no peer has passed."""
+        shown = (each for peer in self.ahead for each in self._shown[peer])
+        rows = ((self._context.row(each.stream, each.urgent), each.count) for each in shown)
+        return {
+            row.lane.name for row, count in rows if row and count > max(self._context.counts(row).values())
+        }
 
     def awaited(self) -> list[Peer]:
         context = self._context
