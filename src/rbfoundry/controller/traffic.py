@@ -21,7 +21,7 @@ from rbfoundry.language.tariff import traffic
 ALARM_BYTES = 300
 HEADER_BYTES = 2 * 52  # IPv4 and TCP with timestamps, for a frame's segment and for its acknowledgement
 _SEAL_BYTES = 20  # a frame's length and its authentication tag
-_TAG_BYTES = 12  # of a vote
+_TAG_BYTES = 13  # of a vote
 _DAY_SECONDS = 86_400
 
 

@@ -113,6 +113,7 @@ class Confirming:
                 context.effects.unconfirmed += [(id, failure) for id in ids]
             else:
                 context.effects.confirmed += ids
+                at.confirmed = at.judged + 1
             at.judged += 1
             context.save_row(row)
         del self.pending[row]

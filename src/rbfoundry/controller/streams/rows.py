@@ -60,7 +60,7 @@ class SavedStream(NamedTuple):
 
 
 class Progress(msgspec.Struct, array_like=True):
-    """How far a member is in one lane of one stream. The first seven fields count slots."""
+    """How far a member is in one lane of one stream. The first eight fields count slots."""
 
     count: int = 0  # vouched for or skipped
     stable: int = 0
@@ -69,6 +69,7 @@ class Progress(msgspec.Struct, array_like=True):
     low: int = 0  # the batches from here up to `held` are on disk
     signed: int = 0  # by this folder
     judged: int = 0  # of those, the ones that are confirmed or never will be
+    confirmed: int = 0  # up to the last that is
     tip: bytes = b""  # how the digest of the last vouched batch begins
     counter: int = 0  # one above that of the last delivered broadcast
     weight: int = 0  # of all that it has vouched for

@@ -179,11 +179,11 @@ class Signing:
             return []
         context, ends = self._context, {}
         for each in (each for order, each in row.lane.rows.items() if order < row.stream.order):
-            at, is_forgotten = each.at, each.stream.epoch < context.folder.forgotten
-            sure = (
-                context.entered.reach(QUORUM, context.stable_counts(each), 0) if is_forgotten else MAX_COUNT
-            )
-            if end := min(at.done if is_forgotten else max(at.done, at.signed), sure):
+            at, end = each.at, max(each.at.done, each.at.signed)
+            if each.stream.epoch < context.folder.forgotten:  # What only a few have of it may be lost.
+                shared = context.entered.reach(QUORUM, context.stable_counts(each), 0)
+                end = max(min(at.done, shared), at.confirmed)
+            if end:
                 ends[each.place(end)] = each.stream.mine
         own = [place for place in ends if ends[place]]
         return sorted({max(places) for places in (ends, own) if places}, reverse=True)

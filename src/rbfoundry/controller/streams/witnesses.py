@@ -17,7 +17,7 @@ class _Shown(NamedTuple):
     stream: bytes
     urgent: bool
     epoch: int
-    count: int
+    slots: int
     stable: int  # The peer hands no votes back below this.
 
 
@@ -64,7 +64,7 @@ class Witnesses:
 
     def _lacks(self, shown: _Shown, is_final: bool = False) -> bool:
         """Among liars a count is awaited only as far as it is sure, which later answers may raise."""
-        context, count = self._context, shown.count
+        context, count = self._context, shown.slots
         row = context.row(shown.stream, shown.urgent)
         if shown.epoch >= context.folder.closed and shown.stable > (row.at.stable if row else 0):
             return True
@@ -75,7 +75,7 @@ class Witnesses:
     def open_slots(self) -> set[str]:
         """The origins of the awaited slots that no peer has passed."""
         shown = (each for peer in self.ahead for each in self._shown[peer])
-        rows = ((self._context.row(each.stream, each.urgent), each.count) for each in shown)
+        rows = ((self._context.row(each.stream, each.urgent), each.slots) for each in shown)
         return {
             row.lane.name for row, count in rows if row and count > max(self._context.counts(row).values())
         }
