@@ -21,7 +21,7 @@ from rbfoundry.language.tariff import traffic
 ALARM_BYTES = 300
 HEADER_BYTES = 2 * 52  # IPv4 and TCP with timestamps, for a frame's segment and for its acknowledgement
 _SEAL_BYTES = 20  # a frame's length and its authentication tag
-_TAG_BYTES = 12  # of a vote
+_TAG_BYTES = 13  # of a vote
 _DAY_SECONDS = 86_400
 
 
@@ -89,7 +89,7 @@ def _frame_sizes() -> list[int]:
     slot, digest, stream, tag = 1000, bytes(32), bytes(wire.STREAM_ID_BYTES), bytes(_TAG_BYTES)
     body = wire.pack([Line(bytes(ALARM_BYTES), slot, 1 << 60)])
     header = wire.Header(
-        stream, False, slot, digest, len(body), 1, slot, slot, False, None, bytes(SIGNATURE_BYTES)
+        stream, False, slot, digest, len(body), 1, slot, slot, False, signature=bytes(SIGNATURE_BYTES)
     )
     counts = wire.Counts(stream, False, slot, slot, 0, digest[:8])
     frames: list[list[wire.Message]] = [

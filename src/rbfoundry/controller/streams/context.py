@@ -2,7 +2,7 @@
 
 import math
 from collections import deque
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 import msgspec
 
@@ -16,7 +16,7 @@ from rbfoundry.controller.streams.epochs import HONEST, LASTING, Epoch, Value
 from rbfoundry.controller.streams.peers import Link, Peer
 from rbfoundry.controller.streams.rows import Folder, Progress, SavedStream
 from rbfoundry.controller.streams.state import Lane, Row, StreamState
-from rbfoundry.controller.streams.wire import MAX_COUNT, Header, Malformed, Order, Place, Stream, pack
+from rbfoundry.controller.streams.wire import MAX_COUNT, Ask, Header, Malformed, Order, Place, Stream, pack
 
 _KEPT_ALARMS = 32
 
@@ -69,6 +69,14 @@ class Context:
         """With the coming ones."""
         return [epoch for number, epoch in self.epochs.items() if number >= self.folder.closed]
 
+    def lacks_strong_set(self, members: Collection[Peer]) -> list[Epoch]:
+        """The open epochs, up to the member's own, in which these and the vacant seats are none."""
+        epochs = (epoch for epoch in self.open_epochs() if epoch.number <= self.entered.number)
+        return [each for each in epochs if not each.is_strong(each.mask(members) | each.vacant)]
+
+    def connected(self) -> list[Peer]:
+        return [self.me, *(link.peer for link in self.links)]
+
     def takes_in(self, stream: StreamState) -> bool:
         """A removed member vouches for nothing in later epochs."""
         return stream.epoch <= self.chain.last_with(self.me.key).number
@@ -103,10 +111,31 @@ class Context:
         has_liars = self.epochs[stream.epoch].has_liars or self.entered.has_liars
         return has_liars and self.is_forced(stream.epoch)
 
+    def sure_count(self, row: Row, counts_absent: bool = False) -> int:
+        """How far the member is sure to get, if the peers whose counts it takes stay in reach.
+
+        A Byzantine member may count what it never offers. Its word counts only while the protocol runs, and
+        only beside that of a member which cannot crash, and so makes all others decide.
+        """
+        now, epoch, counts = self.entered, self.epochs[row.stream.epoch], self.counts(row)
+        lasting = now.reach(LASTING, counts, 0)
+        if self.may_be_split(row.stream):
+            return lasting
+        has_ended = epoch.number < self.folder.closed
+        if (epoch.has_liars or now.has_liars) and (
+            has_ended or epoch.has_mortal_witnesses or now.has_mortal_witnesses
+        ):
+            counts = self.stable_counts(row)
+        return self.believed(epoch.number, counts if counts_absent else self.in_reach(counts), lasting)
+
     def ceiling(self, row: Row) -> int:
         """No member is expected to pass this count. What only a few have may never spread."""
+        if not self.takes_in(row.stream):
+            return 0
         epoch = self.epochs[row.stream.epoch]
-        may_stay_alone = epoch.number < self.folder.closed or (epoch.has_liars and epoch.has_mortal_witnesses)
+        may_stay_alone = epoch.number < self.entered.number or (
+            epoch.has_liars and epoch.has_mortal_witnesses
+        )
         return self.entered.reach(LASTING, self.counts(row), 0) if may_stay_alone else MAX_COUNT
 
     def marks(self, lane: Lane) -> dict[Peer, Place]:
@@ -152,11 +181,16 @@ class Context:
         return stream
 
     def check_header(self, row: Row, digest: bytes, header: Header) -> None:
-        after = header.after
-        if after and (header.slot or not after.slot or after.order >= row.stream.order):
+        if any(header.slot or not after.slot or after.order >= row.stream.order for after in header.afters):
             raise Malformed("a batch that comes after the wrong place")
         if not self.world.verify(row.stream.signed.key, BATCH, digest, header.signature):
             raise Malformed("a batch that its origin has not signed")
+
+    def ask(self, row: Row, count: int) -> None:
+        """Have the peers tell their counts now, and again once those have reached this one."""
+        for link in self.links:
+            if row.count_of(link.peer) < count:
+                link.say(Ask(row.stream.id, row.urgent, count))
 
     # Work that is due.
 

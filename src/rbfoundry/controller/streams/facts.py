@@ -15,10 +15,10 @@ def facts_of(rules: Rules, syncing_since: float) -> Facts:
     context, now = rules.context, rules.context.entered
     rows = _uneven_rows(rules)
     own = Standing(
-        can_vote=rules.is_sound,
+        can_vote=rules.recovering.is_up,
         epoch=now.number,
         counts={row: min(row.at.count, most) for row, most in rows.items()},
-        unreachable=now.everyone & ~now.mask([context.me, *(link.peer for link in context.links)]),
+        unreachable=now.everyone & ~now.mask(context.connected()),
     )
     peers = context.peers.values()
     return Facts(
@@ -32,7 +32,7 @@ def facts_of(rules: Rules, syncing_since: float) -> Facts:
         warnings=[
             f"{context.peers[key].name} {MANY_STREAMS}"
             for (key, epoch), streams in rules.listing.first_hand.items()
-            if epoch == now.number and streams > 8 * listing.SLOWING_STREAMS
+            if epoch == now.number and streams > 4 * listing.SLOWING_STREAMS
         ]
         + [LACKS_ARCHIVE] * rules.archive.is_lacking(context.chain),
         alarms=context.alarms,
@@ -62,11 +62,14 @@ def _uneven_rows(rules: Rules) -> dict[Row, int]:
 def _standing(rules: Rules, peer: Peer, rows: dict[Row, int]) -> Standing:
     now, said = rules.context.entered, peer.standing
     has_other_bundle = bool(peer.link and now.bundle) and bundle_of(peer, now) not in (b"", now.bundle)
+    # A member that is up cannot tell its own old folder from a peer's lie, so it doubts the peer.
+    is_doubted = rules.recovering.is_up and peer in rules.witnesses.ahead
+    is_heard = peer.answered and peer not in rules.recovering.unread and not is_doubted
     return Standing(
         is_connected=peer.link is not None,
         is_refused=peer.refused or has_other_bundle or bool(peer.link and peer.link.has_rival),
         is_byzantine=peer.liar,
-        can_vote=bool(said and peer.answered and said.started),
+        can_vote=bool(said and said.started and is_heard),
         epoch=said.entered if said else 0,
         counts={row: min(row.count_of(peer), most) for row, most in rows.items() if peer.link},
         unreachable=said.down if said and said.entered == now.number else 0,
@@ -77,8 +80,8 @@ def _waits(rules: Rules) -> dict[Wait, list[str]]:
     context, confirming, opening = rules.context, rules.confirming, rules.opening
     folder, now = context.folder, context.entered
     waits: dict[Wait, list[str]] = {}
-    unheard = [peer.name for peer in opening.unheard()]
-    if folder.blank and now.has_liars:
+    unheard = [peer.name for peer in rules.witnesses.awaited()]
+    if folder.blank:
         waits[Wait.VOTING] = unheard
     if not folder.knows_past:
         waits[Wait.SENDING] = unheard
@@ -91,12 +94,13 @@ def _waits(rules: Rules) -> dict[Wait, list[str]]:
         if names := rules.signing.awaited(row):
             waits[Wait.LISTING] = names
     for stream in [*(row.stream for row in confirming.pending), *running]:
-        if not stream.ranked and (epoch := confirming.lacks_strong_set(confirming.abreast(stream))):
-            waits[Wait.RANKING] = epoch.names_but(confirming.abreast(stream))
+        if not stream.ranked and (epochs := context.lacks_strong_set(confirming.abreast(stream))):
+            waits[Wait.RANKING] = epochs[0].names_but(confirming.abreast(stream))
     for row in confirming.pending:
         if now.is_quorum(now.mask(holders := confirming.holders(row))) and row.stream.ranked:
             waits[Wait.HOLDING] = now.names_but(holders)
-    waits[Wait.OPEN_SLOTS] = sorted({instance.slots.row.lane.name for instance in rules.voting.bound})
+    bound = {instance.slots.row.lane.name for instance in rules.voting.bound}
+    waits[Wait.OPEN_SLOTS] = sorted(bound | rules.witnesses.open_slots())
     if folder.closed < now.number:
         waits[Wait.CLOSING] = rules.changing.undrained(now)
     return waits

@@ -21,6 +21,7 @@ from rbfoundry.controller.streams.peers import Peer
 from rbfoundry.controller.streams.rows import Folder
 from rbfoundry.controller.streams.state import StreamState
 from rbfoundry.controller.streams.wire import MAX_COUNT, NONCE_BYTES, NOWHERE, Stream
+from rbfoundry.controller.streams.witnesses import Witnesses
 from rbfoundry.core.errors import InputError
 
 _FIRST_PAUSE = 0.05  # seconds
@@ -65,14 +66,16 @@ def open_folder(store: Store, key: bytes, chain: Chain, world: Surroundings, fir
 class Opening:
     """`on_rival` is called when a peer shows that another folder has run under this member's key."""
 
-    def __init__(self, context: Context, listing: Listing, on_rival: Callable[[], None]) -> None:
+    def __init__(
+        self, context: Context, listing: Listing, witnesses: Witnesses, on_rival: Callable[[], None]
+    ) -> None:
         self._context, self._listing, self._on_rival = context, listing, on_rival
+        self._witnesses = witnesses
         self.stream: StreamState | None = None
         self.is_listed = False  # by a quorum, so that it may be signed in
         self.is_wanted = True  # though nothing waits to be sent. Two copies of a key would race for ever.
         self.is_attested = False  # the next stream needs no strong set
-        self.heard: dict[Peer, None] = {}  # the peers that have answered this process
-        self.must_settle = False  # all have, so it needs a stream above those of its name's earlier processes
+        self.must_settle = False  # no peer is awaited, so it needs a stream above all earlier ones
         self._known_at_start = context.folder.known
         self._open_at = -math.inf  # Two copies of a key outrank each other ever more slowly.
         self._opened_at = self._pause = 0.0
@@ -106,7 +109,7 @@ class Opening:
         last = context.chain.last_with(context.me.key).number
         home, is_member = context.epochs[min(last, context.entered.number)], context.entered.number <= last
         past = max(self._known_at_start, folder.rival[:2] if folder.rival.epoch <= last else (0, 0))
-        self.must_settle = folder.settled <= self._known_at_start and not self.unheard()
+        self.must_settle = folder.settled <= self._known_at_start and not self._witnesses.awaited()
         is_unknown = folder.known[0] < home.number or (self.must_settle and folder.known <= past)
         if stream := self.stream:
             has_ended = self._has_ended(stream) if is_member else not is_unknown or stream.epoch < last
@@ -137,18 +140,18 @@ class Opening:
         epochs = [
             each for each in context.open_epochs() if each.number < now.number and context.me in each.bits
         ]
+        epochs.append(now)
         has_no_past = folder.rival == NOWHERE.order and not folder.is_copy
-        is_new = has_no_past and all(map(self._would_be_shown, [*epochs, now]))
-        if folder.blank and is_new:
+        answers = [(each, each.mask([context.me, *self._witnesses.heard]) | each.vacant) for each in epochs]
+        if folder.blank and has_no_past and all(each.is_strong(members) for each, members in answers):
             folder.blank = b""
             context.recount_all()
-        if not folder.knows_past and (is_new or all(map(self._is_told, [*epochs, now]))) and self._has_past():
+        seems_new = has_no_past and all(
+            each.is_strong(members) if each.has_liars else each.is_lasting(members)
+            for each, members in answers
+        )
+        if not folder.knows_past and (seems_new or all(map(self._is_told, epochs))) and self._has_past():
             folder.knows_past = context.must_review = True
-
-    def _would_be_shown(self, epoch: Epoch) -> bool:
-        """Whether those that have answered include one that has each stream which a quorum has listed."""
-        members = epoch.mask([self._context.me, *self.heard]) | epoch.vacant
-        return epoch.is_strong(members) if epoch.has_liars else epoch.is_lasting(members)
 
     def _is_told(self, epoch: Epoch) -> bool:
         """Whether members of the epoch are in reach who would know the streams that its name had there."""
@@ -164,11 +167,6 @@ class Opening:
         lane = context.lanes[context.me.name][0]
         rows = (row for row in lane.rows.values() if row.stream.epoch >= context.folder.closed)
         return not lane.unfinished and all(row.ahead <= row.at.done or row.is_at_rest for row in rows)
-
-    def unheard(self) -> list[Peer]:
-        context = self._context
-        seated = (peer for peer in context.peers.values() if peer.is_seated and peer.name != context.me.name)
-        return [peer for peer in seated if peer not in self.heard]
 
     def _has_ended(self, stream: StreamState) -> bool:
         folder, now = self._context.folder, self._context.entered
@@ -189,9 +187,9 @@ class Opening:
 
     def _can_rank_without(self, peer: Peer) -> bool:
         """A peer may feign a blank folder, so that the origin gives up a ranked stream."""
-        context, now = self._context, self._context.entered
-        others = now.mask([context.me, *(link.peer for link in context.links if link.peer is not peer)])
-        return now.has_strong_quorums or now.is_strong(others)
+        context = self._context
+        lacking = context.lacks_strong_set([each for each in context.connected() if each is not peer])
+        return all(epoch.has_strong_quorums for epoch in lacking)
 
     def _blanks(self) -> dict[Peer, bytes]:
         """Under crash faults nobody abstains, so no stream needs to name them."""

@@ -27,7 +27,7 @@ class Folder(msgspec.Struct):
     """What a data folder knows of itself and of its epochs."""
 
     key: bytes
-    since: int  # it has been its name's folder from this epoch on, so it may vote there
+    since: int  # it has been its name's folder from this epoch on
     fingerprint: str = ""  # of the place where it last ran
     blank: bytes = b""  # a random id, from an empty start until its votes have been handed back
     is_copy: bool = False  # it was found in another place than it had last run in, so it may be old
@@ -46,6 +46,11 @@ class Folder(msgspec.Struct):
     met: dict[str, bytes] = {}  # the id of the latest process that it has met of each name, its own too
     starts: dict[bytes, int] = {}  # the log's number for each of its own latest processes
 
+    @property
+    def votes_since(self) -> int:
+        """The first epoch in which it has all the votes of its seat."""
+        return max(self.since, self.abstains_before)
+
 
 class SavedStream(NamedTuple):
     stream: Stream
@@ -55,7 +60,7 @@ class SavedStream(NamedTuple):
 
 
 class Progress(msgspec.Struct, array_like=True):
-    """How far a member is in one lane of one stream. The first seven fields count slots."""
+    """How far a member is in one lane of one stream. The first eight fields count slots."""
 
     count: int = 0  # vouched for or skipped
     stable: int = 0
@@ -64,6 +69,7 @@ class Progress(msgspec.Struct, array_like=True):
     low: int = 0  # the batches from here up to `held` are on disk
     signed: int = 0  # by this folder
     judged: int = 0  # of those, the ones that are confirmed or never will be
+    confirmed: int = 0  # up to the last that is
     tip: bytes = b""  # how the digest of the last vouched batch begins
     counter: int = 0  # one above that of the last delivered broadcast
     weight: int = 0  # of all that it has vouched for

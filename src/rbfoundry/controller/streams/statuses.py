@@ -38,7 +38,7 @@ class Statuses:
     def restate(self, started: bool) -> None:
         context, folder, now = self._context, self._context.folder, self._context.entered
         bundles = tuple((each.number, each.bundle) for each in context.open_epochs() if each.bundle)
-        down = now.everyone & ~now.mask([context.me, *(link.peer for link in context.links)])
+        down = now.everyone & ~now.mask(context.connected())
         standing = Standing(
             now.number,
             folder.closed,
@@ -192,6 +192,6 @@ class Statuses:
         while link.counts and frame.room > 0:
             del link.counts[row := next(iter(link.counts))]
             frame.add(Counts(row.stream.id, row.urgent, row.at.count, row.at.stable, row.at.low, row.at.tip))
-        if not (link.is_complete or link.counts or link.drained):
+        if not (link.is_complete or link.counts or link.drained or any(link.votes)):
             link.is_complete = True
             frame.add(Complete())
