@@ -147,7 +147,7 @@ def command(
 
 
 def _of_protocol(file: Path, model: Model, trace_file: Path | None) -> _Start:
-    text, _ = read_protocol(file, model, may_be_signed=True)
+    text, _ = read_protocol(file, model)
     checked, trace, violation = read_failure(trace_file, model) if trace_file else (model, None, None)
     if checked.n != model.n:
         raise InputError(f"{trace_file}: the trace is for n={checked.n}, but --n is {model.n}")
@@ -155,7 +155,7 @@ def _of_protocol(file: Path, model: Model, trace_file: Path | None) -> _Start:
 
 
 def _of_plans(file: Path, problem: Problem, has_ranks: bool, trace_file: Path | None) -> _Start:
-    fitting = read_fitting_plans(file, problem, has_ranks, may_be_signed=True)
+    fitting = read_fitting_plans(file, problem, has_ranks)
     plans = [OriginPlan(ranked.ranks, text) for text, ranked in fitting]
     if trace_file is None:
         return partial(run_plans_async, plans, problem)
