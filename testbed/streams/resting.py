@@ -109,7 +109,9 @@ def _wait(world, repaired, since, meanwhile):
 def _attest_newcomers(world, devices, healths):
     """Without --first-start, a new member looks emptied unless a strong set answers before any closing."""
     record = world.record
-    is_strong = record.newest.faults.is_strong({device.label for device in devices})
+    present = {device.label for device in devices}
+    epochs = [terms for terms in record.certificates.values() if terms.number >= world.closed]
+    is_strong = all(terms.faults.is_strong(terms.seats(present)) for terms in epochs)
     for device in devices:
         health = healths[device.label]
         is_new = not (record.has_forgotten(device.name) or device.run.attested)

@@ -2,27 +2,32 @@
 
 There is no network. A member may act on anything that a peer has ever said, on any of the peer's folders, and
 a liar has said everything. That covers every loss, delay and reordering, and any restart. Progress may rely
-only on what correct members say now. A death is no step, since a dead member differs from a slow one only in
+only on what correct members say now. The one exception is a lost folder, whose statuses a peer forgets once
+it has answered the next. A death is no step, since a dead member differs from a slow one only in
 the end: each state is judged once for each set of members that may be dead in it.
 """
 
 from collections.abc import Iterator
 from functools import cache
 from itertools import combinations
+from operator import or_
 from typing import NamedTuple
 
 from testbed.streams.model.epochs import gone_by, holder, keys_of
 from testbed.streams.model.explore import replaced
 from testbed.streams.model.hearing import Hearing, View
 from testbed.streams.model.member import LEFT, NEW, OFF, RUNNING, SHARE, Folder, Rules, Said, Scenario, below
+from testbed.streams.model.recovering import Answer, Recovering
 
-_OPEN = Said(open=255).packed
+_OPEN, _PRESENT = Said(open=255).packed, Said(present=1).packed
 
 
 class State(NamedTuple):
     folders: tuple[Folder, ...]
     said: View  # all that each key has ever said
     images: tuple[Folder | tuple[()], ...]
+    since: View  # what a key has said since it lost its folder
+    answers: tuple[Answer, ...]  # that each has given it
     empties: int  # this and the next count the faults that may still come
     restores: int
     issued: int = 0  # the latest certificate
@@ -42,6 +47,7 @@ class Delivery:
     def __init__(self, scenario: Scenario) -> None:
         self.scenario, self.epochs, self.keys = scenario, scenario.epochs, keys_of(scenario.epochs)
         self.rules, self.hearing = [Rules(scenario, key) for key in self.keys], Hearing(scenario)
+        self.recovering = Recovering(scenario, self.rules)
         self._says = cache(lambda at, me: self.rules[at].says(me).packed if me.life == RUNNING else 0)
         self._moves = cache(lambda at, me, heard: tuple(self.rules[at].steps(me, heard)))
         kinds: dict[object, list[int]] = {}
@@ -54,20 +60,19 @@ class Delivery:
         folders = tuple(Folder(RUNNING if key in founders else NEW) for key in self.keys)
         said = tuple(self._says(at, me) for at, me in enumerate(folders))
         signed = scenario.slots if "a" in scenario.lying else 0
-        self.start = State(
-            folders, said, ((),) * len(said), scenario.empties, scenario.restores, signed=signed
-        )
+        blanks = ((),) * len(said), (0,) * len(said), (Answer(),) * len(said)
+        self.start = State(folders, said, *blanks, scenario.empties, scenario.restores, signed=signed)
 
     def canonical(self, state: State) -> tuple:
-        members = list(zip(*state[:3], strict=True))
+        members = list(zip(*state[:5], strict=True))
         ordered = (one for kind in self._kinds for one in sorted([members[at] for at in kind]))
-        return *zip(*ordered, strict=True), *state[3:]
+        return *zip(*ordered, strict=True), *state[5:]
 
     def steps(self, state: State) -> Iterator[tuple[str, State]]:
         said = self._ever_said(state)
         for at, me in enumerate(state.folders):
             if me.life == RUNNING:
-                view = replaced(said, at, self._says(at, me))
+                view = replaced(self._view(state, said, at), at, self._says(at, me))
                 if me.pending >> state.confirmed:
                     count = self.hearing.confirmable(at, me, state.issued, view).bit_length()
                     if count > state.confirmed:
@@ -79,9 +84,44 @@ class Delivery:
         if origin.life == RUNNING and state.may_sign and (after := self.rules[0].sign(origin)):
             yield f"a signs {state.signed}", self._with(state, 0, after)._replace(signed=after.signed)
         yield from self._starts(state)
+        yield from self._recovery(state)
         for step, after in (*self._operations(state), *self._faults(state)):
             if self.is_within_model(after):
                 yield step, after
+
+    def _view(self, state: State, said: View, at: int) -> View:
+        answer = state.answers[at]
+        if not answer.is_given:
+            return said
+        return tuple(
+            answer.view(ever, since) if since else ever for ever, since in zip(said, state.since, strict=True)
+        )
+
+    def _recovery(self, state: State) -> Iterator[tuple[str, State]]:
+        for at, me in enumerate(state.folders):
+            if not me.is_recovering or me.life != RUNNING:
+                continue
+            key, had = (
+                self.keys[at],
+                Said.of(state.said[at] | state.said[self.keys.index(self.keys[at].lower())]),
+            )
+            if self.recovering.is_up(at, me, state.answers, state.issued):
+                answers = tuple(answer._replace(count=0) for answer in state.answers)
+                after = self._with(state, at, me._replace(is_recovering=False, is_blank=False, due=0))
+                yield f"{key} is up", after._replace(answers=answers)
+                return  # ending a fault at once only adds to what is promised
+            for other, peer in enumerate(state.folders):
+                if other != at and not state.answers[other].is_given:
+                    for answer, after in self.recovering.answers(
+                        at, me, had.echoes | had.readies, other, peer
+                    ):
+                        step = f"{self.keys[other]} answers {key}" + " with its votes" * answer.keeps_votes
+                        yield (
+                            step,
+                            self._with(state, at, after)._replace(
+                                answers=replaced(state.answers, other, answer)
+                            ),
+                        )
 
     def _ever_said(self, state: State) -> View:
         said, lying = state.said, self.scenario.lying + self.scenario.stolen * state.is_stolen
@@ -93,14 +133,19 @@ class Delivery:
         return tuple(liar if key in lying else one for key, one in zip(self.keys, said, strict=True))
 
     def _with(self, state: State, at: int, me: Folder) -> State:
-        said = state.said[at] | self._says(at, me) & ~_receipts(self.scenario.slots, state.confirmed)
-        said |= _votes_behind(said)
-        delivered = max(state.delivered, me.done) if self.scenario.uniform else 0
-        return State(replaced(state.folders, at, me), replaced(state.said, at, said), *state[2:-1], delivered)
+        says = self._says(at, me) & ~_receipts(self.scenario.slots, state.confirmed)
+        says |= _votes_behind(says)
+        return state._replace(
+            folders=replaced(state.folders, at, me),
+            said=replaced(state.said, at, state.said[at] | says),
+            since=replaced(state.since, at, state.since[at] | says) if state.since[at] else state.since,
+            delivered=max(state.delivered, me.done) if self.scenario.uniform else 0,
+        )
 
     def _confirm(self, state: State, count: int) -> State:
         spent = _receipts(self.scenario.slots, count)
-        return state._replace(confirmed=count, said=tuple(said & ~spent for said in state.said))
+        said, since = (tuple(one & ~spent for one in view) for view in (state.said, state.since))
+        return state._replace(confirmed=count, said=said, since=since)
 
     def _empty(self, state: State, at: int) -> Folder:
         closed = 0 if self.scenario.without == "group files carry closings" else state.filed
@@ -133,15 +178,19 @@ class Delivery:
         for at, (key, me, image) in enumerate(zip(self.keys, state.folders, state.images, strict=True)):
             if me.life != RUNNING or not (state.empties or state.restores):
                 continue
-            ended = state._replace(may_sign=False) if at == 0 else state
+            ended = state._replace(
+                may_sign=state.may_sign and at > 0, since=replaced(state.since, at, _PRESENT)
+            )
             if state.empties:
-                after = self._with(ended, at, self._empty(state, at))
+                after = self._with(
+                    ended, at, self._empty(state, at)._replace(is_recovering=True, is_blank=True)
+                )
                 yield f"{key} loses its folder", after._replace(empties=state.empties - 1)
             if state.restores and not any(state.images):
                 yield f"{key} is backed up", state._replace(images=replaced(state.images, at, me))
             if image and image != me:
                 after = ended._replace(images=self.start.images, restores=state.restores - 1)
-                yield f"{key} is restored", self._with(after, at, image)
+                yield f"{key} is restored", self._with(after, at, image._replace(is_recovering=True))
 
     # The contract.
 
@@ -153,7 +202,7 @@ class Delivery:
         return True
 
     def _is_faulty(self, state: State, key: str, number: int, dead: tuple[int, ...]) -> bool:
-        """A seat is sound if it has a live holder on a folder with all that its keys have ever had."""
+        """A seat is sound if it has a live holder that is `up`."""
         acting, old = holder(self.epochs, key, state.issued), self.keys.index(key.lower())
         if acting is None or key in self.scenario.lying:
             return True
@@ -161,12 +210,8 @@ class Delivery:
         if acting != key and acting not in self.scenario.moved:  # the old key may still run, too
             return True
         me = state.folders[old if state.folders[at].life == NEW else at]
-        had = Said.of(state.said[at] | (state.said[old] if acting in self.scenario.moved else 0))
-        lacks = had.held >> me.held or had.count >> me.count or had.mark >> me.mark or had.closed >> me.closed
-        has_lost = (state.empties, state.restores) != (self.scenario.empties, self.scenario.restores)
-        forgotten = (had.echoes & ~me.echoes | had.readies & ~me.readies) >> max(me.count, me.stable)
-        is_mute = (has_lost and forgotten) or (acting != key and not me.has_seat and self.epochs[0].liars)
-        return bool(at in dead or lacks or (is_mute and not self.rules[at].has_ended(me)))
+        is_mute = not me.has_seat and self.epochs[0].liars and not self.rules[at].has_ended(me)
+        return bool(at in dead or me.is_recovering or is_mute)
 
     def broken(self, state: State) -> str | None:
         had = [Said.of(said).offers for said in state.said]
@@ -188,12 +233,19 @@ class Delivery:
         for dead in (one for size in range(self.scenario.deaths + 1) for one in combinations(running, size)):
             live = [at for at in running if at not in dead]
             view = tuple(self._says(at, me) if at in live else 0 for at, me in enumerate(state.folders))
+            if self.epochs[0].liars:
+                view = tuple(map(or_, view, self._shown_stable(state)))
             members = ((at, state.folders[at]) for at in live)
             if any(self._moves(at, me, self.hearing.heard(at, me, state.issued, view)) for at, me in members):
                 continue
             if self.is_within_model(state, dead) and (promise := self._unmet(state, live, dead, view)):
                 return promise + "".join(f", with {self.keys[at]} dead" for at in dead)
         return None
+
+    def _shown_stable(self, state: State) -> Iterator[int]:
+        """The last word of a dead member or a liar may keep the others from beginning an instance."""
+        for key, me in zip(self.keys, state.folders, strict=True):
+            yield _stable(self.scenario.slots if key in self.scenario.lying else me.stable)
 
     def _unmet(self, state: State, live: list[int], dead: tuple[int, ...], view: View) -> str | None:
         """The promise that is still unmet, now that nothing more has to happen."""
@@ -235,6 +287,11 @@ def _all_lies(slots: int, signed: int) -> int:
     votes = dict.fromkeys(("echoes", "readies", "offers"), below(signed))
     counts = dict.fromkeys(("count", "backed", "unstable", "mark", "lies"), below(slots))
     return Said(present=1, receipts=255, drained=255, open=255, **votes, **counts).packed
+
+
+@cache
+def _stable(count: int) -> int:
+    return Said(stable=below(count)).packed
 
 
 @cache

@@ -84,7 +84,8 @@ class Hearing:
             enters=enters,
             closes=closes,
             may_leave=has_told and all(key not in one.roster for one in epochs[closed : issued + 1]),
-            may_vote=Said.of(voters[first.quorum]).unstable,
+            may_vote=Said.of(voters[first.quorum]).unstable
+            & ~(Said.of(voters[first.honest]).stable if first.liars else 0),
             proposed=proposers.echoes,
             acknowledged=Said.of(voters[echoing]).echoes,
             amplified=Said.of(voters[first.honest]).readies,

@@ -52,6 +52,10 @@ class Folder(NamedTuple):
     paid: int = 0
     has_seat: bool = True  # whether it may vote in epoch 0
     is_forged: bool = False
+    is_recovering: bool = False  # It is empty or old, and has not been `up` since.
+    is_blank: bool = False
+    due: int = 0  # the highest stable count in a peer's first status
+    bound: int = 0  # the slots in which a vote has been handed back
 
     @property
     def pending(self) -> int:
@@ -76,6 +80,7 @@ class Said(NamedTuple):
     closed: int = 0
     open: int = 0
     lies: int = 0
+    stable: int = 0  # shown only at rest, since it can only keep a member from voting
 
     @property
     def packed(self) -> int:
@@ -152,7 +157,7 @@ class Rules:
     def steps(self, me: Folder, heard: Heard) -> Iterator[tuple[str, Folder]]:
         for rule in self._vote, self._vouch, self._deliver, self._forget, self._change:
             for step, after in rule(me, heard):
-                if (after := self._tidy(after)) != me:
+                if (after := self.tidy(after)) != me:
                     yield f"{self.key} {step}", after
 
     def sign(self, me: Folder) -> Folder | None:
@@ -161,7 +166,7 @@ class Rules:
         if me.entered or slot >= min(self.scenario.slots, me.stable + self.scenario.window):
             return None
         decided = me.decided if self.is_slow else me.decided | 1 << slot
-        return self._tidy(
+        return self.tidy(
             me._replace(signed=slot + 1, held=slot + 1, echoes=me.echoes | 1 << slot, decided=decided)
         )
 
@@ -178,7 +183,7 @@ class Rules:
         """Rule 4."""
         if self.has_ended(me):
             return
-        if not self.is_voter or (self.liars and not me.has_seat):
+        if not self.is_voter or (self.liars and (me.is_blank or not me.has_seat)):
             return
         first = min(me.stable, me.count)
         for slot in range(first, min(first + self.scenario.window, self.scenario.slots)):
@@ -221,7 +226,7 @@ class Rules:
         return bool(may) and me.count < me.stable + self.scenario.window
 
     def _deliver(self, me: Folder, heard: Heard) -> Iterator[tuple[str, Folder]]:
-        """Rule 6, where it waits for peers. Otherwise `_tidy` delivers."""
+        """Rule 6, where it waits for peers. Otherwise `tidy` delivers."""
         if me.entered:
             is_removed = self.key not in self.epochs[me.entered].roster
             needs_lasting = is_removed and self.without != "removed members wait for a lasting set"
@@ -273,9 +278,9 @@ class Rules:
             return me
         owed = me.count if self.without == "owe held batches" else me.held
         owed_mark = (below(me.count) & ~me.history).bit_length()
-        return self._tidy(me._replace(entered=number, owed=owed, owed_mark=owed_mark))
+        return self.tidy(me._replace(entered=number, owed=owed, owed_mark=owed_mark))
 
-    def _tidy(self, me: Folder) -> Folder:
+    def tidy(self, me: Folder) -> Folder:
         """What a member does at once: it vouches, delivers and ends instances."""
         while self._vouches_alone(me):
             me = _vouched(me)
@@ -291,4 +296,5 @@ class Rules:
             echoes=me.echoes & ~ended,
             readies=me.readies & ~ended,
             decided=me.decided & ~ended & ~below(me.done),
+            bound=me.bound & ~ended & ~me.decided,
         )
