@@ -181,7 +181,7 @@ class Fate:
             world.rest(sorted(away))
             alarm = world.send(origin, urgent=True, wait=ALARM_SECONDS)
             uncovered = world.record.newest.faults.uncovered(down)
-            if origin in uncovered or (world.network.lacking and world.liars):
+            if origin in uncovered or ((world.network.lacking or world.network.cuts) and world.liars):
                 return  # A lying relay may cut a connection at any time.
             for label in sorted(set(members) - uncovered):
                 is_a_fault = world[label].health().states[label[0]] == "recovering"

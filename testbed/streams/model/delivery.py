@@ -26,7 +26,7 @@ class State(NamedTuple):
     folders: tuple[Folder, ...]
     said: View  # all that each key has ever said
     images: tuple[Folder | tuple[()], ...]
-    since: View  # what a key has said since it lost its folder
+    since: View  # what the name whose folder is at risk has said since it lost that
     answers: tuple[Answer, ...]  # that each has given it
     empties: int  # this and the next count the faults that may still come
     restores: int
@@ -69,17 +69,21 @@ class Delivery:
         return *zip(*ordered, strict=True), *state[5:]
 
     def steps(self, state: State) -> Iterator[tuple[str, State]]:
+        if (state.empties or state.restores) and not any(state.since):
+            for name in dict.fromkeys(self.keys.lower()):
+                since = tuple(_PRESENT * (key.lower() == name) for key in self.keys)
+                yield f"the folder of {name} is at risk", state._replace(since=since)
+            return
         said = self._ever_said(state)
         for at, me in enumerate(state.folders):
             if me.life == RUNNING:
-                view = replaced(self._view(state, said, at), at, self._says(at, me))
+                view = replaced(self._view(state, said, state.answers[at]), at, self._says(at, me))
                 if me.pending >> state.confirmed:
                     count = self.hearing.confirmable(at, me, state.issued, view).bit_length()
                     if count > state.confirmed:
                         yield f"{self.keys[at]} confirms {count - 1}", self._confirm(state, count)
                         return  # confirming at once only adds to what is promised
-                for step, after in self._moves(at, me, self.hearing.heard(at, me, state.issued, view)):
-                    yield step, self._with(state, at, after)
+                yield from self._member_steps(state, said, at, view)
         origin = state.folders[0]
         if origin.life == RUNNING and state.may_sign and (after := self.rules[0].sign(origin)):
             yield f"a signs {state.signed}", self._with(state, 0, after)._replace(signed=after.signed)
@@ -89,13 +93,24 @@ class Delivery:
             if self.is_within_model(after):
                 yield step, after
 
-    def _view(self, state: State, said: View, at: int) -> View:
-        answer = state.answers[at]
-        if not answer.is_given:
+    def _member_steps(self, state: State, said: View, at: int, view: View) -> Iterator[tuple[str, State]]:
+        """A member hears the votes of a folder that is at risk only for a step that needs them."""
+        me, answer = state.folders[at], state.answers[at]
+        moves = self._moves(at, me, self.hearing.heard(at, me, state.issued, view))
+        for step, after in moves:
+            yield step, self._with(state, at, after)
+        if any(state.since) and not (answer.is_given or answer.has_votes or state.since[at]):
+            answers = replaced(state.answers, at, answer._replace(has_votes=True))
+            view = replaced(self._view(state, said, answers[at]), at, view[at])
+            for step, after in self._moves(at, me, self.hearing.heard(at, me, state.issued, view)):
+                if (step, after) not in moves:
+                    yield step, self._with(state, at, after)._replace(answers=answers)
+
+    def _view(self, state: State, said: View, answer: Answer) -> View:
+        if not any(state.since):
             return said
-        return tuple(
-            answer.view(ever, since) if since else ever for ever, since in zip(said, state.since, strict=True)
-        )
+        pairs = zip(said, state.since, strict=True)
+        return tuple(answer.view(ever, since) if since else ever for ever, since in pairs)
 
     def _recovery(self, state: State) -> Iterator[tuple[str, State]]:
         for at, me in enumerate(state.folders):
@@ -106,16 +121,18 @@ class Delivery:
                 Said.of(state.said[at] | state.said[self.keys.index(self.keys[at].lower())]),
             )
             if self.recovering.is_up(at, me, state.answers, state.issued):
-                answers = tuple(answer._replace(count=0) for answer in state.answers)
-                after = self._with(state, at, me._replace(is_recovering=False, is_blank=False, due=0))
+                answers = tuple(answer._replace(is_fresh=False, count=0) for answer in state.answers)
+                after = self._with(
+                    state, at, me._replace(is_recovering=False, is_blank=False, due=0, target=0)
+                )
                 yield f"{key} is up", after._replace(answers=answers)
                 return  # ending a fault at once only adds to what is promised
             for other, peer in enumerate(state.folders):
-                if other != at and not state.answers[other].is_given:
+                if other != at and not state.answers[other].is_fresh:
                     for answer, after in self.recovering.answers(
-                        at, me, had.echoes | had.readies, other, peer
+                        at, me, had.echoes | had.readies, other, peer, state.answers[other].has_votes
                     ):
-                        step = f"{self.keys[other]} answers {key}" + " with its votes" * answer.keeps_votes
+                        step = f"{self.keys[other]} answers {key}" + " with its votes" * answer.has_votes
                         yield (
                             step,
                             self._with(state, at, after)._replace(
@@ -135,6 +152,11 @@ class Delivery:
     def _with(self, state: State, at: int, me: Folder) -> State:
         says = self._says(at, me) & ~_receipts(self.scenario.slots, state.confirmed)
         says |= _votes_behind(says)
+        has_closed = me.is_recovering and me.closed > state.folders[at].closed
+        if has_closed and self.scenario.without != "all answer anew after a closing":
+            state = state._replace(
+                answers=tuple(one._replace(is_fresh=False, count=0) for one in state.answers)
+            )
         return state._replace(
             folders=replaced(state.folders, at, me),
             said=replaced(state.said, at, state.said[at] | says),
@@ -176,10 +198,10 @@ class Delivery:
 
     def _faults(self, state: State) -> Iterator[tuple[str, State]]:
         for at, (key, me, image) in enumerate(zip(self.keys, state.folders, state.images, strict=True)):
-            if me.life != RUNNING or not (state.empties or state.restores):
+            if me.life != RUNNING or not (state.since[at] and (state.empties or state.restores)):
                 continue
             ended = state._replace(
-                may_sign=state.may_sign and at > 0, since=replaced(state.since, at, _PRESENT)
+                may_sign=state.may_sign and at > 0, since=tuple(_PRESENT * bool(one) for one in state.since)
             )
             if state.empties:
                 after = self._with(

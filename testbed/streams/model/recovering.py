@@ -15,12 +15,13 @@ _VOTES = Said(echoes=255, readies=255).packed
 
 class Answer(NamedTuple):
     is_given: bool = False
-    keeps_votes: bool = False
-    count: int = 0
+    has_votes: bool = False
+    is_fresh: bool = False  # The member has learnt of no closing since.
+    count: int = 0  # as far as it is sure
 
     def view(self, ever: int, since: int) -> int:
-        """What its giver may act on, of all that a key has ever said, and has said since its loss."""
-        return since | ever & _VOTES * self.keeps_votes if self.is_given else ever
+        """What its giver acts on, of all that a key has ever said, and has said since its loss."""
+        return (since if self.is_given else ever & ~_VOTES) | ever & _VOTES * self.has_votes
 
 
 class Recovering:
@@ -30,43 +31,44 @@ class Recovering:
         self.liars = self.epochs[0].liars
 
     def answers(
-        self, at: int, me: Folder, voted: int, other: int, peer: Folder
+        self, at: int, me: Folder, voted: int, other: int, peer: Folder, has_votes: bool
     ) -> Iterator[tuple[Answer, Folder]]:
         """A first status brings the peer's closings and marks, which the member has followed by its end."""
         is_level = me.closed >= peer.closed and me.entered >= peer.entered
         if peer.life != RUNNING or not (is_level and (self.liars or me.mark >= peer.mark)):
             return
-        stable = peer.stable if self.liars else min(peer.stable, peer.count)
-        me = me._replace(due=max(me.due, stable))
-        yield Answer(True, False, peer.count), me
-        if not self.rules[other].has_ended(peer) and (voted := voted & ~below(min(peer.stable, peer.count))):
-            if at == 0 and self.liars:  # An origin finishes what its lost folder began.
-                me = me._replace(echoes=me.echoes | voted)
-            elif self.without != "not up while a vote that was handed back is open":
-                me = me._replace(bound=me.bound | voted)
-            yield Answer(True, True, peer.count), self.rules[at].tidy(me)
+        base = min(peer.stable, peer.count)
+        me = me._replace(due=max(me.due, peer.stable if self.liars else base))
+        is_open = 0 if self.rules[other].has_ended(peer) else ~below(base)
+        if not self.liars and self.without != "up once it holds what its peers vote on":
+            me = me._replace(wanted=max(me.wanted, (below(peer.held) & is_open).bit_length()))
+        is_unsure = self.liars and (me.closed or self.liars < self.epochs[0].faults)
+        answer = Answer(True, False, True, base if is_unsure else peer.count)
+        if not self.liars:  # One peer is an honest set.
+            me, answer = me._replace(target=max(me.target, peer.count)), answer._replace(count=0)
+        if not has_votes:
+            yield answer, self.rules[at].tidy(me)
+        voted &= is_open & (
+            below(peer.held) if at == 0 and not self.liars else -1
+        )  # A body dies with its link.
+        if at == 0:  # An origin finishes what its lost folder began.
+            me = me._replace(echoes=me.echoes | voted * bool(self.liars))
+        elif self.without != "not up while a vote that was handed back is open":
+            me = me._replace(bound=me.bound | voted)
+        if voted or has_votes:
+            yield answer._replace(has_votes=bool(voted)), self.rules[at].tidy(me)
 
     def is_up(self, at: int, me: Folder, answers: tuple[Answer, ...], issued: int) -> bool:
         """Liars answer whenever they like, and show nothing."""
-        counts = {
-            key: answer.count for key, answer in zip(self.keys, answers, strict=True) if answer.is_given
-        }
-        counts |= dict.fromkeys(self.scenario.lying, 0) | {self.keys[at]: me.count}
-        epochs = self.epochs[me.closed : issued + 1]
-        seats = [[holder(self.epochs, key, issued) for key in epoch.roster] for epoch in epochs]
-        shown = [sorted((counts[key] for key in keys if key in counts), reverse=True) for keys in seats]
-        if self.without == "up once all peers have answered":
-            if any(len(heard) <= epoch.quorum for heard, epoch in zip(shown, epochs, strict=True)):
+        counts = {key: one.count for key, one in zip(self.keys, answers, strict=True) if one.is_fresh}
+        counts |= dict.fromkeys(self.scenario.lying + self.keys[at], 0)
+        target = me.target
+        for epoch in self.epochs[me.closed : issued + 1]:
+            seats = [key for each in epoch.roster if (key := holder(self.epochs, each, issued))]
+            shown = sorted((counts[key] for key in seats if key in counts), reverse=True)
+            enough = epoch.quorum + 1 if self.without == "up once all peers have answered" else len(seats)
+            if len(shown) < enough:
                 return False
-        elif any(key and key not in counts for keys in seats for key in keys):
-            return False
-        target = max(_at_least(heard, epoch.honest) for heard, epoch in zip(shown, epochs, strict=True))
-        now = self.epochs[me.entered]
-        if me.entered or 0 < now.liars < now.faults:
-            target = min(target, _at_least(shown[me.entered - me.closed], now.lasting))
+            target = max([target, *shown[epoch.honest - 1 :]])
         lags = me.count < target and self.without != "up once it has what an honest set has shown"
-        return not (lags or me.bound or (me.stable < me.due and not me.closed))
-
-
-def _at_least(counts: list[int], size: int) -> int:
-    return counts[size - 1] if size <= len(counts) else 0
+        return not (lags or me.bound or me.wanted or (me.stable < me.due and not me.closed))
