@@ -77,6 +77,7 @@ class Device:
         self.reach_at_tick = frozenset()  # the same when it last logged events
         self.epoch_at_tick = 0
         self.clock_error, self.clock_rate, self.sync_seconds = 0, 1, 0
+        self.sent_bytes = self.commits = 0
         self.crash_in = None  # commits, of which the last is cut short
         self._suffix, self._timeline = suffix, world.timeline
         self._wake_at, self._syncing, self._uptime = inf, False, (0, 1)
@@ -249,7 +250,7 @@ class Device:
             self._perform(machine)
             return
         facts.need(not self._syncing, "syncs", f"{self} has committed while a sync was under way")
-        self._syncing = True
+        self._syncing, self.commits = True, self.commits + 1
         if self.sync_seconds or self.crash_in is not None:
             self._perform(machine)  # Nothing that depends on the commit may leave yet.
         if self.crash_in is not None:
@@ -297,6 +298,7 @@ class Device:
             self.reach -= {pipe.receiver.label}
             self.reach_at_tick -= {pipe.receiver.label}
             self.run.heard -= {pipe.receiver.label}
+        self.sent_bytes += len(frame) * (not pipe.receiver.is_lying)
         self.world.network.send(pipe, frame)
 
     def _tell_programs(self, effects):

@@ -11,6 +11,7 @@ from rbfoundry.controller.config import Limits
 from testbed.streams.changes import Changes
 from testbed.streams.designs import WEIGHTS, design
 from testbed.streams.faults import Faults
+from testbed.streams.idling import idle
 from testbed.streams.judge.record import need, show
 from testbed.streams.world import World
 
@@ -197,6 +198,8 @@ class Fate:
         world.send(origin, urgent=self.random.random() < 0.5)
         world.rest()
         world.judge_folders()
+        if self.random.random() < 0.25:
+            idle(world)
 
     def _tally(self):
         record, counts = self.world.record, self.counts

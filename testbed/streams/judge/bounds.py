@@ -1,4 +1,6 @@
-"""Bounds on a folder at rest. They follow from what was sent and from the time, and not from what lies."""
+"""Bounds on a member at rest. They follow from what was sent and from the time, and not from what lies."""
+
+from typing import NamedTuple
 
 from testbed.streams.judge.record import need
 
@@ -6,6 +8,27 @@ ROWS_AT_FIRST = 64
 ROWS_A_START = 8  # for each process of any member, and for each certificate and member
 ROWS_A_BROADCAST = 6
 ROWS_A_LIAR = 400, 4  # at once, and for each second since
+IDLE_BYTES_A_SECOND = 1  # without the link's framing
+MEMORY_AT_FIRST, MEMORY_A_KEY, MEMORY_A_STREAM, MEMORY_A_LISTING = 60_000, 4000, 3500, 200
+MEMORY_A_BROADCAST, MEMORY_A_LIE = 500, 4000  # A lie may stay undecided, with its instance and its body.
+
+
+class Idle(NamedTuple):
+    bytes_a_second: float  # to each peer
+    commits: int
+    memory: int
+
+
+def judge_idle(record, label, idle):
+    """An idle member sends only heartbeats, writes nothing, and keeps no payload in memory."""
+    text = f"{label} sends each peer {idle.bytes_a_second:.0f} bytes a second while idle"
+    need(idle.bytes_a_second <= IDLE_BYTES_A_SECOND, "idle", text)
+    need(not idle.commits, "idle", f"{label} writes to its disk {idle.commits} times while idle")
+    keys = {label for terms in record.certificates.values() for label in terms.roster}
+    most = MEMORY_AT_FIRST + (MEMORY_A_KEY + MEMORY_A_LISTING * len(record.streams)) * len(keys)
+    most += MEMORY_A_STREAM * len(record.streams) + MEMORY_A_BROADCAST * len(record.calls)
+    most += sum(MEMORY_A_LIE + len(payload) for payload in record.lies)
+    need(idle.memory <= most, "bounds", f"{label} keeps {idle.memory} bytes in memory while idle")
 
 
 def judge_folder(record, label, rows, history_bytes, now):

@@ -3,16 +3,17 @@
 from dataclasses import replace
 from functools import partial
 
-from testbed.streams.model import member, order, votes
-from testbed.streams.model.delivery import Delivery
+from testbed.streams.model import following, member, order, recall, votes
+from testbed.streams.model.delivery import LATE_DELIVERIES, Delivery
 from testbed.streams.model.epochs import Epoch
 from testbed.streams.model.explore import Model
 
-Scenario = member.Scenario | order.Scenario | votes.Scenario
+Scenario = member.Scenario | order.Scenario | votes.Scenario | recall.Scenario | following.Scenario
 
 
 def model_of(scenario: Scenario) -> Model:
     models = {member.Scenario: Delivery, order.Scenario: order.Order, votes.Scenario: votes.Votes}
+    models |= {recall.Scenario: recall.Recall, following.Scenario: following.Following}
     return models[type(scenario)](scenario)
 
 
@@ -30,14 +31,18 @@ def ranks(rosters: str, faults: int = 1, liars: int = 0, **bounds) -> order.Scen
     return order.Scenario(_epochs(rosters, faults, liars), **bounds)
 
 
+def streams(roster: str, faults: int = 1, liars: int = 0, **bounds) -> following.Scenario:
+    return following.Scenario(Epoch(roster, faults, liars), **bounds)
+
+
 byzantine = partial(crash, liars=1)
 mixed = partial(crash, faults=2, liars=1, deaths=1)  # byzantine:1,crash:1
 forgetful = partial(votes.Scenario, 6, 1, 1)
+emptied = recall.Scenario(6, 1, 1)
+restored = recall.Scenario(6, 1, 1, is_image=True, answers_at_once=True)
 
 QUICK = {
     "pair, two slots, a lost folder": crash("ab", slots=2, window=2, empties=1),
-    "pair, two slots, an old folder": crash("ab", slots=2, restores=1),
-    "pair, a member replaced, a lost folder": crash("ab ac", empties=1),
     "pair, both members replaced": crash("ab cd"),
     "pair, the peer renewed, a lost folder": crash("ab aB-b", moved="B", empties=1),
     "pair, the origin renewed, a lost folder": crash("ab Ab-a", moved="A", empties=1),
@@ -58,13 +63,18 @@ QUICK = {
     "four, a lying peer": byzantine("abcd", lying="d"),
     "four, a lying origin": byzantine("abcd", lying="a"),
     "four, uniform, a lying origin": byzantine("abcd", uniform=True, lying="a"),
-    "four, a lost folder": byzantine("abcd", empties=1),
     "four, a change, a lying origin": byzantine("abcd abcd", lying="a"),
     "four, the origin renewed, a lying peer": byzantine("abcd Abcd-a", moved="A", lying="d"),
     "six, a liar and a crash": mixed("abcdef", lying="f"),
     "votes of four, a key renewed": votes.Scenario(4, 1, 0, "moved"),
     "votes of six, a lost folder": forgetful("empty"),
     "votes of six, a new key on an empty folder": forgetful("replaced"),
+    "recall among six, a lost folder": emptied,
+    "recall among six, an old folder whose peers answer at once": restored,
+    "streams of a pair, a lost folder": streams("ab", streams=3, loss="empty"),
+    "streams of three, an old folder": streams("abc", loss="image"),
+    "streams of four, a liar": streams("abcd", 1, 1, streams=3, is_lying=True),
+    "streams of six, a liar and a crash": streams("abcdef", 2, 1, is_lying=True),
     "order in a pair": ranks("ab", twins=True),
     "order of three, a change": ranks("abc ade", twins=True),
     "order in a pair that grows, a key renewed": ranks("ab abcd", renewed="b", twins=True),
@@ -77,6 +87,18 @@ LONG = {
     "pair, three slots, a lost folder": crash("ab", slots=3, window=2, empties=1),
     "pair, two slots, the origin removed": crash("ab bc", slots=2),
     "pair, a change, an old folder": crash("ab ac", restores=1),
+    "pair, two slots, an old folder": crash("ab", slots=2, restores=1),
+    "pair, a member replaced, a lost folder": crash("ab ac", empties=1),
+    "four, a lost folder": byzantine("abcd", empties=1),
+    "five, two crashes, a lost folder": crash("abcde", 2, empties=1),
+    "five, uniform, a lost folder": crash("abcde", 2, uniform=True, empties=1),
+    "recall among seven, a lost folder": recall.Scenario(7, 1, 1),
+    "recall among nine, two liars, a lost folder": recall.Scenario(9, 2, 1),
+    "streams of three, a lost folder": streams("abc", streams=3, loss="empty"),
+    "three streams of three, an old folder": streams("abc", streams=3, loss="image"),
+    "streams of four, a lost folder": streams("abcd", 1, 1, loss="empty"),
+    "streams of five, a lost folder": streams("abcde", 2, loss="empty"),
+    "streams of six, a liar, an old folder": streams("abcdef", 2, 1, is_lying=True, loss="image"),
     "pair, two changes": crash("ab ac cd"),
     "three, two slots, a lost folder": crash("abc", slots=2, window=2, empties=1),
     "three, uniform, two slots, a lost folder": crash("abc", slots=2, uniform=True, empties=1),
@@ -99,7 +121,22 @@ LONG = {
 }
 
 _NEEDED_BY = {
+    # Rules 1 to 3.
+    "an empty folder learns its past": streams("abc", loss="empty"),
+    "list what an honest set lists": streams("abc"),
+    "come after the folder's last batch": streams("abc"),
+    "come after the highest delivered batch": streams("abc", loss="empty"),
+    # The end of a fault.
+    "up once all peers have answered": crash("abcde", 2, empties=1),
+    "up once it has what an honest set has shown": crash("ab", empties=1),
+    "up once its peers' open slots have ended": crash("abc", uniform=True, empties=1),
+    "all answer anew after a closing": crash("ab ac", empties=1),
+    "not up while it cannot vote freely": forgetful("empty"),
+    "reach each peer's stable count": emptied,
+    "no vote comes back after a recovery": emptied,
     # Rule 4.
+    "keep instances until a quorum shows them stable": restored,
+    "begin nothing that an honest set shows stable": restored,
     "hold before voting": crash("abc abc", uniform=True),
     "no votes in earlier epochs": crash("abc bcd-a", uniform=True),
     "old protocols finish": byzantine("abcd abcd", lying="a"),
@@ -111,6 +148,9 @@ _NEEDED_BY = {
     "vote once a quorum lists an own stream": forgetful("empty"),
     "only a strong set shows a name as new": forgetful("empty"),
     # Rule 5.
+    "pull what an honest set offers": streams("abc"),
+    "only connected peers' counts are sure": streams("abcde", 2, loss="image"),
+    "beside crashes only stable counts are sure": streams("abcdef", 2, 1, is_lying=True, loss="image"),
     "follow offers": crash("abc"),
     "follow only an honest set": byzantine("abcd", lying="d"),
     "trust earlier epochs": crash("ab cd"),
@@ -169,6 +209,13 @@ LIMITS = {
     ),
     "a closing that needs force, after a liar and a dying origin have convinced one member": mixed(
         "abcdef bcdegh-af", lying="f", deaths=0
+    ),
+    "an old folder that votes before its last witness has answered": recall.Scenario(6, 1, 1, is_image=True),
+    "an empty folder whose past a liar and a slow member hide": streams(
+        "abcdef", 2, 1, is_lying=True, loss="empty"
+    ),
+    "a removed member's delivery after its closing, beside a lost folder": crash(
+        "ab ac", empties=1, without=LATE_DELIVERIES
     ),
     "a second copy beside a lost folder, with n at most 3f": ranks("abcde", 2, empties=1, twins=True),
     "a second copy beside a gone key, with n at most 3f": ranks("abcde abcdf-e", 2, twins=True),

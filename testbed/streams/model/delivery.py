@@ -21,6 +21,8 @@ from testbed.streams.model.recovering import Answer, Recovering
 
 _OPEN, _PRESENT = Said(open=255).packed, Said(present=1).packed
 
+LATE_DELIVERIES = "beside a lost folder, a removed member delivers nothing once its epoch is closed"
+
 
 class State(NamedTuple):
     folders: tuple[Folder, ...]
@@ -97,8 +99,12 @@ class Delivery:
         """A member hears the votes of a folder that is at risk only for a step that needs them."""
         me, answer = state.folders[at], state.answers[at]
         moves = self._moves(at, me, self.hearing.heard(at, me, state.issued, view))
+        is_late = any(state.since) and all(
+            self.keys[at] not in one.roster for one in self.epochs[state.closed :]
+        )
         for step, after in moves:
-            yield step, self._with(state, at, after)
+            if not (is_late and after.done > me.done) or self.scenario.without == LATE_DELIVERIES:
+                yield step, self._with(state, at, after)
         if any(state.since) and not (answer.is_given or answer.has_votes or state.since[at]):
             answers = replaced(state.answers, at, answer._replace(has_votes=True))
             view = replaced(self._view(state, said, answers[at]), at, view[at])

@@ -56,8 +56,7 @@ class Folder(NamedTuple):
     is_blank: bool = False
     due: int = 0  # the highest stable count in a peer's first status
     target: int = 0  # the same for counts
-    wanted: int = 0  # the slots that it must hold again
-    bound: int = 0  # the slots in which a vote has been handed back
+    bound: int = 0  # the slots that must be decided before it is `up`
 
     @property
     def pending(self) -> int:
@@ -298,7 +297,6 @@ class Rules:
             echoes=me.echoes & ~ended,
             readies=me.readies & ~ended,
             decided=me.decided & ~ended & ~below(me.done),
-            wanted=me.wanted * (me.wanted > max(me.held, me.count) and not self.has_ended(me)),
             due=me.due * (me.due > me.stable),
             target=me.target * (me.target > me.count),
             bound=me.bound & ~ended & ~me.decided,

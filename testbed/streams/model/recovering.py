@@ -40,8 +40,12 @@ class Recovering:
         base = min(peer.stable, peer.count)
         me = me._replace(due=max(me.due, peer.stable if self.liars else base))
         is_open = 0 if self.rules[other].has_ended(peer) else ~below(base)
-        if not self.liars and self.without != "up once it holds what its peers vote on":
-            me = me._replace(wanted=max(me.wanted, (below(peer.held) & is_open).bit_length()))
+        if (
+            self.scenario.uniform
+            and not self.liars
+            and self.without != "up once its peers' open slots have ended"
+        ):
+            me = me._replace(bound=me.bound | below(peer.held) & is_open)
         is_unsure = self.liars and (me.closed or self.liars < self.epochs[0].faults)
         answer = Answer(True, False, True, base if is_unsure else peer.count)
         if not self.liars:  # One peer is an honest set.
@@ -71,4 +75,4 @@ class Recovering:
                 return False
             target = max([target, *shown[epoch.honest - 1 :]])
         lags = me.count < target and self.without != "up once it has what an honest set has shown"
-        return not (lags or me.bound or me.wanted or (me.stable < me.due and not me.closed))
+        return not (lags or me.bound or (me.stable < me.due and not me.closed))

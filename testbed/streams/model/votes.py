@@ -2,11 +2,13 @@
 
 The protocol is Bracha's, with thresholds for liars beside crashes. Liars have cast every vote and offer, and
 send what they like. Votes are bit masks over the two batches. The forgetful member's votes are lost unless a
-step brings them to a correct peer, which then keeps them and hands them back.
+step brings them to a correct peer, which then keeps them and hands them back, as `recall.py` shows. Once the member
+is `up` it counts as correct, and another may die.
 """
 
 from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import combinations
 from typing import NamedTuple
 
 from testbed.streams.model.explore import replaced
@@ -44,6 +46,7 @@ class State(NamedTuple):
     heard: Voter = Voter()  # what a correct peer has had from it
     has_lost: bool = False
     is_blank: bool = False
+    has_decided: bool = False  # since the loss
     allowed: int = BOTH  # the batches that it may vote for
 
 
@@ -82,7 +85,13 @@ class Votes:
         for step, after in self._moves(
             own, (*state.peers, own), liars, 0 if state.is_blank else state.allowed
         ):
-            yield f"m {step}", state._replace(own=after)
+            yield (
+                f"m {step}",
+                state._replace(
+                    own=after,
+                    has_decided=state.has_decided or (state.has_lost and step.startswith("decides")),
+                ),
+            )
         for field, cast, known in zip(Voter._fields, own, heard, strict=True):
             if cast & ~known:
                 yield (
@@ -123,16 +132,18 @@ class Votes:
         )
 
     def broken(self, state: State) -> str | None:
-        """The forgetful member counts as a crash once it has lost its folder, and is otherwise correct."""
-        if len({me.vouched for me in state.peers} - {0}) > 1:
+        if len({me.vouched for me in (*state.peers, state.own)} - {0}) > 1:
             return "one slot has one batch"
-        is_correct = self.scenario.loss in ("restart", "moved")
-        correct = (*state.peers, state.own) if is_correct else state.peers
-        if any(any(self._moves(me, correct, 0, BOTH)) for me in correct):
-            return None
-        vouchers = [me for me in correct if me.vouched]
-        if vouchers and len(vouchers) < len(correct) and self._may_deliver(state, vouchers[0].vouched):
-            return "what is delivered reaches all"
+        has_a_vote = state.allowed == BOTH or (state.allowed and state.has_decided)
+        is_up = not state.is_blank and (has_a_vote or self.without == "not up while it cannot vote freely")
+        deaths = self.scenario.crashes if is_up else self.scenario.crashes - 1
+        for correct in combinations(state.peers, len(state.peers) - deaths):
+            group = (*correct, state.own) if is_up else correct
+            allowed = [*[BOTH] * len(correct), state.allowed]
+            if not any(any(self._moves(me, group, 0, may)) for me, may in zip(group, allowed, strict=False)):
+                vouchers = [me for me in group if me.vouched]
+                if vouchers and len(vouchers) < len(group) and self._may_deliver(state, vouchers[0].vouched):
+                    return "what is delivered reaches all"
         return None
 
     def _may_deliver(self, state: State, bit: int) -> bool:

@@ -5,7 +5,7 @@ from math import inf
 import pytest
 
 from testbed.streams.judge import judge, judge_at_rest
-from testbed.streams.judge.bounds import judge_folder
+from testbed.streams.judge.bounds import Idle, judge_folder, judge_idle
 from testbed.streams.judge.faults import Faults
 from testbed.streams.judge.record import (
     DELIVERY,
@@ -433,6 +433,14 @@ def test_a_restart_beside_two_of_seven_dead_may_wait_for_attest():
     story.send("a", confirmed=False)
     story.healths["a"] = {"warnings": ("it waits for: f, g",)}
     assert story.judge() == [story.runs["a"]]
+
+
+@pytest.mark.parametrize("idle", [Idle(5, 0, 0), Idle(0, 1, 0), Idle(0, 0, 100_000)])
+def test_an_idle_member_is_quiet_and_small(idle):
+    record = Story().record
+    judge_idle(record, "b", Idle(1 / 3, 0, 50_000))
+    with pytest.raises(Violation, match="while idle"):
+        judge_idle(record, "b", idle)
 
 
 def test_rows_and_history_are_bounded():
