@@ -46,6 +46,7 @@ class State(NamedTuple):
     heard: Voter = Voter()  # what a correct peer has had from it
     has_lost: bool = False
     is_blank: bool = False
+    was_stable: bool = False  # at some peer, by the lost folder's count
     has_decided: bool = False  # since the loss
     allowed: int = BOTH  # the batches that it may vote for
 
@@ -115,6 +116,7 @@ class Votes:
     def _answer(self, state: State) -> State:
         """A new key cannot check the old key's tags, so it takes nothing back."""
         heard = state.heard
+        state = state._replace(was_stable=self._is_stable(state, heard), heard=heard._replace(vouched=0))
         if self.scenario.loss == "replaced" or self.without == "votes are handed back":
             return state
         if self.without == "a vote handed back binds its voter to one batch":
@@ -136,6 +138,7 @@ class Votes:
             return "one slot has one batch"
         has_a_vote = state.allowed == BOTH or (state.allowed and state.has_decided)
         is_up = not state.is_blank and (has_a_vote or self.without == "not up while it cannot vote freely")
+        is_up = is_up and (self._is_stable(state, state.own) or not state.was_stable)
         deaths = self.scenario.crashes if is_up else self.scenario.crashes - 1
         for correct in combinations(state.peers, len(state.peers) - deaths):
             group = (*correct, state.own) if is_up else correct
@@ -150,5 +153,8 @@ class Votes:
         """Rule 6: by the protocol's decision, or because a quorum's counts have passed the slot."""
         voters, liars = (*state.peers, state.heard), self.scenario.liars
         readies = liars + sum(bool(me.ready & bit) for me in voters)
-        counts = liars + sum(bool(me.vouched) for me in voters)
-        return readies > 2 * liars + self.scenario.crashes or counts >= self.quorum
+        is_stable = state.was_stable or self._is_stable(state, state.heard)
+        return readies > 2 * liars + self.scenario.crashes or is_stable
+
+    def _is_stable(self, state: State, own: Voter) -> bool:
+        return self.scenario.liars + sum(bool(me.vouched) for me in (*state.peers, own)) >= self.quorum
