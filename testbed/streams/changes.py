@@ -84,6 +84,19 @@ class Changes:
             world.change(gone=gone)
             world.rest()
 
+    def attest_beside_liars(self):
+        """All correct members have answered, so a liar's silence need not keep a lost folder a fault."""
+        world = self.world
+        epochs = [terms for terms in world.record.certificates.values() if terms.number >= world.closed]
+        seated = {world.record.seat_holder(label) for terms in epochs for label in terms.roster} - {None}
+        if all(world[label].is_running for label in seated):
+            for label in world.correct():
+                if label in world.unrecovered:
+                    self.counts["attested beside liars"] += 1
+                    world[label].attest()
+            world.run(1)
+            world.note_recoveries()
+
     def force_a_stuck_epoch(self, broadcast):
         """One member more dies than the model allows. The operator replaces all that are faulty, by force."""
         world = self.world

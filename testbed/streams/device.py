@@ -154,6 +154,9 @@ class Device:
             reader.detach()
         self.world.network.leave(self, drains)
 
+    def saved_bytes(self):
+        return b"".join(self.store.rows.values())
+
     def backup(self):
         self.world.note(f"{self}'s folder is copied")
         copies = self.store.copy(), self.fingerprint, self.folder.copy()
@@ -298,7 +301,9 @@ class Device:
             self.reach -= {pipe.receiver.label}
             self.reach_at_tick -= {pipe.receiver.label}
             self.run.heard -= {pipe.receiver.label}
-        self.sent_bytes += len(frame) * (not pipe.receiver.is_lying)
+        self.sent_bytes += len(frame) * (
+            pipe.receiver.label in self.world.roster and not pipe.receiver.is_lying
+        )
         self.world.network.send(pipe, frame)
 
     def _tell_programs(self, effects):

@@ -98,7 +98,9 @@ class Fate:
             faults.hero = random.choice(world.correct())
             faults.copy_folder()
             if random.random() < 0.6:
-                random.choice((faults.isolate, faults.starve, faults.cut_a_link, faults.slow_down))()
+                random.choice(
+                    (faults.isolate, faults.isolate, faults.starve, faults.silence, faults.slow_down)
+                )()
             for _ in range(random.choice((1, 2, 3))):
                 faults.broadcast()
                 faults.lie()
@@ -107,6 +109,8 @@ class Fate:
             faults.hero = None
             if random.random() < 0.5:
                 world.mend()
+                if random.random() < 0.6:
+                    random.choice((faults.isolate, faults.starve, faults.silence, faults.cut_a_link))()
             for pause in RECOVERY_PAUSES:
                 if not (before := len(world.unrecovered)):
                     break
@@ -114,8 +118,26 @@ class Fate:
                 world.note_recoveries()
                 if len(world.unrecovered) < before:
                     self.counts["faults that ended before a rest"] += 1
-                    random.choice((faults.kill, faults.corrupt, faults.restart, faults.empty, faults.lie))()
+                    self._strike()
                     break
+
+    def _strike(self):
+        """What still rests on a lost folder's word may be finished first."""
+        world, random, faults = self.world, self.random, self.faults
+        if random.random() < 0.4:
+            world.mend()
+            faults.isolate()
+            faults.lie()
+            world.run(random.choice((0.03, 0.3, 3.2)))
+        blows = (
+            faults.kill,
+            faults.kill_holders,
+            faults.kill_holders,
+            faults.corrupt,
+            faults.restart,
+            faults.empty,
+        )
+        random.choice(blows)()
 
     def _burst(self):
         """More than a share at once, with no fault. Without liars, some links are slow besides."""
@@ -163,6 +185,8 @@ class Fate:
             busy=busy,
             meanwhile=partial(self.faults.lie, at_rest=True) if random.random() < 0.3 else None,
         )
+        if random.random() < 0.5:
+            self.changes.attest_beside_liars()
         if random.random() < 0.3:
             self.changes.write_off()
         if random.random() < 0.4:

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from dataclasses import replace
+from itertools import permutations
 
 from testbed.streams.tap import is_data, is_offer, is_vote
 
@@ -16,7 +17,15 @@ class Faults:
         """With their usual weights."""
         return {
             **{self.restart: 2, self.stop: 1, self.start: 2, self.cut_power: 1.5, self.blackout: 0.3},
-            **{self.kill: 0.4, self.copy_folder: 2, self.empty: 1, self.restore: 1.5, self.twin: 0.6},
+            **{
+                self.kill: 0.4,
+                self.kill_holders: 0.3,
+                self.silence: 0.7,
+                self.copy_folder: 2,
+                self.empty: 1,
+                self.restore: 1.5,
+                self.twin: 0.6,
+            },
             **{self.isolate: 1.5, self.cut_a_link: 0.7, self.stall: 0.7, self.slow_down: 0.7},
             **{self.starve: 1.5, self.reset: 0.7, self.world.mend: 1.5, self.set_clock: 0.7},
             **{self.slow_disk: 0.4, self.pause_reader: 0.5, self.corrupt: 0.7, self.lie: 6, self.flood: 0.7},
@@ -118,6 +127,16 @@ class Faults:
         if world.allows(down=[label]) and world.correct() != [label]:
             world.kill([label])
 
+    def kill_holders(self):
+        """As many as may die of those that have a recent broadcast. It is one that few have."""
+        world = self.world
+        calls = [call for call in list(world.record.calls.values())[-4:] if call.id]
+        for call in sorted(calls, key=lambda call: len(world.who_has(call.payload)) or 99)[:1]:
+            holders = [label for label in world.correct() if call.payload[:24] in world[label].saved_bytes()]
+            for label in self.random.sample(holders, len(holders)):
+                if world.allows(down=[label]) and world.correct() != [label]:
+                    world.kill([label])
+
     def set_clock(self):
         device = self.world[self._any()]
         device.clock_error = self.random.choice((0, -2, 5, -86_400, 86_400, -1e9))
@@ -176,7 +195,7 @@ class Faults:
         bridges = [liar.label for liar in world.liars if random.random() < 0.8]
         others = [label for label in world.devices if label != first and label not in bridges]
         quorum = len(world.roster) - world.record.newest.faults.most - len(bridges)
-        size = random.choice((quorum - 1, quorum - 1, quorum - 2, random.randint(0, len(others))))
+        size = random.choice((quorum - 1, quorum - 1, quorum - 2, 1, random.randint(0, len(others))))
         side = [first, *random.sample(others, max(0, min(size, len(others))))]
         world.cut(side, [label for label in others if label not in side])
 
@@ -196,6 +215,15 @@ class Faults:
         names, kind = {label[0] for label in self._some()}, self.random.choice((is_vote, is_offer, is_data))
         self.world.note(f"{' '.join(sorted(names))} lose each message that {kind.__name__.replace('_', ' ')}")
         self.world.drop(lambda _, receiver, message: receiver in names and kind(message))
+
+    def silence(self):
+        """Some links carry nothing in one direction, though their ends do not notice."""
+        names = sorted({label[0] for label in self.world.roster})
+        silent = [
+            sender + receiver for sender, receiver in permutations(names, 2) if self.random.random() < 0.3
+        ]
+        self.world.note(f"these directions fall silent: {' '.join(silent)}")
+        self.world.drop(lambda sender, receiver, _: sender + receiver in silent)
 
     def reset(self):
         self.world.disturb()

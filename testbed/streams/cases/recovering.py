@@ -171,3 +171,43 @@ def a_lost_folders_vote_does_not_decide_once_its_member_is_up():
     world.drop(None)
     world.run(A_WHILE)
     assert not (is_up and world.who_has(call.payload)), "the deaths of a and c would lose it"
+
+
+def a_lost_folders_delivery_binds_the_group_once_its_member_is_up():
+    """Under `uniform`. b has delivered on the origin's vote and its own, which nobody has heard."""
+    world = World.running("uniform-3", source=MAJORITY)
+    world.drop(lambda sender, receiver, message: (is_data(message) and receiver != "b") or sender == "b")
+    call = world.send("a", 3000, wait=1)
+    assert world.who_has(call.payload) == "b"
+    world.crash("b")
+    world.network.drop = lambda _, receiver, message: (
+        is_offer(message) or (receiver == "c" and is_vote(message))
+    )
+    world.restore("b")
+    world.run(A_WHILE)
+    if world["b"].health().states["b"] == "up":
+        world.note_recoveries()
+        world.kill("a")
+    world.rest()
+
+
+def an_emptied_member_is_not_up_because_its_only_source_has_gone():
+    world = World.running("pair")
+    call = world.send("a", 3000, confirm=True, wait=1)
+    world.drop(all_data)
+    world.restore("b")
+    world.run(1)
+    world.cut("b")
+    world.run(1)
+    assert is_confirmed(world, call) and world["b"].health().states["b"] != "up"
+
+
+def an_emptied_member_is_not_up_without_what_its_partner_has_of_an_earlier_epoch():
+    world = World.running("pair")
+    call = world.send("a", 3000, confirm=True, wait=1)
+    world.change()
+    world.rest()
+    world.drop(all_data)
+    world.restore("b")
+    world.run(1)
+    assert is_confirmed(world, call) and world["b"].health().states["b"] != "up"

@@ -21,13 +21,6 @@ class Faults(NamedTuple):
         return any(liars for liars, _ in (*self.thresholds, *self.placements))
 
     @property
-    def quorums_last(self):
-        """Whether every quorum has a member that survives."""
-        if self.thresholds:
-            return len(self.roster) > 2 * self.most
-        return not any(self.is_quorum(b | c) for b, c in self.placements)
-
-    @property
     def quorums_are_strong(self):
         """Whether no three sets of faulty members cover the roster."""
         if self.thresholds:

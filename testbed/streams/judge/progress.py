@@ -183,7 +183,10 @@ def _awaited(record, rest, run):
     ]
     seated = {record.seat_holder(label) for terms in epochs for label in terms.roster} - {None}
     present = {other.label for other in rest.runs}
-    unheard = seated - present - run.heard if run.folder.is_blank else set()
+    met = {
+        other.label for at, runs in record.rests if run in runs and at > record.newest.at for other in runs
+    }
+    unheard = seated - present - met if run.folder.is_blank else set()
     earlier = (terms for terms in epochs if terms.faults.has_liars and run.label not in terms.roster)
     if record.has_forgotten(run.label[0]) and any(terms.seats([run.label]) for terms in earlier):
         return {label[0] for label in seated - present}  # Its seat's votes are lost until those epochs close.
