@@ -1,4 +1,4 @@
-"""Rules 2, 3, 5 and 6 across the streams of one name: listing, *after*, pulling and the wait for lower streams.
+"""Rules 2, 3, 5 and 6 across one name's streams: listing, *after*, pulling and the wait for lower streams.
 
 Each stream has one batch, and there is one epoch. The protocol is reduced to what its proof says: all decide
 if a correct origin has the batch, or a correct member has decided it. A member may act on whatever a peer

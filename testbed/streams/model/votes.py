@@ -2,8 +2,8 @@
 
 The protocol is Bracha's, with thresholds for liars beside crashes. Liars have cast every vote and offer, and
 send what they like. Votes are bit masks over the two batches. The forgetful member's votes are lost unless a
-step brings them to a correct peer, which then keeps them and hands them back, as `recall.py` shows. Once the member
-is `up` it counts as correct, and another may die.
+step brings them to a correct peer, which then keeps them and hands them back, as `recall.py` shows.
+Once the member is `up` it counts as correct, and another may die.
 """
 
 from collections.abc import Iterator
