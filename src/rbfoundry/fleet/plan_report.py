@@ -9,7 +9,7 @@ import msgspec
 
 from rbfoundry import api
 from rbfoundry.controller.bundle import OriginPlan
-from rbfoundry.controller.traffic import LinkBytes, link_bytes
+from rbfoundry.controller.traffic import LinkBytes, Sites, Volume, idle_days_with_cuts, link_bytes
 from rbfoundry.explain.plans import mean_price, worst_delay
 from rbfoundry.fleet.installed import digest_of
 from rbfoundry.fleet.results import Result
@@ -28,6 +28,10 @@ class PlanSet:
     def links(self) -> list[LinkBytes]:
         plans = [OriginPlan(plan.ranks, plan.source) for plan in self.request.plans]
         return link_bytes(self.request.question.problem(), plans)
+
+    @cached_property
+    def with_cuts(self) -> dict[Sites, Volume]:
+        return idle_days_with_cuts(self.request.question.problem())
 
 
 def plans_id(result: Result) -> str:
@@ -76,6 +80,7 @@ def link_rows(sets: dict[str, PlanSet]) -> list[dict[str, Cell]]:
             "Bytes for an idle day": idle_day.with_headers,
             "Alarm without TCP/IP": round(alarm.size),
             "Idle day without TCP/IP": round(idle_day.size),
+            "Idle day with links cut": plans.with_cuts[one, other].with_headers,
         }
         for plans in sets.values()
         for group in plans.groups

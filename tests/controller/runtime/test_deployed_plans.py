@@ -1,17 +1,21 @@
 """Five substations on a ring run their plans, as real processes with only the ring's links."""
 
 import asyncio
-from collections import Counter
+from collections import Counter, defaultdict
+from itertools import pairwise, permutations
 
 from rbfoundry.controller.config import Limits, Timing
-from rbfoundry.controller.traffic import ALARM_BYTES, link_bytes
+from rbfoundry.controller.routes import cheapest_route
+from rbfoundry.controller.traffic import ALARM_BYTES, idle_days_with_cuts, link_bytes
+from rbfoundry.core.problem import Problem
 from rbfoundry.language.parse import parse
 from rbfoundry.language.tariff import traffic
-from testbed.networks.bundles import proven_bundle
+from testbed.networks.bundles import SQUARE, proven_bundle, square
 from testbed.networks.known import known_plans, problem_of
 from testbed.networks.running import PATIENCE, running
 
 NAME = "ring-15"
+VOTE, COPY, COUNTS = 75, ALARM_BYTES + 129, 46  # bytes of a vote's frame, of the alarm on it, and of a count
 
 
 async def test_a_ring_goes_on_through_the_loss_of_a_site_beside_a_liar(tmp_path):
@@ -79,7 +83,7 @@ async def test_broadcasts_cost_their_plans_prices_and_links_carry_the_bytes_that
         idle, fewest, most = await measure([], 3)
         for sites, size in beat.items():
             assert fewest * size <= idle[sites] <= most * size
-        busy, fewest, most = await measure(group.names, 1)
+        busy, fewest, most = await measure(group.names, 2)  # A count is told again once it is stable.
         for sites, alarm, _ in reported:
             assert busy[sites] - most * beat[sites] <= len(group.names) * alarm.size
             assert busy[sites] - fewest * beat[sites] >= len(group.names) * alarm.size - spared()[sites]
@@ -88,16 +92,14 @@ async def test_broadcasts_cost_their_plans_prices_and_links_carry_the_bytes_that
 
 def test_the_report_for_a_site_has_only_its_votes_their_copies_and_its_statuses():
     """Timing can save two fifths there, so a real run could not show that this is reported too high."""
-    vote, copy, vouch, receipt, expected = 62, ALARM_BYTES + 105, 41, 52, Counter()
+    expected = Counter()
     for plan in (plans := known_plans(NAME)):
         for (one, other), count in traffic(parse(plan.source, plan.problem.adversary)).items():
             sites = sites_of(plan.problem.ranks[one], plan.problem.ranks[other])
-            expected[sites] += count * vote + copy * (other != 0)
+            expected[sites] += count * VOTE + COPY * (other != 0)
     reported = link_bytes(problem_of(NAME), proven_bundle(NAME).origins)
     inside = {sites: round(alarm.size * len(plans)) for sites, alarm, _ in reported if sites[0] == sites[1]}
-    assert inside == {
-        (site, site): expected[site, site] + 6 * (vouch * len(plans) + receipt) for site in "abcde"
-    }
+    assert inside == {(site, site): expected[site, site] + 6 * 2 * COUNTS * len(plans) for site in "abcde"}
 
 
 def sites_of(one, other):
@@ -122,14 +124,34 @@ def spared():
     """The most that timing can save of all the origins' alarms.
 
     A vote in reply needs no copy, two votes may share a frame, and a young group's counters are short.
+    A member tells a count only once if it is stable by then, which holds for at most one more than may fail.
     """
-    copy, seal, counters, saved = ALARM_BYTES + 105, 21, 2, Counter()
+    seal, counter, saved, problem = 21, 2, Counter(), problem_of(NAME)
     for plan in known_plans(NAME):
         votes = traffic(parse(plan.source, plan.problem.adversary))
         for (one, other), count in votes.items():
             is_reply = 0 < other < one and (other, one) in votes
             sites = sites_of(plan.problem.ranks[one], plan.problem.ranks[other])
-            saved[sites] += copy * is_reply + seal * (count - 1) + counters * (count + 2)
-    return Counter(
-        {sites: size + counters * 54 * 15 for sites, size in saved.items()}
-    )  # up to 54 statuses a link
+            saved[sites] += COPY * is_reply + seal * (count - 1) + 4 * counter
+    network, told = problem.network, defaultdict(Counter)  # by link and member: to how many peers
+    for start, end in permutations(range(network.n), 2):
+        for hop in pairwise(
+            (start, *cheapest_route(network, *sorted((start, end)))[:: 1 if start < end else -1], end)
+        ):
+            told[sites_of(*(network.nodes[at] for at in hop))][start] += 1
+    late = 1 + max(faulty.bit_count() for faulty in problem.adversary.faulty_sets)
+    for sites, peers in told.items():
+        once = sum(count for _, count in peers.most_common(late))
+        saved[sites] += network.n * (COUNTS * once + 4 * counter * peers.total())
+    return saved
+
+
+def test_statuses_that_go_round_a_cut_link_are_reported_on_the_other_links():
+    """Of the square's six pairs, four cross the middle link of the line that a cut leaves."""
+    problem, plans = square()
+    usual = {one.sites: one.idle_day for one in link_bytes(problem, plans.origins)}
+    assert idle_days_with_cuts(problem) == usual
+    beats = 2 * 86_400 / Timing().heartbeat
+    assert sorted(day.frames / beats for day in usual.values()) == [1, 2, 2, 3]
+    cut = idle_days_with_cuts(Problem.on_network(SQUARE, ["crash:0,cut:1"]))
+    assert [day.frames / beats for day in cut.values()] == [4] * 4

@@ -1,5 +1,6 @@
 """What a group sends and keeps, and how little of it a Byzantine member's flood can take."""
 
+import gc
 from math import ceil
 
 import pytest
@@ -145,3 +146,16 @@ def test_a_member_makes_room_on_its_disk_for_what_it_fetches():
     run(2, 0.001)
     assert len(world.got("b")) == 61
     assert min(spare) > 0
+
+
+def test_steady_traffic_leaves_no_cycles_whose_collection_would_hold_up_alarms():
+    bench = Bench()
+    gc.collect()
+    gc.disable()
+    try:
+        for _ in range(100):
+            bench["a"].broadcast(b"alarm")
+            bench.run(0.1)
+        assert gc.collect() < 100
+    finally:
+        gc.enable()

@@ -368,6 +368,7 @@ class Voting:
         self.bound.pop(instance, None)
         for digest in instance.candidates:
             del self._candidates[digest]
+        instance.candidates.clear()  # They refer to it, and collecting such cycles takes 25 ms at a time.
         for link in self.context.busy_links:
             link.votes[row.urgent].pop(instance, None)
 
