@@ -52,7 +52,7 @@ async def attack(name, node):
     machine = node.machine
     machine.liar, machine.withholds_votes = Attacker(node, random.getrandbits(32)), True
     for number in itertools.count():
-        if machine.started:
+        if machine.can_attack:
             machine.liar.burst(name, number)
             node.wake()
         await asyncio.sleep(BURST_SECONDS)

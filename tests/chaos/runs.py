@@ -86,6 +86,10 @@ def _kill_with_descendants(process: psutil.Process) -> None:
 def planted(folder: Path, file: str, right: str, wrong: str) -> Path:
     """A copy of the package in which `file` says `wrong` instead of `right`."""
     shutil.copytree(Path(rbfoundry.__file__).parent, folder / "rbfoundry")
+    return edited(folder, file, right, wrong)
+
+
+def edited(folder: Path, file: str, right: str, wrong: str) -> Path:
     path = folder / "rbfoundry" / file
     text = path.read_text()
     assert text.count(right) == 1, f"{file} has changed: plant this bug again"

@@ -9,7 +9,7 @@ from rbfoundry.chaos.history import History
 from rbfoundry.chaos.judge import PROMISES
 from rbfoundry.chaos.judge.facts import Facts
 from rbfoundry.chaos.judge.findings import Finding
-from tests.chaos.runs import breaches, planted, run_chaos, run_until
+from tests.chaos.runs import breaches, edited, planted, run_chaos, run_until
 
 
 class Bug(NamedTuple):
@@ -21,6 +21,8 @@ class Bug(NamedTuple):
     symptom: str
     rounds: int = 1
     """More for a bug that shows only after several requests in a row. The run ends once it has shown."""
+    guard: tuple[str, str, str] | None = None
+    """A second edit, which removes a check of the product's own that would stop the bug."""
 
     def shows_in(self, history: History) -> bool:
         list(PROMISES.values())[self.promise - 1](Facts(history), finding := Finding(""))
@@ -130,6 +132,7 @@ AFTER_SETBACKS = {
         "kill",
         17,
         "a liar's log shows no lie",
+        guard=("live/script.py", "if placement.liars and not self._met_a_lie:", "if False:"),
     ),
     "reviving a withdrawn build's costs": Bug(
         "catalog/fronts.py",
@@ -200,6 +203,8 @@ IN_TRAINING = {
 def test_a_planted_bug_is_caught(name: str, tmp_path: Path) -> None:
     bug = (BUGS | ON_NETWORKS | AFTER_SETBACKS | IN_TRAINING)[name]
     source = planted(tmp_path / "source", bug.file, bug.right, bug.wrong)
+    if bug.guard:
+        edited(source, *bug.guard)
     code, report = run_until(
         bug.shows_in, tmp_path / "run", "--only", bug.fault, f"--rounds={bug.rounds}", source=source
     )
