@@ -129,8 +129,10 @@ class Liar:
 
     def _row(self, key: bytes, *, urgent: bool, before: int = wire.MAX_COUNT) -> Row:
         """Of the key's highest stream, or of its highest `before` that epoch if it has one."""
-        rows = self._context.lanes[self._context.peers[key].name][urgent].rows
-        return rows[max(rows, key=lambda order: (order.epoch < before, order))]
+        rows = self._context.lanes[self._context.peers[key].name][urgent].rows.values()
+        return max(
+            rows, key=lambda row: (row.stream.origin.key == key, row.stream.epoch < before, row.stream.order)
+        )
 
     def _protocol(self, row: Row) -> Protocol:
         epoch = self._context.epochs[row.stream.epoch]
