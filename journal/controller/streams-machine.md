@@ -4,7 +4,7 @@
 
 The old machine let a member that had lost its folder sign two batches for one slot, so each of its rules had to cope with forks. It had grown to 11,400 lines and 13 known ways to lose or misorder a broadcast.
 A design in which each start opens its own stream had a prototype of 573 lines, with one lane, perfect signatures, whole statuses and no bytes. This is the record of making that a production machine.
-[The rules](../../docs/internals/streams.md) state the result. [The model](streams-model.md) and [the runtime](streams-runtime.md) have their own entries.
+[The rules](../../docs/internals/controller.md) state the result. [The model](streams-model.md) and [the runtime](streams-runtime.md) have their own entries.
 
 ## Departures from the design
 

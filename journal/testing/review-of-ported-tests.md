@@ -50,7 +50,7 @@ Every old test file and every controller script in the five folders of reports h
 | An origin that has ever lost its folder need not chain its lines in order | **Too wide.** Only a loss between the two lines excuses them. It hid the last fault above |
 | All that is not on every branch counts towards a flood | **Too wide.** One dead head and four shares of ordinary lines make a correct origin's lane count as flooded. All 4,000 seeds pass if only a liar's can be |
 | Counts are not checked for liars or forked lanes | **Too wide.** It hid the first two faults above |
-| A second `delivery`, if the reader and the origin have both lost their folders | It was added after a failure, and is a third exception where the design had two. The [rules](../../docs/internals/controller.md#what-no-runtime-can-do) now state it with its argument |
+| A second `delivery`, if the reader and the origin have both lost their folders | It was added after a failure, and is a third exception where the design had two. The [rules](../../docs/internals/controller-limits.md) now state it with its argument |
 | A false first start excuses any repeat, and a confirmed line is owed across a change of roster only if a correct member has delivered it | Wider than the design. Scripted scenarios cover both, and the seeds do not |
 | Closing is final only while no later epoch has too many liars | Sound. Too many liars are an honest set |
 | A restored origin may miss its own line | Sound, and a stated loss |

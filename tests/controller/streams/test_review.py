@@ -179,3 +179,10 @@ def test_a_member_catches_up_on_more_streams_than_it_takes_on_hearsay(monkeypatc
     world.mend()
     world.run(600)
     assert all("c" in world.who_has(call.payload) for call in calls)
+
+
+def test_a_busy_pair_does_not_warn_of_its_holders():
+    world = World.running("pair")
+    for _ in range(300):
+        world.send("a", wait=0.1)
+    assert not world["a"].alarms and not world["a"].health().warnings

@@ -12,7 +12,7 @@ from rbfoundry.controller.effects import Effects, Surroundings
 from rbfoundry.controller.store import Store
 from rbfoundry.controller.streams import rows
 from rbfoundry.controller.streams.batches import BATCH, STREAM, Signer, order_of
-from rbfoundry.controller.streams.epochs import HONEST, LASTING, Epoch, Value
+from rbfoundry.controller.streams.epochs import HONEST, LASTING, SURVIVING, Epoch, Value
 from rbfoundry.controller.streams.peers import Link, Peer
 from rbfoundry.controller.streams.rows import Folder, Progress, SavedStream
 from rbfoundry.controller.streams.state import Lane, Row, StreamState
@@ -121,6 +121,7 @@ class Context:
         lasting = now.reach(LASTING, counts, 0)
         if self.may_be_split(row.stream):
             return lasting
+        lasting = now.reach(SURVIVING, self.in_reach(counts), lasting)
         has_ended = epoch.number < self.folder.closed
         if (epoch.has_liars or now.has_liars) and (
             has_ended or epoch.has_mortal_witnesses or now.has_mortal_witnesses

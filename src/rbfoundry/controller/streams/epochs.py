@@ -49,6 +49,9 @@ class Epoch(Quorums):
         present = self.mask(peers)
         return [name for at, name in enumerate(self.certificate.names) if not present >> at & 1]
 
+    def outlives_faults(self, members: int) -> bool:
+        return not self.may_all_fail(members)
+
     def is_strong(self, members: int) -> bool:
         """Whether they share with any other strong set a member that has neither lied nor forgotten."""
         return members == self.everyone or (self.is_quorum(members) and members.bit_count() >= self._strong)
@@ -85,3 +88,4 @@ Set = Callable[[Epoch, int], bool]
 HONEST: Set = Epoch.is_honest
 QUORUM: Set = Epoch.is_quorum
 LASTING: Set = Epoch.is_lasting
+SURVIVING: Set = Epoch.outlives_faults

@@ -97,7 +97,11 @@ def _waits(rules: Rules) -> dict[Wait, list[str]]:
         if not stream.ranked and (epochs := context.lacks_strong_set(confirming.abreast(stream))):
             waits[Wait.RANKING] = epochs[0].names_but(confirming.abreast(stream))
     for row in confirming.pending:
-        if now.is_quorum(now.mask(holders := confirming.holders(row))) and row.stream.ranked:
+        holders = confirming.holders(row)
+        # Under load some batch always waits for the next heartbeat's counts.
+        is_old = context.now >= confirming.pending[row][0].since + context.timing.overdue / 2
+        is_held_up = is_old or not now.is_lasting(now.mask(context.connected()))
+        if is_held_up and row.stream.ranked and now.is_quorum(now.mask(holders)):
             waits[Wait.HOLDING] = now.names_but(holders)
     bound = {instance.slots.row.lane.name for instance in rules.voting.bound}
     waits[Wait.OPEN_SLOTS] = sorted(bound | rules.witnesses.open_slots())

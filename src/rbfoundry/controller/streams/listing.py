@@ -1,7 +1,7 @@
 """Rule 2: a member lists a stream if an honest set does, or on its origin's word, which is paced.
 
 A listing is never taken back while its epoch is open, since votes rest on it. So a Byzantine member's streams
-are held down at the door. Their price doubles as a key's streams add up, so a century pays for about 16,000,
+are held down at the door. Their price doubles as a key's streams add up, so a century pays for about 17,000,
 and yet no member is ever refused for good.
 """
 
@@ -106,7 +106,12 @@ class Listing:
         context, found = self._context, []
         for stream in link.unlisted:
             epoch, listers = context.epochs[stream.epoch], context.listers(stream)
-            holders = [peer for row in stream.rows for peer, count in context.counts(row).items() if count]
+            holders = [
+                peer
+                for row in stream.rows
+                for peer, count in context.in_reach(context.counts(row)).items()
+                if count
+            ]
             is_open = stream.epoch >= context.folder.closed
             if context.is_honest(stream.epoch, holders) or (is_open and epoch.is_quorum(epoch.mask(listers))):
                 found.append(stream)

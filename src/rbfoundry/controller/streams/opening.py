@@ -93,6 +93,7 @@ class Opening:
     def attest(self) -> None:
         folder = self._context.folder
         folder.blank, folder.knows_past, self.is_attested = b"", True, True
+        self._witnesses.is_waived = True
 
     def advance(self) -> None:
         context, folder = self._context, self._context.folder
@@ -137,10 +138,7 @@ class Opening:
     def _learn_past(self) -> None:
         """A quorum of the others has met each earlier stream, but only all have seen each earlier vote."""
         context, folder, now = self._context, self._context.folder, self._context.entered
-        epochs = [
-            each for each in context.open_epochs() if each.number < now.number and context.me in each.bits
-        ]
-        epochs.append(now)
+        epochs = [each for each in context.open_epochs() if each is now or context.me in each.bits]
         has_no_past = folder.rival == NOWHERE.order and not folder.is_copy
         answers = [(each, each.mask([context.me, *self._witnesses.heard]) | each.vacant) for each in epochs]
         if folder.blank and has_no_past and all(each.is_strong(members) for each, members in answers):

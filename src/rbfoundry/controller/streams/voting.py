@@ -384,7 +384,8 @@ class Voting:
         for slots in self.rows.values():
             slots.dropped.pop(link.peer, None)
             self.repeat(link, slots.row)
-            link.recalls += slots.votes_of(link.peer)
+            if slots.epoch.has_liars or slots.epoch.uniform:  # Elsewhere no vote promises anything.
+                link.recalls += slots.votes_of(link.peer)
 
     def repeat(self, link: Link, row: Row, start: int = 0, stop: int = MAX_COUNT) -> None:
         instances = slots.instances if (slots := self.rows.get(row)) else {}

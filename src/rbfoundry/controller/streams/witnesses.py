@@ -26,6 +26,7 @@ class Witnesses:
         self._context = context
         self.heard: dict[Peer, None] = {}  # the peers that have answered this process
         self.ahead: set[Peer] = set()  # of those, the ones that it has not caught up with
+        self.is_waived = False  # on the operator's word
         self._shown: dict[Peer, list[_Shown]] = {}
 
     def on_answered(self, link: Link) -> None:
@@ -81,6 +82,8 @@ class Witnesses:
         }
 
     def awaited(self) -> list[Peer]:
+        if self.is_waived:
+            return []
         context = self._context
         seated = (peer for peer in context.peers.values() if peer.is_seated and peer.name != context.me.name)
         return [peer for peer in seated if peer not in self.heard or peer in self.ahead]
