@@ -121,8 +121,8 @@ class Context:
         lasting = now.reach(LASTING, counts, 0)
         if self.may_be_split(row.stream):
             return lasting
-        lasting = now.reach(SURVIVING, self.in_reach(counts), lasting)
-        has_ended = epoch.number < self.folder.closed
+        if not (has_ended := epoch.number < self.folder.closed):
+            lasting = now.reach(SURVIVING, self.in_reach(counts), lasting)
         if (epoch.has_liars or now.has_liars) and (
             has_ended or epoch.has_mortal_witnesses or now.has_mortal_witnesses
         ):
