@@ -14,9 +14,9 @@ def test_both_tables_give_the_same_bounds(n: int) -> None:
     counts = product(range(4), range(5), (False, True))
     models = [Model(n, liars, crashes, uniform) for liars, crashes, uniform in counts if liars + crashes <= n]
     for asked in (*combinations(models, 1), *combinations(models, 2)):
-        for steps in (None, *range(6)):
-            assert lower_bound(asked, steps) == fewest_messages(asked, steps), (asked, steps)
+        for limits in product((None, *range(6)), (False, True)):
+            assert lower_bound(asked, *limits) == fewest_messages(asked, *limits), (asked, limits)
     for model, steps in product(models, (None, 2, 3)):
-        least = fewest_messages([model], steps)
+        least = fewest_messages([model], steps, signed=False)
         assert (impossible_together([model], least, steps) is None) == (least is not None)
         assert not least or impossible_together([model], least - 1, steps)

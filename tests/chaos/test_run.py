@@ -470,6 +470,18 @@ def plans_that_outlive_their_build(history: h.History) -> None:
     history.of(h.Withdrawn)[0].requests.append(planned(history).got)
 
 
+@shows_as(14, "it shows a signed text, and did not ask for one")
+def a_signed_protocol_for_a_request_that_did_not_ask(history: h.History) -> None:
+    call = first_answer(history, lambda r: r.relies_on)
+    call.got = replace(call.got, question=replace(call.got.question, signed=False))
+
+
+@shows_as(14, "what it says that it relies on does not go with its texts")
+def a_signed_answer_that_does_not_say_so(history: h.History) -> None:
+    call = first_answer(history, lambda r: r.relies_on)
+    call.got = replace(call.got, relies_on="")
+
+
 @shows_as(18, "was answered with results for 0")
 def offers_that_were_lost(history: h.History) -> None:
     call = first_answer(history, lambda r: r.offers)

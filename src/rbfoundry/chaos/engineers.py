@@ -91,6 +91,18 @@ class Engineer:
             for winner in self._answer(smaller)[:1]:
                 self._answer(samples.larger_question(self._random, smaller, winner))
 
+    def sign(self) -> None:
+        """Ask for sizes and for plans with and without the origin's signature, in either order."""
+        random = self._random
+        while not self._stop.wait(PAUSE_SECONDS):
+            size = replace(samples.default_question(random, growing=True), signed=True)
+            for winner in self._answer(size)[:1]:
+                self._answer(samples.larger_question(random, size, winner))
+            self._answer(replace(size, signed=False, seconds=0))
+            design = samples.network_question(random, plain=False, fault="byzantine:1")
+            for signed in random.sample([True, False], 2):
+                self._answer(replace(design, signed=signed))
+
     def connect(self) -> None:
         """Ask for plans on networks."""
         while not self._stop.wait(PAUSE_SECONDS):

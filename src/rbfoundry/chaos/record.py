@@ -132,6 +132,7 @@ class _Recording:
             engineer(EXAMINER).examine,
             engineer("planner1", CROWD_WAIT_SECONDS).plan,
             engineer("planner2", CROWD_WAIT_SECONDS).plan,
+            engineer("signer", CROWD_WAIT_SECONDS).sign,
             engineer("surveyor", CROWD_WAIT_SECONDS).survey,
             partial(engineer("doubter").doubt, self._writers[0].to_dispute.append),
             engineer("networker", CROWD_WAIT_SECONDS).connect,

@@ -22,7 +22,6 @@ from rbfoundry.core.verdict import Reason, Verdict
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
 from rbfoundry.language.stated_ranks import with_ranks
-from rbfoundry.language.theorems import lower_bound
 from rbfoundry.worker.proving import record_of
 
 _NOTE = b""
@@ -75,12 +74,12 @@ def larger_question(random: Random, smaller: api.Question, winner: api.Found) ->
     """Its budget is what adding nodes to `winner` costs, which a short search alone would seldom meet."""
     n = random.randint(smaller.n + 1, _LARGEST_GROUP)
     budget = winner.messages + (cost_of_a_listener(smaller.models()) or n) * (n - smaller.n)
-    return api.Question(n, smaller.faults, budget, first=random.random() < 0.3)
+    return api.Question(n, smaller.faults, budget, first=random.random() < 0.3, signed=smaller.signed)
 
 
-def network_question(random: Random, *, plain: bool) -> api.Question:
+def network_question(random: Random, *, plain: bool, fault: str = "") -> api.Question:
     """A few designs under a few tariffs, so that some requests repeat. A `plain` one has no limits."""
-    fault, (sites, pairs) = random.choice(list(_NETWORKS.items()))
+    sites, pairs = _NETWORKS[fault := fault or random.choice(list(_NETWORKS))]
     nodes = {site: [f"{site}{number + 1}" for number in range(size)] for site, size in sites.items()}
     names, price = [name for members in nodes.values() for name in members], random.choice([10, 10, 25])
     links = ", ".join(f"{{ between = {list(pair)}, price = {price}, delay = 4 }}" for pair in pairs)
@@ -139,7 +138,9 @@ def borderline_question(random: Random) -> api.Question:
         [*_SMALLEST_GROUPS, ("crash:4,uniform", "byzantine:1"), ("byzantine:1,crash:2,uniform",)]
     )
     question = api.Question(random.randint(4, 12), faults, 0, random.choice([None, 0, 1, 2, 3, 4]), seconds=0)
-    least = lower_bound(question.models(), question.max_steps)
+    if random.random() < 1 / 3:
+        question = msgspec.structs.replace(question, signed=True)
+    least = question.lower_bound(question.max_steps)
     return msgspec.structs.replace(question, budget=least - random.randint(0, 1) if least else api.MAX_BUDGET)
 
 

@@ -62,9 +62,7 @@ def _problem(request: api.Request, answer: api.Answer) -> str | None:
         return "nothing was found, and nothing was searched"
     if answer.outcome == "none-found" and question.seconds is None and textbook.fits(question):
         return "nothing was found, though a textbook protocol fits"
-    optimal = meets_the_bounds(
-        answer.protocols, question.models(), question.most_messages, question.max_steps
-    )
+    optimal = meets_the_bounds(answer.protocols, question)
     if not optimal and request.effort.seconds < (question.seconds or 0):
         return f"it had only {request.effort.seconds:.2f} s of its search"
     if answer.outcome == "none-found" and request.effort.cpu_seconds < 0.79 * (question.seconds or 0):

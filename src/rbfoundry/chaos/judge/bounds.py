@@ -11,27 +11,30 @@ ANY_STEPS = 4
 """No theorem tells this many steps from more."""
 
 
-def fewest_messages(models: Sequence[Model], steps: int | None) -> int | None:
+def fewest_messages(models: Sequence[Model], steps: int | None, signed: bool) -> int | None:
     """None if the theorems allow no protocol."""
     n, steps = models[0].n, ANY_STEPS if steps is None else steps
     f, liars = max(model.f for model in models), max(model.liars for model in models)
     uniform = [model for model in models if model.uniform and model.crashes]
-    crashes = [model.crashes for model in uniform if not model.liars]
     if n == 1:
         return 0
     refusals = {
         "A": liars >= 1 and 3 <= n <= liars + 2 * f,
         "B": any(n <= model.f + f for model in uniform),
         "C": steps == 0 or (steps == 1 and n >= 3 and bool(liars or uniform)),
-        "5": liars >= 2 and 4 <= n < 2 * liars + 2 * f and steps <= 2,
+        "5": not signed and liars >= 2 and 4 <= n < 2 * liars + 2 * f and steps <= 2,
     }
+    # By Theorem S2, a signature leaves the rows for crashes. A liar is a crasher whose delivery never counts.
+    forgers, uniform_liars = (0, [0] * len(uniform)) if signed else (liars, [one.liars for one in uniform])
+    crashes = [model.crashes for model, lying in zip(uniform, uniform_liars, strict=True) if not lying]
     floors = {
-        "1": [(n - 1) * min(f + liars + 1, n - 1)],
-        "2": [(n - 1) * (f + liars + 1) + f + model.liars + 1 for model in uniform if n >= f + 2],
+        "1": [(n - 1) * min(f + forgers + 1, n - 1)],
+        "2": [(n - 1) * (f + forgers + 1) + f + lying + 1 for lying in uniform_liars if n >= f + 2],
         "3": [(c + 1) * (n + min(c - 1, 2)) for c in crashes],
         "4": [2 * c * n for c in crashes if steps <= 2],
         "4b": [4 * n + 9 for c in crashes if c == 3 and steps <= 3],
-        "6": [(2 * f + 3) * (n - 1) - 1] if liars >= 2 and n >= 4 and steps <= 2 else [],
+        "6": [(2 * f + 3) * (n - 1) - 1] if forgers >= 2 and n >= 4 and steps <= 2 else [],
+        "S4": [(f + liars) * (n - 1) + f + 1] if signed and liars and n > liars + 2 * f else [],
     }
     return None if any(refusals.values()) else max(floor for row in floors.values() for floor in row)
 

@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 from rbfoundry import api
 from rbfoundry.chaos.history import AtlasCall
 from rbfoundry.chaos.judge.bounds import ANY_STEPS, fewest_messages
-from rbfoundry.chaos.judge.facts import Facts, shown_in
+from rbfoundry.chaos.judge.facts import Facts, about_signatures, may_be_signed, shown_in
 from rbfoundry.chaos.judge.findings import Finding
 from rbfoundry.core.model import Model
 from rbfoundry.language.canonical import canonical
@@ -36,16 +36,16 @@ def claims_are_true(facts: Facts, finding: Finding) -> None:
     finding.rests_on(sum(answer.outcome == "impossible" for answer in answers), "answers of impossible")
     finding.rests_on(sum(any(f.optimal for f in answer.protocols) for answer in answers), "optimal answers")
     finding.rests_on(len(protocols), "protocols shown")
+    finding.rests_on(sum(found.signed for found in protocols.values()), "that are signed", 0)
     finding.rests_on(len({(cell.n, cell.faults) for cell in cells}), "cells of the atlas")
 
 
-def meets_the_bounds(
-    front: Sequence[api.Found | api.Point], models: Sequence[Model], budget: int, max_steps: int | None
-) -> bool:
-    """Whether the theorems allow nothing within these limits that would improve the front."""
+def meets_the_bounds(front: Sequence[api.Found | api.Point], question: api.Question) -> bool:
+    """Whether the theorems allow nothing within the question's limits that would improve the front."""
+    budget, max_steps = question.most_messages, question.max_steps
     for steps in (*range(ANY_STEPS), None):
         limit = max_steps if steps is None or (max_steps is not None and max_steps < steps) else steps
-        least = fewest_messages(models, limit)
+        least = fewest_messages(question.models(), limit, may_be_signed(question))
         met = any(one.messages == least and (limit is None or one.steps <= limit) for one in front)
         if least is not None and least <= budget and not met:
             return False
@@ -54,7 +54,8 @@ def meets_the_bounds(
 
 def _in_request(request: api.Request) -> Iterator[str]:
     question, answer = request.question, request.answer
-    least = fewest_messages(question.models(), question.max_steps)
+    least = fewest_messages(question.models(), question.max_steps, may_be_signed(question))
+    yield from about_signatures(request)
     for stated in (request.lower_bound, *([answer.lower_bound] if answer else [])):
         if stated != least:
             yield f"it states a lower bound of {stated}, and the theorems give {least}"
@@ -88,32 +89,35 @@ def _in_protocol(found: api.Found, models: Sequence[Model]) -> Iterator[str]:
     if [proof.fault for proof in found.proofs] != [model.fault for model in models]:
         yield "it is not proven under each model"
         return
-    if len({parse(found.source, model) for model in models}) > 1:
+    if len({parse(found.source, model, may_be_signed=True) for model in models}) > 1:
         yield "its text means another protocol under each model"
     if (found.key, found.steps) != (found.proofs[0].key, max(proof.steps for proof in found.proofs)):
         yield "its key or steps are not those of its proofs"
     for proof, model in zip(found.proofs, models, strict=True):
-        protocol = parse(found.source, model)
+        protocol = parse(found.source, model, may_be_signed=True)
         if canonical(protocol).key(model) != proof.key:
             yield f"its proof under {model.fault} is of another text"
         if floodable(protocol, model):
             yield "it is floodable"
-    least = fewest_messages(models, found.steps)
+    least = fewest_messages(models, found.steps, found.signed)
     if least is None or found.messages < least:
         yield f"it takes {found.messages}@{found.steps}, and the theorems allow {least} messages"
 
 
 def _in_cell(cell: api.Cell) -> Iterator[str]:
     models = [Model.parse(cell.n, fault) for fault in cell.faults]
-    least = fewest_messages(models, None)
+    least = fewest_messages(models, None, cell.signed)
     gap = cell.front[0].messages - least if cell.front and least is not None else None
     if (cell.lower_bound, cell.gap) != (least, gap):
         yield f"it has a bound of {cell.lower_bound} and a gap of {cell.gap}, not {least} and {gap}"
     for point in cell.front:
-        bound = fewest_messages(models, point.steps)
+        if point.signed and not cell.signed:
+            yield f"{point.messages}@{point.steps} is signed, and the cell is not"
+        bound = fewest_messages(models, point.steps, cell.signed)
         if bound is None or point.lower_bound != bound or point.messages < bound:
             yield f"{point.messages}@{point.steps} has a bound of {point.lower_bound}, not {bound}"
-    if cell.state == "optimal" and not meets_the_bounds(cell.front, models, api.MAX_BUDGET, None):
+    unlimited = api.Question(cell.n, cell.faults, api.MAX_BUDGET, signed=cell.signed)
+    if cell.state == "optimal" and not meets_the_bounds(cell.front, unlimited):
         yield "it is called optimal, and the theorems allow a better front"
 
 

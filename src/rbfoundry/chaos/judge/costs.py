@@ -12,7 +12,7 @@ from typing import NamedTuple
 from rbfoundry import api
 from rbfoundry.chaos.history import AtlasCall, RequestCall
 from rbfoundry.chaos.judge.bounds import cost_of_a_listener
-from rbfoundry.chaos.judge.facts import Facts, shown_in
+from rbfoundry.chaos.judge.facts import Facts, may_be_signed, shown_in
 from rbfoundry.chaos.judge.findings import Finding
 from rbfoundry.core.model import Model
 
@@ -27,7 +27,8 @@ class _Cost(NamedTuple):
 
 
 _Held = dict[frozenset[str], dict[_Cost, float]]
-"""For each set of fault models, when each cost was first shown."""
+"""For each set of fault models, when each cost was first shown. A signed set has `_SIGNED` among them."""
+_SIGNED = frozenset(["signed"])
 
 
 def none_is_dearer(facts: Facts, finding: Finding) -> None:
@@ -35,7 +36,8 @@ def none_is_dearer(facts: Facts, finding: Finding) -> None:
     compared = resized = 0
     for name, request in facts.answered.items():
         question, protocols = request.question, request.answer.protocols if request.answer else ()
-        known = [cost for cost, at in held[_family(question)].items() if at < written_after[name]]
+        families = {_family(question), _family(question) - _SIGNED}
+        known = [cost for one in families for cost, at in held[one].items() if at < written_after[name]]
         owed = [
             (cost, own) for cost, own in _owed(request, known) if question.admits(own.messages, own.steps)
         ]
@@ -46,7 +48,7 @@ def none_is_dearer(facts: Facts, finding: Finding) -> None:
         compared += bool(owed)
         resized += any(cost != own for cost, own in owed)
     for call in facts.history.of(AtlasCall):
-        fronts = {(frozenset(cell.faults), cell.n): cell.front for cell in call.got.cells} if call.got else {}
+        fronts = {(_family_of(cell), cell.n): cell.front for cell in call.got.cells} if call.got else {}
         for family, costs in held.items() if call.got else ():
             for cost in (cost for cost, at in costs.items() if at < call.started):
                 finding.demand(
@@ -75,7 +77,12 @@ def _matches(front: Sequence[api.Found | api.Point], cost: _Cost) -> bool:
 
 
 def _family(question: api.Question) -> frozenset[str]:
-    return frozenset(model.fault for model in question.models())
+    faults = frozenset(model.fault for model in question.models())
+    return faults | _SIGNED if may_be_signed(question) else faults
+
+
+def _family_of(cell: api.Cell) -> frozenset[str]:
+    return _SIGNED.union(cell.faults) if cell.signed else frozenset(cell.faults)
 
 
 def _held(facts: Facts) -> _Held:
@@ -90,7 +97,7 @@ def _held(facts: Facts) -> _Held:
             note(_family(call.got.question), call.got.question.n, shown_in(call.got), call.ended)
     for atlas in facts.history.of(AtlasCall):
         for cell in atlas.got.cells if atlas.got else ():
-            note(frozenset(cell.faults), cell.n, cell.front, atlas.ended)
+            note(_family_of(cell), cell.n, cell.front, atlas.ended)
     return held
 
 

@@ -2,7 +2,7 @@
 
 import bisect
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from functools import cache
 from itertools import accumulate, pairwise
 from typing import Any
@@ -39,6 +39,23 @@ def shown_in(request: api.Request) -> list[api.Found]:
     return [*request.front, *in_answer(request.answer), *filter(None, [request.cheaper])]
 
 
+def may_be_signed(question: api.Question) -> bool:
+    """Whether it asked for that, and has liars. The recorder never names a count of 0."""
+    return bool(question.signed) and any("byzantine" in fault for fault in question.faults)
+
+
+def about_signatures(request: api.Request) -> Iterator[str]:
+    """What a request shows or says of signatures that it should not."""
+    shown: list[api.Found | api.Plan] = [*shown_in(request), *request.plans]
+    if any(one.signed != ("signed" in one.source.splitlines()) for one in shown):
+        yield "it marks a text as signed that is not, or the reverse"
+    if bool(request.relies_on) != any(one.signed for one in shown):
+        yield "what it says that it relies on does not go with its texts"
+    on_fronts = (point.signed for front in request.fronts for point in front.plans)
+    if (request.relies_on or any(on_fronts)) and not may_be_signed(request.question):
+        yield "it shows a signed text, and did not ask for one"
+
+
 def as_written(request: api.Request) -> tuple[object, ...]:
     """What a restore or a withdrawal keeps of a closed request, whose protocols it names as retracted."""
     keys = {found.key for found in in_answer(request.answer)} | {plan.key for plan in request.plans}
@@ -55,7 +72,7 @@ def _twins(request: api.Request) -> Iterable[tuple[str, str]]:
 
 @cache
 def _key(source: str, n: int, fault: str) -> str:
-    return key_of(parse(source, model := Model.parse(n, fault)), model)
+    return key_of(parse(source, model := Model.parse(n, fault), may_be_signed=True), model)
 
 
 class Highest:

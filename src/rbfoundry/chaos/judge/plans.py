@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.chaos.defects import FAULTY_BUILDS
 from rbfoundry.chaos.history import Answered, AtlasCall, PlansCall, Restored, Withdrawn
-from rbfoundry.chaos.judge.facts import Facts, as_written
+from rbfoundry.chaos.judge.facts import Facts, about_signatures, as_written
 from rbfoundry.chaos.judge.findings import Finding
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem
@@ -57,6 +57,7 @@ def plans_are_right(facts: Facts, finding: Finding) -> None:
         finding.breaches += (f"after the {one.after}: {wrong}" for wrong in _after_a_setback(one))
     finding.rests_on(len(facts.history.of(Answered)), "answers after setbacks", 0)
     finding.rests_on(len(keys), "plans shown")
+    finding.rests_on(sum(bool(request.relies_on) for request in answered.values()), "signed answers", 0)
     finding.rests_on(sum(map(_waits_for_run, answered.values())), "answers that waited for a live run")
     finding.rests_on(facts.faults("coordinator"), "faults of coordinators")
     finding.rests_on(facts.faults("worker"), "faults of workers")
@@ -82,6 +83,7 @@ def _in_plans(request: api.Request) -> Iterator[str]:
     asked = [name for name in problem.ranks if name in (question.origins or problem.ranks)]
     if [plan.ranks[0] for plan in request.plans] != [name for name in asked if name not in request.unserved]:
         yield "its plans and its unserved origins are not the origins that it asked for"
+    yield from about_signatures(request)
     if is_idly_uniform(question):
         yield "it was taken, though no plan would be held to its `uniform`"
     installed = {(plan.source, plan.ranks) for plan in question.installed or ()}
@@ -143,7 +145,7 @@ def _after_a_setback(answered: Answered) -> Iterator[str]:
 def _decided(source: str, ranks: tuple[str, ...], problem: Problem) -> tuple[object, ...]:
     try:
         adversary = problem.ranked(ranks).adversary
-        protocol = parse(source, adversary)
+        protocol = parse(source, adversary, may_be_signed=problem.signed)
     except InputError as error:
         return (str(error),)
     said = recheck_plan(source, problem.network_text, problem.faults, ranks, None)
@@ -184,7 +186,10 @@ def _beats(rival: tuple[int, ...], own: tuple[int, ...], is_installed: bool) -> 
 
 
 def _tariffs_lose_nothing(facts: Facts, finding: Finding) -> None:
-    """An answer is as good as any plan that its design was given before it was asked, at today's prices."""
+    """An answer is as good as any plan that its design was given before it was asked, at today's prices.
+
+    A signed one is also as good as the plans of the unsigned design.
+    """
     given: dict[object, dict[tuple[str, tuple[str, ...]], float]] = defaultdict(dict)
     asked_at, judged, compared = dict[str, float](), set[str](), 0
     for call in facts.plan_calls:
@@ -193,8 +198,11 @@ def _tariffs_lose_nothing(facts: Facts, finding: Finding) -> None:
             continue
         judged.add(call.id)
         question, problem = request.question, request.question.problem()
-        plans, design = {plan.origin: plan for plan in request.plans}, given[problem.faults, problem.ranks]
-        for (source, ranks), at in design.items():
+        plans = {plan.origin: plan for plan in request.plans}
+        design, unsigned = (
+            given[problem.faults, problem.ranks, signed] for signed in (problem.signed, False)
+        )
+        for (source, ranks), at in (design | unsigned).items():
             if at >= asked_at[call.id] or ranks[0] not in request.lower_bounds:
                 continue
             match _decided(source, ranks, problem):

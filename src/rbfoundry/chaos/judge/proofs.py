@@ -34,7 +34,7 @@ def _examine(facts: Facts, finding: Finding, outcome: str) -> int:
     for source, under, body in claims:
         model = under if isinstance(under, Model) else under.adversary
         try:
-            verdict, protocol = Verdict.from_json(body), parse(source, model)
+            verdict, protocol = Verdict.from_json(body), parse(source, model, may_be_signed=True)
             own = (verdict.outcome, verdict.faults, verdict.key) == (
                 outcome,
                 model,
