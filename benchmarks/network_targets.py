@@ -9,7 +9,7 @@ import math
 import subprocess
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -24,14 +24,15 @@ from testbed.networks.realistic import drawn_network
 SECONDS, MOST_SECONDS, MARGIN = 10, 30, 1.05
 
 
-def ask(problem: Problem, max_delay: int | None) -> tuple[float, float]:
+def ask(
+    problem: Problem, max_delay: int | None, further: Sequence[str] = (), python: str = sys.executable
+) -> tuple[float, float]:
     """The mean price, which is infinite without a confirmed answer, and the seconds that it took."""
     with TemporaryDirectory() as folder:
         (network := Path(folder, "network.toml")).write_text(problem.network_text)
-        options = [f"--fault={fault}" for fault in problem.faults] + [f"--max-delay={max_delay}"] * bool(
-            max_delay
-        )
-        command = ["timeout", str(MOST_SECONDS), sys.executable]
+        options = [*(f"--fault={fault}" for fault in problem.faults), *further]
+        options += [f"--max-delay={max_delay}"] * bool(max_delay) + ["--signed"] * problem.signed
+        command = ["timeout", str(MOST_SECONDS), python]
         command += ["-m", "rbfoundry", "search", "--json", f"--network={network}", *options]
         began = time.monotonic()
         done = subprocess.run([*command, f"--data={folder}/data"], capture_output=True, check=False)

@@ -12,6 +12,7 @@ from rbfoundry.api import InstalledPlan, OfferedProtocol, Preference
 from rbfoundry.cli.rollouts import print_notes
 from rbfoundry.cli.terminal import paragraph, printable, status_line, table
 from rbfoundry.client import Client
+from rbfoundry.core.caveats import RELIES_ON_SIGNATURES
 from rbfoundry.core.errors import InputError
 from rbfoundry.explain.words import counted, tally
 from rbfoundry.fleet.inventory import Group
@@ -20,7 +21,6 @@ from rbfoundry.fleet.report import LINKS
 from rbfoundry.fleet.results import Result
 from rbfoundry.fleet.rollout import Change
 from rbfoundry.fleet.solve import solve
-from rbfoundry.language.theorems import lower_bound
 
 _ONLY_IN_THE_REPORT = (
     "Textbook protocol",
@@ -31,6 +31,7 @@ _ONLY_IN_THE_REPORT = (
     "Most steps",
     "Rollout note",
     "Network",
+    "Relies on",
 )
 
 
@@ -73,13 +74,14 @@ def result_to_json(result: Result) -> dict[str, object]:
         "outcome": result.outcome,
         "reason": result.why_not,
         "unproven": result.unproven,
-        "lower_bound": lower_bound(result.request.question.models(), result.group.max_steps)
+        "lower_bound": result.request.question.lower_bound(result.group.max_steps)
         if result.request and not result.group.network
         else None,
         "request": (result.request and result.request.id) or None,
         "protocol": asdict(winner) | {"live": result.live} if winner else None,
         "warnings": result.warnings,
         "assumes": result.group.network.assumption if result.group.network else None,
+        "relies_on": result.relies_on,
         "plans": [asdict(plan) | {"live": result.live} for plan in result.plans],
     }
 
@@ -92,6 +94,16 @@ def print_verdict(results: list[Result], changes: list[Change], folder: Path) ->
     click.echo(f"Groups: {tally(result.outcome for result in results)}. The report is {report}")
     if changes:
         click.echo(f"Rollout: {tally(change.state for change in changes)}.")
+    print_reliance(sum(bool(result.relies_on) for result in results))
+
+
+def print_reliance(groups: int) -> None:
+    """`groups` is how many get a signed protocol."""
+    if groups:
+        paragraph(
+            f"The proofs for {counted(groups, 'group')} rely on the origin's signature. "
+            f"{RELIES_ON_SIGNATURES} To do without it, add --unsigned."
+        )
 
 
 def print_results(results: list[Result], rows: list[dict[str, Cell]]) -> None:

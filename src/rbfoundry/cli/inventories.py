@@ -84,6 +84,12 @@ reading_options = all_of(
         type=click.Choice(["skip", "count"]),
         help="What to do with rows that are hidden, struck or greyed out, or have a status such as retired.",
     ),
+    click.option(
+        "--signed/--unsigned",
+        default=False,
+        show_default=True,
+        help="Whether protocols may rely on the origin's signature, which rbfoundry's controllers check.",
+    ),
 )
 
 

@@ -7,7 +7,7 @@ from rbfoundry.controller.bundle import Bundle, Proof
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
 from rbfoundry.fleet.installed import as_nodes, members_network
-from rbfoundry.language.parse import parse
+from rbfoundry.language.parse import is_signed, parse
 from rbfoundry.language.tariff import charges
 from rbfoundry.proof.prove import prove, prove_plan
 
@@ -19,7 +19,7 @@ def as_found(bundle: Bundle, show: Callable[[str], api.KeyReport | None]) -> api
         for proof in bundle.proofs
     )
     messages, steps = max(one.messages for one in bundle.proofs), max(one.steps for one in proofs)
-    return api.Found(proofs[0].key, messages, steps, bundle.source, proofs)
+    return api.Found(proofs[0].key, messages, steps, bundle.source, proofs, signed=is_signed(bundle.source))
 
 
 def as_plans(
@@ -29,10 +29,13 @@ def as_plans(
     plans = {}
     for plan, proof in zip(as_nodes(bundle, problem), bundle.proofs, strict=True):
         ranked, origin = problem.ranked(plan.ranks), plan.ranks[0]
-        price, delay, sends = charges(parse(plan.source, ranked.adversary), ranked.adversary, ranked.network)
+        protocol = parse(plan.source, ranked.adversary, may_be_signed=True)
+        price, delay, sends = charges(protocol, ranked.adversary, ranked.network)
         evidence = _evidence(plan.source, ranked, proof, show(proof.key))
         costs = price, delay or 0, sends, proof.messages, evidence.steps
-        plans[origin] = api.Plan(origin, plan.ranks, plan.source, proof.key, *costs, False, True, evidence)
+        plans[origin] = api.Plan(
+            origin, plan.ranks, plan.source, proof.key, *costs, False, True, evidence, signed=protocol.signed
+        )
     return tuple(plans[node] for node in problem.ranks)
 
 

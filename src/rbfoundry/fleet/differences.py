@@ -14,6 +14,7 @@ from rbfoundry.core.model import Model
 from rbfoundry.fleet import installed
 from rbfoundry.fleet.epochs import Roster
 from rbfoundry.fleet.inventory import Group
+from rbfoundry.language.parse import is_signed
 
 Trust = Literal["verified", "doubted", "unknown"]
 
@@ -96,10 +97,16 @@ def in_the_inventory(group: Group, before: Roster, bundle: Bundle) -> Iterator[s
     yield from over_limits(group, bundle)
 
 
+def relies_on_signatures(bundle: Bundle) -> bool:
+    return any(map(is_signed, (bundle.source, *(plan.source for plan in bundle.origins))))
+
+
 def over_limits(group: Group, bundle: Bundle) -> Iterator[str]:
     if bool(group.network) != bool(bundle.origins):
         yield "it has a network now" if group.network else "it has no network any more"
         return
+    if relies_on_signatures(bundle) and not group.signed:
+        yield "its protocol relies on the origin's signature, which it no longer asks for"
     if group.budget is not None and any(proof.messages > group.budget for proof in bundle.proofs):
         yield f"its budget is now {group.budget}"
     if group.max_steps is not None and any((p.steps or 0) > group.max_steps for p in bundle.proofs):

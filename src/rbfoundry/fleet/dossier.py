@@ -34,7 +34,7 @@ from rbfoundry.explain.pages import environment, stylesheet
 from rbfoundry.fleet import epochs
 from rbfoundry.fleet.addresses import file_name
 from rbfoundry.fleet.deployed import as_found, as_plans, latest_runs
-from rbfoundry.fleet.differences import DOUBTED, Provers, in_the_inventory, trust_in
+from rbfoundry.fleet.differences import DOUBTED, Provers, in_the_inventory, relies_on_signatures, trust_in
 from rbfoundry.fleet.epochs import BUNDLE, Roster, Signer
 from rbfoundry.fleet.installed import as_nodes, charges_of
 from rbfoundry.fleet.inventory import Group, Inventory
@@ -254,7 +254,7 @@ def _gaps_in_proofs(bundle: Bundle, proofs: tuple[api.Proof, ...]) -> Iterator[s
 @cache
 def _key(source: str, faults: Faults) -> str | None:
     with suppress(KeyTooHard):  # It is older than that limit.
-        return key_of(parse(source, faults), faults)
+        return key_of(parse(source, faults, may_be_signed=True), faults)
     return None
 
 
@@ -320,6 +320,7 @@ def _page(dossier: Dossier, findings: list[Finding], key: bytes) -> bytes:
             Found=api.Found,
             DOUBTED=DOUBTED,
             charges_of=charges_of,
+            relies_on_signatures=relies_on_signatures,
             faulty_in=_faulty_in,
         )
     )

@@ -66,6 +66,7 @@ class Group:
     network_file: str | None = None  # as the inventory names it
     network: Problem | None = None
     max_delay: int | None = None
+    signed: bool = False  # It has liars, and its protocol may rely on the origin's signature.
 
     @property
     def fault(self) -> str | None:
@@ -77,15 +78,17 @@ class Group:
         if (self.problem and not self.provisional) or self.n is None:
             return None
         if self.network:
-            refusal = impossible_plans(self.network.origins(), max_delay=self.max_delay)
+            refusal = impossible_plans(
+                replace(self.network, signed=self.signed).origins(), max_delay=self.max_delay
+            )
             return refusal.reason if refusal else None
         models = [Model.parse(self.n, fault) for fault in self.faults]
-        return impossible_together(models, self.budget or 0, self.max_steps)
+        return impossible_together(models, self.budget or 0, self.max_steps, self.signed)
 
     def to_json(self) -> dict[str, object]:
         names = ("name", "n", "fault", "budget", "problem", "faults", "max_steps", "place", "provisional")
         on_network = {"network": self.network_file, "max_delay": self.max_delay}
-        return {name: getattr(self, name) for name in names} | on_network
+        return {name: getattr(self, name) for name in names} | on_network | {"signed": self.signed}
 
 
 @dataclass(frozen=True)
@@ -308,7 +311,8 @@ def _group(entries: list[Entry], reading: Reading, folder: Path) -> tuple[Group,
     group = Group(
         name, entries[0].place(), n, faults, budget, problem, steps, roster or (), False, file, network, delay
     )
-    return group, not (problems or unread)
+    has_liars = re.search("byzantine:[1-9]", " ".join(faults)) is not None
+    return replace(group, signed=reading.options.signed and has_liars), not (problems or unread)
 
 
 def _with_questions(read: tuple[Group, bool], key: str, questions: list[Question]) -> Group:

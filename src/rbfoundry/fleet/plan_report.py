@@ -43,7 +43,11 @@ def answered(result: Result) -> api.Request | None:
     if result.request is None or not result.plans:
         return None
     return msgspec.structs.replace(
-        result.request, plans=result.plans, unserved=(), answer=api.Answer("found")
+        result.request,
+        plans=result.plans,
+        unserved=(),
+        answer=api.Answer("found"),
+        relies_on=result.relies_on,
     )
 
 

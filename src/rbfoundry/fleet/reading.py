@@ -33,6 +33,7 @@ class ReadOptions:
     meanings: Mapping[str, str] = field(default_factory=dict)
     both: Both | None = None
     inactive: Literal["skip", "count"] | None = None
+    signed: bool = False  # whether protocols may rely on the origin's signature
     rosters: bool = False  # for a rollout: every controller must then have an address
     answers: Mapping[Key, str] = field(default_factory=dict)  # from the mapping file
 

@@ -24,7 +24,6 @@ from rbfoundry.fleet.inventory import Inventory
 from rbfoundry.fleet.plan_report import Cell, link_rows, network_cells, plan_sets, plans_id
 from rbfoundry.fleet.results import Result
 from rbfoundry.fleet.rollout import Change
-from rbfoundry.language.theorems import lower_bound
 from rbfoundry.system.durable import write_file
 
 LINKS = "plans/links.csv"
@@ -72,7 +71,7 @@ def row(result: Result) -> dict[str, Cell]:
         "Keys": " ".join(dict.fromkeys(proof.key for proof in result.proofs)) or None,
         "Why not": result.why_not,
         "Most steps": group.max_steps,
-        "Lower bound": lower_bound(question.models(), group.max_steps) if question else None,
+        "Lower bound": question.lower_bound(group.max_steps) if question else None,
     }
 
 
@@ -92,6 +91,8 @@ def write_report(
     rows = [row(result) | (network_cells(result) if has_networks else {}) for result in results]
     for cells, (_, state, epoch, why) in zip(rows, changes, strict=False):
         cells |= {"Rollout": state, "Folder": _text(epoch), "Rollout note": _text(why)}
+    for cells, result in zip(rows, results, strict=True):
+        cells["Relies on"] = "the origin's signature" if result.relies_on else None
     deployments = _deployments(results)
     for name, deployment in deployments.items():
         write_file(folder / "protocols" / f"{name}.rbp", deployment.protocol.source.encode())

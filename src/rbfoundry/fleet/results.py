@@ -6,6 +6,7 @@ from functools import cached_property
 from msgspec.structs import replace
 
 from rbfoundry import api
+from rbfoundry.core.caveats import RELIES_ON_SIGNATURES
 from rbfoundry.explain import answers
 from rbfoundry.fleet.inventory import Group
 
@@ -62,13 +63,18 @@ class Result:
         return self.winner.proofs if self.winner else tuple(plan.proof for plan in self.plans)
 
     @property
+    def relies_on(self) -> str:
+        """What its protocol or plans need of the controllers, if they are signed."""
+        return RELIES_ON_SIGNATURES * any(one and one.signed for one in (self.winner, *self.plans))
+
+    @property
     def live(self) -> str:
         return answers.live_result(api.Found("", 0, 0, "", self.proofs))
 
     @property
     def is_confirmed(self) -> bool:
-        is_signed = bool(self.deployed or self.deployed_plans)
-        return is_signed or (self.outcome != "provisional" and self.live == "confirmed")
+        is_deployed = bool(self.deployed or self.deployed_plans)
+        return is_deployed or (self.outcome != "provisional" and self.live == "confirmed")
 
     @property
     def outcome(self) -> str:

@@ -21,7 +21,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.fleet import epochs, installed, locking
 from rbfoundry.fleet.addresses import file_name
 from rbfoundry.fleet.deciding import Decider, MustFollow, NextEpoch, joined
-from rbfoundry.fleet.differences import DOUBTED, Provers, Trust
+from rbfoundry.fleet.differences import DOUBTED, Provers, Trust, relies_on_signatures
 from rbfoundry.fleet.epochs import Roster, Signer
 from rbfoundry.fleet.inventory import Group
 from rbfoundry.fleet.orders import Orders
@@ -320,9 +320,10 @@ def _as_listed(roster: Certified, group: Group) -> Certified:
 
 def _in_words(bundle: Bundle) -> str:
     messages = max(proof.messages for proof in bundle.proofs)
+    costs = f"{messages} messages" + ", signed" * relies_on_signatures(bundle)
     if bundle.origins:
-        return f"plans {bundle.digest.hex()[:8]} (up to {messages} messages)"
-    return f"{bundle.proofs[0].key[:8]} ({messages} messages)"
+        return f"plans {bundle.digest.hex()[:8]} (up to {costs})"
+    return f"{bundle.proofs[0].key[:8]} ({costs})"
 
 
 def _givers_first(

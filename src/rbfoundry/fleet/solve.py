@@ -23,7 +23,6 @@ from rbfoundry.fleet.asking import AGAIN_SECONDS, ask_all
 from rbfoundry.fleet.inventory import Group
 from rbfoundry.fleet.results import Result, budget_of
 from rbfoundry.language.resize import large_enough
-from rbfoundry.language.theorems import impossible_together, lower_bound
 
 DEFAULT_SECONDS = 48.0
 """Longer than one request's default, since a fleet's protocols stay in service. Optimal ones take no time."""
@@ -64,12 +63,14 @@ def solve(
                 max_delay=group.max_delay and min(group.max_delay, api.MAX_PRICE),
                 installed=(installed or {}).get(group, ()),
                 prefer=preferred,
+                signed=group.signed or UNSET,
             )
             designs.setdefault(question, []).append(group)
             continue
         steps = group.max_steps and min(group.max_steps, api.MAX_BUDGET)
         question = api.Question(group.n, group.faults, budget_of(group), steps, seconds=seconds, seed=seed)
-        if reason := impossible_together(question.models(), question.most_messages, steps):
+        question = replace(question, signed=group.signed or UNSET)
+        if reason := question.why_impossible():
             answer = api.Answer("impossible", reason=reason)
             results[group] = Result(group, api.Request("", "", question, "done", 0, answer=answer))
         else:
@@ -182,9 +183,9 @@ def _worth_more_time(requests: dict[api.Question, api.Request]) -> Iterator[api.
     for question in sorted(requests, key=lambda question: question.n):
         answer, family = requests[question].answer, _family(question)
         best = answer and next(iter(answer.protocols), answer.cheapest_over_budget)
-        least = lower_bound(question.models(), question.max_steps) or 0
+        least = question.lower_bound(question.max_steps) or 0
         gap = best.messages - least if best and question.in_time(best.steps) else math.inf
-        small = question.n <= large_enough(question.models(), question.max_steps) + 1
+        small = question.n <= large_enough(question.models(), question.max_steps, bool(question.signed)) + 1
         if gap == math.inf or (gap > 0 and (small or gap != smaller.get(family))):
             yield question
         smaller[family] = gap

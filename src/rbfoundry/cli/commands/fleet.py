@@ -22,6 +22,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.explain.steering import best_results
 from rbfoundry.explain.words import counted, tally
 from rbfoundry.fleet import epochs
+from rbfoundry.fleet.differences import relies_on_signatures
 from rbfoundry.fleet.early_survey import asking_early
 from rbfoundry.fleet.inventory import ReadOptions
 from rbfoundry.fleet.orders import orders_for
@@ -232,6 +233,7 @@ def _print_proposal(decision: Decision, saved: str | None, arguments: list[str])
     verdict = f"{counted(count, 'group')} would get a new epoch.{rollouts.blocked_in(decision.steps)}"
     click.secho(f"DRY RUN: {verdict} Nothing was signed.", bold=True)
     click.echo(f"Rollout: {states}.")
+    fleet_answers.print_reliance(sum(relies_on_signatures(one.choice.bundle) for one in decision.epochs))
     if saved:
         click.echo(f"Saved as proposal {saved}. To carry it out, run:")
         click.echo(printable(f"    rbfoundry fleet apply {shlex.join(arguments)}"))
