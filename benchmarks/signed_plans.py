@@ -2,8 +2,8 @@
 
     python -m benchmarks.signed_plans OLD/.venv/bin/python
 
-The two take turns at `rbfoundry search --network`, each with an empty ledger and no limit on delay. Every plan
-is proved again. It exits with 1 unless each network's median signed price is at least 20% lower.
+The two take turns at `rbfoundry search --network`, each with an empty ledger and no limit on delay. Every
+plan is proved again. It exits with 1 unless each network's median signed price is at least 20% lower.
 """
 
 import sys
