@@ -17,4 +17,4 @@ def test_a_name_is_plain_text_in_the_workbook(tmp_path, name):
     sheet = openpyxl.load_workbook(tmp_path / "answers.xlsx")["Answers"]
     assert list(sheet.values) == [tuple(row), tuple(row.values())]
     assert (sheet["A2"].value, sheet["A2"].data_type, sheet["A2"].hyperlink) == (name, "s", None)
-    assert (sheet.freeze_panes, sheet.auto_filter.ref, sheet["A1"].font.bold) == ("B2", "A1:P2", True)
+    assert (sheet.freeze_panes, sheet.auto_filter.ref, sheet["A1"].font.bold) == ("B2", "A1:Q2", True)
