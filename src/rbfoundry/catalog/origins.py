@@ -15,7 +15,7 @@ from rbfoundry.language.canonical import key_of
 from rbfoundry.language.cost import floodable
 from rbfoundry.language.fit import misfit
 from rbfoundry.language.parse import parse
-from rbfoundry.language.plan_bounds import floors, lowest_price
+from rbfoundry.language.plan_bounds import floors, least_delay, lowest_price
 from rbfoundry.language.refusal import impossible_plans
 from rbfoundry.language.tariff import Limits
 
@@ -45,7 +45,7 @@ def submission(request_id: str, engineer: str, question: api.Question) -> Submit
             key = key_of(parse(plan.source, adversary, may_be_signed=problem.signed), adversary)
             kept = plan_digest(key, plan.source), tuple(map(nodes.index, plan.ranks))
         bound = lowest_price(like, limits.max_delay, limits.max_sends) if refusal else floors(like).price
-        delay = floors(like).slowest.delay if question.prefer == "fastest" and bound is not None else 0
+        delay = least_delay(like) if question.prefer == "fastest" and bound is not None else 0
         each.append(Origin(like.id, nodes, bound, kept, least_delay=delay))
     unasked = tuple(
         Origin(one.id, one.identity.ranks, None) for one in problem.origins() if one not in origins

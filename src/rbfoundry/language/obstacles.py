@@ -121,6 +121,10 @@ class Obstacles:
             deceit = self._deceit(target, 0)
             if target and (cuts := deceit.both & ~reaching):
                 return Cut("N2", 1 << target, *self._divided(cheapest(cuts, [1] * self.n)[1], deceit))
+        return self.enclosed(neighbours, groups)
+
+    def enclosed(self, neighbours: Sequence[int], groups: Sequence[int]) -> Cut | None:
+        """Theorem N3, for those groups."""
         for group in groups:
             writers = 0
             for rank in ranks(group):
@@ -129,6 +133,19 @@ class Obstacles:
                 if has(deceit.both, writers):
                     return Cut("N3", group, *self._divided(writers, deceit))
         return None
+
+    def enclosures(self, neighbours: Sequence[int]) -> list[int]:
+        """The further groups that Theorem N3 may rule out: they may be held, and have few neighbours."""
+        held, beset = self._held_and_beset
+        writers = {0: 0}
+        for group in held:  # Each comes after its subsets.
+            writers[group] = writers[group & group - 1] | neighbours[(group & -group).bit_length() - 1]
+        return [group for group in held if has(beset, writers[group] & ~group)]
+
+    @cached_property
+    def _held_and_beset(self) -> tuple[list[int], Family]:
+        beset = unions(subsets(self._faulty, self.n), self._lying, self.n)
+        return sets_of(subsets(self.honest, self.n))[1:], beset
 
     def split(self, neighbours: Sequence[int]) -> Split | None:
         n, loose = self.n, self._origins_deceit(0)  # It rules out most pairs, and all of them share it.

@@ -1,10 +1,11 @@
-"""The least that a plan can cost on a network, by Theorems N3 and N4 of docs/bounds.md."""
+"""The least that a plan can cost on a network, by the theorems of docs/bounds.md."""
 
 import heapq
 import math
+from bisect import bisect_left
 from collections.abc import Callable
 from functools import lru_cache
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 from rbfoundry.core.adversary import Adversary, Kind
 from rbfoundry.core.families import Family, cheapest
@@ -15,6 +16,11 @@ from rbfoundry.core.protocol import ORIGIN, ranks
 from rbfoundry.language.obstacles import Cover, Cut, Divide, Split, obstacles
 from rbfoundry.language.paths import Severed, Slowest, paths
 from rbfoundry.language.theorems import Bound, strongest_bound
+
+if TYPE_CHECKING:
+    from rbfoundry.language.delays import Haste
+
+_LONGEST_DELAY = 1 << 20  # longer than any two paths
 
 Obstacle = Cover | Cut | Divide | Split | Severed | Bound
 """A `Bound` is that of a theorem for thresholds, and has no `messages`."""
@@ -35,7 +41,7 @@ def lowest_price(problem: Problem, max_delay: int | None = None, max_sends: int 
     if obstacle_to(problem.adversary, problem.network, problem.signed):
         return None
     least = floors(problem)
-    too_slow = max_delay is not None and max_delay < least.slowest.delay
+    too_slow = max_delay is not None and obstacle_within(problem, max_delay)
     too_busy = max_sends is not None and max_sends * problem.n < least.messages
     return None if too_slow or too_busy else least.price
 
@@ -53,7 +59,32 @@ def obstacle_to(adversary: Adversary, network: Network, signed: bool = False) ->
     found = found or known.cut(neighbours, groups) or known.split(neighbours)
     threshold = _threshold_bound(adversary, signed)
     found = found or (threshold if threshold and threshold.messages is None else known.divide)
-    return found or paths(adversary).unconnected(neighbours)
+    found = found or paths(adversary).unconnected(neighbours)
+    return found or known.enclosed(neighbours, known.enclosures(neighbours))
+
+
+@lru_cache(maxsize=8192)
+def obstacle_within(problem: Problem, limit: int) -> "Slowest | Haste | Bound | None":
+    """Why no plan has so short a delay, if a theorem says so. Only for a problem that has no obstacle."""
+    from rbfoundry.language.delays import delays  # A request with no limit is spared loading numpy.
+
+    if limit < (slowest := floors(problem).slowest).delay:
+        return slowest
+    if not any(one.liars or one.uniform for one in problem.adversary.placements):
+        return None
+    if limit < 3 * min(link.delay for row in problem.network.links for link in row if link and link.delay):
+        threshold = _threshold_bound(problem.adversary, problem.signed, max_steps=2)
+        if threshold and threshold.messages is None:
+            return threshold
+    return delays(problem).haste(limit)
+
+
+def least_delay(problem: Problem, at_least: int = 0) -> int:
+    """The lowest limit that no theorem rules out. Only for a problem that has no obstacle."""
+    low = high = max(at_least, floors(problem).slowest.delay)
+    while obstacle_within(problem, high) and high < _LONGEST_DELAY:
+        low, high = high + 1, 2 * high
+    return low + bisect_left(range(low, high), True, key=lambda limit: not obstacle_within(problem, limit))
 
 
 @lru_cache(maxsize=8192)
@@ -104,7 +135,7 @@ def _sites(network: Network) -> list[int]:
     return [site & ~ORIGIN for site in network.sites.values() if site != ORIGIN]
 
 
-def _threshold_bound(adversary: Adversary, signed: bool) -> Bound | None:
+def _threshold_bound(adversary: Adversary, signed: bool, max_steps: int | None = None) -> Bound | None:
     """Where nodes fail singly, the theorems for thresholds hold as they stand, whatever is cut besides."""
     singles = {1 << rank for rank in range(adversary.n)}
     models = []
@@ -114,7 +145,7 @@ def _threshold_bound(adversary: Adversary, signed: bool) -> Bound | None:
             return None
         liars = sum(term.most for term in terms if term.kind is Kind.BYZANTINE)
         models.append(Model(adversary.n, liars, sum(term.most for term in terms) - liars, uniform))
-    return strongest_bound(models, signed=signed)
+    return strongest_bound(models, max_steps, signed)
 
 
 def _tree_price(network: Network) -> int:

@@ -3,8 +3,9 @@
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from dataclasses import replace
+from functools import reduce
 from itertools import combinations, islice
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 from rbfoundry.core.adversary import FaultModel, Kind
 from rbfoundry.core.errors import InputError
@@ -14,8 +15,12 @@ from rbfoundry.core.pairs import Pairs, between, listed, touching
 from rbfoundry.core.problem import Problem
 from rbfoundry.core.protocol import ranks
 from rbfoundry.language.obstacles import Cover, Cut, Divide, Split
-from rbfoundry.language.paths import Severed
-from rbfoundry.language.plan_bounds import Obstacle, floors, obstacle_to
+from rbfoundry.language.paths import Severed, Slowest
+from rbfoundry.language.plan_bounds import Obstacle, floors, least_delay, obstacle_to, obstacle_within
+from rbfoundry.language.theorems import Bound
+
+if TYPE_CHECKING:
+    from rbfoundry.language.delays import Haste
 
 MOST_MILDER_MODELS = 30  # that are tried in search of a change
 _MOST_NAMED = 8  # links in one suggestion
@@ -48,20 +53,13 @@ def impossible_plans(
                 [*_more_links(problem, origins), *islice(_milder_faults(origins), 1)],
             )
     least = [floors(problem) for problem in origins]
-    for problem, (price, messages, (delay, target, silent, cut), dearest, its_price) in zip(
-        origins, least, strict=True
-    ):
+    for problem, (price, messages, _, dearest, its_price) in zip(origins, least, strict=True):
         network, origin = problem.network, problem.ranks[0]
-        if max_delay is not None and max_delay < delay:
-            avoiding = f" that avoids {_named(network, silent)}, which may be faulty," if silent else ""
-            avoiding += f" while {_links(network, cut, silent)} cut" if cut else ""
-            why = (
-                f"a delay of {max_delay} ms is too short, since the fastest path of links from {origin} to "
-                f"{network.nodes[target]}{avoiding} takes {delay} ms"
-            )
-            return _refusal(
-                problem, "N4", why, [f"a delay of {max(each.slowest.delay for each in least)} ms or more"]
-            )
+        if max_delay is not None and (hindrance := obstacle_within(problem, max_delay)):
+            theorem, why = _lateness_in_words(hindrance, problem)
+            enough = reduce(lambda delay, each: least_delay(each, delay), origins, max_delay)
+            why = f"a delay of {max_delay} ms is too short, since {why}"
+            return _refusal(problem, theorem, why, [f"a delay of {enough} ms or more"])
         if budget is not None and budget < price:
             why = (
                 f"a budget of {budget} is below {price}, the lowest price of a broadcast from {origin}: "
@@ -127,12 +125,47 @@ def _obstacle_in_words(obstacle: Obstacle, problem: Problem) -> tuple[str, str]:
     )
 
 
+def _lateness_in_words(obstacle: "Slowest | Haste | Bound", problem: Problem) -> tuple[str, str]:
+    network, origin = problem.network, problem.ranks[0]
+    if isinstance(obstacle, Bound):
+        return obstacle.theorem, f"it leaves time for two links in a row, and {obstacle.why}"
+    if isinstance(obstacle, Slowest):
+        delay, target, silent, cut = obstacle
+        avoiding = f" that avoids {_named(network, silent)}, which may be faulty," if silent else ""
+        avoiding += f" while {_links(network, cut, silent)} cut" if cut else ""
+        return "N4", (
+            f"the fastest path of links from {origin} to {network.nodes[target]}{avoiding} takes {delay} ms"
+        )
+    culprits, (first, *rest) = _named(network, obstacle.culprits), obstacle.deliveries
+    if not first.witnesses:
+        return "N8", (
+            f"{_if_faulty(network, first.silent, first.cut)}every path of links from {origin} that reaches "
+            f"{network.nodes[first.target]} in that time passes through "
+            f"{_named(network, obstacle.culprits, 'or')}, which may lie"
+        )
+    deliveries = ", and ".join(
+        f"{_if_faulty(network, silent, cut)}{network.nodes[target]} must deliver on the word of "
+        f"{_named(network, witnesses)}"
+        for target, witnesses, silent, cut in obstacle.deliveries
+    )
+    if not rest:
+        return "N9", f"{deliveries} alone, which may then fail unheard, and `uniform` does not allow that"
+    return "N8", (
+        f"{deliveries}. Nothing else reaches them in that time but through {culprits}, which may lie, and "
+        "lead the two to different values"
+    )
+
+
+def _if_faulty(network: Network, silent: int, cut: Pairs) -> str:
+    faults = [f"{_named(network, silent)} {'fail' if silent & silent - 1 else 'fails'}"] if silent else []
+    faults += [f"{_links(network, cut, silent)} cut"] if cut else []
+    return f"if {' and '.join(faults)}, " if faults else ""
+
+
 def _severed_in_words(obstacle: Severed, network: Network) -> str:
     theorem, one, other, silent, lying, cut = obstacle
     ends = f"from {network.nodes[one]} to {network.nodes[other]}"
-    faults = [f"{_named(network, silent)} {'fail' if silent & silent - 1 else 'fails'}"] if silent else []
-    faults += [f"{_links(network, cut, silent)} cut"] if cut else []
-    where = f"if {' and '.join(faults)}, " if faults else ""
+    where = _if_faulty(network, silent, cut)
     if not lying:
         return f"{where}no path of links leads {ends}, though both are correct"
     outcome = (
