@@ -22,6 +22,7 @@ from rbfoundry.search.plans.search import PlanSearch
 from rbfoundry.search.plans.searcher import PlanSearcher
 from rbfoundry.search.plans.steering import Steering
 from rbfoundry.search.plans.tactics import PlanTactics
+from rbfoundry.search.plans.thresholds import Thresholds
 from rbfoundry.search.plans.voting import Voting
 from rbfoundry.search.policy.guide import Guide
 from rbfoundry.search.policy.weights import UNTRAINED
@@ -54,7 +55,7 @@ def assert_proven(problem, found):
     verdict, charges = prove_plan(found.source, ranked)
     assert (verdict.outcome, charges, found.ranks[0]) == ("verified", found.charges, problem.ranks[0])
     assert (verdict.key, verdict.messages, verdict.steps) == (*found.keys, found.messages, found.steps)
-    assert not floodable(parse(found.source, ranked.adversary), ranked.adversary)
+    assert not floodable(parse(found.source, ranked.adversary, may_be_signed=True), ranked.adversary)
 
 
 @pytest.mark.parametrize(("name", "bound"), [("pair-8", 78), ("vendors-12", 87)])
@@ -146,7 +147,7 @@ def test_what_a_walk_proves_on_a_network_is_verified_at_those_charges(seed):
     referee.offer = offered.append
     walks_alone = PlanTactics(annealed_share=0, dense_share=0, sparse_share=0, least_committee_share=0)
     steering = Steering(Guide("", 0, UNTRAINED), problem, Layout(problem), walks_alone, rng)
-    search = PlanSearch(Layout(problem), Limits(), referee, steering, rng)
+    search = PlanSearch(Layout(problem), Limits(), referee, steering, Thresholds(problem, 0), rng)
     for _ in range(150):
         search.step()
     assert offered

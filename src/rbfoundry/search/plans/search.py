@@ -6,18 +6,23 @@ from collections.abc import Generator, Iterator
 from functools import partial
 from random import Random
 
+from rbfoundry.core.protocol import ORIGIN, Protocol, Rule
 from rbfoundry.language.tariff import Charges
 from rbfoundry.search.goal import Limits
+from rbfoundry.search.nodes.fitting import to_net
 from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.nodes.net import Net
 from rbfoundry.search.nodes.walk import Proved
 from rbfoundry.search.plans.annealing import Annealing
 from rbfoundry.search.plans.building import Builder, Built
 from rbfoundry.search.plans.committees.search import Committees
+from rbfoundry.search.plans.construction.search import Constructions
 from rbfoundry.search.plans.line import PlanLine
 from rbfoundry.search.plans.links import DENSE_WRITERS, fewest_writers
 from rbfoundry.search.plans.referee import Candidate, PlanReferee
+from rbfoundry.search.plans.sidelines import Sideline
 from rbfoundry.search.plans.steering import Steering
+from rbfoundry.search.plans.thresholds import Thresholds
 from rbfoundry.search.plans.voting import Voting
 
 _BUILD_EFFORT = 60  # about what building a start takes, in the annealer's slices
@@ -31,7 +36,13 @@ _OLD, _BUILT, _ADAPTED = "old", "built", "adapted"  # the kinds of line that sha
 
 class PlanSearch:
     def __init__(
-        self, layout: Layout, limits: Limits, referee: PlanReferee, steering: Steering, random: Random
+        self,
+        layout: Layout,
+        limits: Limits,
+        referee: PlanReferee,
+        steering: Steering,
+        thresholds: Thresholds,
+        random: Random,
     ) -> None:
         self._layout, self._limits, self._referee = layout, limits, referee
         self.steering, self._tactics, self._random = steering, steering.tactics, random
@@ -52,6 +63,13 @@ class PlanSearch:
         self._committees = Committees(layout, limits.max_sends or 0, voting, self._tactics.committee, random)
         self._committee_steps = self._committees.run(lambda: referee.cheapest(limits)[0], self._take_annealed)
         self._committee_due = 0.0
+        self._sidelines = []
+        if thresholds.can_fit:
+            run = partial(thresholds.run, limits)
+            self._sidelines.append(Sideline(run, self._take_rules, thresholds.promise))
+        if not self._may_flood and voting.can_vote((1 << layout.n) - 1 - ORIGIN):
+            constructions = Constructions(layout, voting, random)
+            self._sidelines.append(Sideline(constructions.run, self._take_rules, 0))
         self._writers = fewest_writers(layout)
         self._walk_steps = self._run()
         is_quicker = self._tactics.first_slices <= _OPENING / 3 and layout.n > _QUICK_BUILD
@@ -67,7 +85,11 @@ class PlanSearch:
         self._add_start(net, charges)
 
     def step(self) -> None:
-        """One slice of either annealer, of one walk, or of building a start."""
+        """One slice of either annealer, of one walk, or of building a start, or one step of a sideline."""
+        if any(sideline.step() for sideline in self._sidelines):
+            return
+        for sideline in self._sidelines:
+            sideline.earn(self._referee.cheapest(self._limits)[0])
         self._committee_due += self._committee_share()
         if self._committee_due >= 1 and next(self._committee_steps, True) is None:
             self._committee_due -= 1
@@ -158,6 +180,13 @@ class PlanSearch:
             self._idle = 0
         self._add_start(net, charges)
         return True
+
+    def _take_rules(self, rules: list[Rule]) -> Charges | None:
+        if not (charges := self._referee.judge_rules(rules)):
+            return None
+        if net := to_net(Protocol("plan", self._layout.n, (), (), tuple(rules))):
+            self.add_seed(net, charges)
+        return charges if self._limits.admit(charges) else None
 
     def _build(self) -> Generator[None, None, Built]:
         """The first net that has no flaw, or else the best of a few."""

@@ -27,6 +27,7 @@ from rbfoundry.search.plans.referee import PlanReferee
 from rbfoundry.search.plans.search import PlanSearch
 from rbfoundry.search.plans.steering import Steering
 from rbfoundry.search.plans.tactics import PlanTactics
+from rbfoundry.search.plans.thresholds import Thresholds
 from rbfoundry.search.policy.families import network_family
 from rbfoundry.search.policy.guide import Guide
 from rbfoundry.search.policy.weights import Policy
@@ -57,6 +58,7 @@ class PlanSearcher(BaseSearcher):
         self._nets: deque[tuple[Net, Charges | None]] = deque(
             maxlen=_NETS_KEPT
         )  # for targets that come later
+        self._thresholds = Thresholds(problem, seed)
         self._guide = Guide(network_family(problem.adversary), seed, policy)
         self.aim([])
 
@@ -126,7 +128,9 @@ class PlanSearcher(BaseSearcher):
         if limits not in self._searches:
             layout = Layout(self._problem, limits.max_delay)
             steering = Steering(self._guide, self._problem, layout, self._tactics, self._random)
-            self._searches[limits] = PlanSearch(layout, limits, referee, steering, self._random)
+            self._searches[limits] = PlanSearch(
+                layout, limits, referee, steering, self._thresholds, self._random
+            )
             for net, charges in self._nets:
                 self._searches[limits].add_seed(net, charges)
         return self._searches[limits]
@@ -134,6 +138,7 @@ class PlanSearcher(BaseSearcher):
     def _take_seed(self, source: str, ranks: tuple[str, ...]) -> None:
         problem, is_own = self._problem, ranks[:1] == self._problem.ranks[:1]
         protocol = parse(source, problem.ranked(ranks).adversary, may_be_signed=problem.signed)
+        self._thresholds.add_seed(source)
         ranks = ranks if is_own else self._moved(ranks)
         fits = is_own and not missing_links(protocol, problem.ranked(ranks).network)
         charges = self._referee.judge_plan(source, ranks, protocol) if fits else None

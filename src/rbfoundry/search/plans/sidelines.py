@@ -1,0 +1,48 @@
+"""Gives a share of the time to a search that writes whole plans, by how its plans compare with the best."""
+
+import math
+from collections.abc import Callable, Iterator
+
+from rbfoundry.core.protocol import Rule
+from rbfoundry.language.tariff import Charges
+
+Offer = Callable[[list[Rule]], Charges | None]
+"""Takes a plan, and gives its charges if it is right and keeps the limits."""
+
+_HEAD_START, _RAMP = 100, 300  # steps of the other searches before it has a share, and while that grows
+_MOST_SHARE = 2  # its steps for each of theirs, which take about twice as long
+_PATIENCE = 1500  # its own steps without a gain, which halve its share
+_TOLERANCE = 0.1  # by which it may be dearer than the best, for a third of that share
+
+
+class Sideline:
+    """Its share is full while the others have nothing better. A part of it is its `promise` in any case."""
+
+    def __init__(self, run: Callable[[Offer], Iterator[None]], offer: Offer, promise: float) -> None:
+        self._offer, self._steps, self._promise = offer, run(self._take), promise
+        self._due, self._cheapest, self._idle = 0.0, math.inf, 0
+        self._waited = -_HEAD_START
+
+    def step(self) -> bool:
+        """Takes one, if one is due."""
+        if is_due := self._due >= 1:
+            self._due, self._idle = self._due - 1, self._idle + 1
+            next(self._steps)
+        return is_due
+
+    def earn(self, bar: float) -> None:
+        """The other searches take a step, and this is the best price so far."""
+        self._waited += 1
+        self._due += _MOST_SHARE * self._share(bar)
+
+    def _share(self, bar: float) -> float:
+        grown = min(self._waited / _RAMP, 1)
+        if bar == math.inf:
+            return max(grown, self._promise)
+        standing = grown * math.exp(-max(self._cheapest / bar - 1, 0) / _TOLERANCE)
+        return max(standing, self._promise) / (1 + (self._idle / _PATIENCE) ** 2)
+
+    def _take(self, rules: list[Rule]) -> Charges | None:
+        if (charges := self._offer(rules)) and charges.price < self._cheapest:
+            self._cheapest, self._idle = charges.price, 0
+        return charges

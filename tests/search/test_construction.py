@@ -1,0 +1,99 @@
+"""Plans on networks whose voters lack links, and plans that have time for only two links in a row."""
+
+from dataclasses import replace
+from itertools import combinations
+from random import Random
+
+import pytest
+
+from rbfoundry.language.parse import parse
+from rbfoundry.language.plan_bounds import least_delay, lowest_price
+from rbfoundry.language.tariff import charges
+from rbfoundry.search.goal import Limits
+from rbfoundry.search.nodes.layout import Layout
+from rbfoundry.search.plans.construction.search import Constructions
+from rbfoundry.search.plans.referee import PlanReferee
+from rbfoundry.search.plans.voting import Voting
+from testbed.known import DATA
+from testbed.networks import cuts, drawing
+from testbed.networks.topologies import cloud_regions, graph, ring
+from tests.search.test_plans import assert_proven, patient_check, patient_searcher, until
+
+THREE_CRASH_OR_TWO_LIE = ["crash:3", "byzantine:2"]
+
+
+def first_plan(problem, limits):
+    searcher = patient_searcher(problem, 1)
+    searcher.aim([limits])
+    found = until(searcher, lambda found: found and limits.admit(found[-1].charges), steps=6000)[-1]
+    assert_proven(problem, found)
+    return found
+
+
+def constructed(problem, max_delay=None, plans=1, steps=5000):
+    """The first circuits that the construction offers, with no other search. Each must be right."""
+    layout, random, found = Layout(problem, max_delay), Random(0), []
+
+    def offer(rules):
+        referee = PlanReferee(problem, patient_check)
+        assert referee.judge_rules(rules)
+        found.extend(referee.harvest.found)
+        assert_proven(problem, found[-1])
+        return True
+
+    for _ in zip(
+        range(steps), Constructions(layout, Voting(layout, random), random).run(offer), strict=False
+    ):
+        if len(found) >= plans:
+            break
+    return found
+
+
+@pytest.mark.parametrize(("sites", "signed"), [(4, False), (5, False), (5, True)])
+def test_a_ring_of_substations_survives_three_crashes_or_two_liars(sites, signed):
+    first_plan(replace(ring([3] * sites, THREE_CRASH_OR_TWO_LIE), signed=signed), Limits())
+
+
+@pytest.mark.parametrize(("nodes", "faults"), [(16, ["byzantine:2"]), (10, THREE_CRASH_OR_TWO_LIE)])
+def test_two_liars_allow_a_delay_of_two_links(nodes, faults):
+    first_plan(graph([1] * nodes, combinations(range(nodes), 2), faults), Limits(max_delay=4))
+
+
+def test_ten_cloud_regions_get_a_faster_and_cheaper_plan_than_the_record_in_the_files_order():
+    problem = cloud_regions(["byzantine:2"])
+    record = (DATA.parents[1] / "examples/records/n10/byzantine2-n10-69-at-2.rbp").read_text()
+    price, delay, _ = charges(parse(record, problem.adversary), problem.adversary, problem.network)
+    first_plan(problem, Limits(price - 1, delay - 1))
+
+
+@pytest.mark.parametrize(
+    "problem",
+    [
+        graph([1] * 8, [(at, at ^ bit) for at in range(8) for bit in (1, 2, 4)], ["byzantine:1"]),
+        ring([2] * 6, ["byzantine:1,crash:1"]),
+        ring([1] * 12, ["crash:3,uniform"], reach=2),
+        ring([3] * 4, ["byzantine:1,cut:1"]),
+    ],
+    ids=["cube", "ring of pairs", "uniform", "cut"],
+)
+def test_the_least_connectivity_that_the_theorems_allow_is_enough(problem):
+    first, thinner = constructed(problem, plans=2)
+    assert thinner.charges.price <= first.charges.price
+
+
+@pytest.mark.parametrize("signed", [False, True])
+def test_it_succeeds_on_every_small_network_that_no_theorem_rules_out(signed):
+    rng, planned = Random(signed), 0
+    while planned < 40:
+        n = rng.randint(4, 8)
+        problem = cuts.draw_problem(rng, n) if planned % 4 else drawing.draw_problem(rng, n, missing=0.2)
+        problem = replace(problem, signed=signed and any(problem.adversary.liar_sets))
+        if lowest_price(problem) and any(one.liars or one.uniform for one in problem.adversary.placements):
+            assert constructed(problem), (problem.network_text, problem.faults, problem.ranks)
+            planned += 1
+
+
+def test_it_delivers_on_the_votes_themselves_if_time_is_short():
+    problem = graph([2] * 5, combinations(range(5), 2), ["byzantine:1,cut:1"])
+    assert constructed(problem, max_delay=6)[0].charges.delay <= 6
+    assert least_delay(problem) <= 6
