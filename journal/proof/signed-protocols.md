@@ -22,4 +22,3 @@ One thing outside the kernel did. A trace of a consistency violation lists only 
 
 "Liars count as crashers" is wrong as it stands under `uniform`: it would make a liar's delivery count. So `byzantine:B,crash:C,uniform` gives the bounds of `crash:B+C` and of `crash:C,uniform`, apart.
 Theorems 5 and 6 are left out, although their liars include the origin, since their proofs were not gone through again. On a network, N3 keeps the liars of placements in which the origin lies.
-No request asks for a signed protocol yet, so only the tests pass `signed` to the theorems.
