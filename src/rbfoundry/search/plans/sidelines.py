@@ -9,19 +9,20 @@ from rbfoundry.language.tariff import Charges
 Offer = Callable[[list[Rule]], Charges | None]
 """Takes a plan, and gives its charges if it is right and keeps the limits."""
 
-_HEAD_START, _RAMP = 100, 300  # steps of the other searches before it has a share, and while that grows
+_HEAD_START = 600  # steps of the other searches, whose plans are usually far cheaper if they find any
 _MOST_SHARE = 2  # its steps for each of theirs, which take about twice as long
+_LEADING = 0.25  # the part of that which it keeps while it has the best plan
 _PATIENCE = 1500  # its own steps without a gain, which halve its share
 _TOLERANCE = 0.1  # by which it may be dearer than the best, for a third of that share
 
 
 class Sideline:
-    """Its share is full while the others have nothing better. A part of it is its `promise` in any case."""
+    """It gets its full share if the others find no plan. Its `promise` is the part that it gets anyway."""
 
     def __init__(self, run: Callable[[Offer], Iterator[None]], offer: Offer, promise: float) -> None:
         self._offer, self._steps, self._promise = offer, run(self._take), promise
         self._due, self._cheapest, self._idle = 0.0, math.inf, 0
-        self._waited = -_HEAD_START
+        self._waited = 0
 
     def step(self) -> bool:
         """Takes one, if one is due."""
@@ -36,10 +37,9 @@ class Sideline:
         self._due += _MOST_SHARE * self._share(bar)
 
     def _share(self, bar: float) -> float:
-        grown = min(self._waited / _RAMP, 1)
         if bar == math.inf:
-            return max(grown, self._promise)
-        standing = grown * math.exp(-max(self._cheapest / bar - 1, 0) / _TOLERANCE)
+            return 1 if self._waited > _HEAD_START else self._promise
+        standing = _LEADING * math.exp(-max(self._cheapest / bar - 1, 0) / _TOLERANCE)
         return max(standing, self._promise) / (1 + (self._idle / _PATIENCE) ** 2)
 
     def _take(self, rules: list[Rule]) -> Charges | None:
