@@ -68,6 +68,12 @@ class Slots:
             if vote // types == rank
         ]
 
+    def drop_waiting_votes(self, peer: Peer) -> None:
+        """Those in the instances that have not begun."""
+        rank, types = self.rank_of.get(peer), self.program.types
+        for candidate in (each for instance in self.waiting for each in instance.candidates.values()):
+            candidate.votes = {vote: tag for vote, tag in candidate.votes.items() if vote // types != rank}
+
     def receivers(self, ranks: int) -> list[Peer]:
         if (peers := self._receivers.get(ranks)) is None:
             peers = self._receivers[ranks] = [peer for peer, rank in self._others if ranks >> rank & 1]

@@ -91,9 +91,7 @@ class Opening:
             self._on_rival()
 
     def attest(self) -> None:
-        folder = self._context.folder
-        folder.blank, folder.knows_past, self.is_attested = b"", True, True
-        self._witnesses.is_waived = True
+        self._context.folder.knows_past = self.is_attested = self._witnesses.is_waived = True
 
     def advance(self) -> None:
         context, folder = self._context, self._context.folder

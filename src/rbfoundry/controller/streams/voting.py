@@ -384,6 +384,8 @@ class Voting:
         for slots in self.rows.values():
             slots.dropped.pop(link.peer, None)
             self.repeat(link, slots.row)
+            if not slots.epoch.has_liars:  # Its vote says that it holds the batch, which it may have lost.
+                slots.drop_waiting_votes(link.peer)
             if slots.epoch.has_liars or slots.epoch.uniform:  # Elsewhere no vote promises anything.
                 link.recalls += slots.votes_of(link.peer)
 
