@@ -32,13 +32,13 @@ import numpy as np
 import psutil
 import uvloop
 
-from rbfoundry.chaos.controllers.liar import Attacker, LyingController
 from rbfoundry.cli.proofs import prove_bundle
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.events import Delivery
 from rbfoundry.controller.group import Member, make_group
 from rbfoundry.core.model import Model
+from testbed.chaos.controllers.liar import Attacker, LyingController
 
 DUE = struct.Struct("d")
 START_SECONDS = 1.5

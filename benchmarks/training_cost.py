@@ -21,7 +21,6 @@ from benchmarks.network_requests import drawn_request
 from benchmarks.trained_cluster import cluster, process_of
 from rbfoundry.catalog.commands import Join, SaveVerdicts
 from rbfoundry.catalog.records import VerdictRecord
-from rbfoundry.chaos.writers import connect
 from rbfoundry.client import Client
 from rbfoundry.net.layout import Address, Layout
 from rbfoundry.net.messages import Advice, Policy, SearchOrder
@@ -29,6 +28,7 @@ from rbfoundry.search.plans.searcher import PlanSearcher
 from rbfoundry.search.policy.notes import Note
 from rbfoundry.worker import session
 from rbfoundry.worker.training import Trainee
+from testbed.chaos.writers import connect
 
 SEARCHES, SEARCH_SECONDS, TICK_SECONDS, AT_ONCE = 100, 2, 5, 16
 

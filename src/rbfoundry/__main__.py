@@ -8,7 +8,7 @@ import signal
 import sys
 
 
-def main() -> None:
+def main(name: str = "rbfoundry") -> None:
     if sys.argv[1:2] == ["node"]:  # A reload that comes during the start waits until the node can obey it.
         signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])
         for number in (signal.SIGTERM, signal.SIGINT):  # until the node has something to save
@@ -24,7 +24,7 @@ def main() -> None:
         from rbfoundry.cli.main import cli
     except KeyboardInterrupt:
         sys.exit(128 + signal.SIGINT)
-    cli(prog_name="rbfoundry")
+    cli(prog_name=name)
 
 
 def _open_closed_streams() -> None:

@@ -14,11 +14,12 @@ from types import SimpleNamespace
 
 from click.testing import CliRunner
 
-from rbfoundry.chaos.network import LOOPBACK, Network
 from rbfoundry.cli.main import cli
 from rbfoundry.controller.client import NodeClient
 from rbfoundry.net.layout import Address
 from rbfoundry.system.durable import write_file
+from testbed.chaos import with_testbed
+from testbed.chaos.network import LOOPBACK, Network
 from testbed.networks.bundles import answer_file
 from testbed.networks.known import FOLDER, problem_of
 from testbed.ports import reserved_ports
@@ -104,7 +105,8 @@ class RunningGroup:
             f"--data={node}",
             f"--listen={self._listen[node]}",
         ]
-        process = subprocess.Popen([sys.executable, "-m", "rbfoundry", *command], cwd=self._folder)
+        program = [sys.executable, "-m", "testbed" if attack else "rbfoundry"]
+        process = subprocess.Popen([*program, *command], cwd=self._folder, env=with_testbed())
         self._processes[node] = self._stack.enter_context(process)
         self._stack.callback(process.kill)
 

@@ -1,4 +1,4 @@
-"""Runs `rbfoundry chaos` as a user does, on the product or on a copy of it with a bug planted."""
+"""Runs `python -m testbed chaos` as a user does, on the product or on a copy of it with a bug planted."""
 
 import contextlib
 import os
@@ -12,9 +12,9 @@ import msgspec
 import psutil
 
 import rbfoundry
-from rbfoundry.chaos.history import History, Struck
-from rbfoundry.chaos.judge.findings import Report
 from rbfoundry.core.errors import InputError
+from testbed.chaos.history import History, Struck
+from testbed.chaos.judge.findings import Report
 
 LOOK_SECONDS = 10
 _FILES = ("history.jsonl", "faults.jsonl")
@@ -22,7 +22,7 @@ _FILES = ("history.jsonl", "faults.jsonl")
 
 def started(*arguments: object, source: Path | None = None) -> subprocess.Popen[str]:
     environment = os.environ | ({"PYTHONPATH": str(source)} if source else {})
-    command = [sys.executable, "-m", "rbfoundry", *map(str, arguments)]
+    command = [sys.executable, "-m", "testbed", *map(str, arguments)]
     return subprocess.Popen(
         command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True, env=environment
     )

@@ -4,9 +4,9 @@ from itertools import combinations, product
 
 import pytest
 
-from rbfoundry.chaos.judge.bounds import fewest_messages
 from rbfoundry.core.model import MAX_NODES, Model
 from rbfoundry.language.theorems import impossible_together, lower_bound
+from testbed.chaos.judge.bounds import fewest_messages
 
 
 @pytest.mark.parametrize("n", [*range(1, 18), MAX_NODES])

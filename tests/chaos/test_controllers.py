@@ -11,12 +11,12 @@ from unittest.mock import Mock
 
 import pytest
 
-from rbfoundry.chaos import history as h
-from rbfoundry.chaos.controllers.program import Program
-from rbfoundry.chaos.controllers.trial import _Striker
-from rbfoundry.chaos.judge import judge
-from rbfoundry.chaos.judge.findings import Finding
-from rbfoundry.chaos.processes import NotRecovering
+from testbed.chaos import history as h
+from testbed.chaos.controllers.program import Program
+from testbed.chaos.controllers.trial import _Striker
+from testbed.chaos.judge import judge
+from testbed.chaos.judge.findings import Finding
+from testbed.chaos.processes import NotRecovering
 from testbed.ports import reserved_ports
 from tests.chaos.runs import breaches, planted, rbfoundry_command
 
@@ -204,7 +204,7 @@ def test_members_that_are_recorded_apart_make_one_history(tmp_path: Path) -> Non
     def start(name: str, disk: str) -> None:
         files = [tmp_path / f"{name}.jsonl", BRACHA, tmp_path / "now" / "group.json"]
         options = [f"--keys={tmp_path}/now/{name}.keys", f"--data={tmp_path / name}", f"--disk={disk}"]
-        command = [sys.executable, "-m", "rbfoundry", "chaos", "member", *files, *options, "--rate=50"]
+        command = [sys.executable, "-m", "testbed", "chaos", "member", *files, *options, "--rate=50"]
         running[name] = subprocess.Popen(command, process_group=0)
 
     def kill(name: str) -> None:

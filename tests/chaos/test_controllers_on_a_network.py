@@ -3,7 +3,7 @@
 import json
 from pathlib import Path
 
-from rbfoundry.chaos import history as h
+from testbed.chaos import history as h
 from testbed.networks.bundles import SQUARE, square
 from tests.chaos.runs import rbfoundry_command
 

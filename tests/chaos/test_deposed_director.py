@@ -6,7 +6,7 @@ from pathlib import Path
 import uvloop
 
 from rbfoundry import api
-from rbfoundry.chaos.rig import COORDINATORS, Rig, running
+from testbed.chaos.rig import COORDINATORS, Rig, running
 
 BRACHA = (Path(__file__).parents[2] / "testbed" / "data" / "protocols" / "bracha.rbp").read_text()
 

@@ -5,9 +5,9 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from rbfoundry.chaos import faults
-from rbfoundry.chaos.history import HealthCall
 from rbfoundry.ledger.health import Health, ReplicaStatus
+from testbed.chaos import faults
+from testbed.chaos.history import HealthCall
 
 STATES = {"l": "leader", "f": "follower", "u": "unreachable"}
 

@@ -8,9 +8,9 @@ from pathlib import Path
 
 import pytest
 
-from rbfoundry.chaos import history as h
-from rbfoundry.chaos.images import ImageDisk
 from rbfoundry.core.errors import InputError
+from testbed.chaos import history as h
+from testbed.chaos.images import ImageDisk
 from tests.chaos.runs import rbfoundry_command
 
 RING = Path(__file__).parents[2] / "testbed" / "data" / "protocols" / "ring.rbp"

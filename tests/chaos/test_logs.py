@@ -2,7 +2,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from rbfoundry.chaos.logs import bugs_in
+from testbed.chaos.logs import bugs_in
 
 ROLE = """
 import asyncio, os

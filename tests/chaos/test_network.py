@@ -1,7 +1,7 @@
 import os
 import socket
 
-from rbfoundry.chaos.network import LOOPBACK, holder_of
+from testbed.chaos.network import LOOPBACK, holder_of
 
 
 def test_a_caller_is_known_by_its_port() -> None:

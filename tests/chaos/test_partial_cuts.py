@@ -2,8 +2,8 @@
 
 from pathlib import Path
 
-from rbfoundry.chaos.history import History, Struck
-from rbfoundry.chaos.partial_cuts import PARTIAL_CUTS
+from testbed.chaos.history import History, Struck
+from testbed.chaos.partial_cuts import PARTIAL_CUTS
 from tests.chaos.runs import is_partial_cut, only, run_chaos
 
 

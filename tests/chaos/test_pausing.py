@@ -10,7 +10,7 @@ import time
 
 import psutil
 
-from rbfoundry.chaos.processes import Processes
+from testbed.chaos.processes import Processes
 
 # Its child blocks on the named pipe before it executes anything, and meanwhile the parent cannot stop.
 SPAWNING = """

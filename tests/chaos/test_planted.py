@@ -5,10 +5,10 @@ from typing import NamedTuple
 
 import pytest
 
-from rbfoundry.chaos.history import History
-from rbfoundry.chaos.judge import PROMISES
-from rbfoundry.chaos.judge.facts import Facts
-from rbfoundry.chaos.judge.findings import Finding
+from testbed.chaos.history import History
+from testbed.chaos.judge import PROMISES
+from testbed.chaos.judge.facts import Facts
+from testbed.chaos.judge.findings import Finding
 from tests.chaos.runs import breaches, edited, planted, run_chaos, run_until
 
 

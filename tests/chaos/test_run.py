@@ -11,13 +11,13 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog.commands import Receipt
 from rbfoundry.catalog.records import pack_body, unpack_body
-from rbfoundry.chaos import history as h
-from rbfoundry.chaos.faults import LEDGER_FAULTS
-from rbfoundry.chaos.judge import PROMISES, judge
-from rbfoundry.chaos.judge.facts import Facts
-from rbfoundry.chaos.judge.findings import Finding
-from rbfoundry.chaos.judge.textbook import RIGHT
-from rbfoundry.chaos.partial_cuts import PARTIAL_CUTS
+from testbed.chaos import history as h
+from testbed.chaos.faults import LEDGER_FAULTS
+from testbed.chaos.judge import PROMISES, judge
+from testbed.chaos.judge.facts import Facts
+from testbed.chaos.judge.findings import Finding
+from testbed.chaos.judge.textbook import RIGHT
+from testbed.chaos.partial_cuts import PARTIAL_CUTS
 from tests.chaos.runs import is_partial_cut, rbfoundry_command, run_chaos
 
 Tamper = Callable[[h.History], None]

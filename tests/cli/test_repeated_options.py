@@ -10,6 +10,7 @@ from jinja2 import Environment, PackageLoader
 from rbfoundry.cli import files
 from rbfoundry.cli.main import cli
 from rbfoundry.core.errors import InputError
+from testbed.chaos.cli.foundry import command as chaos
 
 
 def options_of(command, words=()):
@@ -73,7 +74,8 @@ def test_an_argument_of_a_start_script_replaces_its_default(tmp_path, ran, given
     assert str(ran[-1]["socket"]) == ("mine" if "--socket=mine" in given else "c d/socket")
 
 
-def test_an_option_before_a_subcommand_is_not_dropped(ran):
+def test_an_option_before_a_subcommand_is_not_dropped(ran, monkeypatch):
+    monkeypatch.setitem(cli.commands, "chaos", chaos)
     result = CliRunner().invoke(cli, "chaos --json check history")
     assert result.exit_code == 2 and "--json does not apply to `check`" in result.stderr
 

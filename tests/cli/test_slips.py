@@ -55,7 +55,7 @@ def test_search_saves_its_answer_once_and_overwrites_nothing(tmp_path):
     assert (tmp_path / "found.rbp").read_text() == saved
 
 
-@pytest.mark.parametrize("name", ["ledger", "chaos", "fleet"])
+@pytest.mark.parametrize("name", ["ledger", "fleet"])
 def test_help_cuts_no_summary_short(name):
     summaries = run(name, "--help").stdout.partition("Commands")[2].partition("\n\n")[0]
     assert summaries and "..." not in summaries

@@ -12,11 +12,11 @@ from types import SimpleNamespace
 
 import pytest
 
-from rbfoundry.chaos.conditions import set_conditions, watch
-from rbfoundry.chaos.disks import Disk
 from rbfoundry.ledger import election
 from rbfoundry.ledger.storage import table
 from rbfoundry.net.ledger_client import LedgerUnavailable
+from testbed.chaos.conditions import set_conditions, watch
+from testbed.chaos.disks import Disk
 from testbed.ledger.rig import ALL, read, write
 from tests.ledger.test_processes import (
     PATIENCE,

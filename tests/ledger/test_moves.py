@@ -13,8 +13,6 @@ from unittest.mock import patch
 import pytest
 
 from rbfoundry.catalog.application import Catalog
-from rbfoundry.chaos.conditions import set_conditions, watch
-from rbfoundry.chaos.disks import Disk
 from rbfoundry.coordinator.process import Coordinator
 from rbfoundry.coordinator.service import Service
 from rbfoundry.core.errors import InputError
@@ -30,6 +28,8 @@ from rbfoundry.net.transport import Channel, Unreachable
 from rbfoundry.replica.moves import require_reachable
 from rbfoundry.system.tasks import beside
 from rbfoundry.worker.process import Worker
+from testbed.chaos.conditions import set_conditions, watch
+from testbed.chaos.disks import Disk
 from testbed.ledger.rig import ALL, read, write
 from tests.ledger.test_processes import (
     PATIENCE,

@@ -59,7 +59,6 @@ _SECTIONS = {
         "audit": "Replay every saved trace, and re-check every saved pass.",
         "withdraw": "Take what a build decided out of answers, for good.",
         "ledger": "Format, inspect, attest, back up or restore the ledger, or move a replica.",
-        "chaos": "Test a new cluster's promises under load and faults.",
     },
     "Run one role of a cluster": {
         "credentials": "Make a cluster's TLS credentials.",
@@ -146,7 +145,7 @@ class _Commands(click.Group):
         return [name for section in _SECTIONS.values() for name in section]
 
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
-        return _load(cmd_name) if cmd_name in self.list_commands(ctx) else None
+        return _load(cmd_name) if cmd_name in self.list_commands(ctx) else self.commands.get(cmd_name)
 
     def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
         for title, summaries in _SECTIONS.items():

@@ -14,6 +14,7 @@ import time
 from pathlib import Path
 
 RBF = shlex.split(os.environ.get("RBF", str(Path("scripts/rbfoundry").absolute())))
+LIAR = ["env", f"PYTHONPATH={Path.cwd()}", f"{Path.cwd()}/.venv/bin/python", "-m", "testbed", "chaos", "liar"]
 RELAY = "protocol relay\non broadcast: send M to all\non M from all: send M to all, deliver\n"
 BRACHA = """protocol bracha
 on broadcast: send INIT to all
@@ -187,7 +188,7 @@ class Group:
             }
             env |= {"FAKETIME_FORCE_MONOTONIC_FIX": "0"}
         role = ["node", "--no-pipes", "--socket", str(path), *self.options]
-        command = [*RBF, *(["chaos", "liar", *self.liars[name]] if name in self.liars else role)]
+        command = [*LIAR, *self.liars[name]] if name in self.liars else [*RBF, *role]
         command += [f"{name}.bundle", f"{name}.json", "--keys", f"{name}.keys", "--data", name]
         command += ["--listen", f"127.0.0.1:{self.port(name)}"]
         command += ["--first-start"] * (self.gives_first_start and name not in self.used)
