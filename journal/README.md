@@ -157,6 +157,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [Why starved members fell behind](controller/slow-members.md)
 - [A simulator and a judge for the machine of streams](controller/streams-judge.md)
 - [A second reading of the machine with streams](controller/streams-review.md)
+- [The controllers on separate machines, with power losses](controller/separate-machines.md)
 - [The machine with streams](controller/streams-machine.md)
 - [Moving data folders to the machine with streams](controller/streams-migration.md)
 - [The operator's side of the machine with streams](controller/streams-operator.md)

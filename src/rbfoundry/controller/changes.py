@@ -96,7 +96,11 @@ def exposure(before: Chain, closed: int, chain: Chain) -> str:
         return ""
     seated = {key for each in earlier for key in chain.seats(each.number) if key}
     if retired := sorted({chain.name_of(key) or "" for key in seated - {*last.keys, *new.keys}}):
-        return f"the retired key of {', '.join(retired)}"
+        names = ", ".join(retired)
+        return (
+            f"the retired key of {names} (if a dead member holds up the closing, write off {names} too with "
+            "--gone, which loses nothing once health no longer waits for that key)"
+        )
     faults = {fault for each in earlier for fault in each.faults} - {*last.faults}
     return f"the earlier fault model {' or '.join(sorted(faults))}" if faults else ""
 

@@ -130,6 +130,35 @@ def test_a_closing_waits_for_a_dead_member_until_it_is_gone(devices):
     devices.assert_spreads("e", "abce")
 
 
+def test_a_closing_reaches_files_that_are_copied_in_without_a_signal(devices):
+    begin(devices)
+    follow("two", "one", *BUNDLE)
+    devices.reload("two", "a")
+    until(
+        lambda: all(not (health := devices[name].health()).warnings and health.epoch == 2 for name in "abcd")
+    )
+    devices.settle("a")
+    devices.copy_out("two", "abcd")
+    devices.settle("abcd")
+
+
+def test_the_refusal_of_a_new_key_names_a_way_out_beside_a_dead_member(devices):
+    begin(devices)
+    devices.kill("c")
+    follow("two", "one", "--remove", "d", devices.address["e"], *BUNDLE)
+    devices.reload("two", "ab")
+    devices.start("two", "e", "--first-start")
+    until(lambda: any(text.endswith("`--gone`: c") for text in devices["a"].health().warnings))
+    change = "three", "two", "--new-key", "c", *BUNDLE
+    assert "write off d too" in " ".join(follow(*change, code=2).split())
+    follow(*change, "--gone", "d")
+    shutil.rmtree("c")
+    devices.reload("three", "abe")
+    devices.start("three", "c")
+    devices.settle("abce")
+    devices.assert_spreads("c", "abce")
+
+
 def test_a_new_key_takes_the_seat_of_a_lost_device(devices):
     begin(devices)
     devices.kill("d")

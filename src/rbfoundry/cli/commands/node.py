@@ -6,6 +6,7 @@ import gc
 import os
 import re
 import sys
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
@@ -166,22 +167,19 @@ def command(
 
 async def _record_closings(controller: Controller, group_file: Path) -> None:
     """The group file outlasts a lost data folder, and the operator makes the next epoch's from it."""
-    files, recorded = None, 0
+    recorded = None
     while True:
         await asyncio.sleep(_CLOSING_POLL_SECONDS)
-        if not hasattr(controller, "links"):
-            continue
-        if files is not controller.links.addresses:
-            files = controller.links.addresses
-            recorded = files.closed_before
-        if (closed := controller.machine.closed) > recorded:
-            try:
-                await asyncio.to_thread(record_closing, group_file, controller.drained)
-            except OSError as error:
-                controller.alarm(f"cannot record the last closing in {group_file}: {error.strerror}")
-            except InputError:
-                continue  # The operator is halfway through copying it.
-            recorded = closed
+        with suppress(OSError, InputError):  # The operator may be halfway through copying it.
+            file = group_file.stat()
+            if hasattr(controller, "links") and recorded != (
+                state := (file.st_ino, file.st_ctime_ns, controller.machine.closed)
+            ):
+                try:
+                    await asyncio.to_thread(record_closing, group_file, controller.drained)
+                except OSError as error:
+                    controller.alarm(f"cannot record the last closing in {group_file}: {error.strerror}")
+                recorded = state
 
 
 def load_member(protocol: Path, group_file: Path, keys_file: Path) -> tuple[Bundle, Group, Keys]:
