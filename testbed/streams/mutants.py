@@ -215,6 +215,8 @@ _add("1 a peer's first answer is not caught up with",
      "witnesses:Witnesses._lacks", "", "return False")
 _add("2 streams keep their price", "a_liars_streams_stop_adding_up",
      _LISTING + "_take_word", "2 **", "1 **")
+_add("3 only a first batch follows", "an_alarm_follows_what_its_emptied_origin_has_since_delivered",
+     _SIGNING + "_afters", "not row.lane.has_late", "True")
 _add("3 a thief goes unnoticed", "a_thief_that_splits_a_slot_does_not_silence_the_next_key",
      "history:History.notice_theft", "", "return")
 _add("4 votes are taken back late", "a_vote_that_is_handed_back_late_does_not_silence_a_member_that_is_up",

@@ -266,6 +266,23 @@ def a_liars_large_alarms_do_not_starve_a_slow_link():
 # Catching up.
 
 
+def an_alarm_follows_what_its_emptied_origin_has_since_delivered():
+    """Its stream began before it knew its past. e reaches only the origin, which gives it no old bodies."""
+    world = World.running("two-crashes-5")
+    world.split("abc")
+    opening = world.send("a", urgent=True, confirm=True, wait=1)
+    world.split("ade")
+    world.restore("a")
+    world.send("a", urgent=True, wait=1)
+    world.split("ab", "ade")
+    world.drop(lambda _, receiver, message: receiver in "de" and is_offer(message))
+    world.run(0.5)
+    assert world.who_has(opening.payload) == "abc"
+    closing = world.send("a", urgent=True, wait=1)
+    world.rest()
+    assert all(payloads(world, label)[-1] == closing.payload for label in "abcde")
+
+
 def alarms_wait_for_a_slower_member_before_it_would_miss_them():
     world = World.running("crash-3", **CRAMPED)
     world.send("a", wait=1)

@@ -182,7 +182,7 @@ class Context:
         return stream
 
     def check_header(self, row: Row, digest: bytes, header: Header) -> None:
-        if any(header.slot or not after.slot or after.order >= row.stream.order for after in header.afters):
+        if any(not after.slot or after.order >= row.stream.order for after in header.afters):
             raise Malformed("a batch that comes after the wrong place")
         if not self.world.verify(row.stream.signed.key, BATCH, digest, header.signature):
             raise Malformed("a batch that its origin has not signed")

@@ -174,8 +174,8 @@ class Signing:
         return not self.awaited(row)
 
     def _afters(self, row: Row) -> list[Place]:
-        """For a first batch: how far the folder has got in the highest lower stream, and in its own last."""
-        if row.at.signed:
+        """How far the folder has got in the highest lower stream, and in its own last, if that is news."""
+        if row.at.signed and not row.lane.has_late:
             return []
         context, ends = self._context, {}
         for each in (each for order, each in row.lane.rows.items() if order < row.stream.order):
@@ -189,7 +189,7 @@ class Signing:
         return sorted({max(places) for places in (ends, own) if places}, reverse=True)
 
     def awaited(self, row: Row) -> list[str]:
-        """The members that lack what the row's first batch comes after, while too few have that.
+        """The members that lack what the row's next batch comes after, while too few have that.
 
         A closing could lose a batch of an earlier epoch, and all that followed it would wait for ever.
         """
@@ -217,7 +217,7 @@ class Signing:
             context.keys, row.stream.id, row.urgent, row.at.signed, lines, asks, *self._afters(row)
         )
         self._history.hold(row, batch)
-        row.at.signed += 1
+        row.at.signed, row.lane.has_late = row.at.signed + 1, False
         self._signed = max(self._signed, batch.header.last)
         for backlog in unstable, queue.unshared:
             backlog.add(len(lines), weight_of(batch.header), context.now)

@@ -18,6 +18,7 @@ class Lane:
         self.rows: dict[Order, Row] = {}  # of the streams that are listed
         self.highest = NOWHERE.order  # of those
         self.unfinished: dict[Row, int] = {}  # the rows with a safe count that it has not delivered
+        self.has_late = False  # it has delivered in a lower stream since it last signed here
         self.mark = NOWHERE
         self.marks: dict[Peer, Place] = {}  # what the peers have said
         self.unmarked = 0  # the weight that it has vouched for since it last worked out its mark

@@ -81,7 +81,7 @@ class Vouching:
 
     def _follows(self, row: Row, header: Header) -> bool:
         """Whether all that the batch comes after is delivered or missed. Nothing waits across force."""
-        for order, slot in () if header.slot else header.afters:
+        for order, slot in header.afters:
             lower = row.lane.rows.get(order)
             if not (lower and lower.at.done >= slot) and not self._context.is_forced(
                 order.epoch, row.stream.epoch
@@ -181,6 +181,7 @@ class Vouching:
         if at.done > before:
             context.changed(row)
             self._unblock(row)
+            row.lane.has_late |= row.stream.order < row.lane.highest
             if row.lane.unfinished.get(row, MAX_COUNT) <= at.done:
                 del row.lane.unfinished[row]
         if at.done < at.count and context.untold:

@@ -82,7 +82,7 @@ class Header(msgspec.Struct, frozen=True, array_like=True, gc=False):
     first: Count  # the counter of its first line
     last: Count  # and of its last
     asks: bool  # whether the origin wants a member's count as soon as it has passed this slot
-    after: Place | None = None  # in slot 0: how far the origin had got in its name's highest lower stream
+    after: Place | None = None  # how far the origin had got in its name's highest lower stream
     after_own: Place | None = None  # and the end of what its folder had signed, if that is in another one
     signature: Signature = b""
 
