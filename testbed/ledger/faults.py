@@ -59,7 +59,7 @@ class Storm:
 
     @property
     def _is_first_start(self) -> bool:
-        """That needs four disks with data."""
+        """That needs all five disks with data, though two may be old."""
         return self._world.is_new and not self._world.promises.saved
 
     def end(self) -> None:
@@ -124,9 +124,9 @@ class Storm:
             world.fail_disk(index)
         else:
             world.crash(index)
-        if chance.random() < spoil and len(world.bad | {index}) <= MAX_BAD_DISKS - self._is_first_start:
+        if chance.random() < spoil and len(world.bad | {index}) <= MAX_BAD_DISKS:
             world.bad.add(index)
-            wiped = chance.random() < 0.3
+            wiped = chance.random() < 0.3 and not self._is_first_start
             world.counts["wiped disks" if wiped else "old disks"] += 1
             old = chance.choice([self._old_disks[index][-1], chance.choice(self._old_disks[index])])
             world.disks[index] = MemoryDisk(Meta()) if wiped else old.after_power_loss(chance)

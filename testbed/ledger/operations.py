@@ -11,8 +11,10 @@ from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 from rbfoundry.ledger.addresses import AddressBook
-from rbfoundry.ledger.disk import QUORUM, Identity, Meta
+from rbfoundry.ledger.disk import QUORUM, REPLICAS, Entry, Identity, Meta
+from rbfoundry.ledger.state import Command, applied_position, note_upgrade
 from testbed.ledger.faults import CALM_TICKS, EVERYONE, MAX_BAD_DISKS
+from testbed.ledger.memory import MemoryDisk, MemoryLog, MemoryTable
 from testbed.ledger.promises import Promises, Violation
 from testbed.ledger.sites import Folder, Sites
 
@@ -127,8 +129,16 @@ class Operator:
         """Some of the new folders are copied to other machines before the first start."""
         sites, disk = self.sites, source.copy(self._chance).disk
         disk.save(Meta(Identity(name := f"ledger-{next(self._numbers)}"), disk.meta.view, blank=False))
+        log, saved = disk.log, sites.promises.saved
         sites.ledger, sites.promises = name, Promises()
-        sites.promises.saved = [disk.log.read(op, op, 0)[0] for op in range(1, disk.log.last.op + 1)]
+        logged = [log.read(op, op, 0)[0] for op in range(log.base.op + 1, log.last.op + 1)]
+        sites.promises.saved = [*saved[: log.base.op], *logged]
+        if log.last.op:
+            log.append(
+                [notice := Entry(log.last.view, Command(name.encode(), 0, 0, 0, "", name.encode()).body())]
+            )
+            log.synced = disk.floor = log.last.op
+            sites.promises.saved.append(notice)
         self.folders = [Folder(disk).copy(self._chance, is_bad=False) for _ in EVERYONE]
         self._relist()
         for index in elsewhere:
@@ -159,6 +169,10 @@ class Operator:
     def move_three_at_once(self) -> None:
         """Nothing may be saved until they go back, or the operator says that their old folders are gone."""
         sites, chance = self.sites, self._chance
+        # A client that had yet to hear of the last two moves would be left with no present address.
+        self._until(
+            lambda: list(map(self._client.book.route, EVERYONE)) == self.places, "a client missed a move"
+        )
         moving = chance.sample(EVERYONE, QUORUM)
         before, left = [self._machine(index) for index in moving], self._left
         for index in moving:
@@ -251,6 +265,57 @@ class Operator:
             self.folders[index] = self._bad_folder(index)
         self.start(EVERYONE if is_stop else lost)
 
+    def put_a_backup_in_place(self) -> None:
+        """It has one replica's state and runs, with no log and no seat. It may also come back later."""
+        lender = self.sites.running[self._chance.choice(self.places)].process
+        position, meta = applied_position(lender.table), lender.disk.meta
+        disk = MemoryDisk(Meta(meta.identity, position.view, blank=False, history=meta.history))
+        disk.checkpoint, disk.floor = MemoryTable(lender.table.pairs), position.op
+        self.sites.run(self._chance.choice([0, 0, 8]))
+        self.stop(lost := self._some())
+        for index in lost:
+            self._strays[index].append(backup := Folder(disk).copy(self._chance))
+            self.folders[index] = backup.copy(self._chance)
+        self.start(self._chance.choice([EVERYONE, lost]))
+
+    def upgrade_beside_a_copy(self) -> None:
+        """Both ran before format 8. The copy's folders are put in place for the upgrade, or come later."""
+        sites, chance = self.sites, self._chance
+        if is_idle := chance.random() < 0.3:
+            self.stop()
+        self.start_a_copy()
+        if not is_idle:
+            self.start(chance.choice([(), EVERYONE])), self.settle(), self._leave_some_behind_in_the_log()
+        self.stop(), sites.run(0.5), sites.memories.clear()
+        self._client.alive, sites.ledger = False, f"ledger-{next(self._numbers)}"
+        for index in EVERYONE:
+            for folder in self.folders[index], *self._strays[index][-2:]:
+                _upgrade(folder.disk, sites.ledger)
+        for index in (mixed_in := self._some(least=0)):
+            self.folders[index] = self._strays[index][-1].copy(chance)
+        # A folder that cannot be compared with the winner's would look the same if it were a copy's.
+        logs = [folder.disk.log for folder in self.folders]
+        latest = [log for log in logs if log.last == max(log.last for log in logs)]
+        unclear = [i for i in EVERYONE if not all(_is_seen_to_lead_to(logs[i], log) for log in latest)]
+        for index in unclear:
+            self.folders[index].is_bad = True
+        self._relist(), self.start(), self._new_client(), sites.run(40)
+        if (mixed_in or unclear) and any(sites.running[at].process.machine.disputed_by for at in self.places):
+            sites.counts["upgrades that wait beside a copy" if mixed_in else "upgrades that wait"] += 1
+            self._attest_without(mixed_in)
+        self.settle(), self.require_every_record(), self._new_client()
+
+    def _attest_without(self, doubted: list[int]) -> None:
+        machines = [self.sites.running[place].process.machine for place in self.places]
+        ranked = sorted(set(EVERYONE) - set(doubted), key=lambda i: machines[i].log.last, reverse=True)
+        self.stop(rest := sorted(set(EVERYONE) - set(ranked[:QUORUM])))
+        era = Identity(self.sites.ledger, 1, next(self._numbers))
+        for index in ranked[:QUORUM]:
+            self.sites.give(self.sites.running[self.places[index]], machines[index].attest, era)
+        for index in rest:
+            self.folders[index] = Folder()
+        self.start(rest)
+
     def restore(self) -> None:
         """At the same addresses, or with three moved. The old machines at other addresses run on."""
         old = [self._machine(index) for index in EVERYONE]
@@ -260,7 +325,7 @@ class Operator:
             self.sites.stop(place)
         self._left += [machine for machine in old if machine.address not in self.places]
         self._client.alive = False
-        self._found(self._chance.choice(self.folders), self._some(QUORUM, 0))
+        self._found(self._chance.choice(self.folders), self._some(REPLICAS - 1, 0))
         self._left += [m for m in old if m.address not in self.places and m not in self._left]
         self._stop_the_others()
 
@@ -294,7 +359,8 @@ class Operator:
             sites.promises.leaders = {}
             lefts = [[m for m in self._left if m.index == index] for index in EVERYONE]
             five = [chance.choice([self._machine(index), *lefts[index] * 4]) for index in EVERYONE]
-            for index in sorted(EVERYONE, key=lambda i: (bool(lefts[i]), chance.random()))[:MAX_BAD_DISKS]:
+            fewest_left = sorted(EVERYONE, key=lambda i: (bool(lefts[i]), chance.random()))
+            for index in fewest_left[: chance.choice([1, MAX_BAD_DISKS, MAX_BAD_DISKS])]:
                 five[index] = self._machine(index)._replace(folder=self._bad_folder(index))
             listed = [machine.address for machine in five]
             for machine in five:
@@ -314,6 +380,20 @@ class Operator:
             strays.append(folder.copy(self._chance))
 
 
+def _is_seen_to_lead_to(log: MemoryLog, later: MemoryLog) -> bool:
+    """Both hold its last entry, and its last command."""
+    shared = range(max(log.base.op, later.base.op) + 1, log.last.op + 1)
+    has_command = shared.start == 1 or any(log.read(op, op, 0)[0].is_command for op in shared)
+    return has_command and later.view_at(log.last.op) == log.last.view
+
+
+def _upgrade(disk: MemoryDisk, name: str) -> None:
+    """A folder from before format 8 has no runs and no seat. Under a new name its rosters count for nothing."""
+    disk.save(Meta(Identity(name), disk.meta.view, disk.meta.blank))
+    disk.checkpoint = MemoryTable(disk.checkpoint.pairs)
+    note_upgrade(disk.checkpoint, 7)
+
+
 def simulate_operations(seed: int) -> Counter[str]:
     operator = Operator(sites := Sites(seed))
     steps = [operator.move, operator.move, operator.move_by_the_list, operator.move_by_restarts_in_turn]
@@ -323,6 +403,8 @@ def simulate_operations(seed: int) -> Counter[str]:
         operator.lose_disks,
         operator.meet_old_machines,
         operator.move_three_at_once,
+        operator.put_a_backup_in_place,
+        operator.upgrade_beside_a_copy,
     ]
     for step in *sites.chance.choices(steps, k=STEPS), operator.leave_it_to_old_machines:
         operator.take_images(), step(), operator.settle()

@@ -18,7 +18,7 @@ from rbfoundry.ledger.memory import Memory
 from rbfoundry.ledger.messages import Message, Status
 from rbfoundry.ledger.service import Read
 from rbfoundry.ledger.state import Command, Outcome
-from testbed.ledger.memory import MemoryDisk
+from testbed.ledger.memory import MemoryDisk, MemoryTable
 from testbed.ledger.promises import Promises, Violation
 from testbed.ledger.world import Events, Process
 
@@ -67,6 +67,7 @@ class Sites(Events):
         self._disks: list[list[MemoryDisk]] = [[] for _ in range(REPLICAS)]
         """All on which each replica has run, outside the copies."""
         self._loss = self.chance.choice([0, 0, 0.05])
+        self._checkpoints = self.chance.choice([0, 0.01, 0.1])
 
     def start(
         self,
@@ -116,7 +117,9 @@ class Sites(Events):
             return
         self.after(1, self._tick, replica)
         if replica.process is not None:
-            self._give(replica, replica.process.machine.tick)
+            if replica.process.machine.is_current and self.chance.random() < self._checkpoints:
+                replica.process.checkpoint(self.chance.randrange(12))
+            self.give(replica, replica.process.machine.tick)
             return
         metas = (other.folder.disk.meta for other in self._reached_by(replica))  # as `replica/admission.py`
         if sum(meta.origin == replica.book.ledger and not meta.blank for meta in metas) >= QUORUM:
@@ -127,7 +130,7 @@ class Sites(Events):
         found = (self.running.get(party.book.route(index)) for index in range(REPLICAS))
         return [one for one in found if one and one.book.ledger == party.book.ledger]
 
-    def _give(self, replica: Replica, action, *arguments) -> None:
+    def give(self, replica: Replica, action, *arguments) -> None:
         process = replica.process
         if not replica.alive or process is None:
             return
@@ -150,12 +153,24 @@ class Sites(Events):
         if not process.syncing and log.synced < log.last.op:
             process.syncing = True
             self.after(
-                self.chance.random() / 2, self._give, replica, process.synced, log.last.op, log.generation
+                self.chance.random() / 2, self.give, replica, process.synced, log.last.op, log.generation
             )
+        if not process.fetching and machine.snapshot_source is not None:
+            process.fetching = True
+            self.after(self.chance.random() * 3, self.give, replica, self._copy_state, replica, process)
         process.disk.floor = max(process.disk.floor, min(machine.commit, log.synced))
         self._observe(replica, process)
         while process.service.advance():
             pass
+
+    def _copy_state(self, replica: Replica, process: Process) -> None:
+        process.fetching, source = False, process.machine.snapshot_source
+        lender = None if source is None else self.running.get(replica.book.route(source))
+        if lender and lender.process and lender.process.machine.leadership:
+            table = MemoryTable(lender.process.table.pairs)
+            if process.accepts(table, lender.folder.disk.meta.identity):
+                self.counts["snapshots"] += 1
+                process.install(table)
 
     def _observe(self, replica: Replica, process: Process) -> None:
         machine = process.machine
@@ -187,7 +202,7 @@ class Sites(Events):
 
     def _deliver(self, address: str, message: Message) -> None:
         if (replica := self.running.get(address)) and replica.process:
-            self._give(replica, replica.process.machine.receive, message)
+            self.give(replica, replica.process.machine.receive, message)
 
     def _follow(self, party: Party, pause: float) -> None:
         """What `net/directory.py` does."""
@@ -228,8 +243,8 @@ class Sites(Events):
                     raise Violation(f"a client of {client.book.ledger} was served by another ledger")
                 service = replica.process.service
                 if payload is None:
-                    self._give(replica, service.query, Read(b"count", "worker", respond, may_wait=False))
+                    self.give(replica, service.query, Read(b"count", "worker", respond, may_wait=False))
                 else:
-                    self._give(
+                    self.give(
                         replica, service.submit, Command(name, number, 0, 0, "worker", payload), respond
                     )

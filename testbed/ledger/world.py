@@ -70,6 +70,22 @@ class Process:
         if generation == self.disk.log.generation:
             self.disk.log.synced = max(self.disk.log.synced, op)
 
+    def accepts(self, table: MemoryTable, identity: Identity) -> bool:
+        op, applied = applied_position(table).op, self.service.state.applied.op
+        return self.machine.accepts_snapshot(identity, op, applied, basis(table))
+
+    def install(self, table: MemoryTable) -> None:
+        self.machine.restoring(position := applied_position(table))
+        self.disk.checkpoint, self.table = table, MemoryTable(table.pairs)
+        self.disk.log.fit(position)
+        self.service.state = State(self.table, Tickets())
+        self.machine.load(table)
+        self.checked = max(self.checked, position.op)
+
+    def checkpoint(self, kept_entries: int) -> None:
+        self.disk.checkpoint = MemoryTable(self.table.pairs)
+        self.disk.log.trim(self.service.state.applied.op - kept_entries)
+
 
 class Events:
     def __init__(self, seed: int) -> None:
@@ -229,8 +245,7 @@ class World(Events):
         self.after(period, self._tick, process, period)
         if process.paused_until <= self.now:
             if self.chance.random() < 0.03:
-                process.disk.checkpoint = MemoryTable(process.table.pairs)
-                process.disk.log.trim(process.service.state.applied.op - self.chance.randrange(6))
+                process.checkpoint(self.chance.randrange(6))
             self.give(process, process.machine.tick)
 
     def _observe(self, process: Process) -> None:
@@ -277,7 +292,7 @@ class World(Events):
 
         def install() -> None:
             process.fetching = False
-            applied, index = process.service.state.applied.op, process.machine.index
+            index = process.machine.index
             is_cramped = self.cramped and self.chance.random() < 0.5 and process is self.processes[index]
             if is_cramped and identity and process.machine.is_outdone_by(identity, position):
                 self.counts["emptied disks"] += 1
@@ -286,15 +301,10 @@ class World(Events):
                 self.disks[index] = MemoryDisk(process.disk.meta)
                 self.promises.still_held(*self._holders())
                 self.restart(index)
-            elif identity and process.machine.accepts_snapshot(identity, position.op, applied, basis(table)):
+            elif identity and process.accepts(table, identity):
                 self.counts["changed bases"] += basis(table) != process.machine.basis
                 self.counts["snapshots" if position.op > process.machine.commit else "overtaken logs"] += 1
-                process.machine.restoring(position)
-                process.disk.checkpoint, process.table = table, MemoryTable(table.pairs)
-                process.disk.log.fit(position)
-                process.service.state = State(process.table, Tickets())
-                process.machine.load(table)
-                process.checked = max(process.checked, position.op)
+                process.install(table)
 
         process.fetching = True
         self.after(self.chance.uniform(0, 10), self.give, process, install)

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from rbfoundry.ledger import election, leadership, machine, runs, seats, service, state
+from rbfoundry.ledger import election, leadership, machine, runs, seats, service, state, tips
 from rbfoundry.ledger.messages import Header, Status
 
 
@@ -134,6 +134,24 @@ def let_a_copy_redirect_the_original(patch):
     patch.setattr(seats, "at_cold_start", redirecting)
 
 
+def start_first_with_four(patch):
+    needed = seats.disks_needed
+    patch.setattr(seats, "disks_needed", lambda *known: min(needed(*known), 4))
+
+
+def let_any_log_win_a_first_start(patch):
+    patch.setattr(tips, "in_dispute", lambda *_: [])
+
+
+def admit_any_log_from_before_a_first_start(patch):
+    patch.setattr(tips, "is_admitted", lambda *_: True)
+
+
+AT_A_FIRST_START = [
+    start_first_with_four,
+    let_any_log_win_a_first_start,
+    admit_any_log_from_before_a_first_start,
+]
 THE_THREE_RULES = [take_any_ledger, begin_no_run, write_no_seats]
 AROUND_OLD_MACHINES = [let_left_folders_vote, let_a_copy_redirect_the_original]
 PLANTS = [

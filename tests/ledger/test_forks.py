@@ -12,12 +12,10 @@ from msgspec.structs import replace
 
 from rbfoundry.ledger import runs
 from rbfoundry.ledger.application import Rejected
-from rbfoundry.ledger.disk import DiskUnusable, Entry, History, Position, Run
+from rbfoundry.ledger.disk import DiskUnusable, History, Position, Run
 from rbfoundry.ledger.health import assess
 from rbfoundry.ledger.messages import Append, Vote
-from rbfoundry.ledger.storage import folder as layout
 from testbed.ledger.copies import simulate_copies
-from testbed.ledger.memory import MemoryLog
 from testbed.ledger.promises import Violation
 from testbed.ledger.rig import ALL, read
 from tests.ledger import plants
@@ -147,25 +145,6 @@ async def test_a_backup_in_place_of_the_leaders_folder_counts_as_an_old_disk(rig
     rig.kill(*ALL), rig.wipe(leader), (rig.data / "backup").rename(rig.folders[leader - 1])
     await start_settled(rig, client, *ALL)
     assert await read(client, saved) == saved and not set_aside(rig)
-
-
-@trial
-async def test_nor_does_a_copy_win_that_ran_before_there_were_runs(rig, client):
-    await run_and_stop(rig, {})
-    saved = await fork(rig, 4, 5, starts=3)
-    for folder in rig.folders:
-        label = layout.read_label(folder)
-        layout.write_label(folder, replace(label, meta=replace(label.meta, history=History())))
-    rig.start(*ALL)
-    await assert_only_the_copies_go(rig, client, saved, 4, 5)
-
-
-def test_its_entries_may_even_have_the_originals_views_and_numbers():
-    original, copy = MemoryLog(), MemoryLog()
-    original.append([Entry(5, b""), Entry(5, b"saved"), Entry(10, b"")])
-    copy.append([Entry(5, b""), Entry(5, b"other"), Entry(10, b""), Entry(10, b"later")])
-    saved = [runs.last_saved(original, 3)] * 3
-    assert runs.lacks_saved_entries(copy, saved) and not runs.lacks_saved_entries(original, saved)
 
 
 def test_status_does_not_call_an_attested_copy_the_survivor_of_three_other_disks():

@@ -24,10 +24,14 @@ def test_seeds_pass_and_reach_every_operation(first):
         "move three at once",
         "restore",
         "start a copy",
+        "put a backup in place",
+        "upgrade beside a copy",
     )
     for event in (
         *steps,
         "returning machines",
+        "snapshots",
+        "upgrades that wait beside a copy",
         "resumed processes",
         "meetings of left folders",
         "disks of other runs",
@@ -43,8 +47,8 @@ def test_an_announcement_that_only_a_client_remembers_outranks_no_later_seat():
     assert client.route(0) == "a:1"
 
 
-@pytest.mark.parametrize("plant", plants.THE_THREE_RULES)
-def test_records_or_disks_are_lost_without_each_of_the_three_rules(plant, monkeypatch):
+@pytest.mark.parametrize("plant", [*plants.THE_THREE_RULES, *plants.AT_A_FIRST_START])
+def test_records_or_disks_are_lost_without_each_rule(plant, monkeypatch):
     plant(monkeypatch)
     with pytest.raises(Violation, match=r"rewrote|was lost|joined another|was ended"):
         for seed in range(500):

@@ -61,11 +61,11 @@ class Ticket(NamedTuple):
 FIRST_TICKET = Ticket(0, 0)
 
 
-class Saved(NamedTuple):
-    """An entry that a replica knows to be saved."""
+class Tip(NamedTuple):
+    """Where a log ends, and a checksum of its entries from the last command on (`tips.py`)."""
 
-    position: Position = START
-    checksum: int = 0
+    position: Position
+    checksum: int
 
 
 class Run(NamedTuple):
@@ -74,6 +74,8 @@ class Run(NamedTuple):
     id: int
     began: Position
     """Where the winner's log ended. The entries after this one belong to the run."""
+    tips: tuple[Tip, ...] = ()
+    """At a first start, those of the logs that were part of the winner's."""
 
 
 class History(NamedTuple):

@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Collection, Iterable
 
 from rbfoundry.ledger import seats
-from rbfoundry.ledger.disk import QUORUM, REPLICAS, Identity, Position
+from rbfoundry.ledger.disk import QUORUM, REPLICAS, Identity, Position, Tip
 from rbfoundry.ledger.messages import Header, Report, Status, Vote
 from rbfoundry.ledger.runs import strangers_to
 
@@ -120,9 +120,9 @@ class Campaign:
     whole quorum held the promise, and from then on no replica can recover without learning it.
     """
 
-    def __init__(self, own: Report, *, cold: bool, runs: tuple[int, ...]) -> None:
-        """`runs` are those of its `Elect`."""
-        self.cold, self.runs = cold, runs
+    def __init__(self, own: Report, *, cold: bool, runs: tuple[int, ...], tips: tuple[Tip, ...]) -> None:
+        """`runs` are those of its `Elect`, and `tips` those of the run that it would begin."""
+        self.cold, self.runs, self.tips = cold, runs, tips
         self.round = 0
         self.votes: dict[int, Vote] = {}
         self._own = own

@@ -101,6 +101,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True, tag=True):
     roster: Roster = Roster()
     """The latest in its log."""
     is_roster_saved: bool = False
+    disputed_by: tuple[int, ...] = ()
+    """The numbers of the replicas whose folders keep this one from winning a first start."""
     ledger: str = ""
     """The one that it is told."""
     other_ledger: str = ""
@@ -355,9 +357,16 @@ def _why_no_cold_start(replicas: Sequence[ReplicaStatus], holders: Sequence[Repl
     seated, needed = seats.seated(roster, voters), seats.disks_needed(roster, replicas)
     if len(holders) < needed:
         return (
-            f"These folders have never run in this release, and a first start needs {needed} with data. If "
+            f"These folders have never run in this release, and a first start needs all {needed}. If "
             "the ledger has run on copies of them, start those instead. Otherwise put the missing folders "
             'in place, or read "Attesting" in docs/recovery.md.'
+        )
+    if latest := next((r for r in holders if r.disputed_by), None):
+        others = named(r for r in replicas if r.number in latest.disputed_by)
+        return (
+            f"The latest log, at replica {latest.number}, does not agree with the folder at {others}. Either "
+            "may come from a copy that was started before the upgrade, so the first start waits. Read "
+            '"Upgrading" in docs/recovery.md.'
         )
     if len(seated) < needed:
         return (

@@ -60,7 +60,7 @@ import random
 
 from msgspec.structs import replace
 
-from rbfoundry.ledger import election, runs, seats
+from rbfoundry.ledger import election, runs, seats, tips
 from rbfoundry.ledger.addresses import AddressBook
 from rbfoundry.ledger.application import Reader
 from rbfoundry.ledger.claims import NO_ELECTORS, UNCLAIMED, Register
@@ -136,6 +136,8 @@ class Machine:
         self.lag = Lag.LITTLE
         """The caller keeps this up to date, also while there is no leader."""
         self.seating = Seating(index, disk, book)
+        self.disputed_by: list[int] = []
+        """The replicas whose disks keep this one from winning a first start, until an operator decides."""
 
         self._ledger = book.ledger
         self._register = Register(index, born)
@@ -150,7 +152,6 @@ class Machine:
         self._cold_since: int | None = None
         """Since this tick it could have stood in a cold start."""
         self._campaign: election.Campaign | None = None
-        self._saved = runs.last_saved(self.log, min(commit, self.log.last.op))
         self._found = self.log.last
         """Where the log ended at the start. Every report to this incarnation is younger than that entry."""
         self._is_back = False
@@ -476,13 +477,19 @@ class Machine:
             if election.should_stand(own, reports, defer=defer):
                 self._stand(reports, cold=False)
             elif (turn := election.cold_start_turn(own, reports)) is None:
-                self._cold_since = None
-            else:
+                self._cold_since, self.disputed_by = None, []
+            elif not self._is_disputed(own, reports):
                 self._cold_since = now if self._cold_since is None else self._cold_since
                 if now - self._cold_since >= turn * PATIENCE_TICKS:
-                    if runs.lacks_saved_entries(self.log, (report.saved for report in reports)):
-                        raise runs.OtherRun
                     self._stand(reports, cold=True)
+
+    def _is_disputed(self, own: Report, reports: list[Report]) -> bool:
+        self.disputed_by = tips.in_dispute(self.log, own, reports) if self._is_in_run_0 else []
+        return bool(self.disputed_by)
+
+    @property
+    def _is_in_run_0(self) -> bool:
+        return not self.disk.meta.history.run_at(self.log.last).id
 
     def _ask_again_once_identified(self) -> None:
         """What a blank disk heard before it knew its ledger was not tested against that ledger's claims."""
@@ -506,7 +513,9 @@ class Machine:
         run = random.Random(f"{self.incarnation} {view}").getrandbits(63)
         ids = (self.disk.meta.history.run_at(self.log.last).id, run) if cold else ()
         self._enter(view, *ids)
-        self._campaign = election.Campaign(self._report(self.incarnation), cold=cold, runs=ids)
+        own = self._report(self.incarnation)
+        agreed = {r.tip for r in tips.agreeing(self.log, [own, *reports]) if r.tip}
+        self._campaign = election.Campaign(own, cold=cold, runs=ids, tips=tuple(sorted(agreed)))
         self._patience.wait(GIVE_UP_TICKS)
         self._reports.clear()
         self._canvass(self._campaign)
@@ -556,7 +565,7 @@ class Machine:
         self._campaign = None
         meta, last = self.disk.meta, self.log.last
         if meta.identity and (campaign.cold or meta.attested_at == last):
-            run = Run(campaign.runs[-1] if campaign.cold else meta.identity.draw, last)
+            run = Run(campaign.runs[-1] if campaign.cold else meta.identity.draw, last, campaign.tips)
             history = runs.with_run(meta.history, run, [vote.last for vote in campaign.votes.values()])
             self.disk.save(replace(meta, history=history))
         roster, voters = self.seating.roster, election.by_sender([self._report(self.incarnation)])
@@ -639,6 +648,7 @@ class Machine:
             self._patience.wait(0)
         self.leadership = self._campaign = self.leader = self.snapshot_source = None
         self._voted_for = self._target = self._cold_since = None
+        self.disputed_by = []
         self._following = Following(self.log, self.commit, self._release_from)
         self._patience.view_changed()
 
@@ -682,7 +692,10 @@ class Machine:
         """Entries are matched by view and number, which is sound only if the leader's runs wrote them."""
         history = self.disk.meta.history
         if history.runs != leaders:
-            if not runs.continues(leaders, history, self.log.last):
+            is_attested = self.disk.meta.attested_at == self.log.last
+            if not runs.continues(leaders, history, self.log.last) or not (
+                is_attested or tips.is_admitted(leaders, history, self.log)
+            ):
                 raise runs.OtherRun
             self.disk.save(replace(self.disk.meta, history=history._replace(runs=leaders)))
 
@@ -712,9 +725,10 @@ class Machine:
         blank, leaderless, fit = self.disk.meta.blank, self._leaderless(), self.lag is Lag.LITTLE
         known = self._answered_by(), self.basis, self.disk.meta.history
         seat = self.seating.tenant, self.seating.roster
-        return Report(
-            self._header(), to_incarnation, self.log.last, blank, leaderless, fit, *known, *seat, self._saved
-        )
+        last = self.log.last
+        tip = tips.tip_at(self.log, last.op) if self._is_in_run_0 else None
+        condition = last, blank, leaderless, fit
+        return Report(self._header(), to_incarnation, *condition, *known, *seat, tip, self.commit)
 
     def _answered_by(self) -> frozenset[int]:
         now = self._patience.now

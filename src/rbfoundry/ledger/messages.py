@@ -7,7 +7,7 @@ import msgspec
 
 from rbfoundry.ledger.application import FORMAT_VERSION
 from rbfoundry.ledger.claims import NO_CLAIMS, NO_ELECTORS, Claims, Electors
-from rbfoundry.ledger.disk import REPLICAS, START, Entry, History, Identity, Position, Run, Saved, Ticket
+from rbfoundry.ledger.disk import REPLICAS, START, Entry, History, Identity, Position, Run, Ticket, Tip
 from rbfoundry.ledger.seats import Roster, Tenant
 from rbfoundry.ledger.space import Room
 
@@ -66,8 +66,9 @@ class Report(_Message, frozen=True):
     history: History = History()
     tenant: Tenant = Tenant()
     roster: Roster = Roster()
-    saved: Saved = Saved()
-    """The last command that the sender knew to be saved when it started."""
+    tip: Tip | None = None
+    """That of the sender's log, if it ends in run 0."""
+    commit: int = 0
 
 
 class Elect(_Message, frozen=True):

@@ -6,12 +6,11 @@ before they vote. So three sound disks know each run of the ledger, and only a c
 An attestation begins a run too, whose id is its era's draw (`eras.py`).
 """
 
-import zlib
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Sequence
 from itertools import pairwise, zip_longest
 from typing import Protocol
 
-from rbfoundry.ledger.disk import QUORUM, START, DiskDiffers, History, Log, Position, Run, Saved
+from rbfoundry.ledger.disk import QUORUM, START, DiskDiffers, History, Position, Run
 
 KEPT_RUNS = 128
 """A disk that has missed more cold starts than this is set aside, since nothing shows whose it is."""
@@ -62,24 +61,6 @@ def is_outvoted(disk: Account, others: Collection[Account]) -> bool:
     runs, strangers = disk.history.runs, strangers_to(disk, others)
     differing = (s for s in strangers if s.last > runs[0].began and not continues(runs, s.history, s.last))
     return disk.last != START and len(strangers) >= QUORUM and any(differing)
-
-
-def last_saved(log: Log, commit: int) -> Saved:
-    """The last command up to `commit`. The empty entries that open views are alike in every copy."""
-    for op in range(commit, log.base.op, -1):
-        if (entry := log.read(op, op, 0)[0]).is_command:
-            return Saved(Position(entry.view, op), zlib.crc32(entry.body))
-    return Saved()
-
-
-def lacks_saved_entries(log: Log, saved: Iterable[Saved]) -> bool:
-    """Whether three others have saved what this log lacks. Before format 8, only that shows a copy's disk."""
-
-    def lacks(one: Saved) -> bool:
-        op = one.position.op
-        return op > log.last.op or (op > log.base.op and last_saved(log, op) != one)
-
-    return sum(map(lacks, saved)) >= QUORUM
 
 
 def with_vote(history: History, *ids: int) -> History:

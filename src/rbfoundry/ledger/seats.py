@@ -10,7 +10,7 @@ has lost two disks. So the seats are written in the log, as a *roster*, and only
 - Five folders that all have new addresses have moved together, or are a copy. They keep their seats.
 
 A ledger that was just formatted, restored or upgraded has no roster, and any disk with its data is seated.
-Three of those may have been left behind, so its first start needs four.
+Any of those may have been left behind, so its first start needs all five.
 """
 
 from collections.abc import Collection, Iterable, Mapping
@@ -119,7 +119,7 @@ def in_the_way(voters: Mapping[int, Voter]) -> set[int]:
 
 
 def disks_needed(roster: Roster, voters: Iterable[Voter]) -> int:
-    return QUORUM + (not roster.ledger and any(voter.tenant.address for voter in voters))
+    return REPLICAS if not roster.ledger and any(voter.tenant.address for voter in voters) else QUORUM
 
 
 def may_start(roster: Roster, voters: Mapping[int, Voter]) -> bool:

@@ -244,6 +244,7 @@ class Incarnation:
             tenant=seating.tenant,
             roster=seating.roster,
             is_roster_saved=seating.roster is seating.rosters.at(machine.commit),
+            disputed_by=tuple(index + 1 for index in machine.disputed_by),
             hears=tuple(index + 1 for index in leading.in_touch(IN_TOUCH_TICKS)) if leading else (),
         )
 
