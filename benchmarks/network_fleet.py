@@ -29,6 +29,7 @@ from rbfoundry.language.plan_bounds import floors
 from rbfoundry.proof.prove import prove_plan
 from testbed.networks.known import problem_of
 from testbed.networks.realistic import drawn_network
+from testbed.rollout import confirm_groups
 
 COMMON = {"pair-8": 8, "triangle-9": 5, "mesh-12-outage": 3, "ring-15": 2, "dual-hub-16": 1}  # how often
 DELAY_SLACK = 5  # A third of the one-offs limit the delay to this many times the fastest path's.
@@ -139,6 +140,7 @@ def main(
 
         printed, seconds, peaks = fleet(*[f"--time={effort}"] * bool(effort))
         click.echo(jobs_in(folder))
+        confirm_groups(folder / "fleet.csv", folder / "fleet.mapping.toml")
         for _ in range(2 * rollout):
             again, its_seconds, *_ = fleet("--rollout=rollout", "--offline")
             click.echo(

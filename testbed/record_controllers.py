@@ -146,6 +146,7 @@ def record_group(release, stack, ports):
 def record_rollout(release):
     """North has two epochs, and South has one."""
     Path("fleet.csv").write_text(INVENTORY)
+    Path("fleet.mapping.toml").write_text('groups.confirmed = "North | South"\n')
     command = (
         "fleet",
         "fleet.csv",

@@ -12,15 +12,23 @@ from pathlib import Path
 
 from rbfoundry.controller.client import NodeClient
 from rbfoundry.controller.events import Delivery
+from rbfoundry.fleet.inventory import read_inventory
 
 PATH = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
 PATIENCE = 120
 
 
+def confirm_groups(inventory, mapping):
+    """Writes a mapping file that says that every group is in service."""
+    names = " | ".join(group.name for group in read_inventory(Path(inventory)).groups)
+    Path(mapping).write_text(f"groups.confirmed = {json.dumps(names, ensure_ascii=False)}\n")
+
+
 def fleet(inventory, folder, *options):
     """What the rollout did about each group."""
+    confirm_groups(inventory, mapping := folder / "confirmed.toml")
     places = ["--data", folder / "ledger", "--out", folder / "report", "--rollout", folder / "rollout"]
-    command = ["rbfoundry", "fleet", inventory, "--json", *places, *options]
+    command = ["rbfoundry", "fleet", inventory, "--json", "--mapping", mapping, *places, *options]
     done = subprocess.run(command, env=os.environ | {"PATH": PATH}, stdout=subprocess.PIPE, check=True)
     return json.loads(done.stdout)["rollout"]
 

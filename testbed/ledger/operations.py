@@ -388,7 +388,7 @@ def _is_seen_to_lead_to(log: MemoryLog, later: MemoryLog) -> bool:
 
 
 def _upgrade(disk: MemoryDisk, name: str) -> None:
-    """A folder from before format 8 has no runs and no seat. Under a new name its rosters count for nothing."""
+    """A folder from before format 8 has no runs and no seat. A new name voids its rosters."""
     disk.save(Meta(Identity(name), disk.meta.view, disk.meta.blank))
     disk.checkpoint = MemoryTable(disk.checkpoint.pairs)
     note_upgrade(disk.checkpoint, 7)

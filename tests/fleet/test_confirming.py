@@ -6,10 +6,15 @@ import pytest
 
 from rbfoundry.cli import inventories
 from rbfoundry.core.errors import InputError
-from tests.fleet.desk import desk  # noqa: F401
+from tests.fleet.desk import HEADER, NORTH, desk, edit  # noqa: F401
 from tests.fleet.inventories import keys, lines, read, rewritten, sizes, workbook
 
 GROUPS = "Group,Size,Kind,Budget", "Harbour,5,1 crash,30", "Scrapyard,4,1 crash,30", "Quarry,5,1 crash,30"
+
+
+@pytest.fixture
+def every_group_is_in_service():
+    """Here nobody has said so."""
 
 
 def register(title, cells):
@@ -70,6 +75,37 @@ def test_the_groups_are_confirmed_once_and_a_later_one_is_asked_about(desk, monk
     assert groups() == {"Harbour": "found", "Quarry": "found"}
     Path("list.csv").write_text(lines(*GROUPS, "Stores,4,1 crash,30"))
     assert groups(code=20) == {"Harbour": "found", "Quarry": "found", "Stores": "provisional"}
+
+
+SCRAPYARD = [row.replace("North,n", "Scrapyard,s").replace("127.9.1", "127.9.3") for row in NORTH]
+
+
+def states(steps):
+    return {name: step["state"] for name, step in steps.items()}
+
+
+def test_an_unattended_run_answers_unconfirmed_groups_and_signs_for_none(desk):  # noqa: F811
+    Path("fleet.csv").write_text(lines(HEADER, *NORTH, *SCRAPYARD))
+    said = desk.run("fleet", "fleet.csv", "--json")
+    assert not said["groups_confirmed"] and [one["outcome"] for one in said["groups"]] == ["found"] * 2
+    assert "nobody has confirmed" in Path(said["report"]).read_text()
+    assert set(states(desk.roll("--dry-run")).values()) == {"blocked"}
+    assert set(states(desk.roll(code=20)).values()) == {"blocked"} and not list(Path("out").glob("*/epoch-*"))
+
+    mapping = Path("fleet.mapping.toml")
+    assert "North | Scrapyard" in mapping.read_text()
+    edit(mapping, '"confirmed" = ""', '"confirmed" = "North"')
+    assert states(desk.roll(code=20)) == {"North": "new", "Scrapyard": "blocked"}
+    edit(mapping, '"Scrapyard" = ""', '"Scrapyard" = "skip"')
+    assert states(desk.roll()) == {"North": "unchanged"}
+
+
+def test_groups_that_were_approved_in_a_proposal_need_no_confirming_and_a_later_one_does(desk):  # noqa: F811
+    Path("fleet.csv").write_text(lines(HEADER, *NORTH))
+    assert states(desk.change()) == {"North": "new"}
+    assert states(desk.roll("--renew", "North")) == {"North": "changed"}
+    Path("fleet.csv").write_text(lines(HEADER, *NORTH, *SCRAPYARD))
+    assert states(desk.roll(code=20)) == {"North": "unchanged", "Scrapyard": "blocked"}
 
 
 @pytest.mark.parametrize(

@@ -25,6 +25,14 @@ def test_a_group_that_a_theorem_rules_out_is_not_called_clear(desk, name, old, n
     assert reason[:30] in Path("rows.csv").read_text()
 
 
+def test_nor_is_a_group_on_a_network_whose_budget_is_below_the_fewest_messages(desk):  # noqa: F811
+    edit("fleet.csv", "1 liar,,", "1 liar,4,")
+    north, moor = desk.run("fleet", "fleet.csv", "--dry-run", "--json")["groups"]
+    assert north["impossible"] is None and "a budget of 4 is too small" in moor["impossible"]
+    _, moor = desk.run("fleet", "fleet.csv", "--json", code=20)["groups"]
+    assert moor["outcome"] == "impossible" and "theorem N3" in moor["reason"]
+
+
 def test_a_group_whose_price_has_risen_is_searched_again_and_the_rise_is_shown(desk):  # noqa: F811
     desk.change()
     desk.searches.clear()

@@ -1,6 +1,7 @@
 """The ledger as five real processes, with real sockets and folders."""
 
 import asyncio
+import inspect
 import json
 import os
 import random
@@ -42,18 +43,22 @@ def rig(tmp_path):
 
 
 def trial(body):
-    """Make a test of `async def body(rig, client)`."""
+    """Make a test of `async def body(rig, client, *parameters)`."""
 
-    def test(rig):
+    def test(rig, **parameters):
         async def main():
             client = rig.client()
             try:
-                await body(rig, client)
+                await body(rig, client, **parameters)
             finally:
                 client.close()
 
         uvloop.run(main())
 
+    taken = inspect.signature(body)
+    test.__signature__ = taken.replace(
+        parameters=[p for p in taken.parameters.values() if p.name != "client"]
+    )
     return test
 
 

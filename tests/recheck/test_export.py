@@ -203,6 +203,14 @@ def test_the_encoder_runs_without_any_installed_package(tmp_path):
     assert subprocess.check_output(command, cwd=tmp_path) == (tmp_path / "claim.cnf").read_bytes()
 
 
+def test_the_encoder_refuses_a_plan_that_gives_a_field_twice(tmp_path):
+    assert export(*BRACHA, "--out", tmp_path).exit_code == 0
+    (tmp_path / "plan.json").write_text('{"faults": ["byzantine:1"], "ranks": [], "faults": ["crash:1"]}')
+    command = [sys.executable, "-S", "-E", "encoder/cnf.py", "protocol.rbp", "network.toml", "plan.json"]
+    done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+    assert done.returncode and "'faults' twice" in done.stderr and not done.stdout
+
+
 @pytest.mark.skipif(not shutil.which("drat-trim"), reason="needs drat-trim")
 def test_drat_trim_accepts_the_proof_and_no_other(tmp_path):
     assert export(BRACHA[0], "--n", 7, "--fault", "byzantine:2", "--out", tmp_path).exit_code == 0

@@ -14,6 +14,7 @@ from rbfoundry.cli.terminal import paragraph, printable, table
 from rbfoundry.controller.files import read_bytes
 from rbfoundry.core.errors import InputError
 from rbfoundry.explain.words import counted, tally
+from rbfoundry.fleet.addresses import file_name
 from rbfoundry.fleet.claims import in_words
 from rbfoundry.fleet.grid import fold, quoted
 from rbfoundry.fleet.groups import BETWEEN_NAMES, CONFIRMED
@@ -105,11 +106,7 @@ def read(file: Path, mapping: Path, options: ReadOptions, may_ask: bool) -> Inve
         fresh = [
             one for one in inventory.questions if one.key not in passed and may_ask and _is_interactive()
         ]
-        try:
-            if inventory.questions:
-                save_questions(mapping, inventory.questions, {})
-        except InputError as error:
-            click.echo(f"note: {printable(str(error))}", err=True)
+        if not _save_open_questions(inventory, mapping):
             return inventory
         for question in fresh:
             if answer := _prompt(question):
@@ -120,9 +117,27 @@ def read(file: Path, mapping: Path, options: ReadOptions, may_ask: bool) -> Inve
             return inventory
 
 
+def _save_open_questions(inventory: Inventory, mapping: Path) -> bool:
+    try:
+        if inventory.questions:
+            save_questions(mapping, inventory.questions, {})
+    except InputError as error:
+        click.echo(f"note: {printable(str(error))}", err=True)
+        return False
+    return True
+
+
+def for_signing(inventory: Inventory, mapping: Path, rolled_out: list[str]) -> Inventory:
+    """With no proposal to review, a group that has no folder in the rollout must have been confirmed."""
+    new = [group for group in inventory.groups if file_name(group.name) not in rolled_out]
+    if (asking := inventory.awaiting_confirmation(new)) is not inventory:
+        _save_open_questions(asking, mapping)
+    return asking
+
+
 def confirmed(inventory: Inventory, file: Path, mapping: Path, options: ReadOptions) -> Inventory:
     """At a terminal, shows the groups as they were read until the engineer confirms them, and saves that."""
-    while _is_interactive() and not (inventory.questions or load_answers(mapping).get(CONFIRMED)):
+    while _is_interactive() and not (inventory.questions or inventory.is_confirmed):
         print_groups(inventory, mapping)
         names = {fold(group.name): group.name for group in inventory.groups}
         said = click.prompt(
@@ -179,6 +194,7 @@ def reading_to_json(inventory: Inventory, mapping: Path) -> dict[str, object]:
     return {name: getattr(inventory, name) for name in names} | {
         "questions": questions,
         "mapping": str(mapping),
+        "groups_confirmed": inventory.is_confirmed,
     }
 
 

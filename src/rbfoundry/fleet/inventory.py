@@ -25,7 +25,7 @@ from rbfoundry.fleet.addresses import read_roster
 from rbfoundry.fleet.claims import Claims
 from rbfoundry.fleet.columns import check_columns
 from rbfoundry.fleet.grid import Sheet, fold, quoted
-from rbfoundry.fleet.groups import check_confirmed, check_groups, check_names
+from rbfoundry.fleet.groups import BETWEEN_NAMES, CONFIRMED, check_confirmed, check_groups, check_names
 from rbfoundry.fleet.headers import Headers
 from rbfoundry.fleet.joins import check_joins, retire_groups
 from rbfoundry.fleet.looks import check_looks
@@ -39,6 +39,7 @@ from rbfoundry.fleet.shapes import DOCUMENT, PLACEHOLDER, is_footer, is_label, i
 from rbfoundry.fleet.sheets import read_sheets
 from rbfoundry.fleet.statuses import read_statuses
 from rbfoundry.fleet.titles import ROLES
+from rbfoundry.language.plan_bounds import floors
 from rbfoundry.language.refusal import impossible_plans
 from rbfoundry.language.theorems import impossible_together
 
@@ -48,6 +49,7 @@ T = TypeVar("T")
 Line = dict[str, str | int | None]
 
 _QUESTIONS_NAMED = 3
+_UNCONFIRMED = "nobody has confirmed that these groups are all in service, and none a pool of retired units"
 
 
 @dataclass(frozen=True)
@@ -78,10 +80,14 @@ class Group:
         if (self.problem and not self.provisional) or self.n is None:
             return None
         if self.network:
-            refusal = impossible_plans(
-                replace(self.network, signed=self.signed).origins(), max_delay=self.max_delay
-            )
-            return refusal.reason if refusal else None
+            origins = replace(self.network, signed=self.signed).origins()
+            if refusal := impossible_plans(origins, max_delay=self.max_delay):
+                return refusal.reason
+            fewest, origin = max((floors(problem).messages, problem.ranks[0]) for problem in origins)
+            if self.budget is None or self.budget >= fewest:
+                return None
+            why = f"a broadcast from {origin} takes {fewest} or more messages (theorem N3)"
+            return f"a budget of {self.budget} is too small, since {why}"
         models = [Model.parse(self.n, fault) for fault in self.faults]
         return impossible_together(models, self.budget or 0, self.max_steps, self.signed)
 
@@ -110,9 +116,28 @@ class Inventory:
     balance: dict[str, int] = field(default_factory=dict)  # the number of rows of each fate
     understood: Callable[[], Iterator[Line]] = lambda: iter(())  # a line for each row of the file
     excerpt: Callable[[], Excerpt] = lambda: Excerpt([], {}, [])
+    is_confirmed: bool = False  # Someone has said which groups are in service.
 
     def touched_by(self, question: Question) -> list[str]:
         return [one.name for one in self.groups if question.touches_all or fold(one.name) in question.groups]
+
+    def awaiting_confirmation(self, new: list[Group]) -> "Inventory":
+        """The same, with these groups provisional. Any of them could be a pool of retired units."""
+        if self.is_confirmed or not new:
+            return self
+        text = "No new group is signed for until the groups in service are confirmed."
+        names = BETWEEN_NAMES.join(group.name for group in self.groups)
+        choices = {"NAMES": f'those in service, with "|" between them. The file has {names}'}
+        question = Question(
+            CONFIRMED, new[0].place, text, choices, groups={fold(g.name): g.place for g in new}
+        )
+        groups = [
+            _with_questions((group, group.provisional or not group.problem), fold(group.name), [question])
+            if fold(group.name) in question.groups
+            else group
+            for group in self.groups
+        ]
+        return replace(self, groups=groups, questions=[*self.questions, question])
 
 
 @contextmanager
@@ -163,15 +188,17 @@ def read_inventory(path: Path, options: ReadOptions | None = None) -> Inventory:
     questions = list(interview.open.values())
     groups = {key: _with_questions(group, key, questions) for key, group in read.items()}
     left_out = [its[0].name for key, its in entries.items() if key not in read]
+    is_confirmed = bool(interview.known(*CONFIRMED))
     return Inventory(
         list(groups.values()),
         {role: one.title(one.roles[role][0]) for role in ROLES for one in tables[::-1] if role in one.roles},
         [name for name in dict.fromkeys(table.sheet.name for table in tables) if name],
-        _notes(tables, left_out, interview.used.items()),
+        _notes(tables, left_out, interview.used.items()) + [_UNCONFIRMED] * (not is_confirmed),
         questions,
         reading.claims.balance(),
         lambda: _lines(sheets, tables, groups, reading.claims),
         lambda: _excerpt(tables, read, left_out, interview),
+        is_confirmed,
     )
 
 

@@ -65,14 +65,16 @@ def solve(
                 prefer=preferred,
                 signed=group.signed or UNSET,
             )
-            designs.setdefault(question, []).append(group)
+            if group.impossible:
+                results[group] = _refused(group, question, group.impossible)
+            else:
+                designs.setdefault(question, []).append(group)
             continue
         steps = group.max_steps and min(group.max_steps, api.MAX_BUDGET)
         question = api.Question(group.n, group.faults, budget_of(group), steps, seconds=seconds, seed=seed)
         question = replace(question, signed=group.signed or UNSET)
         if reason := question.why_impossible():
-            answer = api.Answer("impossible", reason=reason)
-            results[group] = Result(group, api.Request("", "", question, "done", 0, answer=answer))
+            results[group] = _refused(group, question, reason)
         else:
             shape = replace(question, prefer=preferred) if preferred else replace(question, budget=0)
             shapes.setdefault(shape, []).append(group)
@@ -139,6 +141,11 @@ def solve(
     ]:
         results |= zip(over, solve(client, over, plan_seconds, seed, on_progress, installed), strict=True)
     return [results[group] for group in groups]
+
+
+def _refused(group: Group, question: api.Question, reason: str) -> Result:
+    answer = api.Answer("impossible", reason=reason)
+    return Result(group, api.Request("", "", question, "done", 0, answer=answer))
 
 
 def needs_work(result: Result) -> bool:

@@ -34,7 +34,7 @@ def in_dispute(log: Log, own: Report, reports: Collection[Report]) -> list[int]:
     """The replicas, of the other four, that keep this log from winning a first start.
 
     At most two disks are a copy's or empty. So of three that agree, one is the ledger's own, and it holds
-    all that an earlier log has saved. And an entry that a disk calls saved was on three, unless a copy saved it.
+    all that an earlier log has saved. And what a disk calls saved is on three, unless a copy saved it.
     """
     kin = [own, *agreeing(log, reports)]
     saved = max(report.commit for report in kin)

@@ -132,10 +132,13 @@ def command(
     inventory = inventories.read(file, mapping, reading, may_ask=not as_json)
     if not as_json and (rollout or not dry_run):
         inventory = inventories.confirmed(inventory, file, mapping, reading)
+    rolled_out = epochs.groups_in(rollout) if rollout else []
+    if rollout and not save:
+        inventory = inventories.for_signing(inventory, mapping, rolled_out)
     groups, said = inventory.groups, inventories.reading_to_json(inventory, mapping)
     if table_file:
         inventories.write_table(inventory, table_file, (file, mapping))
-    orders = orders_for((one.name for one in groups), epochs.groups_in(rollout) if rollout else (), **asked)
+    orders = orders_for((one.name for one in groups), rolled_out, **asked)
     offered, _ = read_sources(sources, with_plans=False)
     if dry_run and not rollout:
         if as_json:

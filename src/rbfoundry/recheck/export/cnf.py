@@ -10,6 +10,7 @@ import json
 import sys
 from itertools import combinations
 from pathlib import Path
+from typing import Any
 
 from rbfoundry.recheck.clauses import Clauses
 from rbfoundry.recheck.encoding import Encoding
@@ -97,10 +98,18 @@ def _text_of(path: str) -> str:
     return Path(path).read_bytes().decode("utf-8-sig")
 
 
+def _distinct(fields: list[tuple[str, Any]]) -> dict[str, Any]:
+    """JSON's decoder would keep only the last value of a field. This script ships without the package."""
+    for (name, _), (other, _) in combinations(fields, 2):
+        if name == other:
+            sys.exit(f"the plan gives the field {name[:80]!r} twice: expected it once")
+    return dict(fields)
+
+
 def main() -> None:
     match sys.argv[1:]:
         case [protocol, network, plan]:
-            text, named = _text_of(protocol), json.loads(_text_of(plan))
+            text, named = _text_of(protocol), json.loads(_text_of(plan), object_pairs_hook=_distinct)
             parsed = read_plan(text, _text_of(network), named["faults"], named["ranks"])
             clauses = claim(text, parsed.network.n, parsed.faults)
         case [protocol, n, liars, crashes, uniform]:
