@@ -16,6 +16,10 @@ class Original(World):
         self.mixed_in: set[int] = set()
         super().__init__(seed)
 
+    def _may_be_a_copys(self, process: Process) -> bool:
+        is_a_copys = process.machine.index in self.mixed_in & self.bad
+        return is_a_copys or super()._may_be_a_copys(process)
+
     def _observe(self, process: Process) -> None:
         """A replica applies its own saved entries as it starts, and serves nobody from those."""
         machine = process.machine

@@ -161,6 +161,7 @@ class Storm:
     def _isolate_leader(self) -> None:
         for process in self._world.processes:
             if process.alive and process.machine.leadership is not None:
+                self._copy_disks()  # An image from before its seat changed would be as harmless as no disk.
                 self._old_guard = {process.machine.index, self._chance.choice(EVERYONE)}
                 self._split(self._old_guard)
                 self._world.after(self._world.weather.delay, self._false_alarm)

@@ -194,12 +194,12 @@ class Operator:
         self.stop(moving)
         for machine in before:
             self.places[machine.index], self.folders[machine.index] = machine.address, machine.folder
-        sites.displaced = moving
+            if memory := sites.memories.get((machine.address, machine.index)):
+                sites.displaced.add(memory.incarnation)
         self.start(moving)
         for index in moving:
             self.announce(index)
         self.settle(), sites.run(3), self.settle()
-        sites.displaced = ()
 
     def move_by_the_list(self) -> None:
         """During a stop, and one list may be left as it was."""

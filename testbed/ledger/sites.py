@@ -62,8 +62,8 @@ class Sites(Events):
         self.memories: dict[tuple[str, int], Memory] = {}
         """Of processes that were only interrupted, as by a disk error or a pause, and so may go on."""
         self._end_for_good = self.chance.choice([1, 1, 0.5, 0.1])
-        self.displaced: Sequence[int] = ()
-        """Replicas whose numbers another process has claimed, so that one which goes on must start anew."""
+        self.displaced: set[int] = set()
+        """Interrupted incarnations whose numbers another process has claimed since, and which so must end."""
         self._disks: list[list[MemoryDisk]] = [[] for _ in range(REPLICAS)]
         """All on which each replica has run, outside the copies."""
         self._loss = self.chance.choice([0, 0, 0.05])
@@ -138,7 +138,7 @@ class Sites(Events):
         try:
             action(*arguments)
         except (Superseded, DiskUnusable) as error:
-            is_displaced = isinstance(error, Superseded) and replica.index in self.displaced
+            is_displaced = isinstance(error, Superseded) and machine.incarnation in self.displaced
             if replica.address in self.current and not (replica.folder.is_bad or is_displaced):
                 raise Violation(f"the current replica {replica.index} was ended: {error}") from error
             if isinstance(error, DiskUnusable):

@@ -193,8 +193,8 @@ class World(Events):
             self.restart(machine.index)
             return
         except DiskUnusable as error:
-            is_of_other_run = isinstance(error, OtherRun) and machine.index in self.bad
-            if process is not self.processes[machine.index] and isinstance(error, OtherRun):
+            is_of_other_run = isinstance(error, OtherRun) and self._may_be_a_copys(process)
+            if is_of_other_run and process is not self.processes[machine.index]:
                 process.alive = False
                 return
             if machine.disk.meta.identity == self.identity and not is_of_other_run:
@@ -228,6 +228,12 @@ class World(Events):
             self.after(blocked, self._send_all, process, messages)
         else:
             self._send_all(process, messages)
+
+    def _may_be_a_copys(self, process: Process) -> bool:
+        """An old disk can end in an entry that no sound one has, and nothing tells that from a copy's."""
+        index, last = process.machine.index, process.disk.log.last
+        is_old = index in self.bad or process is not self.processes[index]
+        return is_old and [entry.view for entry in self.promises.saved[last.op - 1 : last.op]] != [last.view]
 
     def _boot(self, index: int) -> Process:
         process = Process(index, next(self._serial), self.disks[index], fixed_book(self.identity.origin))

@@ -39,6 +39,10 @@ def test_seeds_pass_and_reach_every_operation(first):
         assert counts[event] > 5, event
 
 
+def test_four_machines_that_were_left_before_the_first_start_displace_no_replica():
+    assert simulate_operations(2003566)["returning machines"] >= 4
+
+
 def test_an_announcement_that_only_a_client_remembers_outranks_no_later_seat():
     client = AddressBook("ledger", [f"home:{index}" for index in range(5)])
     for address in "b:1", "z:1", "z:1":

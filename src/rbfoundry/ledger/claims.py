@@ -8,7 +8,8 @@ tells the rest.
 
 An incarnation has one claim. It has no vote until it has made that, and to claim again it becomes a new
 incarnation. It claims only once three others have answered it or one that answers it, or once it is attested.
-So replaced processes that reach only each other take no number. Another ledger's claims count for nothing.
+If its disk has missed the latest cold start, it claims anew, once one that has not missed it answers. So
+replaced processes that reach only each other take no number. Another ledger's claims count for nothing.
 
 Claims are kept in memory, so a cold start may forget them. But every incarnation that elects its leader is
 doubtful until it hears who won. So any other incarnation that then hears of it has been replaced, and ends.
@@ -74,6 +75,9 @@ class Register:
     def claim(self, incarnation: int) -> None:
         rival, self.rival = self.rival or UNCLAIMED, None
         self._note(self._index, Claim(max(rival.rank + 1, self._least_rank), incarnation))
+
+    def unclaim(self) -> None:
+        self._note(self._index, UNCLAIMED)
 
     def merge(self, heard: Claims) -> list[int]:
         """Returns the other replicas that have a new claimant."""

@@ -379,7 +379,10 @@ class Machine:
         if header.identity != self.disk.meta.identity:
             return True
         is_doubtful = self.status is Status.DOUBTFUL
+        has_missed_it = header.cold_start > max(self.view, self._register.cold_start)
         self._register.hear_of_cold_start(header.cold_start, header.electors, is_doubtful=is_doubtful)
+        if has_missed_it:
+            self._give_up_claim()
         return (header.cold_start, header.electors) == (self._register.cold_start, self._register.electors)
 
     def _has_just_elected(self, heard: Header) -> bool:
@@ -410,21 +413,27 @@ class Machine:
                 register.hear_of_rival(heard[self.index])
                 # Replaced processes may answer each other, but the ledger's replicas do not send to them.
                 is_reached = len((self._answered_by() | message.answered_by) - {self.index}) >= QUORUM
+                # Folders that were all left before the first start answer each other too.
+                promised = max(self.view, 0 if message.blank else message.header.view)
                 is_attested = self.status is not Status.DOUBTFUL
-                if is_reached or is_attested:
+                if (is_reached and promised >= register.cold_start) or is_attested:
                     self._claim()
                 return False
             if heard[self.index] != register.own:
                 return False
         return heard[sender] == register.claims[sender]
 
-    def _claim(self) -> None:
+    def _give_up_claim(self) -> None:
         if self._register.own != UNCLAIMED:
             # Another incarnation may have counted in between, so nothing sent to this one holds any more.
             self.incarnation = random.Random(self.incarnation).getrandbits(63)
+            self._register.unclaim()
             self._enter(self.view)
-        self._register.claim(self.incarnation)
         self._reports.clear()
+
+    def _claim(self) -> None:
+        self._give_up_claim()
+        self._register.claim(self.incarnation)
         self._probe_all()
 
     def _on_relayed(self, relayed: Relayed) -> None:
