@@ -140,11 +140,11 @@ def start_first_with_four(patch):
 
 
 def let_any_log_win_a_first_start(patch):
-    patch.setattr(tips, "in_dispute", lambda *_: [])
+    patch.setattr(tips.Tips, "in_dispute", lambda *_: [])
 
 
 def admit_any_log_from_before_a_first_start(patch):
-    patch.setattr(tips, "is_admitted", lambda *_: True)
+    patch.setattr(tips.Tips, "is_admitted", lambda *_: True)
 
 
 AT_A_FIRST_START = [

@@ -71,6 +71,20 @@ async def assert_it_waits_until_attested(rig, saved: dict[bytes, bytes], *copies
         assert await client.settle(PATIENCE) and await read(client, saved) == saved
 
 
+@trial
+async def test_a_restored_ledger_waits_for_its_fifth_folder_and_says_so(rig, client):
+    await run_and_stop(rig, {})
+    rig.copy_disk(1), rig.wipe(*ALL)
+    assert (await command("restore", rig.data / "old-1", "--data", rig.data)).exit_code == 0
+    shutil.copy(rig.data / layout.NAME_FILE, rig.credentials)
+    restored = rig.folders[0].rename(rig.data / "restored-1")
+    rig.put_back_old_disk(1), rig.start(*ALL)
+    with closing(rig.client()) as told:
+        await until(told, lambda health: "first start needs all 5" in health.summary)
+        rig.kill(1), rig.wipe(1), restored.rename(rig.folders[0]), rig.start(1)
+        assert await told.settle(PATIENCE)
+
+
 @pytest.mark.parametrize("is_trimmed", [False, True])
 @trial
 async def test_a_copy_that_ran_before_the_upgrade_wins_no_first_start(rig, client, is_trimmed):

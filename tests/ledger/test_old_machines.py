@@ -357,8 +357,9 @@ async def test_format_names_its_ledger_to_credentials_that_name_none_and_to_no_o
 
 @trial
 async def test_a_replica_with_data_writes_its_ledgers_name_down_and_others_wait_for_it(rig, client):
+    await start_settled(rig, client, *ALL)
     name = (file := rig.credentials / layout.NAME_FILE).read_text()
-    file.unlink(), rig.wipe(5), rig.start(5)
+    rig.kill(*ALL), file.unlink(), rig.wipe(5), rig.start(5)
     with closing(rig.client()) as untold:
         assert "ledger.name is missing" in (await until_running(untold, 5)).replicas[4].problem
         assert "ledger.name is missing" in (await command("backup", rig.data / "backup", *rig.options)).output

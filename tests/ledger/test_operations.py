@@ -54,8 +54,8 @@ def test_an_announcement_that_only_a_client_remembers_outranks_no_later_seat():
 @pytest.mark.parametrize("plant", [*plants.THE_THREE_RULES, *plants.AT_A_FIRST_START])
 def test_records_or_disks_are_lost_without_each_rule(plant, monkeypatch):
     plant(monkeypatch)
-    with pytest.raises(Violation, match=r"rewrote|was lost|joined another|was ended"):
-        for seed in range(500):
+    with pytest.raises(Violation, match=r"rewrote|was lost|joined another|was ended|was saved on the disks"):
+        for seed in range(3000):
             try:
                 simulate_operations(seed)
             except Violation as violation:

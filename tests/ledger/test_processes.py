@@ -346,7 +346,8 @@ async def test_backup_and_restore(rig, client):
     assert (await command("restore", backup, "--data", rig.data)).exit_code == 0
     shutil.copy(rig.data / NAME_FILE, rig.credentials)
     client.directory.ledger = client.credentials.read_ledger()
-    rig.put_back_old_disk(1)
+    await start_settled(rig, client, *ALL)
+    rig.kill(*ALL), rig.put_back_old_disk(1)
     await start_settled(rig, client, *ALL)
     assert await read(client, saved | later) == saved | dict.fromkeys(later)
     assert json.loads((await command("status", "--json", *rig.options)).output)["margin"] == 2

@@ -117,11 +117,10 @@ def test_a_seed_repeats_exactly():
 
 @pytest.mark.parametrize("plant", plants.PLANTS)
 def test_a_planted_error_is_caught(plant, monkeypatch):
-    """The two rarest take a thousand seeds from 0, so their search starts near a seed that shows them."""
-    first = {plants.win_without_confirming: 1225, plants.recover_from_two: 1235}.get(plant, 0)
+    """The two rarest show in about one seed of 200."""
     plant(monkeypatch)
     with pytest.raises((Violation, DiskUnusable)):
-        for seed in range(first, first + 3000):
+        for seed in range(3000):
             try:
                 simulate(seed)
             except Violation as violation:

@@ -60,7 +60,7 @@ import random
 
 from msgspec.structs import replace
 
-from rbfoundry.ledger import election, runs, seats, tips
+from rbfoundry.ledger import election, runs, seats
 from rbfoundry.ledger.addresses import AddressBook
 from rbfoundry.ledger.application import Reader
 from rbfoundry.ledger.claims import NO_ELECTORS, UNCLAIMED, Register
@@ -94,6 +94,7 @@ from rbfoundry.ledger.timing import (
     IN_TOUCH_TICKS,
     PATIENCE_TICKS,
 )
+from rbfoundry.ledger.tips import Tips
 
 
 class Lag(enum.IntEnum):
@@ -143,6 +144,7 @@ class Machine:
         self._register = Register(index, born)
         self._outbox: list[tuple[int, Message]] = []
         self._membership = Membership(disk)
+        self._tips = Tips(disk)
         self._patience = Patience()
         self._detours = Detours(index)
         self._reports: dict[int, tuple[int, Report]] = {}
@@ -213,6 +215,7 @@ class Machine:
         self._following.matched = max(self._following.matched, applied)
         self.snapshot_source, self.lag, self.basis = None, Lag.LITTLE, basis(table)
         self.seating.load(table)
+        self._tips.load(table)
 
     def resume(self, memory: Memory) -> None:
         """Go on as an incarnation that was interrupted, if it has lost nothing. Call it before any input."""
@@ -487,18 +490,12 @@ class Machine:
                 self._stand(reports, cold=False)
             elif (turn := election.cold_start_turn(own, reports)) is None:
                 self._cold_since, self.disputed_by = None, []
-            elif not self._is_disputed(own, reports):
+            elif disputed_by := self._tips.in_dispute(own, reports):
+                self.disputed_by = disputed_by
+            else:
                 self._cold_since = now if self._cold_since is None else self._cold_since
                 if now - self._cold_since >= turn * PATIENCE_TICKS:
                     self._stand(reports, cold=True)
-
-    def _is_disputed(self, own: Report, reports: list[Report]) -> bool:
-        self.disputed_by = tips.in_dispute(self.log, own, reports) if self._is_in_run_0 else []
-        return bool(self.disputed_by)
-
-    @property
-    def _is_in_run_0(self) -> bool:
-        return not self.disk.meta.history.run_at(self.log.last).id
 
     def _ask_again_once_identified(self) -> None:
         """What a blank disk heard before it knew its ledger was not tested against that ledger's claims."""
@@ -523,7 +520,7 @@ class Machine:
         ids = (self.disk.meta.history.run_at(self.log.last).id, run) if cold else ()
         self._enter(view, *ids)
         own = self._report(self.incarnation)
-        agreed = {r.tip for r in tips.agreeing(self.log, [own, *reports]) if r.tip}
+        agreed = {r.tip for r in self._tips.agreeing([own, *reports]) if r.tip}
         self._campaign = election.Campaign(own, cold=cold, runs=ids, tips=tuple(sorted(agreed)))
         self._patience.wait(GIVE_UP_TICKS)
         self._reports.clear()
@@ -701,10 +698,7 @@ class Machine:
         """Entries are matched by view and number, which is sound only if the leader's runs wrote them."""
         history = self.disk.meta.history
         if history.runs != leaders:
-            is_attested = self.disk.meta.attested_at == self.log.last
-            if not runs.continues(leaders, history, self.log.last) or not (
-                is_attested or tips.is_admitted(leaders, history, self.log)
-            ):
+            if not (runs.continues(leaders, history, self.log.last) and self._tips.is_admitted(leaders)):
                 raise runs.OtherRun
             self.disk.save(replace(self.disk.meta, history=history._replace(runs=leaders)))
 
@@ -734,10 +728,8 @@ class Machine:
         blank, leaderless, fit = self.disk.meta.blank, self._leaderless(), self.lag is Lag.LITTLE
         known = self._answered_by(), self.basis, self.disk.meta.history
         seat = self.seating.tenant, self.seating.roster
-        last = self.log.last
-        tip = tips.tip_at(self.log, last.op) if self._is_in_run_0 else None
-        condition = last, blank, leaderless, fit
-        return Report(self._header(), to_incarnation, *condition, *known, *seat, tip, self.commit)
+        condition, saved = (self.log.last, blank, leaderless, fit), (self._tips.own, self.commit)
+        return Report(self._header(), to_incarnation, *condition, *known, *seat, *saved)
 
     def _answered_by(self) -> frozenset[int]:
         now = self._patience.now

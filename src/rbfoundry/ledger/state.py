@@ -7,6 +7,7 @@ import heapq
 import itertools
 import logging
 import struct
+import zlib
 from collections.abc import Collection, Iterator, Mapping
 from typing import Any, Protocol
 
@@ -110,6 +111,14 @@ def basis(table: Reader) -> bytes:
 def roster_entry(table: Reader) -> bytes:
     """The body of the last roster that a table reflects, or nothing."""
     return table.get(ROSTER_KEY) or b""
+
+
+def sessions_checksum(table: Reader) -> int:
+    """Each client has a random name, so tables that reflect different commands differ in this."""
+    checksum = 0
+    for key, value in table.scan(_SESSION_PREFIX):
+        checksum = zlib.crc32(key + value, checksum)
+    return checksum
 
 
 def note_upgrade(table: Table, format: int) -> None:
