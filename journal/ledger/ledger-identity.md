@@ -47,8 +47,47 @@ Each rule is needed by itself. `tests/ledger/test_operations.py` takes each out,
 - An empty disk counts only once three *other* disks have saved its seat. Before, it could finish catching up beside two.
 - A cold start saves `meta` once more on each replica.
 - Every machine needs one more file, and a restore must replace it.
-- The storms show two planted errors less often: first at seeds 1,231 and 1,240, where it took a few hundred. Seats probably hide them, since an emptied voter no longer counts at once, but giving old images their seats did not help. The cause is not traced.
-- `ledger move` no longer refuses a fourth move before a first start. Four folders that are left then can start beside an empty one.
+
+## First starts
+
+Two holes were left, both before a ledger has a run and seats. With upgrades beside a copy, backups in place of folders and trimmed logs added, the simulator failed 29 of 300 seeds.
+
+**Folders that were left before the first start.** Four of them started a second ledger beside an empty one. So did three, beside an image of a fourth.
+
+| Option | Result |
+|---|---|
+| `ledger move` refuses the fourth move, as in 0.7.0 | Not built. It stops neither a change of the lists nor the image |
+| The first start needs all five folders (chosen) | Four sound folders and an empty one have the same bytes as four left ones and an empty one, so nothing less will do. A folder that is lost before the first start now needs `attest`, or another format or restore |
+
+**A copy that ran before format 8.** The earlier test set a candidate aside if it lacked what three others had saved. It missed a trimmed log, an entry that fewer than three
+of the sound disks knew to be saved, and every copy that merely followed, since that matched the leader's entries by view and number and kept its own.
+
+| Option | Result |
+|---|---|
+| Wait unless all five logs are part of the winner's | Not built. A leader that is killed under load can leave an unsaved tail, and an ordinary upgrade would wait |
+| A random basis, so that every follower copies the winner's state | Not built. It costs four copies at each upgrade, and a follower keeps its own log wherever the views match |
+| Followers compare old entries by content | Not built. It fails where the leader has trimmed, and leaves a copy's entries below a snapshot, from where they can be sent on |
+| The candidate compares all five logs, and its run lists those that agreed (chosen) | No loss in the simulator. Of 863 upgrades, 425 waited beside a copy, and 4 with none, where the simulator had trimmed the logs to a dozen entries |
+
+Three guesses were wrong. The candidate's own record of what is saved is not enough, since a second folder of the copy can know more (1 of 1,200 seeds). A checksum of the last command alone
+passed different entries after it (4 of 1,200). And a log need not hold a command: five restored backups with an empty last entry waited for good, so such a log is compared by its clients' sessions.
+
+**Claims of left machines.** In 3 of about 17,000 seeds, four machines that were left before the first start answered each other, claimed their numbers, and passed the claims through an
+empty fifth replica to the ledger, where a current replica had to start anew. Refusing such claims after the cold start was known did not help, since they had been made before. A process whose disk has missed the latest cold start now gives its claim up too.
+
+## The simulators' exceptions
+
+Each was taken out, to see what it excused.
+
+| Exception | Without it | Now |
+|---|---|---|
+| An old disk may be set aside as a copy's | 16 of 500 storms fail | Only if it ends in an entry that was never saved. A copy's disk looks the same |
+| So may a replaced process's | 2 of 200 seeds with twins | The same condition |
+| A process that was replaced before it had recovered may take its number back | 1 of 500 storms with twins | Kept. Two processes that have yet to recover have no order, and the judge still requires three holders |
+| A replica that moves back may be superseded | 23 of 300 seeds | Only the one incarnation that went on from before the move, which must end |
+
+Two planted errors had become rare: each showed in 1 of 1,500 storms, where 0.7.0 had 4 and 5. Both need a voter that forgets its vote and recovers at once. The storms gave it an image from the start of the run,
+whose seat is gone after any wipe, and a disk without a seat counts only once three others have saved one, which defeats the campaign. With images taken as the leader is cut off, they show in 9 and 6 of 1,500.
 
 ## A restart beside two lost machines
 
@@ -69,21 +108,14 @@ The state is held in memory after a flush has failed. The test uses a real file 
 
 ## Checks
 
-`python -m testbed.ledger.sweep operations FIRST COUNT` runs the simulator with copies, restores, moves and returning machines, at about 0.17 CPU seconds a seed.
+`python -m testbed.ledger.sweep operations FIRST COUNT` runs the simulator with copies, restores, moves and returning machines, at about 0.3 CPU seconds a seed.
 
-The target of 100,000 seeds has not been run. These were, on a machine that was busy with other work:
+Before the rules for first starts, about 22,000 seeds had run on successive versions. They found the faults in announcements and claims above. Real processes found four more, for which the simulator lacked a backup in place of a folder,
+a copy that went on in its original's run, and a copy from before format 8. It now has all three.
 
-| Code | Seeds | Result |
-|---|--:|---|
-| Before stopped processes went on in this simulator | 8,000 | All passed, after the fix to announcements |
-| With those, before the fix to claims | 5,000 | 3 failed, and pass with that fix |
-| With three moves at once, and the check of three holders | 7,000 | All passed |
-| With the objection to a log past the start of a later run | 2,000 | All passed |
+One more seed failed because the simulated client had yet to hear of two moves when the other three replicas stopped. Such a client has no present address, which is a limit. That step now requires that the client has heard of them.
 
-The test against three others' saved commands came later, and has only the seeds in `tests/ledger`.
-Before the last two changes, 1,000 storms, 300 cold starts and 300 runs with twins passed too.
-
-Real processes found four faults that these seeds had not. The simulator had no backup in place of a folder, no copy that went on in its original's run, and no copy from before format 8. Only the second has been added (`copies-in-place`).
+The sweep of 100,000 seeds on the final rules is `operations 3000000 100000`. Its result is not recorded yet.
 
 ## Open
 

@@ -25,7 +25,18 @@ the one remark or struck-out name among 4,200 rows, which today's questions poin
 mislead in such a way. Each new export would need a new confirmation too.
 
 A compulsory list of groups would stop every unattended program, for a mistake that changes no other group's size or
-protocol. So an unattended run that nobody has confirmed still answers "Scrapyard" as a group.
+protocol. So an unattended run that nobody has confirmed still answers "Scrapyard", and says that the list is unconfirmed.
+
+That run could also sign a rollout for it, which a dossier then vouched for. There were three ways to end that.
+
+| Option | What it would stop |
+|---|---|
+| No answer without a confirmed list | Every unattended program, including those that only read answers |
+| No signature without a confirmed list | Every unattended rollout, including those of groups that have run for years and those that a person approves as proposals |
+| No signature for a *new* group without a confirmed list or an approved proposal (chosen) | Only a one-step rollout without a terminal, and only its new groups, until one line is in the mapping file |
+
+The manual's usual way, a proposal and `fleet apply`, already shows each new group to a person, so it is unchanged. A dossier needs no rule of its own, since it names a group
+without an epoch as a gap. A pool that an earlier release has signed for stays in its rollout until someone confirms the list.
 
 The answer `harmless` is not `ignore`: a confirmed column is still watched for text of an unusual shape.
 

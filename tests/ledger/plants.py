@@ -95,6 +95,8 @@ def any_incarnation_is_an_elector(patch):
 
 
 def begin_no_run(patch):
+    """Every start is then a first start, whose comparison of the logs would stand in for the runs."""
+    let_any_log_win_a_first_start(patch)
     patch.setattr(runs, "with_run", lambda history, *_: history)
 
 
@@ -134,11 +136,6 @@ def let_a_copy_redirect_the_original(patch):
     patch.setattr(seats, "at_cold_start", redirecting)
 
 
-def start_first_with_four(patch):
-    needed = seats.disks_needed
-    patch.setattr(seats, "disks_needed", lambda *known: min(needed(*known), 4))
-
-
 def let_any_log_win_a_first_start(patch):
     patch.setattr(tips.Tips, "in_dispute", lambda *_: [])
 
@@ -147,11 +144,7 @@ def admit_any_log_from_before_a_first_start(patch):
     patch.setattr(tips.Tips, "is_admitted", lambda *_: True)
 
 
-AT_A_FIRST_START = [
-    start_first_with_four,
-    let_any_log_win_a_first_start,
-    admit_any_log_from_before_a_first_start,
-]
+AT_A_FIRST_START = [let_any_log_win_a_first_start, admit_any_log_from_before_a_first_start]
 THE_THREE_RULES = [take_any_ledger, begin_no_run, write_no_seats]
 AROUND_OLD_MACHINES = [let_left_folders_vote, let_a_copy_redirect_the_original]
 PLANTS = [

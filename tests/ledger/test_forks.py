@@ -158,13 +158,10 @@ def test_status_does_not_call_an_attested_copy_the_survivor_of_three_other_disks
 
 def test_they_fail_if_every_cold_start_goes_on_with_the_same_run(monkeypatch):
     plants.begin_no_run(monkeypatch)
-    with pytest.raises((Violation, DiskUnusable, Rejected)):
+    with pytest.raises((Violation, DiskUnusable, Rejected)) as caught:
         for seed in range(150):
-            try:
-                simulate_copies(seed)
-            except Violation as violation:
-                if "had not recovered" not in str(violation):  # An outage does not count as caught.
-                    raise
+            simulate_copies(seed)
+    assert "had not recovered" not in str(caught.value)
 
 
 def test_cold_starts_that_fail_again_and_again_do_not_make_the_voters_forget_a_run():

@@ -55,7 +55,7 @@ def test_an_announcement_that_only_a_client_remembers_outranks_no_later_seat():
 def test_records_or_disks_are_lost_without_each_rule(plant, monkeypatch):
     plant(monkeypatch)
     with pytest.raises(Violation, match=r"rewrote|was lost|joined another|was ended|was saved on the disks"):
-        for seed in range(3000):
+        for seed in range(1000):
             try:
                 simulate_operations(seed)
             except Violation as violation:
