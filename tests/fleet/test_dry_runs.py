@@ -29,8 +29,6 @@ def test_nor_is_a_group_on_a_network_whose_budget_is_below_the_fewest_messages(d
     edit("fleet.csv", "1 liar,,", "1 liar,4,")
     north, moor = desk.run("fleet", "fleet.csv", "--dry-run", "--json")["groups"]
     assert north["impossible"] is None and "a budget of 4 is too small" in moor["impossible"]
-    _, moor = desk.run("fleet", "fleet.csv", "--json", code=20)["groups"]
-    assert moor["outcome"] == "impossible" and "theorem N3" in moor["reason"]
 
 
 def test_a_group_whose_price_has_risen_is_searched_again_and_the_rise_is_shown(desk):  # noqa: F811

@@ -82,7 +82,8 @@ def test_a_group_in_only_one_of_two_joined_tables(tmp_path):
     assert read(tmp_path, path, answers={("name", "Harbor"): "Harbor"}).groups[0].problem
     found = read(tmp_path, path, answers={("name", "Harbor"): "Harbour"})
     assert [(group.max_steps, group.problem) for group in found.groups] == [(2, None)] * 2
-    assert found.notes == ['the mapping file says name."Harbor" = "Harbour"']
+    said, unconfirmed = found.notes
+    assert said == 'the mapping file says name."Harbor" = "Harbour"' and "nobody has confirmed" in unconfirmed
 
 
 @pytest.mark.parametrize("total", ["Harbour total,10,3,2,300", "Total,,,2,", "Harbour total,10,,1,"])

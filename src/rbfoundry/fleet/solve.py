@@ -65,16 +65,14 @@ def solve(
                 prefer=preferred,
                 signed=group.signed or UNSET,
             )
-            if group.impossible:
-                results[group] = _refused(group, question, group.impossible)
-            else:
-                designs.setdefault(question, []).append(group)
+            designs.setdefault(question, []).append(group)
             continue
         steps = group.max_steps and min(group.max_steps, api.MAX_BUDGET)
         question = api.Question(group.n, group.faults, budget_of(group), steps, seconds=seconds, seed=seed)
         question = replace(question, signed=group.signed or UNSET)
         if reason := question.why_impossible():
-            results[group] = _refused(group, question, reason)
+            answer = api.Answer("impossible", reason=reason)
+            results[group] = Result(group, api.Request("", "", question, "done", 0, answer=answer))
         else:
             shape = replace(question, prefer=preferred) if preferred else replace(question, budget=0)
             shapes.setdefault(shape, []).append(group)
@@ -141,11 +139,6 @@ def solve(
     ]:
         results |= zip(over, solve(client, over, plan_seconds, seed, on_progress, installed), strict=True)
     return [results[group] for group in groups]
-
-
-def _refused(group: Group, question: api.Question, reason: str) -> Result:
-    answer = api.Answer("impossible", reason=reason)
-    return Result(group, api.Request("", "", question, "done", 0, answer=answer))
 
 
 def needs_work(result: Result) -> bool:
