@@ -19,6 +19,7 @@ def simulate_strays(seed: int, *, restored: bool) -> None:
     world.run(30)
     identity = Identity("earlier") if restored else world.identity
     known = world.processes[0].machine._register
+    view = known.cold_start if seed % 2 else 0  # They were left after the last cold start, or before it.
     strays: dict[int, Machine] = {}
     indexes = chance.sample(EVERYONE, chance.randint(2, REPLICAS - 1 if restored else QUORUM))
     stopped = chance.sample(EVERYONE, chance.randint(0, REPLICAS - QUORUM))
@@ -28,7 +29,7 @@ def simulate_strays(seed: int, *, restored: bool) -> None:
         if tick == TICKS // 2:
             before = len(world.promises.tickets)
         if chance.random() < 0.2:
-            disk, born = MemoryDisk(Meta(identity, blank=False)), 10**9 + tick
+            disk, born = MemoryDisk(Meta(identity, view, blank=False)), 10**9 + tick
             index = chance.choice(indexes)
             strays[index] = Machine(index, born, disk, 0, fixed_book(identity.origin), born)
             # as the old processes beside it tell it
