@@ -159,6 +159,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [A second reading of the machine with streams](controller/streams-review.md)
 - [The controllers on separate machines, with power losses](controller/separate-machines.md)
 - [The machine with streams](controller/streams-machine.md)
+- [Closing the last holes in the stream rules](controller/streams-holes.md)
 - [Moving data folders to the machine with streams](controller/streams-migration.md)
 - [The operator's side of the machine with streams](controller/streams-operator.md)
 - [An exhaustive model of the stream rules](controller/streams-model.md)

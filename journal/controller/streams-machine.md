@@ -50,7 +50,7 @@ The exhaustive model or a written case found each of these, but for the last, wh
 ### What a later review left open
 
 A reading of the finished machine found thirteen more holes. Among them were a split after a closing had deleted an emptied member's only stream, and a Byzantine source that starved a member with repeated pieces.
-These remain:
+These remained, and [a later entry](streams-holes.md) closes the first three and takes up the two decisions above:
 
 - **A thief can silence the key that replaces the stolen one,** by splitting the slot that the folder had just signed. Only `--close` ends that. Dropping the old key's unfinished slots would lose accepted broadcasts at every renewal.
 - **A Byzantine member can keep a forgotten vote back until its voter next restarts,** and then bind it to that batch. Health shows the voter as a fault, but only from then on.

@@ -28,7 +28,7 @@ The cases are in `tests/controller/streams/test_review.py`. Each but the last al
 
 Four of these cases have crashes beside liars, which only about 4% of seeds draw.
 
-Most were mended at once, not always as proposed. These are still open, and their cases are strict expected failures:
+Most were mended at once, not always as proposed. These stayed open until [a later round of mends](streams-holes.md), which also took up the leads below:
 
 - **The group still splits after a renewal, which must be mended before the switch.** The mend asks whether an epoch of the member's *key* has
   closed, but a renewed key inherits its folder's right to vote. `Opening._learn_past` must ask that of the *name*. With that one change the
