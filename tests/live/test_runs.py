@@ -284,7 +284,8 @@ def test_the_audit_catches_a_runtime_that(tmp_path, monkeypatch, bug):
     ("code", "seconds", "reason"),
     [
         (
-            "from rbfoundry.controller.streams.rules import Rules\nRules._note_start = lambda *_: None\n",
+            "from rbfoundry.controller.streams.recovering import Recovering\n"
+            "Recovering.advance = lambda *_: False\n",
             120,
             "still had work to do",
         ),
