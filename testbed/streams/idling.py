@@ -24,6 +24,8 @@ def memory_of(machine):
 
 def idle(world):
     """For a group at rest. Liars make no more moves, and their puppets go on."""
+    if any(world[label].is_running for label in world.correct(world.devices) if label not in world.roster):
+        return  # A removed member has yet to leave.
     seconds = BEATS * world.limits.timing.heartbeat
     world.run(seconds)
     devices = [world[label] for label in world.correct() if world[label].is_running]

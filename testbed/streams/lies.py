@@ -67,8 +67,10 @@ def unfinished(liar, message):
 
 def blank(liar, message):
     """It shows a new blank folder each time."""
-    is_standing = type(message) is wire.Standing
-    return replace(message, blank=liar.world.random.randbytes(16)) if is_standing else message
+    if type(message) is wire.Standing:
+        message = replace(message, blank=liar.world.random.randbytes(16))
+        liar.world.record.blanks[message.blank] = liar.world.now
+    return message
 
 
 _MOODS = (
@@ -145,7 +147,7 @@ def _open_slot(liar):
 
 def _blanks(liar):
     """It names some of the blank folders that it has heard of, so that only those may vote."""
-    return [nonce for nonce in liar.world.tap.blanks[-16:] if liar.world.random.random() < 0.7]
+    return [nonce for nonce in list(liar.world.record.blanks)[-16:] if liar.world.random.random() < 0.7]
 
 
 def _push(liar, batch, names):

@@ -35,7 +35,7 @@ class Tap:
         self.streams, self._facts = {}, {}  # by id
         self.headers, self.bodies = {}, {}  # by digest. Only bodies that ride on votes are kept.
         self.slots = defaultdict(dict)  # by stream, lane and slot: the tags of the payloads, by digest
-        self.blanks, self.tags = [], []  # the ids of blank folders, and the tags of votes
+        self.tags = []  # of votes
         self.samples = {}  # the last message of each kind
         self._witnesses = defaultdict(set)  # by key and digest: the runs that have had its vote
         self._votes = {}  # by key, stream, lane, slot and type: the run that first voted for each digest
@@ -118,8 +118,8 @@ class Tap:
                 self.note_batch(message.header, message.data)
             elif kind is wire.Listed:
                 self.note_stream(message.stream, sender)
-            elif kind is wire.Standing and message.blank and message.blank not in self.blanks:
-                self.blanks.append(message.blank)
+            elif kind is wire.Standing and message.blank:
+                self._world.record.blanks[message.blank] = self._world.now
 
     def _note_vote(self, sender, kind, digest):
         header, world = self.headers[digest], self._world

@@ -178,7 +178,7 @@ def _rollout(absent=""):
 def a_new_group_stays_blank_and_splits():
     """No folder is ever lost. The liar's stream names only three of the five correct members' folders."""
     world = _rollout()
-    stream = listed_stream(world, world["g"], blanks=world.tap.blanks[:3])
+    stream = listed_stream(world, world["g"], blanks=list(world.record.blanks)[:3])
     world["f"].set_bend(None)
     set_moods(world, idle_and_denying)
     batch = world["g"].forge(stream)

@@ -211,3 +211,20 @@ def an_emptied_member_is_not_up_without_what_its_partner_has_of_an_earlier_epoch
     world.restore("b")
     world.run(1)
     assert is_confirmed(world, call) and world["b"].health().states["b"] != "up"
+
+
+def vacant_seats_of_an_old_group_file_do_not_make_an_emptied_member_seem_new():
+    world = World.running("crash-3")
+    files = world.files
+    world.kill("a")
+    world.change("bcd", gone="a", via="bc")
+    world.rest()
+    world.cut("d")
+    first = world.send("c", confirm=True, wait=1)
+    world.mend()
+    world.cut("b")
+    world["c"].files = files
+    world.restore("c")
+    world.run(A_WHILE)
+    assert is_confirmed(world, first) and not world.send("c", wait=A_WHILE).id
+    world.rest()

@@ -34,11 +34,8 @@ def _may_refuse(record, call):
 
 
 def _may_have_ended(record, call, by):
-    """Of the call's stream. A new one must name a blank folder that this one does not."""
-    if record.has_changed(call.epoch, by) or record.is_outranked(call, by):
-        return True
-    own = record.stream_of(call)
-    return own and any(other.run is call.run and other.blanks - own.blanks for other in record.streams)
+    """Of the call's stream."""
+    return record.has_changed(call.epoch, by) or record.is_outranked(call, by) or record.has_met_a_blank(call)
 
 
 def _is_saved(record, call):

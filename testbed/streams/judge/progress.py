@@ -17,6 +17,12 @@ def judge(record, rest):
     _judge_closing(record, rest, members)
 
 
+def _uncovered(record, rest):
+    """The last members of a site that is down. The proof counts them as crashed, so their slots may stall."""
+    present = {run.label for run in rest.runs}
+    return record.newest.faults.uncovered(record.newest.roster - present - record.liars.keys()) & present
+
+
 def _judge_closing(record, rest, members):
     """Epochs close once all their seats' keys run or have exited, and removed members then exit."""
     newest, present = record.newest, {run.label for run in rest.runs}
@@ -25,7 +31,8 @@ def _judge_closing(record, rest, members):
     awaited = {record.seat_holder(label) for terms in earlier for label in terms.roster} - {None}
     awaited -= {run.label for run in record.runs if run.exited}
     is_lasting = newest.faults.is_lasting(present)
-    need(not (earlier and is_lasting and awaited <= present), "closing", f"epoch {closed} stays open")
+    can_drain = is_lasting and awaited <= present - _uncovered(record, rest)
+    need(not (earlier and can_drain), "closing", f"epoch {closed} stays open")
     for run in members:
         known = rest.healths[run.label].closed
         need(known == closed, "closing", f"{run.label} does not learn that epoch {known} is closed")
@@ -50,7 +57,7 @@ def waiting_runs(record, rest):
     is_strong = all(terms.faults.is_strong(terms.seats(present) | vacant) for terms in epochs)
     absent = {label[0] for terms in epochs for label in terms.roster - terms.seats(present)}
     for run in rest.runs:
-        if run.label in newest.roster:
+        if run.label in newest.roster - _uncovered(record, rest):
             may_wait = not is_strong and not _is_attested(record, rest, run)
             waits = _judge_acceptance(record, rest, run, may_wait)
             if newest.faults.is_lasting(present):
@@ -93,9 +100,8 @@ def _judge_verdicts(record, rest, run, may_wait):
 def _goes_on(record, earlier, later):
     """Whether nothing has made their process open another stream, which needs a strong set of its own."""
     first, second = record.stream_of(earlier), record.stream_of(later)
-    names_a_blank = first and second and second.blanks - first.blanks
     return (first and first == second) or not (
-        names_a_blank or record.is_outranked(earlier, later.accepted_at)
+        record.has_met_a_blank(earlier) or record.is_outranked(earlier, later.accepted_at)
     )
 
 
@@ -122,7 +128,8 @@ def _judge_same_set(record, rest, members):
 def _due(record, rest):
     """The payloads that every member must have, each with its origin and the reason."""
     due, had = {}, {}
-    folders = {run.folder: run.label for run in rest.runs if _is_correct(record, run)}
+    covered = (run for run in rest.runs if run.label not in _uncovered(record, rest))
+    folders = {run.folder: run.label for run in covered if _is_correct(record, run)}
     folders |= {run.folder: run.label for run in record.runs if run.exited and _is_correct(record, run)}
     is_uniform = all(terms.faults.uniform for terms in record.certificates.values())
     for folder in record.folders:
@@ -213,6 +220,8 @@ def _judge_health(record, rest, members):
             member = next(each for each in members if each.label == label)
             waits = state == "recovering" and _names_one(own, _awaited(record, rest, member))
             need(waits, "health", f"{run.label} shows {label} as {state}")
+        for label in _uncovered(record, rest):
+            need(_names_one(health, {label[0]}), "health", f"{run.label} hides that no proof covers {label}")
         most = newest.faults.most - len(unwell)
         text = f"{run.label} shows {health.faults_left} faults left, with {len(unwell)} members not up"
         need(health.faults_left <= most or newest.faults.placements, "health", text)

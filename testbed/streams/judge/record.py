@@ -190,6 +190,7 @@ class Record:
     slow: list[list] = field(
         default_factory=list
     )  # the label at a slow link's far end, and from when to when
+    blanks: dict[bytes, float] = field(default_factory=dict)  # when each blank folder was last shown
     streams: list[Stream] = field(default_factory=list)
     batches: dict[str, Stream] = field(default_factory=dict)  # by digest, with which a broadcast's id begins
     voted: set[tuple[Run, str]] = field(
@@ -242,6 +243,12 @@ class Record:
             if other.label[0] == call.name and other.at <= by and other != own
             if not (other.run and other.run.folder is (folder or call.run.folder))
         )
+
+    def has_met_a_blank(self, call):
+        """Whether its process may have been shown a blank folder that its stream does not name."""
+        own, has_liars = self.stream_of(call), self.certificates[call.epoch].faults.has_liars
+        shown = {blank for blank, at in self.blanks.items() if at >= call.run.began}
+        return bool(has_liars and own and shown - own.blanks)
 
     def runs_twice(self, run):
         """Whether another process of its name has run beside it."""
