@@ -244,6 +244,15 @@ def run_falsely(liar):
         liar.say(_some(liar), liar.world.random.choice((recalled, wire.Running(header.stream, (0, 0)))))
 
 
+def hand_back(liar):
+    """True votes, however old, to members that may have forgotten them."""
+    tap = liar.world.tap
+    for name in sorted({label[0] for label, _ in liar.world.record.forgetting}):
+        for kind, digest, tag in list(dict.fromkeys(tap.cast[name]))[-12:]:
+            if stream := tap.streams.get(tap.headers[digest].stream):
+                liar.say(name, wire.Recalled(stream, tap.headers[digest], kind, tag))
+
+
 def open_odd_streams(liar):
     """After a slot that never comes, after another key's stream, or in an epoch that is not its own."""
     world, random = liar.world, liar.world.random
@@ -308,7 +317,7 @@ _MOVES = {
         offer_falsely: 2,
     },
     **{forge_history: 2, mark_falsely: 1.5, run_falsely: 0.7, open_odd_streams: 0.7, flood: 0.3},
-    **{drain: 1.5, pester: 1, restart: 0.7, garble: 1},
+    **{drain: 1.5, hand_back: 2, pester: 1, restart: 0.7, garble: 1},
 }
 
 

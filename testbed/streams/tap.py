@@ -36,6 +36,7 @@ class Tap:
         self.headers, self.bodies = {}, {}  # by digest. Only bodies that ride on votes are kept.
         self.slots = defaultdict(dict)  # by stream, lane and slot: the tags of the payloads, by digest
         self.tags = []  # of votes
+        self.cast = defaultdict(list)  # by name: the type, the digest and the tag of each of its votes
         self.samples = {}  # the last message of each kind
         self._witnesses = defaultdict(set)  # by key and digest: the runs that have had its vote
         self._votes = {}  # by key, stream, lane, slot and type: the run that first voted for each digest
@@ -114,6 +115,7 @@ class Tap:
                     digest = self.note_batch(message.batch, message.body)
                 if digest in self.headers and not sender.is_lying:
                     self._note_vote(sender, message.type, digest)
+                    self.cast[sender.name].append((message.type, digest, message.tag))
             elif kind is wire.Piece and message.header and not message.offset:
                 self.note_batch(message.header, message.data)
             elif kind is wire.Listed:

@@ -2,8 +2,12 @@
 
 from dataclasses import replace
 
+from rbfoundry.controller.streams import wire
+from testbed.streams import lies
 from testbed.streams.cases.stage import (
     A_WHILE,
+    ECHO,
+    INIT,
     all_data,
     all_vote,
     data_to,
@@ -228,3 +232,26 @@ def vacant_seats_of_an_old_group_file_do_not_make_an_emptied_member_seem_new():
     world.run(A_WHILE)
     assert is_confirmed(world, first) and not world.send("c", wait=A_WHILE).id
     world.rest()
+
+
+def a_vote_that_is_handed_back_after_attest_does_not_silence_its_member():
+    """Only the liar has had the vote. It withholds its answer, so the operator attests."""
+    world = World.running("mixed-6", liars="f", source=mixed(6, 1, 1))
+    set_moods(world, lambda liar, message: lies.unfinished(liar, idle_and_denying(liar, message)))
+    liar = world["f"]
+    stream = listed_stream(world, liar)
+    opening, closing = liar.forge(stream), liar.forge(stream)
+    world.drop(lambda sender, _, message: sender == "a" and is_vote(message))
+    liar.vote("a", opening, INIT)
+    world.run(0.5)
+    tag = world.tap.tags[-1]
+    world.restore("a")
+    world.rest()
+    world["a"].attest()
+    world.run(A_WHILE)
+    assert world["a"].health().states["a"] == "up"
+    world.kill("e")
+    liar.say("a", wire.Recalled(world.tap.streams[stream], opening.header, ECHO, tag))
+    all_vote(world, closing, "bcd", "bcd", "b")
+    world.run(60)
+    assert world.who_has(payload_of(closing)) in ("", "abcd")
