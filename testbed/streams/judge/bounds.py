@@ -1,5 +1,6 @@
 """Bounds on a member at rest. They follow from what was sent and from the time, and not from what lies."""
 
+from math import inf
 from typing import NamedTuple
 
 from testbed.streams.judge.record import need
@@ -9,7 +10,7 @@ ROWS_A_START = 8  # for each process of any member, and for each certificate and
 ROWS_A_BROADCAST = 6
 ROWS_A_LIAR = 400, 4  # at once, and for each second since
 IDLE_BYTES_A_SECOND = 1  # without the link's framing
-ASKING_BYTES_A_SECOND = 10  # for each broadcast that it lacks, whose body may be lost
+ASKING_BYTES_A_SECOND = 10  # for each broadcast that a member lacks, whose body may be lost
 MEMORY_AT_FIRST, MEMORY_A_KEY, MEMORY_A_STREAM, MEMORY_A_LISTING = 60_000, 4000, 3500, 200
 MEMORY_A_BROADCAST, MEMORY_A_LIE = 500, 4000  # A lie may stay undecided, with its instance and its body.
 
@@ -23,7 +24,8 @@ class Idle(NamedTuple):
 def judge_idle(record, label, idle):
     """An idle member sends heartbeats, writes nothing, and keeps no payload in memory."""
     text = f"{label} sends each peer {idle.bytes_a_second:.0f} bytes a second while idle"
-    had = {event.payload for run in record.runs if run.label == label for event in run.folder.log}
+    logs = (run.folder.log for run in record.runs if run.ended == inf)
+    had = set.intersection(*({event.payload for event in log} for log in logs))
     unfinished = {*record.calls, *record.lies} - had
     need(idle.bytes_a_second <= IDLE_BYTES_A_SECOND + ASKING_BYTES_A_SECOND * len(unfinished), "idle", text)
     need(not idle.commits, "idle", f"{label} writes to its disk {idle.commits} times while idle")

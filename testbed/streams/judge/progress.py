@@ -197,13 +197,24 @@ def _awaited(record, rest, run):
     earlier = (terms for terms in epochs if terms.faults.has_liars and run.label not in terms.roster)
     if record.has_forgotten(run.label[0]) and any(terms.seats([run.label]) for terms in earlier):
         return {label[0] for label in seated - present}  # Its seat's votes are lost until those epochs close.
-    origins = {
-        origin
-        for voter, origin in record.voted
-        if voter.label[0] == run.label[0] and voter.folder is not run.folder
-        if any(origin in terms.roster for terms in epochs)
-    }
-    return {label[0] for label in unheard | (origins - present)}
+    return {label[0] for label in unheard | _stalled_origins(record, epochs, run, present)}
+
+
+def _stalled_origins(record, epochs, run, present):
+    """The keys whose open slots may have counted on its lost folder, and which may never end them."""
+    lost = [
+        other for other in record.runs if other.label[0] == run.label[0] and other.folder is not run.folder
+    ]
+    voted = {origin for voter, origin in record.voted if voter in lost}
+    origins = set()
+    for terms in epochs:
+        if terms.faults.has_liars:
+            origins |= terms.roster & voted - present
+        elif terms.faults.uniform and (lost or run.folder.is_blank):
+            origins |= {
+                label for label in terms.roster if label not in present or record.has_forgotten(label[0])
+            }
+    return origins
 
 
 def _judge_health(record, rest, members):
