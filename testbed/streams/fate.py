@@ -197,15 +197,12 @@ class Fate:
         world = self.world
         members = [label for label in world.correct() if world[label].is_running]
         origin = self.random.choice(members)
-        away, down = (
-            set(world.correct()) - set(members),
-            set(world.roster) - set(members) - world.record.liars.keys(),
-        )
+        away = set(world.correct()) - set(members)
         if world.allows(down=away):
             world.send(origin, urgent=True)
             world.rest(sorted(away))
             alarm = world.send(origin, urgent=True, wait=ALARM_SECONDS)
-            uncovered = world.record.newest.faults.uncovered(down)
+            uncovered = world.record.newest.faults.uncovered(members)
             if origin in uncovered or ((world.network.lacking or world.network.cuts) and world.liars):
                 return  # A lying relay may cut a connection at any time.
             for label in sorted(set(members) - uncovered):

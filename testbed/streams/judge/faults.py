@@ -35,10 +35,11 @@ class Faults(NamedTuple):
             liars <= lying and faulty <= lying | crashing for lying, crashing in self.placements
         )
 
-    def uncovered(self, down):
-        """The rest of a site of which several members are down. No plan is proved for them."""
-        sites = [crashing for _, crashing in self.placements if len(crashing & {*down}) > 1]
-        return frozenset.intersection(*sites) - {*down} if sites else frozenset()
+    def uncovered(self, correct):
+        """The rest of a site of which several members have failed, beyond those that a liar's place covers."""
+        faulty = self.roster - {*correct}
+        sites = [site for liars, site in self.placements if len(site & faulty) > 1 < len(faulty) - len(liars)]
+        return frozenset.intersection(*sites) - faulty if sites else frozenset()
 
     def is_honest(self, members):
         return not self.allow(liars=members)

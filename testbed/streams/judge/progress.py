@@ -19,8 +19,7 @@ def judge(record, rest):
 
 def _uncovered(record, rest):
     """The last members of a site that is down. The proof counts them as crashed, so their slots may stall."""
-    present = {run.label for run in rest.runs}
-    return record.newest.faults.uncovered(record.newest.roster - present - record.liars.keys()) & present
+    return record.newest.faults.uncovered(run.label for run in rest.runs)
 
 
 def _judge_closing(record, rest, members):
@@ -208,12 +207,11 @@ def _stalled_origins(record, epochs, run, present):
     voted = {origin for voter, origin in record.voted if voter in lost}
     origins = set()
     for terms in epochs:
+        gone = {label for label in terms.roster if label not in present or record.has_forgotten(label[0])}
         if terms.faults.has_liars:
-            origins |= terms.roster & voted - present
+            origins |= gone & voted
         elif terms.faults.uniform and (lost or run.folder.is_blank):
-            origins |= {
-                label for label in terms.roster if label not in present or record.has_forgotten(label[0])
-            }
+            origins |= gone
     return origins
 
 
@@ -231,7 +229,7 @@ def _judge_health(record, rest, members):
             member = next(each for each in members if each.label == label)
             waits = state == "recovering" and _names_one(own, _awaited(record, rest, member))
             need(waits, "health", f"{run.label} shows {label} as {state}")
-        for label in _uncovered(record, rest):
+        for label in () if record.liars else _uncovered(record, rest):
             need(_names_one(health, {label[0]}), "health", f"{run.label} hides that no proof covers {label}")
         most = newest.faults.most - len(unwell)
         text = f"{run.label} shows {health.faults_left} faults left, with {len(unwell)} members not up"
