@@ -16,6 +16,8 @@ from testbed.streams.designs import WEIGHTS
 from testbed.streams.fate import Fate
 from testbed.streams.judge.record import Violation
 
+PROGRESS_SEEDS = 1000
+
 
 def attempt(seed, group=None, **options):
     """Returns the seed, its group, the counts, and the kind and text of its failure if it has one."""
@@ -35,7 +37,9 @@ def sweep(seeds, group, jobs):
     totals, failures = Counter(), Counter()
     with Pool(jobs) as pool:
         for seed, name, counts, failure in pool.imap_unordered(partial(attempt, group=group), seeds, 4):
-            totals += counts
+            totals += counts + Counter(seeds=1)
+            if not totals["seeds"] % PROGRESS_SEEDS:
+                print(f"{totals['seeds']:,} seeds have run", file=sys.stderr)
             if failure:
                 failures[failure[0]] += 1
                 print(f"seed {seed}, {name}: {': '.join(failure)}", flush=True)

@@ -36,7 +36,7 @@ class Faults(NamedTuple):
         )
 
     def uncovered(self, correct):
-        """The rest of a site of which several members have failed, beyond those that a liar's place covers."""
+        """The rest of a site of which several members have failed, unless a liar's place covers them."""
         faulty = self.roster - {*correct}
         sites = [site for liars, site in self.placements if len(site & faulty) > 1 < len(faulty) - len(liars)]
         return frozenset.intersection(*sites) - faulty if sites else frozenset()
