@@ -217,6 +217,7 @@ LIMITS = {
     "a removed member's delivery after its closing, beside a lost folder": crash(
         "ab ac", empties=1, without=LATE_DELIVERIES
     ),
+    "under uniform, a delivery that an unnoticed restore has undone": crash("abc", uniform=True, restores=1),
     "a second copy beside a lost folder, with n at most 3f": ranks("abcde", 2, empties=1, twins=True),
     "a second copy beside a gone key, with n at most 3f": ranks("abcde abcdf-e", 2, twins=True),
 }

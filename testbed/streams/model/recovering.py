@@ -40,11 +40,8 @@ class Recovering:
         base = min(peer.stable, peer.count)
         me = me._replace(due=max(me.due, peer.stable if self.liars else base))
         is_open = 0 if self.rules[other].has_ended(peer) else ~below(base)
-        if (
-            self.scenario.uniform
-            and not self.liars
-            and self.without != "up once its peers' open slots have ended"
-        ):
+        waits = me.is_blank and self.without != "up once its peers' open slots have ended"
+        if waits and self.scenario.uniform and not self.liars:
             me = me._replace(bound=me.bound | below(peer.held) & is_open)
         is_unsure = self.liars and (me.closed or self.liars < self.epochs[0].faults)
         answer = Answer(True, False, True, base if is_unsure else peer.count)
@@ -57,7 +54,7 @@ class Recovering:
         )  # A body dies with its link.
         if at == 0:  # An origin finishes what its lost folder began.
             me = me._replace(echoes=me.echoes | voted * bool(self.liars))
-        elif self.without != "not up while a vote that was handed back is open":
+        elif self.liars or self.scenario.uniform:
             me = me._replace(bound=me.bound | voted)
         if voted or has_votes:
             yield answer._replace(has_votes=bool(voted)), self.rules[at].tidy(me)

@@ -126,6 +126,7 @@ PLANTS = []
 def breaks(promise, **group):
     def add(plant):
         PLANTS.append(pytest.param(plant, promise, group, id=plant.__name__))
+        return plant
 
     return add
 
@@ -237,6 +238,28 @@ def a_broadcast_is_given_up_for_no_reason(story):
     story.send("a", confirmed=False).unconfirmed_at = story.tick()
 
 
+@breaks("refused")
+def a_broadcast_is_refused_though_its_stream_goes_on(story):
+    refused = story.send("a", to="", confirmed=False)
+    story.send("a", urgent=True)
+    refused.refused_at = story.tick()
+
+
+@breaks("verdicts")
+def a_broadcast_is_given_up_because_a_folder_was_once_lost(story):
+    story.start("a", Folder(), EMPTY)
+    story.send("a", confirmed=False).unconfirmed_at = story.tick()
+
+
+@breaks("verdicts", names="abcdefg", liars=0, crashers=3)
+def a_run_stops_confirming_because_a_folder_was_once_lost(story):
+    story.start("a", story.runs["a"].folder.copy(), IMAGE)
+    story.send("a")
+    story.runs["f"].ended = story.runs["g"].ended = story.tick()
+    story.send("a", confirmed=False)
+    story.healths["a"] = {"warnings": ("it waits for: f, g",)}
+
+
 @breaks("verdicts", names="abcdefg", liars=0, crashers=3)
 def a_run_stops_confirming_beside_two_dead(story):
     story.runs["f"].ended = story.runs["g"].ended = story.tick()
@@ -272,6 +295,16 @@ def an_unconfirmed_broadcast_outranks_a_later_confirmed_one(story):
 def one_folder_is_reversed(story):
     early = story.send("a", to="acd")
     story.send("a")
+    story.deliver(early, "b", late=True)
+
+
+@breaks("order")
+def a_renewed_key_overtakes_its_folders_unconfirmed_broadcast(story):
+    early = story.send("a", to="acd", confirmed=False)
+    story.runs["a"].ended = story.tick()
+    story.start("a2", story.runs.pop("a").folder, SOUND)
+    story.certify(["a2", *"bcd"], gone=frozenset("a"))
+    story.send("a2")
     story.deliver(early, "b", late=True)
 
 
@@ -334,6 +367,25 @@ def the_count_is_too_high(story):
     story.miss("b", lost, count=2)
 
 
+@breaks("missed")
+def another_member_had_a_slow_link(story):
+    story.record.slow.append(["c", story.now, inf])
+    it_is_missed_with_no_fault(story)
+
+
+@breaks("missed")
+def its_origin_has_lied_since(story):
+    less_than_a_share_has_followed(story)
+    story.lie("a", b"<x1>", to="bcd")
+
+
+@breaks("same set")
+def an_open_range_hides_what_no_share_has_followed(story):
+    lost = story.send("a", to="acd")
+    story.send("a", to="acd", size=SHARE)
+    story.log("b", kind=MISSED, origin="a", version=story.versions[lost], last="x" + "f" * 16, count=1)
+
+
 @breaks("replayed")
 def a_restore_repeats_a_delivery(story):
     reading = story.read("b", story.events("b"))
@@ -381,6 +433,13 @@ def a_correct_member_is_called_a_liar(story):
 @breaks("health")
 def a_member_recovers_for_ever(story):
     story.healths["a"] = {"states": dict.fromkeys("bcd", "up") | {"a": "recovering"}, "faults_left": 0}
+
+
+@breaks("health")
+def a_sound_folder_recovers_until_an_absent_peer_answers(story):
+    story.runs["d"].ended = story.tick()
+    states = {"a": "recovering", "b": "up", "c": "up", "d": "unreachable"}
+    story.healths["a"] = {"states": states, "faults_left": -1, "warnings": ("it waits for: d",)}
 
 
 @breaks("health")
