@@ -347,16 +347,20 @@ class World:
 
         A closed epoch still counts for a member that does not know it to be closed, or will not once its
         folder and files go back to `since`. Only members that lie or have forgotten can mislead it there.
+        A replaced device counts until it has exited, even if its successor is `up`.
         """
         record, forgetful = self.record, {*self.unrecovered, *forgetful}
         lying, down = {*record.liars, *liars}, {*self.dead, *down, None}
         devices = [*map(self.devices.get, self.correct()), *self.twins.values()]
+        ghosts = [
+            label for label in self.correct(forgetful) if not (self[label].run and self[label].run.exited)
+        ]
         since = min(since, self.closed, *(device.closed for device in devices))
         for terms in record.certificates.values():
             seats = {label: record.seat_holder(label) for label in terms.roster}
             failing = forgetful | down if terms.number >= self.closed else forgetful
             byzantine = [label for label, holder in seats.items() if label in lying or holder in lying]
-            crashers = [label for label, holder in seats.items() if holder in failing]
+            crashers = [label for label, holder in seats.items() if holder in failing or label in ghosts]
             if terms.number >= since and not terms.faults.allow(byzantine, crashers):
                 return False
         return True
