@@ -16,35 +16,48 @@ real machine needed an adversary that was written apart from it, and that could 
 ## What the judge sees
 
 `testbed/streams/judge` imports nothing of the machine. It reads a record of calls and their answers, readers' events, health, the number of
-the first open epoch, and what fate did. Three facts come from the wire and the disks: whose whole status a member has had, which votes have
-arrived, and which disks have had a payload's bytes. So `confirmed` is checked against disks, and not against counts.
+the first open epoch, and what fate did. Some facts come from the wire and the disks: whose whole status a member has had, which folder opened
+each stream, which votes have arrived, and which disks have had a payload's bytes. So `confirmed` is checked against disks, and not against counts.
 
-A member that has lost its folder counts as a fault until its own health says `up`. The next fault may follow at once. That makes health a
-promise: one of the holes below was a member that said `up` while it still refused to vote. A renewed key on its folder is no fault, and any
-number may be renewed at once. An old image may stand beside all the liars of its model, as a crash.
+A member that has lost its folder counts as a fault until its own health says `up`, and an image until its health says so of all. The simulator
+polls health between its moves, and the next fault may follow in the same millisecond. That makes health a promise. A renewed key on its folder is
+no fault, and any number may be renewed at once. An old image may stand beside all the liars of its model, as a crash. A replaced device is a
+fault until it exits.
 
 A quarter of the rests are judged while an origin keeps sending, and in a third the liars keep moving. A group has 60 simulated seconds.
+A quarter of the runs end with 18 idle seconds. A member may then write nothing, and send each peer a byte a second, with ten more for each
+broadcast that some member lacks. Its memory must stay within about twice what was measured, which grows with keys, streams and lies.
 
 ## What it excuses, and why
 
-| Excuse | Why no protocol could do better |
+In these cases no protocol could do better.
+
+| Excuse | Why |
 |---|---|
 | A liar's slot may split if an old image, or a second copy, votes twice in it, beyond the model's liars, while no process in its reach has had the first vote | The image is in the state of a member that restarted and never voted. That member must vote, since those out of reach may be dead. |
 | A gone key with no successor counts as a crash | Its seat casts no votes. |
-| A run may wait for `attest` while no strong set runs, if it has confirmed nothing in its epoch, or among liars in its stream. It must name an absent member, and `attest` must end the wait. | Two sets that share only f members can each rank another folder, since those f may have forgotten. |
-| A new member that was started without `--first-start` may need `attest` before it votes, if the model has liars and no strong set runs | It looks like an emptied member whose witnesses are away. |
-| An emptied member may stay `recovering` if it names a peer that is absent or lies | Only that peer may have its vote, or only that origin can end the slot. |
-| An unconfirmed broadcast, or a lone delivery, may be lost if another folder of its name has drained | Nothing shows the group that the first folder exists. Under `uniform` a delivery has no such excuse. |
-| A forced closing may lose what was not confirmed. After faults beyond the model, only what a quorum of the new roster has must reach all. | What one survivor has looks like a lie. |
-| A confirmed command may come after a later one from another folder, if no honest set of its holders had told the receiver of it. `late` must say so. An ordinary broadcast from an empty folder that has met a peer from its past has no such excuse. | The holders may be dead, and the later one must then be delivered. |
-| Versions may be reversed by a second copy where n ≤ 3f, beside other lost folders or gone keys | It is the contract's limit. A written case shows it. |
-| A member on a slower link may miss a share with no fault, where the model has liars, or in the urgent lane where quorums last | A liar could feign the slow link, and stop the origin. Alarms could wait, so that half is a choice: one 64 kbit/s member would pace them all. |
-| The range of a `missed` may reach past its `count`, over unconfirmed broadcasts of a folder that was lost | Only the next batch could say where the gap ends, and it is lost. |
-| A new broadcast may be `replayed` if either member runs twice, or the origin lies | The origin remembers one process of each peer. Remembering every copy has no bound, though remembering a few would narrow this. |
+| A run may wait for `attest` while no strong set runs. It must name an absent member, and `attest` must end the wait. If it has confirmed in its epoch, another folder's stream of at least its rank, or a blank folder, must have been shown since. | Two sets that share only f members can each rank another folder, since those f may have forgotten. |
+| A blank folder may stay `recovering` if it names a seated peer that is absent or lies, and that it has not met at a rest | That peer may have its vote, or may still rely on its count. |
+| So may a member that names the origin of a slot in which its lost folder voted, if that origin is absent or has lost a folder too. Under `uniform` it need not have voted. | Only that origin can end the slot, and the proof covers no second fault in it. |
+| So may a new key on another folder, while an earlier epoch with liars awaits an absent member | It cannot know its seat's votes. |
+| An unconfirmed broadcast, or a lone delivery, may be lost if another folder of its name has run after the change. The broadcast may then come after its folder's later ones, if it was called `unconfirmed` first. | Nothing shows the group that the first folder exists. Under `uniform` a delivery has no such excuse. |
+| A forced closing may lose what is then called `unconfirmed`. After faults beyond the model, only what an honest set of the new roster has must reach all. | What fewer have looks like a lie. |
+| A confirmed command may come after a later one from another folder, if the holders that had told the receiver of it could all fail, or without liars if none had. `late` must say so. An ordinary broadcast from an empty folder that has met a peer from its past has no such excuse. | The holders may be dead, or a liar and a member that is alone with its batch. The later command must then be delivered. |
+| Among liars, a member behind a slower or longer link may miss a share with no fault | A liar could feign that link, and stop the origin. |
 | A liar's broadcast may be a `delivery` twice after a restore | It could as well send the command again. |
+| The last member of a site that is down may have its own slots stall, and hold up a closing. Health must name it, and it must still get all that the others have. | It is no placement of the model, and the plan may send that origin's votes only through its site. |
 
-On a network, a site dies whole or not at all, and keeps its folders at a renewal, since no plan is proved for an origin in a site that is
-half down. One seed showed such an origin stuck until a forced closing.
+These are choices of the design, which [the list of limits](../../docs/internals/controller-limits.md) or the manual states.
+
+| Excuse | The other choice |
+|---|---|
+| Versions may be reversed by a copy that runs beside another, where n ≤ 3f, if a member of that epoch is gone or has lost its folder since | Rank by all members, so that any start beside one crash needs `attest`. |
+| A new member without `--first-start` may need `attest`, if no strong set answers it before a closing | Keep a stream of every name through closings. It would still need a strong set. |
+| A removed member's broadcast may be `unconfirmed` if its stream was never ranked | Hold the closing open until the operator attests. |
+| A waiting broadcast may be `refused` if the other lane has overtaken it, and a change, a rival stream or a blank folder may have ended that stream | Give it a new counter, and so let it outrank a later one. |
+| The range of a `missed` may be open to its stream's end. Whatever in it no share has followed is still due. | Wait for the next batch, which may be lost. |
+| A new broadcast may be `replayed` if either process runs beside a copy, or the origin's key lies | Remember several processes of each peer. |
+| An alarm may take over a second to reach a member that is `recovering`, or in a group whose relays may lie | The member is a fault, and a relay can cut a connection at any time. |
 
 ## What it found
 
@@ -80,9 +93,43 @@ found worse than the seeds did: three of the four splits came from written cases
 
 ## Mutants
 
-`mutants.py` takes 80 clauses out of the real machine, one at a time, and names the written case that then fails. A crash does not count.
-79 are caught. The survivor drains without its marks, and also survived in the prototype. A member now skips only below its own mark, so the
-counts that a drain waits for may imply the marks. That is not proved, and the clause stays.
+`mutants.py` takes clauses out of the real machine, one at a time, and names the written case that then fails. A crash does not count.
+
+## A second reader, and when a fault ends
+
+[The review](streams-review.md) listed where the judge's code forgave more than its arguments. Someone who had written neither the machine nor
+the judge narrowed each, mostly by asking the wire what had really happened. Eight planted violations in `test_judge.py` pass the first judge and fail this one.
+Crashes beside liars went from 4% of the seeds to 19%, and sites may now be half down. Liars also hand true votes back late, links fall silent in
+one direction, and a blow may kill the few members that hold a recent broadcast.
+
+The narrower allowances found almost nothing. What did was ending a fault at `up`, and not at the next rest. The machine's `up` then failed in
+nine ways, and most of them lost a confirmed broadcast. Seeds found the easy ones. The rest came from writing [the model](streams-model.md) of `up`, and
+have cases in `cases/recovering.py`.
+
+| Hole | Faults | Found by |
+|---|---|---|
+| An image showed all members as `up` before it had fetched what its partner showed | An image, then a crash | 1 seed in 400 |
+| A new device said `up` while it cast no votes in an open epoch | A new device, then a crash | Seeds |
+| **The group split.** The only witness of a lost vote ended its instance after the other peers had answered, and before it did. | One liar, one empty folder | Writing the model |
+| An origin that was cut off confirmed on a lost folder's count, after that member was `up` | An empty folder, then two crashes | Writing the model |
+| Under `uniform`, a lost folder's vote decided a slot, or its delivery was lost, after that member was `up` | An empty folder, then crashes | The model |
+| An emptied member was `up` without a batch of an earlier epoch, or because its only source was cut off | An empty folder, then a crash | The model, and reading |
+| A closing unseated the one peer that had relied on the lost folder | An empty folder, then a crash | The model |
+| After `attest`, the silent liar handed a vote back, and one member delivered alone | One liar, an empty folder, then a crash | Reading a mend |
+| With an old `group.json`, vacant seats made an emptied member seem new before any peer had answered | An empty folder | 1 seed in 10,000 |
+| Confirmed commands came reversed in four more ways, since one *after* could not name both the folder's last batch and the highest delivered | A lost folder | Seeds |
+| A removed member that restarted never counted as started, so an emptied one could not send | An empty folder, a crash | Seeds |
+| An origin gave up a ranked stream that an earlier open epoch could not rank again | An empty folder, a crash | Seeds |
+| One member called all healthy peers `recovering`, over a count that only it had | One crash | Seeds |
+| An alarm waited for a heartbeat where members had unequal windows | None | Seeds |
+| A member repeated listings for ever, on a dead peer's word | One crash | The idle check |
+
+Wrong guesses of this reading:
+
+- I proposed that blankness should end with a quorum's answers under crash faults. Ten lines of the model's design later, that lost a confirmed broadcast.
+- I proposed handing votes back in every model. Without `uniform` or liars that only made a member a fault for ever, over a slot that had died with its origin.
+- For `uniform` I first asked only that the member hold the open slots again. The model showed that they must be decided.
+- Several failures were the simulator's. It handed out new files without telling the machine, renewed keys that had never reached a disk, and forgot that a replaced device could still run.
 
 ## The last sweeps
 
@@ -100,9 +147,6 @@ counts that a drain waits for may imply the marks. That is not proved, and the c
 | 102530 | Under `crash:2` of three, an emptied origin takes a new device in a gone key's seat for a quorum that knows its past. Its next ordinary command overtakes a confirmed one. Versions still give the order. | Open, as the strict expected failure `an_empty_folder_does_not_learn_its_past_from_a_new_device_in_an_old_seat` |
 
 No sweep has run since those fixes. `OPEN` in `tests/controller/streams/test_cases.py` lists the cases that the machine still fails.
-
-`testbed/networks/bundles.py`, which gives this simulator two of its networks, still takes two protocols from `testbed/controller/designs.py`.
-Move them before that folder is deleted.
 
 ## Not simulated
 

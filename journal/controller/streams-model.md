@@ -8,21 +8,24 @@ each clause. The models are in `testbed/streams/model`, and share no code with t
 
 | Command | What it does |
 |---|---|
-| `pytest tests/controller/streams/test_model.py` | Searches the 36 quick cases (402,000 states, about 80 CPU seconds), and replays every failing run |
+| `pytest tests/controller/streams/test_model.py` | Searches the 39 quick cases (645,000 states, about 95 CPU seconds), and replays every failing run |
 | `python -m testbed.streams.model long` | Searches the 22 long cases (6.0 million states) |
 | `python -m testbed.streams.model failures` | Finds a new run for each clause whose run in `failures.json` no longer fails |
 
-## Three models, and what each hides
+## Five models, and what each hides
 
 | Model | Covers | Hides |
 |---|---|---|
-| `delivery.py`, with `member.py` | Rules 3 to 6, 8 and 9, and rule 7's receipts. One stream of up to three slots, up to two changes, and deaths, liars and empty or old folders. Keys are renewed, gone or stolen. | Other streams, and so *after* and the wait for lower streams. Ranking. Rival batches: a false offer stands for them. Blank folders. |
-| `votes.py` | Rule 4 among liars. One slot, two batches, and one member that forgets. | Changes and stable counts. Which peers list the member's own stream is counted, not searched. |
+| `delivery.py`, with `member.py` and `recovering.py` | Rules 3 to 6, 8 and 9, rule 7's receipts, and `up`. One stream of up to three slots, up to two changes, and deaths, liars and one empty or old folder. Keys are renewed, gone or stolen. | Other streams. Ranking. Rival batches: a false offer stands for them. A new key on a new device is a fault until the closing, though without liars the machine says `up` sooner. |
+| `recall.py` | Rule 4's premise: an emptied member is handed its vote or kept out of the slot. Stable counts, the life of instances, peers that answer one by one, a name that seems new, and votes that a liar keeps back. | The protocol: any peer may pass the slot at any time. Changes. |
+| `votes.py` | What follows from that premise in Bracha's protocol. One slot, two batches, one member that forgets, and a crash once it is `up`. | Changes. All peers answer at once. |
+| `following.py` | Listing, *after*, pulling and the wait for lower streams, over three streams of one name, with an empty or old folder. | The protocol, which is reduced to what its proof says. Changes. The lost folder is a fault throughout. |
 | `order.py` | Rule 1's versions and rule 7's ranking. Two folders of one name, with one broadcast each. | Delivery, marks, and a third folder. |
 
-None has the second lane, placements, listing and its pace, pulling, byte quotas, readers, `replayed`, health, the migration, or an origin
-that slows down for its partner. A share is one batch. The protocols are Bracha's and two kinds of relaying, not those that the search
-finds. Every epoch of a case has the same fault model. A status that a dead peer left behind can allow a step, but never blocks one.
+The models are not composed, so a hole that needs *after* and a change, for instance, is left to the seeds. None has the second lane, placements, the pace of
+listing, the choice of a source, byte quotas, readers, `replayed`, `attest`, a thief that takes a signed slot, a folder that lacks the latest certificate, the migration,
+or an origin that slows down for its partner. A share is one batch. The protocols are Bracha's and two kinds of relaying, not those that the search
+finds. Every epoch of a case has the same fault model. A status that a dead peer left behind can allow a step. At rest it can also keep a member from voting.
 
 Progress is checked wherever no correct member has anything left to do. Every such step raises a counter, so each fair run ends in such a
 state. The promises must then hold, though liars have fallen silent and the dead have said their last.
@@ -42,14 +45,18 @@ both the hole and the mend.
 | One peer hears a vote. The voter is emptied, and a quorum without that peer shows its name as new. | *Vote once a quorum lists an own stream,* and *only a strong set shows a name as new.* |
 | With crashes beside liars, a liar and a dying origin are an honest set. One member followed them and delivered alone. | *Followers wait for a quorum.* |
 | In a pair, a member deleted by its partner's mark before it had saved that mark. The partner lost its folder, and could neither fetch nor skip. | *Delete below its own mark.* |
+| The only witness of a vote ends its instance between two peers' answers, and the emptied member votes for the rival. | *Reach each peer's stable count.* With it, only images need the longer life of instances. |
+| An unheard origin confirms on a lost folder's count. | *Up once all peers have answered.* |
+| A removed peer drains on that count, and the closing ends the wait for it. | *All answer anew after a closing.* |
+| Under `uniform`, the lost folder had delivered in a slot that is still open. | *Up once its peers' open slots have ended.* |
 
-All 46 clauses in `cases.py` have a run that breaks a promise without them. Three more clauses have none. Skipping below an honest set's
-marks, not a quorum's, held for two slots among four. Random walks found no failure for draining without marks. The bound of a skip by an
-honest set's count matters only across streams, so the model cannot show it.
+All 62 clauses in `cases.py` have a run that breaks a promise without them. Three more clauses have none here. Skipping below an honest set's
+marks, not a quorum's, held for two slots among four. Random walks found no failure for draining without marks, which a written case now shows on the machine.
+The bound of a skip by an honest set's count matters only with marks across streams, which no model has.
 
 ## What the contract must leave out
 
-These fail with every rule in place. `LIMITS` in `cases.py` has the first three.
+These fail with every rule in place. `LIMITS` in `cases.py` has a run for each.
 
 - **A removed key is dangerous until every folder and group file knows of its closing.** The group file that begins an epoch cannot carry
   that epoch's closing. Under `crash:1`, an emptied member with that file and the stolen key are a quorum of the old epoch. No rule can tell
@@ -57,9 +64,20 @@ These fail with every rule in place. `LIMITS` in `cases.py` has the first three.
 - **With crashes beside liars, a closing can need force.** The member that followed a liar and a dying origin owes a slot that never becomes
   stable. It cannot drop the debt, since a confirmed batch with slow holders looks the same.
 - **If n ≤ 3f, a second running copy can reverse confirmed broadcasts,** beside a lost folder or a gone key.
-- **A member that has lost its folder is a fault until it has back all that it had,** its knowledge of closings included, and until it has
-  voted again or passed every slot in which it had voted. That holds for a correct origin's slots too, since the origin may die next. My
-  first model ended the fault as soon as the counts were level, and reported stalls that were really two faults.
+- **An image can vote twice,** unless its witness answers before it votes, and before the slot moves on.
+- **Under `uniform`, what a folder delivered in an open slot can be lost** if an image then replaces it, and another member dies.
+- **With crashes beside liars, an empty folder's ordinary broadcast can overtake a confirmed one,** if the liar denies it and one holder is slow.
+- **A removed member can deliver on a lost folder's count after its closing.** One more crash then loses that batch, which was never confirmed.
+
+## When a fault ends
+
+The first model counted a member as a fault until it had back all that it had ever had. That was sound, but nobody can observe it, so it proved nothing
+about health. `recovering.py` now computes `up` from what the member can know, as the machine does. Each peer answers once, and from then on has
+forgotten the lost folder's statuses. Every failure of the machine's `up` that the table above lists came from this change.
+
+It needed one exception to hearing late. If any peer may act on a lost folder's votes at any time, it can use a vote that it has not handed back, and the model
+reports holes that do not exist. So the search first chooses whose folder is at risk, and notes each peer that takes a step for which it needs that member's votes.
+That makes the cases with a lost folder from 5 to 25 times as large, and three of them moved to the long list.
 
 ## Making it small enough
 
