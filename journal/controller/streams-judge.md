@@ -99,7 +99,7 @@ found worse than the seeds did: three of the four splits came from written cases
 
 [The review](streams-review.md) listed where the judge's code forgave more than its arguments. Someone who had written neither the machine nor
 the judge narrowed each, mostly by asking the wire what had really happened. Eight planted violations in `test_judge.py` pass the first judge and fail this one.
-Crashes beside liars went from 4% of the seeds to 19%, and sites may now be half down. Liars also hand true votes back late, links fall silent in
+Crashes beside liars went from 4% of the seeds to 20%, and sites may now be half down. Liars also hand true votes back late, links fall silent in
 one direction, and a blow may kill the few members that hold a recent broadcast.
 
 The narrower allowances found almost nothing. What did was ending a fault at `up`, and not at the next rest. The machine's `up` then failed in

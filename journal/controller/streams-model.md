@@ -9,7 +9,7 @@ each clause. The models are in `testbed/streams/model`, and share no code with t
 | Command | What it does |
 |---|---|
 | `pytest tests/controller/streams/test_model.py` | Searches the 39 quick cases (645,000 states, about 95 CPU seconds), and replays every failing run |
-| `python -m testbed.streams.model long` | Searches the 22 long cases (6.0 million states) |
+| `python -m testbed.streams.model long` | Searches the 34 long cases |
 | `python -m testbed.streams.model failures` | Finds a new run for each clause whose run in `failures.json` no longer fails |
 
 ## Five models, and what each hides

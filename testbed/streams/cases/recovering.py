@@ -255,3 +255,21 @@ def a_vote_that_is_handed_back_after_attest_does_not_silence_its_member():
     all_vote(world, closing, "bcd", "bcd", "b")
     world.run(60)
     assert world.who_has(payload_of(closing)) in ("", "abcd")
+
+
+def an_origins_lost_vote_does_not_decide_once_it_is_up():
+    """Under `uniform`. c has the second batch with its vote, and cannot hold it before it has the first."""
+    world = World.running("uniform-3", source=MAJORITY)
+    world.drop(lambda _, receiver, message: receiver == "c" and is_offer(message))
+    world.send("a", 3000, confirm=True, wait=1)
+    world.cut("b")
+    call = world.send("a", wait=1)
+    world.crash("a")
+    _link(world, "ab", "bc")
+    world.restore("a")
+    world.run(A_WHILE)
+    is_up = world["a"].health().states["a"] == "up"
+    world.cut("a")
+    world.drop(lambda sender, _, message: sender == "c" and is_vote(message))
+    world.run(0.1)
+    assert not (is_up and world.who_has(call.payload) == "c"), "c's death would lose it"

@@ -105,8 +105,8 @@ class Delivery:
         for step, after in moves:
             if not (is_late and after.done > me.done) or self.scenario.without == LATE_DELIVERIES:
                 yield step, self._with(state, at, after)
-        if any(state.since) and not (answer.is_given or answer.has_votes or state.since[at]):
-            answers = replaced(state.answers, at, answer._replace(has_votes=True))
+        if any(state.since) and not (answer.is_given or answer.votes or state.since[at]):
+            answers = replaced(state.answers, at, answer._replace(votes=below(self.scenario.slots)))
             view = replaced(self._view(state, said, answers[at]), at, view[at])
             for step, after in self._moves(at, me, self.hearing.heard(at, me, state.issued, view)):
                 if (step, after) not in moves:
@@ -136,9 +136,9 @@ class Delivery:
             for other, peer in enumerate(state.folders):
                 if other != at and not state.answers[other].is_fresh:
                     for answer, after in self.recovering.answers(
-                        at, me, had.echoes | had.readies, other, peer, state.answers[other].has_votes
+                        at, me, had.echoes | had.readies, other, peer, bool(state.answers[other].votes)
                     ):
-                        step = f"{self.keys[other]} answers {key}" + " with its votes" * answer.has_votes
+                        step = f"{self.keys[other]} answers {key}" + " with its votes" * bool(answer.votes)
                         yield (
                             step,
                             self._with(state, at, after)._replace(

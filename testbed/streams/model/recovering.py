@@ -5,23 +5,27 @@ votes only if it has handed them back.
 """
 
 from collections.abc import Iterator
+from functools import cache
 from typing import NamedTuple
 
 from testbed.streams.model.epochs import holder, keys_of
 from testbed.streams.model.member import RUNNING, Folder, Rules, Said, Scenario, below
 
-_VOTES = Said(echoes=255, readies=255).packed
+
+@cache
+def _votes_in(slots: int) -> int:
+    return Said(echoes=slots, readies=slots).packed
 
 
 class Answer(NamedTuple):
     is_given: bool = False
-    has_votes: bool = False
+    votes: int = 0  # the slots in which it has the lost folder's
     is_fresh: bool = False  # The member has learnt of no closing since.
     count: int = 0  # as far as it is sure
 
     def view(self, ever: int, since: int) -> int:
         """What its giver acts on, of all that a key has ever said, and has said since its loss."""
-        return (since if self.is_given else ever & ~_VOTES) | ever & _VOTES * self.has_votes
+        return (since if self.is_given else ever & ~_votes_in(255)) | ever & _votes_in(self.votes)
 
 
 class Recovering:
@@ -44,20 +48,20 @@ class Recovering:
         if waits and self.scenario.uniform and not self.liars:
             me = me._replace(bound=me.bound | below(peer.held) & is_open)
         is_unsure = self.liars and (me.closed or self.liars < self.epochs[0].faults)
-        answer = Answer(True, False, True, base if is_unsure else peer.count)
+        answer = Answer(True, 0, True, base if is_unsure else peer.count)
         if not self.liars:  # One peer is an honest set.
             me, answer = me._replace(target=max(me.target, peer.count)), answer._replace(count=0)
         if not has_votes:
             yield answer, self.rules[at].tidy(me)
         voted &= is_open & (
             below(peer.held) if at == 0 and not self.liars else -1
-        )  # A body dies with its link.
+        )  # Unused votes die with their link.
         if at == 0:  # An origin finishes what its lost folder began.
             me = me._replace(echoes=me.echoes | voted * bool(self.liars))
         elif self.liars or self.scenario.uniform:
             me = me._replace(bound=me.bound | voted)
         if voted or has_votes:
-            yield answer._replace(has_votes=bool(voted)), self.rules[at].tidy(me)
+            yield answer._replace(votes=voted), self.rules[at].tidy(me)
 
     def is_up(self, at: int, me: Folder, answers: tuple[Answer, ...], issued: int) -> bool:
         """Liars answer whenever they like, and show nothing."""
