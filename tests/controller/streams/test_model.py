@@ -10,10 +10,10 @@ from testbed.streams.model.cases import LIMITS, QUICK, WITHOUT, model_of
 from testbed.streams.model.explore import Result, explore, hunt, replay
 
 STATES = {
-    "pair, two slots, a lost folder": 43_465,
+    "pair, two slots, a lost folder": 44_073,
     "pair, both members replaced": 8_077,
     "pair, the peer renewed, a lost folder": 16_754,
-    "pair, the origin renewed, a lost folder": 15_143,
+    "pair, the origin renewed, a lost folder": 15_129,
     "pair, a new key beside the old one": 471,
     "pair, a renewal and then the origin gone": 16_857,
     "pair, a renewal with the origin gone": 1_197,
@@ -21,7 +21,7 @@ STATES = {
     "three and then a pair, a stolen key": 28_102,
     "three, two slots": 1_356,
     "four, two crashes, a slow protocol": 211,
-    "three, an old folder": 3_729,
+    "three, an old folder": 3_675,
     "three, uniform, a lost folder": 32_096,
     "three, the origin removed": 11_142,
     "three, uniform, the origin gone": 20_836,
