@@ -87,7 +87,7 @@ reading_options = all_of(
     ),
     click.option(
         "--signed/--unsigned",
-        default=False,
+        default=True,
         show_default=True,
         help="Whether protocols may rely on the origin's signature, which rbfoundry's controllers check.",
     ),
