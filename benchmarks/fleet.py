@@ -25,7 +25,7 @@ EXAMPLE = Path(__file__).parents[1] / "examples" / "fleet.csv"
 
 
 def reference(models: list[Model]) -> int | None:
-    """The cheapest record at this size, or grown to it from a smaller one."""
+    """The cheapest record at this size, or grown to it from a smaller one. A signed protocol may beat it."""
     n, costs = models[0].n, []
     for record in RECORDS:
         size = record.models[0].n

@@ -102,7 +102,7 @@ def flaws(answer: dict, problem: Problem, max_delay: int | None) -> list[str]:
 
 
 def mean_bound(problem: Problem) -> float:
-    return fmean(floors(origin).price for origin in problem.origins())
+    return fmean(floors(origin).price for origin in problem.with_signature().origins())
 
 
 @click.command(help=__doc__)

@@ -10,7 +10,8 @@ Such a protocol is wrong wherever signatures are not checked, so it must never r
 | Option | Verdict |
 |---|---|
 | Every reader takes a signed file, and each place that hands a protocol on refuses it | Over 60 places read a protocol. One that was missed would serve a signed protocol as an answer that needs no signature. |
-| `parse` refuses it unless the caller passes `may_be_signed` | Chosen. A place that was missed gives an error. Local checks, replays and shards pass it, and each further command can when it is ready. |
+| `parse` refuses it unless the caller passes `may_be_signed` | Chosen while most commands could not heed the flag, since a place that was missed gave an error. Once they all did, about 50 callers passed it unconditionally. |
+| `parse` takes it, and the places that take texts in for a request pass that request's flag | Chosen since then. The catalog also files each text by its own `signed` line, and the fault test checks every answer. |
 
 ## The checker
 

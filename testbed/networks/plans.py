@@ -94,9 +94,7 @@ def _textbook(rng, problem, signed):
     )
     core = rng.randint(1, n - 1)
     roles = f"role core = {core}\n" + "role rest = remaining\n" * (core < n - 1)
-    return parse(
-        "protocol case\n" + "signed\n" * signed + roles + rules, problem.adversary, may_be_signed=True
-    )
+    return parse("protocol case\n" + "signed\n" * signed + roles + rules, problem.adversary)
 
 
 def edited(rng, case, networks=drawing):
@@ -121,9 +119,7 @@ def edited(rng, case, networks=drawing):
     rules[index : index + 1] = _edited_rule(rng, protocol, rules[index])
     if not rules:
         raise InputError("no rule is left")
-    return Case(
-        problem, parse(render(replace(protocol, rules=tuple(rules))), problem.adversary, may_be_signed=True)
-    )
+    return Case(problem, parse(render(replace(protocol, rules=tuple(rules))), problem.adversary))
 
 
 def _with_a_role_split(rng, protocol):

@@ -40,7 +40,7 @@ def problem_in(case):
 
 
 def signed(text, model):
-    return parse(text, model, may_be_signed=True)
+    return parse(text, model)
 
 
 @pytest.mark.parametrize("case", ANSWERS, ids=range(len(ANSWERS)))

@@ -59,7 +59,7 @@ def dossier(desk, *options, code=0):
 
 
 def test_groups_with_liars_get_signed_protocols_and_every_output_says_so(desk, asked):
-    dry_run = desk.run("fleet", "fleet.csv", "--rollout", "out", "--offline", "--dry-run", "--signed")
+    dry_run = desk.run("fleet", "fleet.csv", "--rollout", "out", "--offline", "--dry-run")
     assert RELIES_ON_SIGNATURES in dry_run and dry_run.count("messages, signed") == 2
     assert {(one.faults[0], bool(one.signed)) for one in asked} == {("crash:1", False), ("byzantine:1", True)}
 

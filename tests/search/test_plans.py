@@ -55,7 +55,7 @@ def assert_proven(problem, found):
     verdict, charges = prove_plan(found.source, ranked)
     assert (verdict.outcome, charges, found.ranks[0]) == ("verified", found.charges, problem.ranks[0])
     assert (verdict.key, verdict.messages, verdict.steps) == (*found.keys, found.messages, found.steps)
-    assert not floodable(parse(found.source, ranked.adversary, may_be_signed=True), ranked.adversary)
+    assert not floodable(parse(found.source, ranked.adversary), ranked.adversary)
 
 
 @pytest.mark.parametrize(("name", "bound"), [("pair-8", 78), ("vendors-12", 87)])

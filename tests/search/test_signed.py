@@ -15,6 +15,7 @@ from rbfoundry.language.theorems import lower_bound
 from rbfoundry.proof.prove import prove, prove_plan
 from rbfoundry.search.crowds import convert
 from rbfoundry.search.goal import Goal, Limits
+from rbfoundry.search.learning.library import Library
 from rbfoundry.search.nodes import export
 from rbfoundry.search.nodes.tactics import Tactics
 from rbfoundry.search.nodes.walk import Group, Walk
@@ -22,6 +23,7 @@ from rbfoundry.search.plans.referee import PlanReferee
 from rbfoundry.search.plans.searcher import PlanSearcher
 from rbfoundry.search.searcher import Searcher
 from testbed.networks.known import FIGURES, problem_of
+from tests.check.test_signed import ONE_LIAR
 from tests.search.support import first_found, gather
 from tests.search.test_annealer import anneal, assert_proven, patient_check, solvable
 from tests.search.test_committees import plans_of, proven_charges
@@ -109,3 +111,11 @@ def test_a_signed_plan_is_a_fifth_cheaper_than_the_best_unsigned_one(name):
     ]
     verdict, charges = prove_plan(best.source, problem.ranked(best.ranks))
     assert verdict.outcome == "verified" and charges.price <= most
+
+
+def test_the_library_that_serves_every_search_learns_no_signed_protocol():
+    library = Library()
+    library.add(("byzantine:1",), 7, ONE_LIAR, 14, 3)
+    assert not library.examples
+    library.add(("byzantine:1",), 7, ONE_LIAR.replace("\nsigned\n", "\n"), 14, 3)
+    assert library.examples

@@ -30,7 +30,7 @@ def note(tables: Tables, record: CheckRecord) -> None:
 
 def _may_be_offered(source: str, model: Model) -> bool:
     with suppress(InputError):  # It is signed, or an earlier release had wider limits.
-        return not floodable(parse(source, model), model)
+        return not floodable(parse(source, model, may_be_signed=False), model)
     return False
 
 

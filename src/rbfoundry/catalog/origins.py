@@ -99,7 +99,7 @@ def _is_refused(problem: Problem, limits: Limits) -> bool:
 
 def _objection(plan: api.InstalledPlan, problem: Problem) -> str | None:
     adversary = problem.ranked(plan.ranks).adversary
-    protocol = parse(plan.source, adversary, may_be_signed=True)
+    protocol = parse(plan.source, adversary)
     if protocol.signed and not problem.signed:
         return "it is signed, and this request is not, or has no liars"
     return "it is floodable" if floodable(protocol, adversary) else None

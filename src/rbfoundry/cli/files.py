@@ -96,7 +96,7 @@ def naming(place: object) -> Iterator[None]:
 def read_protocol(path: Path | str, model: Faults) -> tuple[str, Protocol]:
     text = read_source(path)
     with naming(path):
-        return text, parse(text, model, may_be_signed=True)
+        return text, parse(text, model)
 
 
 def read_plans(path: Path | str) -> list[Plan]:
@@ -134,7 +134,7 @@ def fit_plan(path: Path, plan: Plan, problem: Problem, has_ranks: bool) -> Fitti
             if not has_ranks and (stated := stated_ranks(plan.source, problem.ranks)):
                 with naming("the --ranks in its comment"):
                     problem = problem.ranked(stated)
-            protocol = parse(plan.source, problem.adversary, may_be_signed=True)
+            protocol = parse(plan.source, problem.adversary)
             require_links(protocol, problem.network)
             return Fitting(problem, protocol)
     if has_ranks:
@@ -143,7 +143,7 @@ def fit_plan(path: Path, plan: Plan, problem: Problem, has_ranks: bool) -> Fitti
         if found := misfit(plan.source, plan.ranks, problem):
             return found
         ranked = problem.ranked(plan.ranks)
-        return Fitting(ranked, parse(plan.source, ranked.adversary, may_be_signed=True))
+        return Fitting(ranked, parse(plan.source, ranked.adversary))
 
 
 def read_fitting_plans(path: Path, problem: Problem, has_ranks: bool) -> Iterator[tuple[str, Problem]]:

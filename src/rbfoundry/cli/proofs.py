@@ -60,9 +60,7 @@ def prove_plans(plans: Sequence[OriginPlan], problem: Problem, seconds: float = 
         if found := misfit(plan.source, plan.ranks, problem):
             raise InputError(f"from {plan.ranks[0][:64]}, {found.detail}")
         ranked = problem.ranked(plan.ranks)
-        check_runs_on(
-            parse(plan.source, ranked.adversary, may_be_signed=True), ranked.network, problem.faults
-        )
+        check_runs_on(parse(plan.source, ranked.adversary), ranked.network, problem.faults)
     origins = [plan.ranks[0] for plan in plans]
     if wrong := [node for node in problem.ranks if origins.count(node) != 1]:
         what = "several plans" if wrong[0] in origins else "no plan"

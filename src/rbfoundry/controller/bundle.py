@@ -115,9 +115,7 @@ class Bundle(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
         ]
         models = certificate.models
         protocols = {
-            source: runnable(source, models)
-            if models
-            else parse(source, certificate.adversary, may_be_signed=True)
+            source: runnable(source, models) if models else parse(source, certificate.adversary)
             for source in {plan.source for plan in chosen}
         }
         for plan in chosen if certificate.layout else ():
@@ -169,9 +167,9 @@ def runnable(source: str, models: Sequence[Model]) -> Protocol:
 
 @lru_cache(maxsize=256)  # A fleet's groups share a few dozen texts.
 def _runnable(source: str, models: tuple[Model, ...]) -> Protocol:
-    protocol = parse(source, models[0], may_be_signed=True)
+    protocol = parse(source, models[0])
     for model in models:
-        if parse(source, model, may_be_signed=True).rules != protocol.rules:
+        if parse(source, model).rules != protocol.rules:
             raise InputError(
                 f"the text is one protocol under {models[0].fault} and another under {model.fault}: "
                 "write its counts and sizes as integers"

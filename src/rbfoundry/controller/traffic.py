@@ -65,10 +65,7 @@ def link_bytes(problem: Problem, plans: Sequence[OriginPlan]) -> list[LinkBytes]
     alarm = defaultdict[Sites, Volume](Volume)
     for sites, pairs in routes.items():
         alarm[sites] = Volume(0, 2 * pairs * (with_counts - heartbeat))
-    sent = {
-        text: traffic(parse(text, problem.adversary, may_be_signed=True))
-        for text in {plan.source for plan in plans}
-    }
+    sent = {text: traffic(parse(text, problem.adversary)) for text in {plan.source for plan in plans}}
     frames, sizes = Counter[Sites](), Counter[Sites]()
     for plan in plans:
         places = [network.nodes.index(name) for name in plan.ranks]

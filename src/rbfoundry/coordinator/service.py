@@ -352,7 +352,7 @@ def _check_job(check_id: str, engineer: api.Engineer, question: api.CheckQuestio
     for fault in () if question.network else question.faults:
         api.require_within("the fault model's length", len(fault), 0, api.MAX_FAULT)
     problem = question.askable_problem()
-    protocol = parse(question.source, problem.models[0], may_be_signed=True)
+    protocol = parse(question.source, problem.models[0])
     if problem.is_threshold:
         if _may_be_too_large(question):
             require_few_placements(protocol, problem.thresholds[0])

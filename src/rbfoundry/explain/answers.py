@@ -29,7 +29,7 @@ class Explained(NamedTuple):
 
 
 def explain(source: str, models: Sequence[Model]) -> Explained:
-    protocol = parse(source, models[0], may_be_signed=True)
+    protocol = parse(source, models[0])
     return Explained(protocol_in_words(protocol), facts(protocol, models))
 
 

@@ -149,7 +149,7 @@ def marks_of(plan: Plan) -> list[str]:
 def flows(source: str, ranked: Problem) -> list[Flow]:
     """Dearest first. A page asks again at each refresh."""
     network, messages, prices = ranked.network, Counter[tuple[str, str]](), Counter[tuple[str, str]]()
-    for (sender, receiver), count in traffic(parse(source, ranked.adversary, may_be_signed=True)).items():
+    for (sender, receiver), count in traffic(parse(source, ranked.adversary)).items():
         one, other = sorted(_site_of(network, rank) for rank in (sender, receiver))
         link = network.links[sender][receiver]
         messages[one, other] += count

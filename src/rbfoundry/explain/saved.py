@@ -79,11 +79,7 @@ def records(report: KeyReport, protocol: Protocol, model: Faults) -> list[str]:
             f"{_build(saved.build, saved.withdrawn)} on {saved.worker}."
         )
         try:
-            own = (
-                parse(saved.source, verdict.faults, may_be_signed=True)
-                if saved.problem and saved.source
-                else protocol
-            )
+            own = parse(saved.source, verdict.faults) if saved.problem and saved.source else protocol
             counterexample_of(verdict, own, verdict.faults if saved.problem else model)
         except TraceError as error:
             lines[-1] += f" Its trace does not replay, so it shows nothing: {error}."

@@ -29,7 +29,7 @@ def as_plans(
     plans = {}
     for plan, proof in zip(as_nodes(bundle, problem), bundle.proofs, strict=True):
         ranked, origin = problem.ranked(plan.ranks), plan.ranks[0]
-        protocol = parse(plan.source, ranked.adversary, may_be_signed=True)
+        protocol = parse(plan.source, ranked.adversary)
         price, delay, sends = charges(protocol, ranked.adversary, ranked.network)
         evidence = _evidence(plan.source, ranked, proof, show(proof.key))
         costs = price, delay or 0, sends, proof.messages, evidence.steps

@@ -254,7 +254,7 @@ def _gaps_in_proofs(bundle: Bundle, proofs: tuple[api.Proof, ...]) -> Iterator[s
 @cache
 def _key(source: str, faults: Faults) -> str | None:
     with suppress(KeyTooHard):  # It is older than that limit.
-        return key_of(parse(source, faults, may_be_signed=True), faults)
+        return key_of(parse(source, faults), faults)
     return None
 
 

@@ -87,9 +87,7 @@ def charges_of(problem: Problem, bundle: Bundle) -> Iterator[tuple[str, Charges]
             ranked = problem.ranked(plan.ranks)
             yield (
                 plan.ranks[0],
-                charges(
-                    parse(plan.source, ranked.adversary, may_be_signed=True), ranked.adversary, ranked.network
-                ),
+                charges(parse(plan.source, ranked.adversary), ranked.adversary, ranked.network),
             )
 
 
@@ -116,7 +114,7 @@ def rises(problem: Problem, signed: Roster, bundle: Bundle) -> Iterator[str]:
     if before is None or not now or len(now) < len(bundle.origins):
         return
     then = [
-        charges(parse(plan.source, adversary, may_be_signed=True), adversary, before.ranked(plan.ranks))
+        charges(parse(plan.source, adversary), adversary, before.ranked(plan.ranks))
         for plan, as_named in zip(bundle.origins, as_nodes(bundle, problem), strict=True)
         for adversary in [problem.ranked(as_named.ranks).adversary]
     ]
@@ -136,9 +134,7 @@ def gains(plans: Sequence[api.Plan], problem: Problem, bundle: Bundle) -> Iterat
         for plan in as_nodes(bundle, problem)
         if plan.ranks[0] in cheaper
         for price in [
-            undelayed(
-                parse(plan.source, problem.adversary, may_be_signed=True), problem.network.ranked(plan.ranks)
-            ).price
+            undelayed(parse(plan.source, problem.adversary), problem.network.ranked(plan.ranks)).price
         ]
         if cheaper[plan.ranks[0]] <= 0.95 * price
     }

@@ -30,6 +30,6 @@ def misfit(source: str, ranks: Sequence[str], problem: Problem) -> Misfit | None
         causes += [f"has no place for {', '.join(new)}, which the network has now"] if new else []
         return Misfit(f"the plan {', and '.join(causes)}", gone, new)
     ranked = problem.ranked(ranks)
-    if pairs := missing_links(parse(source, ranked.adversary, may_be_signed=True), ranked.network):
+    if pairs := missing_links(parse(source, ranked.adversary), ranked.network):
         return Misfit(links_in_words(pairs), missing_links=tuple(pairs))
     return None

@@ -42,10 +42,11 @@ def read_source(path: Path | str, limit: int = MAX_SOURCE) -> str:
     return text
 
 
-def parse(text: str, model: Faults, *, may_be_signed: bool = False) -> Protocol:
+def parse(text: str, model: Faults, *, may_be_signed: bool = True) -> Protocol:
     """The protocol that `text` means under `model`. Raises SourceError, with the line and column.
 
-    A `signed` file is right only where signatures are checked, so a caller must say that it heeds the flag.
+    A `signed` file is right only where signatures are checked, so what takes texts in for a request
+    says whether that request allows one.
     """
     if len(text) > MAX_SOURCE:
         raise SourceError(f"the protocol is longer than the limit of {MAX_SOURCE:,} characters")

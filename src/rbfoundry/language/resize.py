@@ -30,7 +30,7 @@ class Resized(NamedTuple):
 def resized(source: str, n: int, models: Sequence[Model]) -> list[Resized]:
     """Texts for the group of `models`, cheapest first, from one for `n` nodes. They are signed if it is."""
     size, worst = models[0].n, max(models, key=lambda model: model.f)
-    protocol = parse(source, replace(worst, n=n), may_be_signed=True)
+    protocol = parse(source, replace(worst, n=n))
     if size == n:
         messages, steps = cost(protocol, worst)
         return [] if steps is None else [Resized(messages, steps, source)]
@@ -40,7 +40,7 @@ def resized(source: str, n: int, models: Sequence[Model]) -> list[Resized]:
         try:
             messages, steps = cost(candidate, worst)
             text = written(candidate, Cost(messages, steps))
-            parse(text, models[0], may_be_signed=True)
+            parse(text, models[0])
         except InputError:  # It has outgrown a limit of the language.
             continue
         if steps is None or any(floodable(candidate, model) for model in models):

@@ -35,7 +35,7 @@ class Subject:
 
     @classmethod
     def of_protocol(cls, text: str, model: Model) -> "Subject":
-        protocol, nodes = parse(text, model, may_be_signed=True), range(model.n)
+        protocol, nodes = parse(text, model), range(model.n)
         messages = dict.fromkeys(nodes, sum(traffic(protocol).values()))
         names = tuple(f"n{node}" for node in nodes)
         return cls(names, model, Unproven.of(text, protocol), messages, (0,), None, {})
@@ -49,7 +49,7 @@ class Subject:
         if not plans or len({plan.ranks[:1] for plan in plans}) < len(plans):
             raise InputError("expected one plan at least, and one at most from each origin")
         sources = list(dict.fromkeys([_NO_PLAN, *(plan.source for plan in plans)]))
-        protocols = tuple(parse(source, adversary, may_be_signed=True) for source in sources)
+        protocols = tuple(parse(source, adversary) for source in sources)
         chosen, messages, prices = list(Unproven.of(_NO_PLAN, protocols[0]).chosen), {}, {}
         distinct: dict[object, int] = {}
         for plan in plans:

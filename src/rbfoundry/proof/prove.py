@@ -56,7 +56,7 @@ def prove(
     **options: Any,
 ) -> Verdict:
     """Check and re-check `text`, each within `seconds`. `options` go to `checker`."""
-    verdict = checker(parse(text, model, may_be_signed=True), model, seconds=seconds, **options)
+    verdict = checker(parse(text, model), model, seconds=seconds, **options)
     return confirm(text, verdict, seconds=seconds, record=record)
 
 
@@ -98,7 +98,7 @@ def check_plan(
     **options: Any,
 ) -> PlanVerdict:
     """The checker's side alone. Raises InputError, which is a MissingLinkError if that is the cause."""
-    deadline, protocol = Deadline(seconds), parse(text, problem.adversary, may_be_signed=True)
+    deadline, protocol = Deadline(seconds), parse(text, problem.adversary)
     try:
         charged = charges(protocol, problem.adversary, problem.network, deadline)
     except TimeUpError:

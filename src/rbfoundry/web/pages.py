@@ -193,7 +193,7 @@ def _plans(shown: api.Request) -> str:
 def key(shown: KeyPage) -> str:
     report = shown.report
     model = report.faults()
-    protocol = parse(report.source, model, may_be_signed=True)
+    protocol = parse(report.source, model)
     return _protocol_page(
         protocol,
         model,
@@ -228,7 +228,7 @@ def check_again(earlier: api.Check) -> str:
 def check(shown: api.Check) -> str:
     problem = shown.question.problem()
     (model,) = problem.models
-    protocol = parse(shown.question.source, model, may_be_signed=True)
+    protocol = parse(shown.question.source, model)
     verdict = shown.result()
     notes = [verdict and verdict.detail]
     if verdict and verdict.steps is not None:

@@ -38,9 +38,7 @@ async def index(job: Proving, nice: int, session: Session, prover: Prover) -> Sa
         c.Offer, session.stamp, job=job.id if is_redone else None, grown=job.grown, offered=job.offered
     )
     if job.problem.is_threshold:
-        offer = partial(
-            offer, savings=savings(parse(job.source, job.problem.thresholds[0], may_be_signed=True))
-        )
+        offer = partial(offer, savings=savings(parse(job.source, job.problem.thresholds[0])))
     else:
         work = partial(listing, job.source, job.problem, job.order)
         plan, is_agreed = await prover.offload.in_child("pricing", work, tuple[c.PlanListing, bool], nice)

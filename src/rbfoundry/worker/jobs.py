@@ -185,7 +185,7 @@ def _for_caller(source: str, evidence: Evidence) -> bytes:
             said = said._replace(**second.plan.charges._asdict())
         verdict = judge(verdict, said, evidence.verdict.plan.charges if evidence.verdict.plan else None)
     elif verdict.trace is not None:
-        protocol = parse(source, verdict.faults, may_be_signed=True)
+        protocol = parse(source, verdict.faults)
         if evidence.verdict.source != source:
             verdict = replace(verdict, trace=canonical(protocol).trace_from_canonical(verdict.trace))
         if flaw := verdict.flaw(protocol):

@@ -120,17 +120,13 @@ def evidence_of(
 
     A plan is `on` a network, and is always kept as it came, so that its ranks go on naming its nodes.
     """
-    plan = (
-        Placed(on, charges(parse(source, on.adversary, may_be_signed=True), on.adversary, on.network))
-        if on
-        else None
-    )
+    plan = Placed(on, charges(parse(source, on.adversary), on.adversary, on.network)) if on else None
     if verdict.outcome is Outcome.VERIFIED:
         record = record_of(source, verdict, note, plan)
         return Evidence(record, recheck_within(record, recheck_seconds))
     if plan:
         return Evidence(record_of(source, verdict, note, plan), None)
-    form = canonical(parse(source, verdict.model, may_be_signed=True))
+    form = canonical(parse(source, verdict.model))
     if not form.readable:  # It is past a limit of the language, though the text is not.
         return Evidence(record_of(source, verdict, note), None)
     if verdict.trace is not None:
@@ -211,7 +207,7 @@ class Prover:
         """For a short text that is likely to pass. None if it fails, or takes longer."""
 
         def compute() -> Evidence | None:
-            verdict = check(parse(source, model, may_be_signed=True), model, seconds=QUICK_SECONDS)
+            verdict = check(parse(source, model), model, seconds=QUICK_SECONDS)
             if verdict.outcome is not Outcome.VERIFIED:
                 return None
             second = recheck_of(record := record_of(source, verdict, note), QUICK_SECONDS)
@@ -245,7 +241,7 @@ class Prover:
         def search(progress: Callable[..., None] | None = None) -> Verdict:
             most = min(max_states or LOCAL_STATES, LOCAL_STATES)
             verdict = check(
-                parse(source, model, may_be_signed=True),
+                parse(source, model),
                 model,
                 reduce=reduce,
                 max_states=most,
@@ -273,7 +269,7 @@ class Prover:
         @cache
         def reservation() -> Reservation:
             job = pace.current().job
-            subject = draft_job(parse(source, model, may_be_signed=True), model, reduce, job).subject
+            subject = draft_job(parse(source, model), model, reduce, job).subject
             return Reservation(
                 self._coordinator, BorrowHosts(self._worker, shards or ALL_HOSTS, job, subject)
             )
@@ -287,9 +283,7 @@ class Prover:
                 if local or not (capped or reason is Reason.MEMORY_LIMIT):
                     return evidence
         with pace.current().delegated():
-            sharded = self._on_shards(
-                parse(source, model, may_be_signed=True), model, reduce, max_states, reservation()
-            )
+            sharded = self._on_shards(parse(source, model), model, reduce, max_states, reservation())
             if shards is None:
                 verdict = await sharded
             else:  # Shards search wide, and can fill long before they meet what one process finds at once.

@@ -89,12 +89,12 @@ def _in_protocol(found: api.Found, models: Sequence[Model]) -> Iterator[str]:
     if [proof.fault for proof in found.proofs] != [model.fault for model in models]:
         yield "it is not proven under each model"
         return
-    if len({parse(found.source, model, may_be_signed=True) for model in models}) > 1:
+    if len({parse(found.source, model) for model in models}) > 1:
         yield "its text means another protocol under each model"
     if (found.key, found.steps) != (found.proofs[0].key, max(proof.steps for proof in found.proofs)):
         yield "its key or steps are not those of its proofs"
     for proof, model in zip(found.proofs, models, strict=True):
-        protocol = parse(found.source, model, may_be_signed=True)
+        protocol = parse(found.source, model)
         if canonical(protocol).key(model) != proof.key:
             yield f"its proof under {model.fault} is of another text"
         if floodable(protocol, model):

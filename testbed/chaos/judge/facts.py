@@ -72,7 +72,7 @@ def _twins(request: api.Request) -> Iterable[tuple[str, str]]:
 
 @cache
 def _key(source: str, n: int, fault: str) -> str:
-    return key_of(parse(source, model := Model.parse(n, fault), may_be_signed=True), model)
+    return key_of(parse(source, model := Model.parse(n, fault)), model)
 
 
 class Highest:

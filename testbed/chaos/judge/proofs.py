@@ -34,7 +34,7 @@ def _examine(facts: Facts, finding: Finding, outcome: str) -> int:
     for source, under, body in claims:
         model = under if isinstance(under, Model) else under.adversary
         try:
-            verdict, protocol = Verdict.from_json(body), parse(source, model, may_be_signed=True)
+            verdict, protocol = Verdict.from_json(body), parse(source, model)
             own = (verdict.outcome, verdict.faults, verdict.key) == (
                 outcome,
                 model,

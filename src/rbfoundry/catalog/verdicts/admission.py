@@ -56,7 +56,7 @@ def flaw_in(record: VerdictRecord) -> str | None:
     try:
         _require_placements(record)
         if record.outcome == "verified":
-            return _verdict_in(record).gap(parse(record.source, record.model, may_be_signed=True).classes())
+            return _verdict_in(record).gap(parse(record.source, record.model).classes())
     except InputError as error:
         return str(error)
     return None
@@ -69,7 +69,7 @@ def flaw_in_depth(record: VerdictRecord, *, saved: bool = True) -> str | None:
     """
     try:
         _require_placements(record)
-        verdict, protocol = _verdict_in(record), parse(record.source, record.model, may_be_signed=True)
+        verdict, protocol = _verdict_in(record), parse(record.source, record.model)
         if record.plan:
             require_links(protocol, record.plan.problem.network)
         with suppress(*[KeyTooHard] if saved else ()):
@@ -150,7 +150,7 @@ def require_fit_to_offer(evidence: Sequence[Evidence]) -> None:
     for piece in evidence:
         require_sound(piece)
     passes = [piece.verdict for piece in evidence if piece.verdict.outcome == "verified"]
-    protocols = [parse(verdict.source, verdict.model, may_be_signed=True) for verdict in passes]
+    protocols = [parse(verdict.source, verdict.model) for verdict in passes]
     if any(protocol != protocols[0] for protocol in protocols):
         raise InputError("the text means different protocols under its models")
     if any(floodable(protocols[0], verdict.model) for verdict in passes):

@@ -165,7 +165,7 @@ def _prove_file(path: str, n: int, faults: tuple[str, ...], seconds: float) -> l
     first, *others = models = list(dict.fromkeys(Model.parse(n, fault) for fault in faults))
     text, protocol = read_protocol(path, first)
     for model in others:
-        if canonical(parse(text, model, may_be_signed=True)).key(first) != canonical(protocol).key(first):
+        if canonical(parse(text, model)).key(first) != canonical(protocol).key(first):
             raise InputError(
                 f"{path!r} is a different protocol under {first.fault} and {model.fault}, as f differs. "
                 "Write its counts as numbers, or export each model by itself"
@@ -238,15 +238,15 @@ def _confirm_saved(text: str, report: KeyReport, seconds: float) -> _Result:
     saved = _sound(passes[0].result(), checked, checked, problem.adversary)
     first = PlanVerdict(
         saved,
-        charges(parse(checked, problem.adversary, may_be_signed=True), problem.adversary, problem.network),
+        charges(parse(checked, problem.adversary), problem.adversary, problem.network),
     )
     return _plan_evidence(checked, problem, confirm_plan(checked, problem, first, seconds=seconds), report)
 
 
 def _sound(saved: Verdict, checked: str, text: str, model: Faults) -> Verdict:
-    protocol = parse(checked, model, may_be_signed=True)
+    protocol = parse(checked, model)
     try:
-        keys = {key_of(protocol, model), key_of(parse(text, model, may_be_signed=True), model)}
+        keys = {key_of(protocol, model), key_of(parse(text, model), model)}
     except KeyTooHard:  # It is older than that limit. The re-checker still proves the text itself.
         keys = {saved.key}
     if keys != {saved.key} or saved.faults != model:
@@ -259,7 +259,7 @@ def _sound(saved: Verdict, checked: str, text: str, model: Faults) -> Verdict:
 
 
 def _in_words(text: str, faults: Faults) -> dict[str, list[str]]:
-    protocol = parse(text, faults, may_be_signed=True)
+    protocol = parse(text, faults)
     return {"The protocol in plain words": protocol_in_words(protocol)} | claims.review(protocol, faults)
 
 

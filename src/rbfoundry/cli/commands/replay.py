@@ -101,7 +101,7 @@ def _from_plan(path: str, failure: PlanFailure, network: Path | None) -> Replaye
             source := next((plan.source for plan in plans if plan.ranks in (None, failure.ranks)), None)
         ) is None:
             raise InputError(f"no plan here has the trace's ranks, {printable(','.join(failure.ranks))}")
-        protocol = parse(source, adversary, may_be_signed=True)
+        protocol = parse(source, adversary)
     return source, protocol, adversary, replayed(protocol, adversary, failure.trace, failure.violation)
 
 
@@ -113,7 +113,7 @@ def _from_file(path: str, failure: Failure) -> Replayed:
 
 def _from_ledger(report: KeyReport) -> Replayed:
     model = report.faults()
-    protocol = parse(report.source, model, may_be_signed=True)
+    protocol = parse(report.source, model)
     broken = saved_counterexample(report, protocol, model)
     if broken is None:
         raise InputError(f"{report.key[:12]} is {report.standing}, and has no counterexample; try `show`")

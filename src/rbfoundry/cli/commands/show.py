@@ -25,7 +25,7 @@ def command(client: Client, key: str, as_json: bool) -> None:
     """
     report = client.show(key.lower())
     model, ranks = report.faults(), report.problem.ranks if report.problem else ()
-    protocol = parse(report.source, model, may_be_signed=True)
+    protocol = parse(report.source, model)
     broken = saved.saved_counterexample(report, protocol, model)
     if as_json:
         print_json(report)

@@ -147,7 +147,7 @@ class Library(Struct):
 def _net_of(source: str, n: int) -> Net | None:
     """None if it cannot be read as a net, or is signed, since the library serves every search."""
     try:
-        return to_net(parse(source, Model(n)))
+        return to_net(parse(source, Model(n), may_be_signed=False))
     except InputError:
         return None
 

@@ -26,7 +26,7 @@ class Shorter(NamedTuple):
 def shortened(source: str, models: Sequence[Model], seconds: float, seed: int = 0) -> Shorter | None:
     """A text with fewer lines that is no dearer or slower, if `polish` finds one in about `seconds`."""
     worst = max(models, key=lambda model: model.f)
-    protocol = polish(parse(source, worst, may_be_signed=True), models, seconds, seed)
+    protocol = polish(parse(source, worst), models, seconds, seed)
     messages, steps = reckoned = cost(protocol, worst)
     text = written(protocol, reckoned)
     if steps is None or len(text.splitlines()) >= len(source.splitlines()):
