@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.core.caveats import RELIES_ON_SIGNATURES
-from testbed.controller.designs import CORE_OF_FOUR, THROUGH_THE_CORE
+from testbed.networks.bundles import CORE_OF_FOUR, THROUGH_THE_CORE
 from tests.check.test_signed import ONE_LIAR
 from tests.fleet.desk import HEADER, MOOR, NORTH, _plan, desk  # noqa: F401
 from tests.fleet.test_dossier import check

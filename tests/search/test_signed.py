@@ -15,7 +15,7 @@ from rbfoundry.language.theorems import lower_bound
 from rbfoundry.proof.prove import prove, prove_plan
 from rbfoundry.search.crowds import convert
 from rbfoundry.search.goal import Goal, Limits
-from rbfoundry.search.learning.library import Library
+from rbfoundry.search.learning.library import Library, family_of
 from rbfoundry.search.nodes import export
 from rbfoundry.search.nodes.tactics import Tactics
 from rbfoundry.search.nodes.walk import Group, Walk
@@ -114,8 +114,8 @@ def test_a_signed_plan_is_a_fifth_cheaper_than_the_best_unsigned_one(name):
 
 
 def test_the_library_that_serves_every_search_learns_no_signed_protocol():
-    library = Library()
-    library.add(("byzantine:1",), 7, ONE_LIAR, 14, 3)
+    library, family = Library(), family_of([Model(7, liars=1)])
+    library.add(family, 7, ONE_LIAR, 14, 3)
     assert not library.examples
-    library.add(("byzantine:1",), 7, ONE_LIAR.replace("\nsigned\n", "\n"), 14, 3)
+    library.add(family, 7, ONE_LIAR.replace("\nsigned\n", "\n"), 14, 3)
     assert library.examples
