@@ -164,6 +164,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [The operator's side of the machine with streams](controller/streams-operator.md)
 - [An exhaustive model of the stream rules](controller/streams-model.md)
 - [The real runtime on the machine with streams, and the switch](controller/streams-runtime.md)
+- [The speed of the machine with streams, and large bodies on slow links](controller/streams-speed.md)
 
 ## Live
 

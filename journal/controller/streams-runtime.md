@@ -1,7 +1,7 @@
 # The real runtime on the machine with streams, and the switch
 
-`testbed/streams_runtime.py` puts the real driver, links, relays, socket and `node` command on the new machine, by subclasses. `testbed/on_streams/python` is a Python in which every `Controller` is that subclass, also in child processes.
-So the runtime's tests and the benchmarks run on either machine unchanged. `tests/controller/runtime/test_on_streams.py` runs in CI.
+Before the switch, subclasses in the testbed put the real driver, links, relays, socket and `node` command on the new machine, so that the runtime's tests and the benchmarks ran on either machine unchanged.
+Commit 551d7cc1 has them. The product has run the new machine since b1b60faa, and [its speed](streams-speed.md) was then measured on a quiet machine.
 
 ## What real sockets showed
 
@@ -22,7 +22,7 @@ So the runtime's tests and the benchmarks run on either machine unchanged. `test
 That let the epoch close, but a member whose neighbours were all removed too still never stopped: they had left, or had dropped its relayed connections, before it heard of the closing. So a relay now serves a key that has lost its seat, unless it is
 gone, if the other end has a seat. A removed member also goes on relaying until those connections end, for ten seconds at most. One that is cut off at just that time is told by nobody, and must be stopped by hand.
 
-## Speed and traffic against 0.7.0
+## Speed and traffic against 0.7.0, before the switch
 
 From `benchmarks/controller/targets.py`, with the two taking turns on 32 cores that other work kept at a load of 85 to 120. So only processor time and bytes mean much. **The p99 is not established, and must be measured on a quiet machine before the switch.**
 
@@ -38,7 +38,7 @@ From `benchmarks/controller/targets.py`, with the two taking turns on 32 cores t
 
 An earlier run of `lone` on the new machine sent 14,208 bytes. Whether load or a later change of the rules made the difference was not traced. `sites`, `spam` and `files` were not run, and no profile was taken.
 
-Two more things are worse, and open:
+Two more things were worse:
 
 | What | 0.7.0 | Streams | Cause |
 |---|---|---|---|
@@ -58,37 +58,18 @@ since their rig replaces `PYTHONPATH` and so ran the old machine. Take that out 
 | `blank_member_counts_itself`, `start_gives_up_its_past` | They need libfaketime, which the machine lacked. |
 | `added_member_warns_for_ever`, `site_survivor_shown_as_covered` | They timed out on a loaded machine. Both begin with a search. |
 
-## The switch
+## The old machine's tests
 
-In `src/rbfoundry/controller`:
+The old machine had about 600 tests. Most guarded rules that no longer exist: rounds, forks, handovers, wills, claims and the serving of old history. The rest were compared with the new cases by name.
 
-| File | Change |
+| Tests | What became of them |
 |---|---|
-| `driver.py` | Import `Machine`, `Reader` and `has_run_on` from `streams`. Pass `drained=group.drained or ()` in `_open_machine`. Take `_leave` and `_stays_until` from `StreamsController`. Delete `links_class`, the attribute `has_run_on`, `expiry_of_resent` (also in `daemon.py`) and the call of `expire_unsent`. [The migration](streams-migration.md) has further steps here and in `disk.py`. |
-| `controller.py` | Import `Reader` from `streams.readers`. Pass `group.drained or ()` to `machine.reconfigure`, and delete `_give_files`. |
-| `links.py` | Import `Machine` and `MAX_FRAME_BYTES` from `streams`. Delete `router_class`, `_FORMER_PAUSES`, `is_awaited` and every use of `machine.former`. |
-| `router.py` | Take the methods of `StreamsRouter`. Delete `served`, and every use of `machine.leaving` and `machine.former`. Define `Relays` here. |
-| `sending.py` | Import `Machine` and `Turn` from `streams`. `drop_turn` does nothing there, so delete it. |
-| `traffic.py` | Replace `_frame_sizes` with `frame_sizes`, and delete `receipt`. |
-| `machine/` | Move `store.py`, `effects.py` and `quorums.py` up, and delete the rest. |
-| `config.py` | Delete the fields of `Limits` and `Timing` that only the old machine reads. |
-| `channel.py` | Raise `VERSION`. Otherwise members of the two machines connect, and take each other for Byzantine. |
-
-`keys` and `fleet` must write `gone` and `force` from the same commit on. Without `gone`, an old key keeps its seat as a dead member, so a renewal beside one stopped member confirms nothing.
-
-`live/` and `chaos/controllers/liar.py` use the old machine's insides, and need their own port first. Delete `testbed/streams_runtime.py`, `testbed/on_streams`, `Rig.controller_class`, and the fixture in `test_on_streams.py`.
-
-All other tests in `tests/controller/runtime` pass on the new machine as they are, but for these:
-
-| Tests | Why | Step |
-|---|---|---|
-| Five in `test_leaving.py`: `restarts_with_the_new_files`, `only_one_of_its_neighbours`, `is_told_though`, `hands_over_through`, `a_relay_closes` | A removed member now stays until the closing. | Delete. `test_on_streams.py` has the ports. |
-| `test_half_a_delivery…`, `test_callers_are_told…`, `test_members_dial_only…`, `test_a_link_of_the_running_epoch…` | They use the old machine's insides or limits. | The same. |
-| `test_a_peer_that_was_away…[50000]` | `count` is now a lower bound. | The same: the port checks the range of versions. |
-| The two `…found_no_room` in `test_input.py` | Three quarters of a share hold eight of their lines, not nine, and a removed member also answers the last line. | Expect 9 unconfirmed, 8 accepted and 12 refused, and 22 answers after the removal. |
-| `test_a_member_on_an_abandoned_certificate_follows…` | No number is signed twice any more. A member that holds a rival certificate needs an empty folder. | Delete. `test_edges.py` has that case. |
-| `…links_carry_the_bytes_that_are_reported`, and the test after it | The sizes differ. The report was an upper bound on the link that was examined, but 24% above what it carried, which fails the test's lower bound. | Work out when a count and its stable count share a message, in `spared`. Not done. |
-| `test_confirming.py`, `test_links.py`, `test_programs.py`, `test_turns.py` | They import names from the old machine. | Import `Wait`, `MAX_MESSAGES` and `Again` from `streams`. |
-
-In the manual, `controller-starts.md` is rewritten from the rules, and these change: rounds and `recovering` in `controller.md`, `missed` with `first`, `last` and a `count` that means at least, and in `controller-io.md` an urgent line's
-way past others, which now ends at three quarters of a share.
+| Slow, long and stalling links, slow members, pacing, a full disk, traffic and health | Ported to `tests/controller/traffic`. [They showed five regressions](streams-speed.md). |
+| Quorums, the margin and the store in memory | Moved, with lasting sets checked against their definition. |
+| A member on a discarded certificate follows later files on its own folder | Deleted with the behaviour. No number is signed twice any more, and a member that holds a rival needs an empty folder. |
+| Five on removed members | Replaced, since a removed member now stays until the closing. |
+| The count of `missed` is exact | It is now a lower bound. The test demands that the reported ranges hold exactly the versions that are lacking. |
+| Lines that an urgent one passes on standard input | Three quarters of a share hold eight of the test's lines, not nine. |
+| A lone alarm's frames | Under a `uniform` model with liars it takes one more status for each pair, by rule 6. |
+| An emptied member under load is `up` everywhere within a time | It must be `up` in its own view in that time, and at its peers a heartbeat later. |
+| An alarm's reported bytes are not far above the real ones | The slack now includes the second count that the last few members need not send. |

@@ -49,12 +49,12 @@ class Limits:
 
     history_bytes: int = 1 << 30  # of batches kept on disk; each lane keeps its share whatever this is
     window: int = 2048  # own unconfirmed broadcasts in each lane
-    window_bytes: int = 8 << 20  # the same in bytes; never more than the group's share
+    window_bytes: int = 8 << 20  # the same in bytes; never more than a quarter of the group's share
     silence_seconds: float = 10.0  # a connection that is quiet for this long is made again
     slots: int = 64  # open instances in one lane; a status leaves after half as many
-    payload_bytes: int = 16 << 20  # of disk for the batches that one peer was first to vote for, in one lane
+    payload_bytes: int = 16 << 20  # of memory for the bodies that one lane has yet to vouch for
     inline_bytes: int = 1 << 10  # a batch up to this size rides on a vote
-    piece_bytes: int = 16 << 10  # a larger one travels in pieces of this size
+    piece_bytes: int = 16 << 10  # a larger one travels in pieces of at most this size
     progress_bytes: int = 64 << 10  # a source makes progress while it serves this much a second
     timing: Timing = Timing()
     # Also sends short frames over UDP. With 20 ms between sites and 1% loss, the p99 falls from 126 ms to

@@ -66,10 +66,7 @@ class Expired(msgspec.Struct, frozen=True, tag="expired", tag_field="event"):
 
 
 class Missed(msgspec.Struct, frozen=True, tag="missed", tag_field="event", omit_defaults=True):
-    """Up to `count` broadcasts that are older than the history kept. `origin` is None if it is not known.
-
-    If the origin lies or has lost its folder, `count` is only an estimate.
-    """
+    """At least `count` broadcasts that are older than the history. `origin` is None if it is not known."""
 
     position: int
     origin: str | None
@@ -104,4 +101,3 @@ class Health(msgspec.Struct, frozen=True, tag="health", tag_field="event"):
     messages_received: int
     alarms: list[str]  # the latest
     warnings: list[str] = []  # what is wrong now
-    round: int = 0
