@@ -95,7 +95,7 @@ class Device:
 
     @property
     def epoch(self):
-        return self.machine.epoch[0]
+        return self.machine.epoch
 
     def time_ns(self):
         return round((TRUE_TIME + self.clock_error + self._timeline.now) * 1e6) * 1000

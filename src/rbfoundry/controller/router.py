@@ -173,7 +173,7 @@ class Router:
     def _current(self) -> tuple[Certificate, ...]:
         """The running certificate and the coming ones. The links of any of them may be in place."""
         chain = self._machine.chain
-        return chain.after((self._machine.epoch[0] or chain.latest.number) - 1)
+        return chain.after(self._machine.epoch - 1)
 
     def _certificates(self, key: bytes) -> list[Certificate]:
         """The current ones that list both this member and the peer, oldest first."""

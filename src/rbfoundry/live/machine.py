@@ -91,7 +91,7 @@ class DisturbedMachine(Machine):
 
     @property
     def midway(self) -> bool:
-        has_entered = self.epoch[0] == self.chain.latest.number
+        has_entered = self.epoch == self.chain.latest.number
         return not (self.voting.protocol_alone or (self.recovering.has_started and has_entered))
 
     def connect(self, peer: bytes, known: int = 0) -> None:

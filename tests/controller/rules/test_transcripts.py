@@ -135,10 +135,10 @@ def test_a_certificate_that_names_no_bundle_runs_the_one_that_an_honest_set_was_
     bundle = unproven(source("bracha") + "\n# the second\n", 4, [bench.fault])
     bench["a"].reconfigure(bench.operator.chain, bundle)
     bench.run(10)
-    assert [bench[name].epoch for name in "abcd"] == [(1, 0)] * 4
+    assert [bench[name].epoch for name in "abcd"] == [1] * 4
     bench["b"].reconfigure(bench.operator.chain, bundle)
     bench.run(1)
-    assert [(bench[name].epoch, bench[name].closed) for name in "abcd"] == [((2, 0), 2)] * 4
+    assert [(bench[name].epoch, bench[name].closed) for name in "abcd"] == [(2, 2)] * 4
     bench["d"].broadcast(b"alarm")
     bench.run()
     assert all(bench.payloads(name) == [b"alarm"] for name in "abcd")

@@ -66,7 +66,7 @@ async def test_a_replaced_key_that_cannot_dial_is_told_by_those_that_dial_its_su
         rig.operator.replace_key("d")
         rig.new_epoch("bracha", "abcd")
         await rig.nodes["a"].reconfigure(*rig.files("a"))
-        await until(lambda: all(rig.nodes[name].machine.epoch[0] == 2 for name in "abc"))
+        await until(lambda: all(rig.nodes[name].machine.epoch == 2 for name in "abc"))
         connect = Router.connect
 
         async def unless_d(router, key):

@@ -142,7 +142,7 @@ async def test_routes_of_a_network_that_is_not_in_place_do_not_hide_one_that_wor
     coming, name_of = replace(running, number=2, members=a + d + c + b + e), operator.chain.name_of
     own, far = operator.keys("a1"), operator.keys("c1").public
     chain = SimpleNamespace(after=lambda _: (running, coming), latest=coming)
-    machine = SimpleNamespace(peers=dict.fromkeys(running.keys), chain=chain, epoch=(1, 0), leaving=None)
+    machine = SimpleNamespace(peers=dict.fromkeys(running.keys), chain=chain, epoch=1)
     router, tried = Router(machine, own, Limits(), dict.fromkeys({*running.keys} - {far}), None, None), set()
 
     async def fail(_, route):
@@ -172,7 +172,7 @@ async def test_a_route_is_not_blamed_for_a_peer_that_was_down():
     (problem, plans), operator, tried = square(), Operator(), []
     certificate = operator.certify(problem.ranks, problem.faults, plans, network=problem.network)
     machine = SimpleNamespace(
-        peers=dict.fromkeys(certificate.keys), chain=operator.chain, epoch=(1, 0), leaving=None
+        peers=dict.fromkeys(certificate.keys), chain=operator.chain, epoch=1
     )
     own, far = operator.keys("a"), operator.keys("c").public
     router = Router(machine, own, Limits(), dict.fromkeys({*certificate.keys} - {far}), None, None)
@@ -196,7 +196,7 @@ async def test_the_second_attempt_avoids_the_whole_site_of_a_relay_that_has_fail
     keys = operator.certify(
         problem.ranks, problem.faults, proven_bundle("ring-15"), network=problem.network
     ).keys
-    machine = SimpleNamespace(peers=dict.fromkeys(keys), chain=operator.chain, epoch=(1, 0), leaving=None)
+    machine = SimpleNamespace(peers=dict.fromkeys(keys), chain=operator.chain, epoch=1)
     own, far = operator.keys("a1"), operator.keys("c1").public
     router = Router(machine, own, Limits(silence_seconds=1e-9), dict.fromkeys({*keys} - {far}), None, None)
 
@@ -237,7 +237,7 @@ async def test_a_route_is_blamed_though_each_of_its_connections_is_replaced_whil
     monkeypatch.setattr("rbfoundry.controller.router.time", SimpleNamespace(monotonic=lambda: clock.now))
     certificate = operator.certify(problem.ranks, problem.faults, plans, network=problem.network)
     peers = {member.key: member for member in certificate.members}
-    machine = SimpleNamespace(peers=peers, chain=operator.chain, epoch=(1, 0), leaving=None)
+    machine = SimpleNamespace(peers=peers, chain=operator.chain, epoch=1)
     own, far, tried = operator.keys("a"), operator.keys("c").public, []
     channels = dict.fromkeys({*certificate.keys} - {far})
     router = Router(machine, own, Limits(), channels, None, None)
@@ -296,4 +296,4 @@ async def test_a_link_of_the_running_epoch_is_used_though_the_coming_one_has_a_r
         await rig.send("a", numbered(3))
         await rig.settle()
         await until(lambda: rig.relays("a", "c") == "")
-        assert rig.nodes["a"].machine.epoch[0] < rig.operator.group.epoch
+        assert rig.nodes["a"].machine.epoch < rig.operator.group.epoch

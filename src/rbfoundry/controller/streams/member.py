@@ -86,9 +86,9 @@ class Machine(Rules):
         return self.context.chain
 
     @property
-    def epoch(self) -> tuple[int, int]:
-        """The number of the certificate that it has entered, and a round, which is always 0."""
-        return self.context.entered.number, 0
+    def epoch(self) -> int:
+        """The number of the certificate that it has entered."""
+        return self.context.entered.number
 
     @property
     def closed(self) -> int:
