@@ -192,11 +192,6 @@ class Controller(Driver):
     def _reading_time(self) -> ReadingTime:
         return ReadingTime()
 
-    def check_position(self, after: int) -> None:
-        """Raises `InputError` if `deliveries` would."""
-        with self._calling():
-            self.machine.open_reader(after)
-
     def handled(self, position: int, *, reader: str = DEFAULT_READER) -> None:
         """The named reader is done with every event up to `position`."""
         check_reader_name(reader)

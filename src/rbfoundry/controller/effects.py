@@ -40,15 +40,3 @@ class Effects:
         self.unconfirmed += later.unconfirmed
         self.readable |= later.readable
         self.regrouped |= later.regrouped
-
-
-@dataclass(slots=True)
-class Traffic:
-    """Over one link since the start, repeats included. Bytes are those of frames, before they are sealed."""
-
-    votes_sent: int = 0
-    votes_received: int = 0
-    frames_sent: int = 0
-    frames_received: int = 0
-    bytes_sent: int = 0
-    bytes_received: int = 0

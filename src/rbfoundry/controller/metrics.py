@@ -53,9 +53,10 @@ class _Figures(Collector):
             _PREFIX + "link_messages", "The same on each link.", labels=["peer", "direction"]
         )
         for name, key in {entry.name: key for key, entry in controller.machine.peers.items()}.items():
-            if counted := controller.machine.traffic.get(key):
-                by_link.add_metric([name, "sent"], counted.votes_sent)
-                by_link.add_metric([name, "received"], counted.votes_received)
+            for direction, count in zip(
+                ("sent", "received"), controller.machine.votes_with(key), strict=True
+            ):
+                by_link.add_metric([name, direction], count)
         yield by_link
         for unit in "frames", "bytes":
             meaning = f"The {unit} on each link, without TCP's headers."

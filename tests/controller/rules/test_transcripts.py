@@ -16,10 +16,10 @@ def test_an_idle_group_sends_only_empty_frames_and_writes_nothing():
     bench["a"].broadcast(b"alarm")
     bench.run(10)
     bench.record()
-    before = bench["a"].traffic[bench.key("b")].frames_sent
+    before = len(bench.effects["a"].frames)
     bench.run(9)
     assert (bench.sent, bench.syncs) == ([], [])
-    assert bench["a"].traffic[bench.key("b")].frames_sent == before + 3
+    assert len(bench.effects["a"].frames) == before + 3 * 3
 
 
 def test_an_alarm_needs_only_its_votes_and_one_sync_for_each_step():

@@ -344,15 +344,12 @@ async def test_a_name_that_is_loopback_or_ipv6_here_is_reached(tmp_path, monkeyp
                 assert peer.connect_ex((reached, port)) == 0
 
 
-@pytest.mark.parametrize("call", ["start", "deliveries", "confirmed", "check_position"])
+@pytest.mark.parametrize("call", ["start", "deliveries", "confirmed"])
 async def test_whichever_call_meets_a_failed_disk_says_that_the_controller_failed(
     tmp_path, monkeypatch, call
 ):
     def fail(*_):
         raise OSError("disk I/O error")
-
-    async def check_position():
-        node.check_position(1 << 40)
 
     async with Rig(tmp_path, "eager", "a", "crash:0") as rig:
         node = rig.nodes["a"]
@@ -363,7 +360,6 @@ async def test_whichever_call_meets_a_failed_disk_says_that_the_controller_faile
             "start": lambda: rig.start("a"),
             "deliveries": lambda: anext(node.deliveries(1 << 40)),
             "confirmed": lambda: node.confirmed("0" * 67),
-            "check_position": check_position,
         }
         monkeypatch.setattr(Disk, "get", fail)
         monkeypatch.setattr(type(node.machine.readers.positions), "find", fail)

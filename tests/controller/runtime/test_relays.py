@@ -171,9 +171,7 @@ async def test_a_route_is_kept_while_the_neighbours_lag_too(tmp_path, monkeypatc
 async def test_a_route_is_not_blamed_for_a_peer_that_was_down():
     (problem, plans), operator, tried = square(), Operator(), []
     certificate = operator.certify(problem.ranks, problem.faults, plans, network=problem.network)
-    machine = SimpleNamespace(
-        peers=dict.fromkeys(certificate.keys), chain=operator.chain, epoch=1
-    )
+    machine = SimpleNamespace(peers=dict.fromkeys(certificate.keys), chain=operator.chain, epoch=1)
     own, far = operator.keys("a"), operator.keys("c").public
     router = Router(machine, own, Limits(), dict.fromkeys({*certificate.keys} - {far}), None, None)
 

@@ -88,7 +88,9 @@ def test_a_member_on_a_slow_downlink_keeps_up_with_most_of_its_rate():
     assert len(world.got("d")) == len(sent)
 
 
-@pytest.mark.parametrize(("size", "load"), [(4000, 0.6), (40_000, 0.7), (40_000, 0.8), (40_000, 0.9)])
+@pytest.mark.parametrize(
+    ("size", "load"), [(4000, 0.6), (4000, 0.7), (40_000, 0.7), (40_000, 0.8), (40_000, 0.9)]
+)
 def test_a_member_on_a_slow_downlink_catches_up_under_load(size, load):
     """It gets four times as long as the spare rate takes for what it has missed."""
     world = LinkedWorld.running("liar-4")

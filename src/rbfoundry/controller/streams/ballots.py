@@ -70,7 +70,7 @@ class Ballots:
                     form = _DIGEST if candidate.holders & peer.bit else _WHOLE if rank else _HEADER
                     frame.add(candidate.encoded.get((kind, form)) or self._encode(candidate, kind, form))
                     candidate.holders |= peer.bit
-                    peer.traffic.votes_sent += 1
+                    peer.votes_sent += 1
             instance.told[peer] = len(instance.cast)
 
     def _encode(self, candidate: Candidate, kind: int, form: int) -> bytes:

@@ -42,8 +42,8 @@ def facts_of(rules: Rules, syncing_since: float) -> Facts:
         is_changing=now.number < context.chain.latest.number,
         is_removed=context.me.key not in now.certificate.index,
         backlog_bytes=sum(link.queued_bytes for link in context.links),
-        votes_sent=sum(peer.traffic.votes_sent for peer in peers),
-        votes_received=sum(peer.traffic.votes_received for peer in peers),
+        votes_sent=sum(peer.votes_sent for peer in peers),
+        votes_received=sum(peer.votes_received for peer in peers),
     )
 
 

@@ -29,7 +29,7 @@ from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.certificate import Chain, Entry
 from rbfoundry.controller.closing import Drained
 from rbfoundry.controller.config import DEFAULT_READER, Limits
-from rbfoundry.controller.effects import Effects, Surroundings, Traffic
+from rbfoundry.controller.effects import Effects, Surroundings
 from rbfoundry.controller.events import Health, NotConfirmed
 from rbfoundry.controller.store import Store
 from rbfoundry.controller.streams import wire
@@ -120,14 +120,9 @@ class Machine(Rules):
             return math.inf
         return self.context.now if self._has_input else min(self._due, self._beat_at, self.readers.deadline)
 
-    @property
-    def busy(self) -> bool:
-        """Whether anything but the heartbeat is due, now or later."""
-        return self._has_input or min(self._due, self.readers.deadline) < math.inf
-
-    @property
-    def traffic(self) -> dict[bytes, Traffic]:
-        return {key: peer.traffic for key, peer in self.context.peers.items() if peer is not self.context.me}
+    def votes_with(self, key: bytes) -> tuple[int, int]:
+        """How many it has sent to that peer since the start, and how many it has received."""
+        return self.context.peers[key].votes_sent, self.context.peers[key].votes_received
 
     def health(self) -> Health:
         return self.watch.health(facts_of(self, self._syncing.since if self._syncing else math.inf))
@@ -195,8 +190,6 @@ class Machine(Rules):
         if known is None or known.link is None or known.liar:
             return
         self._begin_input()
-        known.traffic.frames_received += 1
-        known.traffic.bytes_received += len(frame)
         try:
             messages = wire.decode(frame)
         except Malformed as malformed:
@@ -221,11 +214,6 @@ class Machine(Rules):
         self._begin_input()
         if link := self.context.peers[peer].link:
             link.say(message)
-
-    def send_status(self) -> None:
-        """Tell every peer of any new counts now, without waiting for the heartbeat."""
-        self._begin_input()
-        self.statuses.tell_all()
 
     # The program.
 

@@ -10,7 +10,6 @@ from typing import TYPE_CHECKING
 from msgspec import Raw
 
 from rbfoundry.controller.closing import Drained
-from rbfoundry.controller.effects import Traffic
 from rbfoundry.controller.streams.state import Lane, Row, StreamState
 from rbfoundry.controller.streams.wire import (
     MAX_MESSAGES,
@@ -54,7 +53,7 @@ class Peer:
         self.answered = False  # its first status is complete, and no later connection has begun
         self.liar = False
         self.refused = False
-        self.traffic = Traffic()
+        self.votes_sent = self.votes_received = 0  # since the start, repeats included
 
 
 class Link:

@@ -379,10 +379,8 @@ class Rules:
         return None
 
     def _send(self, link: Link, frame: Frame) -> None:
-        data, link.beats = wire.pack(frame.parts), False
-        self.context.effects.frames.append((link.peer.key, data))
-        link.peer.traffic.frames_sent += 1
-        link.peer.traffic.bytes_sent += len(data)
+        link.beats = False
+        self.context.effects.frames.append((link.peer.key, wire.pack(frame.parts)))
 
     def save(self) -> None:
         self.voting.save()

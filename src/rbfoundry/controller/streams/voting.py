@@ -124,7 +124,7 @@ class Voting:
     # Taking votes.
 
     def on_vote(self, peer: Peer, vote: Vote) -> None:
-        peer.traffic.votes_received += 1
+        peer.votes_received += 1
         if isinstance(header := vote.batch, bytes):
             candidate = self._candidates.get(header)
         else:
