@@ -17,7 +17,6 @@ settings.load_profile("untimed")
 SLOW_FILES = (
     "acceptance/test_installed.py",
     "chaos/*",
-    "controller/simulation/test_bounds.py",
     "launch/test_local_cluster.py",
     "recheck/test_cnf.py",
     "recheck/test_export.py",

@@ -62,4 +62,5 @@ Now a member does that only for a peer that shows the epoch as closed, or when i
 ## What is still worse
 
 - A lone alarm takes about 13% more bytes. A count is told again once it is stable, a vote has a tag, and a header names its stream and its body's hash. On `ring-15` the reported bound for a link between sites rose from 7.3 to 10.3 kB, and an idle day fell from 205 to 194 MB.
-- A setting takes 7% more bytes among 16 members on slow links, and a flood of files up to 26 MiB more memory. Neither was traced, and the memory was measured before the cycles were broken.
+- The benchmark shows 7% more bytes for a setting among 16 members. In the simulator the same setting takes 1.04 copies, so the rest is probably the second counts of the alarms before it.
+- A flood of files took up to 26 MiB more memory. That was measured before the cycles were broken, and was not traced.
