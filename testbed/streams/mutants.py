@@ -20,8 +20,8 @@ def _add(name, case, *patches):
 
 
 _OPENING, _LISTING, _SIGNING = "opening:Opening.", "listing:Listing.", "signing:Signing."
-_VOTING, _VOUCHING, _CONFIRMING = "voting:Voting.", "vouching:Vouching.", "confirming:Confirming."
-_FORGETTING, _PULLING, _CHANGING = "forgetting:Forgetting.", "pulling:Pulling.", "changing:Changing."
+_VOTING, _VOUCHING, _CONFIRMING = "votes.voting:Voting.", "vouching:Vouching.", "confirming:Confirming."
+_FORGETTING, _PULLING, _CHANGING = "forgetting:Forgetting.", "bodies.pulling:Pulling.", "changing:Changing."
 _CONTEXT = "context:Context."
 
 # fmt: off
@@ -102,7 +102,7 @@ _add("4 it stops voting in an open epoch among liars", "a_change_overtakes_an_ac
 _add("4 votes are not handed back", "one_liar_and_two_disks_lost_in_turn",
      _VOTING + "on_recalled", "", "return")
 _add("4 any vote that is handed back is believed", "a_liar_hands_back_a_vote_that_was_never_cast",
-     "ballots:Ballots.voter", "", "return self._context.me.key")
+     "votes.ballots:Ballots.voter", "", "return self._context.me.key")
 _add("4 blank folders vote", "one_liar_and_one_empty_folder",
      _VOTING + "may_begin", "folder.blank not in row.stream.signed.blanks", "False")
 _add("4 a new key votes in its name's old epochs", "a_new_key_on_an_empty_folder_does_not_vote_twice",
@@ -115,9 +115,9 @@ _add("4 a peer votes for any number of batches", "a_liar_fills_one_instance",
 _add("4 a key has any number of instances", "a_liar_opens_every_slot_of_many_streams",
      _VOTING + "is_crowded", "", "return False")
 _add("4 early votes are lost", "votes_outrun_a_small_window",
-     "voting:_note", "", "return")
+     "votes.voting:_note", "", "return")
 _add("4 votes are not repeated", "a_change_overtakes_an_accepted_broadcast",
-     "ballots:owe", "", "return")
+     "votes.ballots:owe", "", "return")
 
 _add("5 offers count for nothing", "a_liar_that_serves_slowly_delays_nobody_for_long",
      _PULLING + "offered", "", "return None")
@@ -220,13 +220,13 @@ _add("3 only a first batch follows", "an_alarm_follows_what_its_emptied_origin_h
 _add("3 a thief goes unnoticed", "a_thief_that_splits_a_slot_does_not_silence_the_next_key",
      "history:History.notice_theft", "", "return")
 _add("4 votes are taken back late", "a_vote_that_is_handed_back_late_does_not_silence_a_member_that_is_up",
-     "ballots:Ballots.voter", "pack(context.folder.settled) <= ", "")
+     "votes.ballots:Ballots.voter", "pack(context.folder.settled) <= ", "")
 _add("4 an earlier key's lost votes are ignored", "a_new_key_on_an_old_image_does_not_vote_twice",
      "rules:Rules._on_recalled", "voter and ", "False and ")
 _add("7 it confirms what it has not vouched for", "a_thiefs_batch_does_not_confirm_the_one_that_it_replaces",
      _CONFIRMING + "advance", "at.judged < at.count", "True")
 _add("every stream is newer than every start", "an_unnoticed_restore_does_not_repeat_a_command",
-     "meetings:Meetings.signed_since", "", "return 1 << 30")
+     "reading.meetings:Meetings.signed_since", "", "return 1 << 30")
 _add("a stream names no process", "an_alarm_from_a_restart_beside_a_dead_member_is_new",
-     "meetings:Meetings.on_answered", "", "return")
+     "reading.meetings:Meetings.on_answered", "", "return")
 # fmt: on

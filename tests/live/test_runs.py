@@ -191,7 +191,7 @@ Node.run = lambda self, *step: ([], False) if self.delivered is not None else ho
     "delivers a repeat": (
         {"duplicate"},
         """
-from rbfoundry.controller.streams.log import Log
+from rbfoundry.controller.streams.reading.log import Log
 honest = Log.add_batch
 def add_batch(self, place, *rest):
     if place.stream[3] == 2:  # of the second epoch
@@ -219,7 +219,7 @@ history.version = lambda *place: f"{honest(*place)}{os.getpid()}"
     "swaps two alarms": (
         {"order"},
         """
-from rbfoundry.controller.streams.readers import Reader
+from rbfoundry.controller.streams.reading.readers import Reader
 from msgspec.structs import replace
 honest = Reader.read
 def read(self):
@@ -250,7 +250,7 @@ Signing._sign = lambda self, *lane: self._context.entered.number == 1 and honest
     "passes on nothing of an earlier epoch": (
         {"totality", "validity", "catch-up"},
         """
-from rbfoundry.controller.streams.serving import Serving
+from rbfoundry.controller.streams.bodies.serving import Serving
 honest = Serving.on_pull
 def on_pull(self, link, row, pull):
     if row.stream.epoch == self._context.entered.number:
@@ -261,7 +261,7 @@ Serving.on_pull = on_pull
     "sends a message too many": (
         {"cost"},
         """
-from rbfoundry.controller.streams.voting import Voting
+from rbfoundry.controller.streams.votes.voting import Voting
 honest = Voting.cast
 Voting.cast = lambda self, *step: honest(self, *step[:-1], step[-1] | 1)
 """,

@@ -8,7 +8,7 @@ from testbed.known import source
 from tests.live.planted import plant
 
 LOSES_VOTES_WITH_A_CONNECTION = """
-from rbfoundry.controller.streams.voting import Voting
+from rbfoundry.controller.streams.votes.voting import Voting
 Voting.repeat = lambda *_: None
 """
 GROUPS = [

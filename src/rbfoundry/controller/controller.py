@@ -15,7 +15,7 @@ from rbfoundry.controller.group import Group, Keys
 from rbfoundry.controller.messages import Unconfirmed, Verdict, checked_expiry
 from rbfoundry.controller.reading import ReadingTime
 from rbfoundry.controller.sending import Broadcast
-from rbfoundry.controller.streams.readers import Reader
+from rbfoundry.controller.streams.reading.readers import Reader
 from rbfoundry.core.errors import InputError
 
 __all__ = ["Controller", "ControllerStopped", "Removed", "listen"]

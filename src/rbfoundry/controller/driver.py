@@ -28,7 +28,7 @@ from rbfoundry.controller.sending import Broadcast, Sending, verdicts_in
 from rbfoundry.controller.store import MemoryStore, Store
 from rbfoundry.controller.streams.member import Machine
 from rbfoundry.controller.streams.opening import has_run_on
-from rbfoundry.controller.streams.readers import Reader
+from rbfoundry.controller.streams.reading.readers import Reader
 from rbfoundry.controller.upgrade.migration import migrate_folder, take_archive
 from rbfoundry.core.errors import InputError
 from rbfoundry.system.listening import bind

@@ -8,10 +8,10 @@ from random import Random
 from typing import Any
 
 from rbfoundry.controller.streams.batches import Batch
-from rbfoundry.controller.streams.instance import Instance, Slots
 from rbfoundry.controller.streams.peers import Peer
 from rbfoundry.controller.streams.state import Row
-from rbfoundry.controller.streams.voting import Voting
+from rbfoundry.controller.streams.votes.instance import Instance, Slots
+from rbfoundry.controller.streams.votes.voting import Voting
 from rbfoundry.controller.streams.wire import Header, Vote
 from rbfoundry.core.protocol import mask, ranks
 from rbfoundry.core.step import LocalRule

@@ -3,7 +3,8 @@
 from unittest.mock import patch
 
 from rbfoundry.controller.events import NotConfirmed
-from rbfoundry.controller.streams import ballots, listing, wire
+from rbfoundry.controller.streams import listing, wire
+from rbfoundry.controller.streams.votes import ballots
 from testbed.streams import lies
 from testbed.streams.cases.lost_votes import _forget_a_stable_slot, _is_not_persuaded
 from testbed.streams.cases.stage import (

@@ -6,9 +6,9 @@ import pytest
 
 from rbfoundry.controller.events import Delivery, Missed
 from rbfoundry.controller.store import MemoryStore
-from rbfoundry.controller.streams import readers, readers_positions
-from rbfoundry.controller.streams.log import Log
-from rbfoundry.controller.streams.readers_positions import Doubt, Positions
+from rbfoundry.controller.streams.reading import positions, readers
+from rbfoundry.controller.streams.reading.log import Log
+from rbfoundry.controller.streams.reading.positions import Doubt, Positions
 from rbfoundry.core.errors import InputError
 from tests.controller.log.bench import Bench, kinds
 
@@ -130,7 +130,7 @@ def test_an_archive_keeps_its_positions_and_comes_before_new_events():
 @pytest.mark.parametrize("seed", range(200))
 def test_no_command_is_a_delivery_twice_and_none_is_skipped(seed, monkeypatch):
     """The program keeps its position through restarts, restores and lost folders, unless it is refused."""
-    for module in readers, readers_positions:
+    for module in readers, positions:
         monkeypatch.setattr(module, "RESERVE", 3)
     random, bench = Random(seed), Bench(first_start=True, seed=seed)
     signed, position, images, delivered, seen = 0, None, [MemoryStore()], [], set()

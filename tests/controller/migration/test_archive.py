@@ -11,7 +11,7 @@ import pytest
 
 from rbfoundry.controller.disk import Disk
 from rbfoundry.controller.events import Missed, Replayed
-from rbfoundry.controller.streams.archive import LACKS_ARCHIVE
+from rbfoundry.controller.streams.reading.archive import LACKS_ARCHIVE
 from rbfoundry.controller.upgrade import migration
 from rbfoundry.controller.upgrade.archive_file import ArchiveFile
 from rbfoundry.core.errors import InputError

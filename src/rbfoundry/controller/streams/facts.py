@@ -1,10 +1,10 @@
 """Tells health what the rules know: each member's state, and for whom this one waits."""
 
 from rbfoundry.controller.streams import listing
-from rbfoundry.controller.streams.archive import LACKS_ARCHIVE
 from rbfoundry.controller.streams.bundles import bundle_of
 from rbfoundry.controller.streams.health import Facts, Standing, Wait
 from rbfoundry.controller.streams.peers import Peer
+from rbfoundry.controller.streams.reading.archive import LACKS_ARCHIVE
 from rbfoundry.controller.streams.rules import Rules
 from rbfoundry.controller.streams.state import Row
 

@@ -3,7 +3,7 @@
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.epochs import HONEST, QUORUM
 from rbfoundry.controller.streams.history import History
-from rbfoundry.controller.streams.readers import Readers
+from rbfoundry.controller.streams.reading.readers import Readers
 from rbfoundry.controller.streams.state import Lane, Row
 from rbfoundry.controller.streams.wire import NOWHERE, Place
 

@@ -16,7 +16,7 @@ from rbfoundry.controller.config import Timing
 from rbfoundry.controller.effects import Surroundings
 from rbfoundry.controller.events import Health
 from rbfoundry.controller.margin import OUTSIDE, UNCOVERED, Margin, cover
-from rbfoundry.controller.streams.log import Log
+from rbfoundry.controller.streams.reading.log import Log
 from rbfoundry.core.protocol import mask, ranks
 
 OVERDUE = "an accepted broadcast is overdue: a quorum has not confirmed it"

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import msgspec
 
-from rbfoundry.controller.streams import log, rows
+from rbfoundry.controller.streams import rows
 from rbfoundry.controller.streams.batches import (
     Batch,
     check_body,
@@ -15,6 +15,7 @@ from rbfoundry.controller.streams.batches import (
     weight_of,
 )
 from rbfoundry.controller.streams.context import Context
+from rbfoundry.controller.streams.reading import log
 from rbfoundry.controller.streams.rows import Record, slot_key
 from rbfoundry.controller.streams.state import Lane, Row
 from rbfoundry.controller.streams.wire import MAX_BODY_BYTES, MAX_PULL, STREAM_ID_BYTES, Header, pack

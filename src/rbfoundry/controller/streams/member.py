@@ -37,7 +37,7 @@ from rbfoundry.controller.streams.batches import Signer
 from rbfoundry.controller.streams.facts import facts_of
 from rbfoundry.controller.streams.health import Watch
 from rbfoundry.controller.streams.peers import Peer
-from rbfoundry.controller.streams.readers import Mark, Reader
+from rbfoundry.controller.streams.reading.readers import Mark, Reader
 from rbfoundry.controller.streams.rules import Rules
 from rbfoundry.controller.streams.signing import Turn
 from rbfoundry.controller.streams.wire import Malformed, Message

@@ -22,7 +22,7 @@ from rbfoundry.controller.streams.wire import (
 )
 
 if TYPE_CHECKING:
-    from rbfoundry.controller.streams.instance import Instance
+    from rbfoundry.controller.streams.votes.instance import Instance
 
 FRAME_BYTES = 64 << 10  # a frame takes no more messages once it is this long
 MOST_QUEUED_BYTES = 1 << 20  # past this the connection is closed, and the next one starts afresh

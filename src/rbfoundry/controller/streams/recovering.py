@@ -4,7 +4,7 @@ from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.opening import Opening
 from rbfoundry.controller.streams.peers import Peer
 from rbfoundry.controller.streams.state import Row
-from rbfoundry.controller.streams.voting import Voting
+from rbfoundry.controller.streams.votes.voting import Voting
 from rbfoundry.controller.streams.witnesses import Witnesses
 
 

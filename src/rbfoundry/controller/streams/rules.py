@@ -10,9 +10,9 @@ from rbfoundry.controller.config import Limits
 from rbfoundry.controller.effects import Surroundings
 from rbfoundry.controller.store import Store
 from rbfoundry.controller.streams import wire
-from rbfoundry.controller.streams.archive import Archive
-from rbfoundry.controller.streams.ballots import Ballots
 from rbfoundry.controller.streams.batches import Signer, stream_id
+from rbfoundry.controller.streams.bodies.pulling import Pulling
+from rbfoundry.controller.streams.bodies.serving import Serving
 from rbfoundry.controller.streams.bundles import Bundles
 from rbfoundry.controller.streams.changing import Changing, stored_chain
 from rbfoundry.controller.streams.confirming import Confirming
@@ -20,19 +20,18 @@ from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.forgetting import Forgetting
 from rbfoundry.controller.streams.history import Cache, History
 from rbfoundry.controller.streams.listing import Listing
-from rbfoundry.controller.streams.log import Log
-from rbfoundry.controller.streams.meetings import Meetings
 from rbfoundry.controller.streams.opening import Opening, open_folder
 from rbfoundry.controller.streams.peers import FRAME_BYTES, MOST_QUEUED_BYTES, Frame, Link, Peer
-from rbfoundry.controller.streams.pulling import Pulling
-from rbfoundry.controller.streams.readers import Readers
+from rbfoundry.controller.streams.reading.archive import Archive
+from rbfoundry.controller.streams.reading.log import Log
+from rbfoundry.controller.streams.reading.meetings import Meetings
+from rbfoundry.controller.streams.reading.readers import Readers
 from rbfoundry.controller.streams.recovering import Recovering
-from rbfoundry.controller.streams.serving import Serving
 from rbfoundry.controller.streams.signing import Signing
 from rbfoundry.controller.streams.state import Row, StreamState
 from rbfoundry.controller.streams.statuses import Statuses
-from rbfoundry.controller.streams.summaries import take_summary
-from rbfoundry.controller.streams.voting import Voting
+from rbfoundry.controller.streams.votes.ballots import Ballots
+from rbfoundry.controller.streams.votes.voting import Voting
 from rbfoundry.controller.streams.vouching import Vouching
 from rbfoundry.controller.streams.wire import Malformed, Message
 from rbfoundry.controller.streams.witnesses import Witnesses
@@ -156,7 +155,7 @@ class Rules:
     def _dispatch_seated(self, link: Link, message: Message) -> None:
         context, peer = self.context, link.peer
         match message:
-            case wire.Counts() | wire.Ask() | wire.Again() | wire.Pull() | wire.Pulled():
+            case wire.InRow():
                 if row := context.row(message.stream, message.urgent):
                     self._dispatch_for_row(link, row, message)
             case wire.Piece():
@@ -165,8 +164,6 @@ class Rules:
                 self.serving.on_ping(link, nonce)
             case wire.Received(nonce):
                 self.serving.on_received(link, nonce)
-            case wire.Offers():
-                self.pulling.on_offers(peer, message)
             case wire.Mark(name, urgent, place) if name in context.lanes:
                 context.lanes[name][urgent].marks[peer] = place
                 self.forgetting.echo(context.lanes[name][urgent])
@@ -181,7 +178,7 @@ class Rules:
             case wire.Recalled() if peer not in self.witnesses.heard:
                 self._on_recalled(peer, message)
             case wire.Summary(name) if name in context.lanes and not peer.answered:
-                if not take_summary(context, link, message):
+                if not self.statuses.take_summary(link, message):
                     link.unmatched[name] = None
             case wire.Unfold(names):
                 self.statuses.on_unfold(link, names)
@@ -202,6 +199,8 @@ class Rules:
                 self.voting.repeat(link, row, message.start, message.stop)
             case wire.Pull():
                 self.serving.on_pull(link, row, message)
+            case wire.Offers():
+                self.pulling.on_offers(link.peer, row, message)
             case wire.Pulled():
                 self.pulling.on_pulled(link.peer, row)
 

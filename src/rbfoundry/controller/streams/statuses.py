@@ -3,15 +3,19 @@
 The parts leave in a fixed order, so that whatever prefix of them has arrived is safe to act on. The epoch
 comes before the counts that were reached in it, a mark before the skip that it allowed, and a higher stream
 before any later listing of a lower one. Counts wait for the heartbeat, unless some rule waits for them.
+
+Each name's latest streams are listed one by one, and the rest are folded into a hash. A receiver that has the
+same hash takes its own counts for the sender's. One that has not asks for them.
 """
 
-from rbfoundry.controller.streams.ballots import Ballots
+from hashlib import sha256
+
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.listing import Listing
 from rbfoundry.controller.streams.peers import Frame, Link, Peer
 from rbfoundry.controller.streams.state import Row, StreamState
-from rbfoundry.controller.streams.summaries import UNFOLDED, streams_of, summary_of
-from rbfoundry.controller.streams.voting import Voting
+from rbfoundry.controller.streams.votes.ballots import Ballots
+from rbfoundry.controller.streams.votes.voting import Voting
 from rbfoundry.controller.streams.wire import (
     MAX_LISTED,
     Certified,
@@ -20,10 +24,19 @@ from rbfoundry.controller.streams.wire import (
     HasDrained,
     Listed,
     Mark,
+    Order,
     Standing,
+    Summary,
+    pack,
 )
 
 _TELLINGS = 16  # at least, while it vouches for a share of one row
+_UNFOLDED = 2  # streams of each name
+
+
+def _summary_of(name: str, below: Order, streams: list[StreamState]) -> Summary:
+    counts = [(each.id, [(row.at.count, row.at.stable) for row in each.rows]) for each in streams]
+    return Summary(name, below, sha256(pack(counts)).digest())
 
 
 class Statuses:
@@ -57,14 +70,34 @@ class Statuses:
         context = self._context
         link.marks = {lane: None for both in context.lanes.values() for lane in both if lane.mark.order.epoch}
         for name in context.lanes:
-            streams = streams_of(context, name)
+            streams = self._streams_of(name)
             link.unlisted |= dict.fromkeys(streams)
-            for stream in streams[:UNFOLDED]:
+            for stream in streams[:_UNFOLDED]:
                 self._show(link, stream)
-            if folded := streams[UNFOLDED:]:
+            if folded := streams[_UNFOLDED:]:
                 link.folded[name] = folded
-                link.summaries.append(summary_of(name, streams[UNFOLDED - 1].order, folded))
+                link.summaries.append(_summary_of(name, streams[_UNFOLDED - 1].order, folded))
         link.wake()
+
+    def _streams_of(self, name: str) -> list[StreamState]:
+        """Those that the member lists, the highest first."""
+        rows = self._context.lanes[name][0].rows
+        return [rows[order].stream for order in sorted(rows, reverse=True)]
+
+    def take_summary(self, link: Link, summary: Summary) -> bool:
+        """Returns whether it matches."""
+        streams = [each for each in self._streams_of(summary.name) if each.order < summary.below]
+        if summary != _summary_of(summary.name, summary.below, streams):
+            return False
+        for stream in streams:
+            stream.listers[link.peer] = True
+            link.unlisted.pop(stream, None)
+            for row in stream.rows:
+                if row.at.count or row.at.stable:
+                    row.said[link.peer] = Counts(
+                        stream.id, row.urgent, row.at.count, row.at.stable, row.at.count
+                    )
+        return True
 
     def on_listed(self, link: Link, stream: StreamState) -> None:
         """A peer that lists a stream late may have had no room for this member's counts."""

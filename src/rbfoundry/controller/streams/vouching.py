@@ -1,17 +1,17 @@
 """Rules 5 and 6: raising a row's count over its next batch, and delivering what is vouched for."""
 
 from rbfoundry.controller.streams.batches import version, weight_of
+from rbfoundry.controller.streams.bodies.pulling import Pulling
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.epochs import LASTING, QUORUM
 from rbfoundry.controller.streams.forgetting import Forgetting
 from rbfoundry.controller.streams.history import Cache, History, log_place
-from rbfoundry.controller.streams.log import Log
-from rbfoundry.controller.streams.meetings import Meetings
-from rbfoundry.controller.streams.pulling import Pulling
+from rbfoundry.controller.streams.reading.log import Log
+from rbfoundry.controller.streams.reading.meetings import Meetings
 from rbfoundry.controller.streams.rows import Record
 from rbfoundry.controller.streams.state import Lane, Row
 from rbfoundry.controller.streams.statuses import Statuses
-from rbfoundry.controller.streams.voting import Voting
+from rbfoundry.controller.streams.votes.voting import Voting
 from rbfoundry.controller.streams.wire import MAX_COUNT, Header, Order
 
 TIP_BYTES = 8

@@ -95,6 +95,13 @@ class _Message(msgspec.Struct, frozen=True, array_like=True, gc=False, tag_field
     pass
 
 
+class InRow(_Message, frozen=True):
+    """About one lane of one stream."""
+
+    stream: StreamId
+    urgent: bool
+
+
 # The protocol.
 
 
@@ -107,11 +114,9 @@ class Vote(_Message, frozen=True, tag=0):
     body: bytes = b""  # a small batch's body rides with its header
 
 
-class Again(_Message, frozen=True, tag=1):
+class Again(InRow, frozen=True, tag=1):
     """Asks for the votes in these slots, for which the sender had no room."""
 
-    stream: StreamId
-    urgent: bool
     start: Count
     stop: Count
 
@@ -183,11 +188,9 @@ class Recalled(_Message, frozen=True, tag=8):
     tag: Tag
 
 
-class Counts(_Message, frozen=True, tag=9):
+class Counts(InRow, frozen=True, tag=9):
     """How far the sender is in one lane of a stream that it lists. Until it says so, all are 0."""
 
-    stream: StreamId
-    urgent: bool
     count: Count
     stable: Count
     low: Count = 0  # it can serve the slots from this one up to its count
@@ -204,33 +207,27 @@ class Unfold(_Message, frozen=True, tag=20):
     names: list[Name]
 
 
-class Ask(_Message, frozen=True, tag=11):
+class Ask(InRow, frozen=True, tag=11):
     """Asks for the receiver's `Counts` as soon as its count has reached this one."""
 
-    stream: StreamId
-    urgent: bool
     count: Count
 
 
 # Catching up.
 
 
-class Pull(_Message, frozen=True, tag=12):
+class Pull(InRow, frozen=True, tag=12):
     """Asks for offers from `start` and for bodies from `bodies`, up to `stop`. It replaces the row's last."""
 
-    stream: StreamId
-    urgent: bool
     start: Count
     bodies: Count
     stop: Count
     offset: Count = 0  # the sender has so much of the first body, from an earlier connection
 
 
-class Offers(_Message, frozen=True, tag=13):
+class Offers(InRow, frozen=True, tag=13):
     """The sender vouches for the batches with these digests, in the slots from `start` on."""
 
-    stream: StreamId
-    urgent: bool
     start: Count
     digests: Annotated[list[Hash], Meta(max_length=MAX_PULL)]
 
@@ -243,11 +240,8 @@ class Piece(_Message, frozen=True, tag=14):
     data: bytes
 
 
-class Pulled(_Message, frozen=True, tag=15):
+class Pulled(InRow, frozen=True, tag=15):
     """Ends the answer to a `Pull` that asked for bodies."""
-
-    stream: StreamId
-    urgent: bool
 
 
 class Ping(_Message, frozen=True, tag=30):

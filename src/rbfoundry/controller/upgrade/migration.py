@@ -12,9 +12,9 @@ from rbfoundry.controller.certificate import Chain
 from rbfoundry.controller.disk import DATABASE, format_of
 from rbfoundry.controller.events import Missed
 from rbfoundry.controller.store import Store
-from rbfoundry.controller.streams.log import EventEntry, Line, Log, Place, write_note
 from rbfoundry.controller.streams.member import Machine
-from rbfoundry.controller.streams.readers_positions import Doubt, Positions
+from rbfoundry.controller.streams.reading.log import EventEntry, Line, Log, Place, write_note
+from rbfoundry.controller.streams.reading.positions import Doubt, Positions
 from rbfoundry.controller.streams.rows import FOLDER
 from rbfoundry.controller.upgrade.archive_file import ArchiveFile, digest_of, hash_of, scratch_table
 from rbfoundry.controller.upgrade.contents import LAST_EARLIER_FORMAT, check_group, read_contents

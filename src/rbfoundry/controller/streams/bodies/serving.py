@@ -6,10 +6,10 @@ An alarm cannot pass what is already on its way, so ordinary bodies keep to the 
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
+from rbfoundry.controller.streams.bodies.pieces import Flow
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.history import History
 from rbfoundry.controller.streams.peers import FRAME_BYTES, Frame, Link
-from rbfoundry.controller.streams.pieces import Flow
 from rbfoundry.controller.streams.state import Row
 from rbfoundry.controller.streams.wire import MAX_PULL, Header, Offers, Piece, Ping, Pull, Pulled, Received
 

@@ -14,7 +14,7 @@ from weakref import WeakValueDictionary
 import msgspec
 
 from rbfoundry.controller.store import Store
-from rbfoundry.controller.streams.log import pack, read_note, write_note
+from rbfoundry.controller.streams.reading.log import pack, read_note, write_note
 
 _SPAN = b"Ls"  # the last position that was reserved for it
 _LEAST_JUMP, _JUMP_BITS = 1 << 32, 36  # 100,000 starts stay below 2 ** 53, which any JSON reader holds

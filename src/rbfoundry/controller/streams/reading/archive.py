@@ -5,7 +5,7 @@ No rule needs that history and no peer serves it. `upgrade.archive` puts it into
 
 from rbfoundry.controller.certificate import Chain
 from rbfoundry.controller.store import Store
-from rbfoundry.controller.streams.log import Log, read_note, write_note
+from rbfoundry.controller.streams.reading.log import Log, read_note, write_note
 
 LACKS_ARCHIVE = "this member may lack broadcasts from before the upgrade: start it with the group's archive"
 

@@ -10,9 +10,9 @@ from hashlib import blake2s
 from rbfoundry.controller.streams.batches import digest_of
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.history import Cache, History
-from rbfoundry.controller.streams.instance import Candidate, Instance
 from rbfoundry.controller.streams.peers import Frame, Link, Peer
 from rbfoundry.controller.streams.state import Row
+from rbfoundry.controller.streams.votes.instance import Candidate, Instance
 from rbfoundry.controller.streams.wire import Recalled, Vote, pack
 
 _TAG_BYTES = 10  # after the date

@@ -6,8 +6,8 @@ them. For a stream that is older than the connection, the origin says how many s
 
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.history import log_place
-from rbfoundry.controller.streams.log import Log
 from rbfoundry.controller.streams.peers import Link, Peer
+from rbfoundry.controller.streams.reading.log import Log
 from rbfoundry.controller.streams.state import StreamState
 from rbfoundry.controller.streams.wire import Running
 

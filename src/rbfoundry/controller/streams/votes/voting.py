@@ -15,12 +15,15 @@ from collections import Counter
 import msgspec
 
 from rbfoundry.controller.streams import rows
-from rbfoundry.controller.streams.ballots import owe
 from rbfoundry.controller.streams.batches import Batch, digest_of
+from rbfoundry.controller.streams.bodies.serving import Serving
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.epochs import HONEST, QUORUM
 from rbfoundry.controller.streams.history import Cache, History
-from rbfoundry.controller.streams.instance import (
+from rbfoundry.controller.streams.peers import Link, Peer
+from rbfoundry.controller.streams.state import Row, StreamState
+from rbfoundry.controller.streams.votes.ballots import owe
+from rbfoundry.controller.streams.votes.instance import (
     Candidate,
     Dropped,
     Instance,
@@ -28,10 +31,7 @@ from rbfoundry.controller.streams.instance import (
     load_instance,
     save_recalled,
 )
-from rbfoundry.controller.streams.pacing import Pacing
-from rbfoundry.controller.streams.peers import Link, Peer
-from rbfoundry.controller.streams.serving import Serving
-from rbfoundry.controller.streams.state import Row, StreamState
+from rbfoundry.controller.streams.votes.pacing import Pacing
 from rbfoundry.controller.streams.wire import MAX_COUNT, Again, Header, Malformed, Recalled, Vote, pack
 from rbfoundry.core.step import LocalRule
 

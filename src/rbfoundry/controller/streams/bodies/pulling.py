@@ -7,13 +7,13 @@ import math
 from collections import defaultdict
 
 from rbfoundry.controller.streams.batches import Batch, digest_of
+from rbfoundry.controller.streams.bodies.pieces import Joiner
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.forgetting import Forgetting
 from rbfoundry.controller.streams.history import Cache
 from rbfoundry.controller.streams.peers import Link, Peer
-from rbfoundry.controller.streams.pieces import Joiner
 from rbfoundry.controller.streams.state import Lane, Row, StreamState
-from rbfoundry.controller.streams.voting import Voting
+from rbfoundry.controller.streams.votes.voting import Voting
 from rbfoundry.controller.streams.wire import MAX_BODY_BYTES, MAX_PULL, Offers, Piece, Pull
 
 _MOST_PATIENCE = 64  # times as long as a source gets at first
@@ -50,9 +50,8 @@ class Pulling:
 
     # What arrives.
 
-    def on_offers(self, peer: Peer, offers: Offers) -> None:
-        row = self._context.row(offers.stream, offers.urgent)
-        if row in self._gaps and row and self._follows_offers:
+    def on_offers(self, peer: Peer, row: Row, offers: Offers) -> None:
+        if row in self._gaps and self._follows_offers:
             slots = self._offers.setdefault(row, {})
             for slot, digest in enumerate(offers.digests, offers.start):
                 if 0 <= slot - row.at.count < MAX_PULL:

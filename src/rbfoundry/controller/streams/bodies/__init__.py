@@ -1,0 +1,1 @@
+"""How offers and the bodies of batches travel between members."""

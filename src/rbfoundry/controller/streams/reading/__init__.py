@@ -1,0 +1,1 @@
+"""What a member has delivered, as the events that its programs read."""

@@ -1,0 +1,1 @@
+"""Rule 4: the instances of the origins' protocols, and their votes."""
