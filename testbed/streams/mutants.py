@@ -223,6 +223,8 @@ _add("4 votes are taken back late", "a_vote_that_is_handed_back_late_does_not_si
      "votes.ballots:Ballots.voter", "pack(context.folder.settled) <= ", "")
 _add("4 an earlier key's lost votes are ignored", "a_new_key_on_an_old_image_does_not_vote_twice",
      "rules:Rules._on_recalled", "voter and ", "False and ")
+_add("5 a new connection undoes trust", "a_peer_that_reconnects_does_not_lift_the_wait_for_a_lower_stream",
+     _CHANGING + "trust", "if peer.closed", "if peer.standing")
 _add("7 it confirms what it has not vouched for", "a_thiefs_batch_does_not_confirm_the_one_that_it_replaces",
      _CONFIRMING + "advance", "at.judged < at.count", "True")
 _add("every stream is newer than every start", "an_unnoticed_restore_does_not_repeat_a_command",

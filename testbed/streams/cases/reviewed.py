@@ -22,9 +22,9 @@ from testbed.streams.cases.stage import (
     payloads,
     set_moods,
 )
-from testbed.streams.designs import BRACHA, mixed
+from testbed.streams.designs import BRACHA, MAJORITY, mixed
 from testbed.streams.liar import payload_of
-from testbed.streams.tap import is_offer, is_vote
+from testbed.streams.tap import is_data, is_offer, is_vote
 from testbed.streams.world import World
 
 FILE = SHARE // 8
@@ -128,6 +128,19 @@ def an_old_image_is_handed_its_vote_or_kept_out_of_the_slot():
         world, image, closing = _forget_a_stable_slot(is_slow=True, stable_at=stable_at)
         world.restore("a", image)
         _is_not_persuaded(world, closing)
+
+
+def a_member_is_not_up_before_that_is_on_its_disk():
+    world = World.running("crash-3")
+    world.send("a", wait=1)
+    world["a"].sync_seconds = 0.5
+    world.restore("a")
+    while _state(world, "a") != "up":
+        world.run(0.01)
+    world.kill("c")
+    world.restart("a")
+    world.run(A_WHILE)
+    assert _state(world, "a") == "up"
 
 
 # Stolen keys.
@@ -282,6 +295,35 @@ def an_alarm_follows_what_its_emptied_origin_has_since_delivered():
     closing = world.send("a", urgent=True, wait=1)
     world.rest()
     assert all(payloads(world, label)[-1] == closing.payload for label in "abcde")
+
+
+def a_peer_that_reconnects_does_not_lift_the_wait_for_a_lower_stream():
+    """d has decided the second command since b told it of the first. Two of its quorum then reconnect."""
+    world, delayed = World.running("uniform-5", source=MAJORITY), []
+    image = world["a"].backup()
+    world.split("abe")
+    opening = world.send("a", urgent=True, confirm=True, wait=1)
+    world.crash("e")
+    world.restore("a", image)
+    world.split("acd")
+
+    def is_lost(sender, receiver, message):
+        if (sender, receiver) == ("c", "d") and is_vote(message):
+            delayed.append(message)
+        return sender in "bc" and is_data(message)
+
+    world.drop(is_lost)
+    closing = world.send("a", urgent=True, wait=1)
+    world.split("acd", "bd")
+    world.run(0.5)
+    world["d"].machine.receive(world["c"].key.public, wire.encode(delayed))
+    world["d"].wake()
+    world.run(0.1)
+    for label in "ac":
+        world["d"].machine.connect(world[label].key.public)
+    world["d"].wake()
+    world.run(1)
+    assert world.who_has(opening.payload) == "be" and "d" not in world.who_has(closing.payload)
 
 
 def alarms_wait_for_a_slower_member_before_it_would_miss_them():

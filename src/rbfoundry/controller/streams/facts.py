@@ -5,17 +5,18 @@ from rbfoundry.controller.streams.bundles import bundle_of
 from rbfoundry.controller.streams.health import Facts, Standing, Wait
 from rbfoundry.controller.streams.peers import Peer
 from rbfoundry.controller.streams.reading.archive import LACKS_ARCHIVE
+from rbfoundry.controller.streams.recovering import Verdict
 from rbfoundry.controller.streams.rules import Rules
 from rbfoundry.controller.streams.state import Row
 
 MANY_STREAMS = "has started so often in this epoch that it may have to wait to send: sign any new certificate"
 
 
-def facts_of(rules: Rules, syncing_since: float) -> Facts:
+def facts_of(rules: Rules, verdict: Verdict, syncing_since: float) -> Facts:
     context, now = rules.context, rules.context.entered
     rows = _uneven_rows(rules)
     own = Standing(
-        can_vote=rules.recovering.is_up,
+        can_vote=verdict.is_up and rules.recovering.is_up,
         epoch=now.number,
         counts={row: min(row.at.count, most) for row, most in rows.items()},
         unreachable=now.everyone & ~now.mask(context.connected()),
@@ -26,7 +27,9 @@ def facts_of(rules: Rules, syncing_since: float) -> Facts:
         certificate=now.certificate,
         bundle=now.bundle,
         own=own,
-        peers={peer.key: _standing(rules, peer, rows) for peer in now.bits if peer is not context.me},
+        peers={
+            peer.key: _standing(rules, verdict, peer, rows) for peer in now.bits if peer is not context.me
+        },
         is_honest=now.is_honest,
         waits=_waits(rules),
         warnings=[
@@ -59,17 +62,14 @@ def _uneven_rows(rules: Rules) -> dict[Row, int]:
     return {row: context.ceiling(row) for row in context.uneven}
 
 
-def _standing(rules: Rules, peer: Peer, rows: dict[Row, int]) -> Standing:
+def _standing(rules: Rules, verdict: Verdict, peer: Peer, rows: dict[Row, int]) -> Standing:
     now, said = rules.context.entered, peer.standing
     has_other_bundle = bool(peer.link and now.bundle) and bundle_of(peer, now) not in (b"", now.bundle)
-    # A member that is up cannot tell its own old folder from a peer's lie, so it doubts the peer.
-    is_doubted = rules.recovering.is_up and peer in rules.witnesses.ahead
-    is_heard = peer.answered and peer not in rules.recovering.unread and not is_doubted
     return Standing(
         is_connected=peer.link is not None,
         is_refused=peer.refused or has_other_bundle or bool(peer.link and peer.link.has_rival),
         is_byzantine=peer.liar,
-        can_vote=bool(said and said.started and is_heard),
+        can_vote=bool(said and said.started and peer.link in verdict.weighed),
         epoch=said.entered if said else 0,
         counts={row: min(row.count_of(peer), most) for row, most in rows.items() if peer.link},
         unreachable=said.down if said and said.entered == now.number else 0,

@@ -38,6 +38,7 @@ from rbfoundry.controller.streams.facts import facts_of
 from rbfoundry.controller.streams.health import Watch
 from rbfoundry.controller.streams.peers import Peer
 from rbfoundry.controller.streams.reading.readers import Mark, Reader
+from rbfoundry.controller.streams.recovering import Verdict
 from rbfoundry.controller.streams.rules import Rules
 from rbfoundry.controller.streams.signing import Turn
 from rbfoundry.controller.streams.wire import Malformed, Message
@@ -48,6 +49,7 @@ _DEFAULT_LIMITS = Limits()
 class _Commit(NamedTuple):
     effects: Effects
     mark: Mark
+    verdict: Verdict
     since: float
 
 
@@ -75,7 +77,7 @@ class Machine(Rules):
         self._due = -math.inf  # the next timer, apart from the heartbeat
         self._beat_at = self.context.now + limits.timing.heartbeat
         self._has_input = True
-        self._released = Effects()
+        self._released, self._verdict = Effects(), Verdict()
         self._syncing: _Commit | None = None
 
     # What the runtime may look at.
@@ -125,7 +127,9 @@ class Machine(Rules):
         return self.context.peers[key].votes_sent, self.context.peers[key].votes_received
 
     def health(self) -> Health:
-        return self.watch.health(facts_of(self, self._syncing.since if self._syncing else math.inf))
+        return self.watch.health(
+            facts_of(self, self._verdict, self._syncing.since if self._syncing else math.inf)
+        )
 
     # The operator.
 
@@ -290,7 +294,7 @@ class Machine(Rules):
     def _commit(self, closing: bool) -> bool:
         context = self.context
         self.save()
-        commit = _Commit(context.effects, self.readers.save(closing), context.now)
+        commit = _Commit(context.effects, self.readers.save(closing), self.recovering.verdict(), context.now)
         context.effects = Effects()
         if not context.store.changed:
             self._release(commit)
@@ -307,6 +311,7 @@ class Machine(Rules):
     def _release(self, commit: _Commit) -> None:
         commit.effects.readable |= self.readers.release(commit.mark)
         self._released.extend(commit.effects)
+        self._verdict = commit.verdict
 
     def effects(self) -> Effects:
         """Each is given out once. Alarms do not wait for the disk."""

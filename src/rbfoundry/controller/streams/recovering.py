@@ -1,18 +1,26 @@
 """Decides whether a member is `up`, which ends any fault that its folder may have been."""
 
+from typing import NamedTuple
+
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.opening import Opening
-from rbfoundry.controller.streams.peers import Peer
+from rbfoundry.controller.streams.peers import Link
 from rbfoundry.controller.streams.state import Row
 from rbfoundry.controller.streams.votes.voting import Voting
 from rbfoundry.controller.streams.witnesses import Witnesses
+
+
+class Verdict(NamedTuple):
+    """Health shows it once the commit that it rests on is on disk."""
+
+    is_up: bool = False
+    weighed: frozenset[Link] = frozenset()  # the answers that it has taken into account
 
 
 class Recovering:
     def __init__(self, context: Context, witnesses: Witnesses, opening: Opening, voting: Voting) -> None:
         self._context, self._witnesses, self._opening, self._voting = context, witnesses, opening, voting
         self.is_up = False
-        self.unread: set[Peer] = set()  # those that have answered since the last tick
         self.has_started = False
         self._heard = 0  # peers, when the targets were last raised
         self._targets: dict[Row, int] = {}  # what an honest set had when a peer first answered
@@ -20,7 +28,6 @@ class Recovering:
     def advance(self) -> bool:
         """Returns whether `is_up` has changed."""
         context, heard, was_up = self._context, len(self._witnesses.heard), self.is_up
-        self.unread.clear()
         self.has_started = self.has_started or self._can_start()
         if self.has_started and self._heard < heard:
             self._heard = heard
@@ -32,6 +39,12 @@ class Recovering:
                     self._targets[row] = max(target, context.sure_count(row, counts_absent=True))
         self.is_up = self.has_started and not self._lags() and not self._abstains()
         return self.is_up != was_up
+
+    def verdict(self) -> Verdict:
+        """A member that is up cannot tell its own old folder from a peer's lie, so it doubts the peer."""
+        doubted = self._witnesses.ahead if self.is_up else ()
+        links = [link for link in self._context.links if link.peer.answered and link.peer not in doubted]
+        return Verdict(self.is_up, frozenset(links))
 
     def _can_start(self) -> bool:
         context, now = self._context, self._context.entered

@@ -145,7 +145,7 @@ class Rules:
                 self._on_certified(link, certificate)
             case wire.Standing():
                 self.statuses.on_standing(link, message)
-                peer.standing, context.must_review = message, True
+                peer.standing, peer.closed, context.must_review = message, message.closed, True
                 link.wake()
             case wire.HasDrained(key, number, signature):
                 self.changing.take_drained(Drained(key, number, signature))
@@ -222,7 +222,6 @@ class Rules:
         elif peer.standing and not peer.answered:
             peer.answered = True
             self.witnesses.on_answered(link)
-            self.recovering.unread.add(peer)
             self.pulling.on_answered()
             self.meetings.on_answered(peer, peer.standing.process)
             self.context.recount_all()
