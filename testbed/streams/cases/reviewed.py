@@ -304,8 +304,9 @@ def a_peer_that_reconnects_does_not_lift_the_wait_for_a_lower_stream():
     world.split("abe")
     opening = world.send("a", urgent=True, confirm=True, wait=1)
     world.crash("e")
-    world.restore("a", image)
     world.split("acd")
+    world.restore("a", image)
+    world.restart("d")
 
     def is_lost(sender, receiver, message):
         if (sender, receiver) == ("c", "d") and is_vote(message):

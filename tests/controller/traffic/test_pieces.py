@@ -3,7 +3,7 @@
 import pytest
 
 from rbfoundry.controller.streams.batches import Line, make_batch
-from rbfoundry.controller.streams.pieces import Joiner
+from rbfoundry.controller.streams.bodies.pieces import Joiner
 from rbfoundry.controller.streams.wire import Malformed, Piece
 from testbed.certificates import Operator
 
