@@ -15,7 +15,7 @@ from pathlib import Path
 import click
 import uvloop
 
-from rbfoundry.controller.files import pretty
+from rbfoundry.controller.certificates.files import pretty
 from rbfoundry.controller.group import Keys, Member, make_group
 from rbfoundry.core.network_file import parse_network
 from rbfoundry.fleet.inventory import ReadOptions, read_inventory

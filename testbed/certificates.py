@@ -14,10 +14,16 @@ from math import comb
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from rbfoundry.controller.bundle import Bundle, OriginPlan, Proof
-from rbfoundry.controller.certificate import DEFAULT_SHARE, GROUP_ID_BYTES, Certificate, Chain, Entry
+from rbfoundry.controller.certificates.certificate import (
+    DEFAULT_SHARE,
+    GROUP_ID_BYTES,
+    Certificate,
+    Chain,
+    Entry,
+)
+from rbfoundry.controller.certificates.layout import Layout
 from rbfoundry.controller.group import Group
 from rbfoundry.controller.keys import Keys, public_key
-from rbfoundry.controller.layout import Layout
 from rbfoundry.core.network import Link
 
 

@@ -10,8 +10,8 @@ import time
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
-from rbfoundry.controller.client import NodeClient
 from rbfoundry.controller.events import Delivery
+from rbfoundry.controller.node.client import NodeClient
 from rbfoundry.fleet.inventory import read_inventory
 
 PATH = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"

@@ -13,4 +13,4 @@ Rank 1. Found by the testing of controllers under faults.
 
 **Fix.** A new connection is not read until all that earlier, closed connections have left has been read.
 
-**Test.** `test_what_a_closed_connection_has_left_unread_comes_before_a_later_connections_setting` in `tests/controller/runtime/test_programs.py`.
+**Test.** `test_what_a_closed_connection_has_left_unread_comes_before_a_later_connections_setting` in `tests/controller/node/test_programs.py`.

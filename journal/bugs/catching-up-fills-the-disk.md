@@ -18,4 +18,4 @@ Two other things use up the same reserve (`journal/bugs/scripts/nodes/stalled_re
 
 **Fix.** Pruning runs whenever the spare space falls within the reserve, and waits for no reader once half of that is gone. The first alone was not enough. The spool leaves 128 MiB free, and otherwise cuts off stalled readers. SQLite's log takes 16 MiB while the disk still has them.
 
-**Test.** `test_a_member_makes_room_on_its_disk_for_what_it_fetches` in `tests/controller/simulation/test_bounds.py`, and `tests/controller/runtime/test_cramped.py`.
+**Test.** `test_a_member_makes_room_on_its_disk_for_what_it_fetches` in `tests/controller/simulation/test_bounds.py`, and `tests/controller/node/test_cramped.py`.

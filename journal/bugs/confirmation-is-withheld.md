@@ -15,4 +15,4 @@ After 20 s the program has only `Accepted`, though all are `up`, a peer has the 
 
 **Cost.** Such a program must pass a list, or call `send`.
 
-**Tests.** `test_an_iterator_takes_no_expiry_or_confirmation_and_loses_no_payload_to_the_refusal` and the next, in `tests/controller/runtime/test_programs.py`.
+**Tests.** `test_an_iterator_takes_no_expiry_or_confirmation_and_loses_no_payload_to_the_refusal` and the next, in `tests/controller/node/test_programs.py`.

@@ -10,4 +10,4 @@ Rank 2. Found by a reading of the controller's output, and shown on a real node.
 
 **Fix.** It goes back to the position of the event before, or to where the run began.
 
-**Test.** `test_a_missed_that_a_dead_reader_read_last_comes_again_with_its_whole_count` in `tests/controller/runtime/test_output.py`.
+**Test.** `test_a_missed_that_a_dead_reader_read_last_comes_again_with_its_whole_count` in `tests/controller/node/test_output.py`.

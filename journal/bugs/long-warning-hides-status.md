@@ -8,4 +8,4 @@ Rank 3. Found by reading the code of health. Release 0.6.0 does not have it.
 
 **Fix.** The member cuts each warning of its report to that length.
 
-**Test.** `test_a_monitor_takes_a_warning_that_names_many_members` in `tests/controller/runtime/test_programs.py`.
+**Test.** `test_a_monitor_takes_a_warning_that_names_many_members` in `tests/controller/node/test_programs.py`.

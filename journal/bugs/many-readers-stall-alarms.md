@@ -12,4 +12,4 @@ Rank 2, in 0.6.0. Found by the testing of limits and guards, on real processes.
 
 **Cost.** A stalled reader can take up to one page of events on the node's disk.
 
-**Test.** `test_all_readers_together_get_one_slice_of_a_turn_and_each_gets_its_share` and the next, in `tests/controller/runtime/test_programs.py`.
+**Test.** `test_all_readers_together_get_one_slice_of_a_turn_and_each_gets_its_share` and the next, in `tests/controller/node/test_programs.py`.

@@ -11,4 +11,4 @@ Rank 3, in 0.6.0. Found by the testing of limits and guards, on real processes.
 **Fix.** A line now takes its turn when it is read, so versions need no such step. The socket's answers need no order, and its lines wait.
 Standard input still answers in order, so it keeps the step, and the manual gives its bound.
 
-**Test.** `test_an_urgent_broadcast_passes_any_amount_of_ordinary_ones`, in `tests/controller/runtime/test_socket.py`.
+**Test.** `test_an_urgent_broadcast_passes_any_amount_of_ordinary_ones`, in `tests/controller/node/test_socket.py`.

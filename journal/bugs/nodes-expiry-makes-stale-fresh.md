@@ -19,4 +19,4 @@ If the sender is given the same expiry, it refuses all three.
 
 **Fix.** A request can say `undated`, and the client says so whenever it does not know a payload's age. `Feed.add` refuses an unknown age, for every expiry and for the node's own input too. The cost is that an iterator cannot send what the node's `--expire` covers.
 
-**Tests.** `test_nor_is_it_fresh_if_the_node_gives_it_its_expiry` and the next in `tests/controller/runtime/test_inherited_input.py`.
+**Tests.** `test_nor_is_it_fresh_if_the_node_gives_it_its_expiry` and the next in `tests/controller/node/test_inherited_input.py`.

@@ -10,4 +10,4 @@ Rank 2. Found by the testing of changes and liars on real nodes.
 
 **Fix.** The time for which a peer is connected and not `up` adds up across connections. Past the limit on silence, a replaced connection blames its route too.
 
-**Tests.** `test_a_route_is_blamed_though_each_of_its_connections_is_replaced_while_young` in `tests/controller/runtime/test_relays.py`.
+**Tests.** `test_a_route_is_blamed_though_each_of_its_connections_is_replaced_while_young` in `tests/controller/links/test_relays.py`.

@@ -14,4 +14,4 @@ A program that sends its unanswered lines again, to the member with its new key,
 
 **Fix.** A removal refuses the waiting lines too, which lets the held answers out. It still exits with 3 if nobody reads them.
 
-**Test.** `test_a_removal_answers_an_urgent_line_even_if_those_before_it_found_no_room` in `tests/controller/runtime/test_input.py`.
+**Test.** `test_a_removal_answers_an_urgent_line_even_if_those_before_it_found_no_room` in `tests/controller/node/test_input.py`.

@@ -13,4 +13,4 @@ It takes a pipe that cannot be widened, such as one that an earlier stop has wid
 
 **Fix.** Unwritten answers go before the removal, so the node exits with 1. Its next start exits with 3.
 
-**Test.** `tests/controller/runtime/test_removed_daemon.py`.
+**Test.** `tests/controller/node/test_removed_daemon.py`.

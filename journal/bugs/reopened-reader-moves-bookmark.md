@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** A reader that begins relieves only one ended hold.
 
-**Tests.** `test_a_reader_that_begins_again_takes_only_its_own_place` in `tests/controller/runtime/test_programs.py`.
+**Tests.** `test_a_reader_that_begins_again_takes_only_its_own_place` in `tests/controller/node/test_programs.py`.

@@ -10,4 +10,4 @@ Rank 1, in 0.6.0. Found by the testing of plain use, on real processes.
 
 **Fix.** A reader with a position leaves it alone, and makes nothing a replay for another. Among the rest it follows the slowest, also one that has ended, until another takes its place.
 
-**Test.** `test_a_quick_reader_does_not_move_the_bookmark_past_a_slow_one` and the next, in `tests/controller/runtime/test_programs.py`.
+**Test.** `test_a_quick_reader_does_not_move_the_bookmark_past_a_slow_one` and the next, in `tests/controller/node/test_programs.py`.

@@ -17,4 +17,4 @@ An iterator now takes neither an expiry nor `confirm`.
 
 **Cost.** An iterator gets one payload for each batch, so at most 200 a second. Lists, and the input of `rbfoundry send`, still go out together.
 
-**Test.** `test_a_stream_from_a_queue_loses_no_payload_to_a_restart_or_to_its_own_end` and the next, in `tests/controller/runtime/test_programs.py`.
+**Test.** `test_a_stream_from_a_queue_loses_no_payload_to_a_restart_or_to_its_own_end` and the next, in `tests/controller/node/test_programs.py`.

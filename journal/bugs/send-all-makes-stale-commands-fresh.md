@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** Such a program must pass a list, or call `send` as each payload is made.
 
-**Tests.** `test_an_iterator_takes_no_expiry_or_confirmation_and_loses_no_payload_to_the_refusal` in `tests/controller/runtime/test_programs.py`.
+**Tests.** `test_an_iterator_takes_no_expiry_or_confirmation_and_loses_no_payload_to_the_refusal` in `tests/controller/node/test_programs.py`.

@@ -15,4 +15,4 @@ The mark for a half-read line is now written before every read, since a kill aft
 
 **Cost.** A command may count as 50 ms older than it is, or more while the node reads nothing. A program that shares its own pipe among processes must still order their writes.
 
-**Test.** `test_a_command_that_waits_in_the_pipe_keeps_its_age` and the next, in `tests/controller/runtime/test_programs.py`.
+**Test.** `test_a_command_that_waits_in_the_pipe_keeps_its_age` and the next, in `tests/controller/node/test_programs.py`.

@@ -10,4 +10,4 @@ Rank 3, in 0.6.0. Found by the testing of plain use, on real processes.
 
 **Fix.** A file in the data folder names the pipe while a long line is being written. A start that finds its own pipe there begins with a newline. Nobody can take the piece back out of the pipe.
 
-**Test.** `test_the_first_event_after_a_kill_is_not_joined_to_a_torn_one` in `tests/controller/runtime/test_programs.py`.
+**Test.** `test_the_first_event_after_a_kill_is_not_joined_to_a_torn_one` in `tests/controller/node/test_programs.py`.

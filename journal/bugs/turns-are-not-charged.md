@@ -12,4 +12,4 @@ Rank 3. Found by [comparing old reports with their ports](../testing/review-of-l
 
 **Cost.** A source also pays for the turns that store what it serves, so catching up may be slower in a large group. That has not been measured.
 
-**Test.** `tests/controller/runtime/test_turns.py`.
+**Test.** `tests/controller/links/test_turns.py`.

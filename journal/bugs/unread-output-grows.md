@@ -10,4 +10,4 @@ Rank 3. Found by the testing of controllers and their programs.
 
 **Fix.** Other writers' confirmations are left out while 1 MiB of answers wait.
 
-**Test.** `test_an_unread_output_keeps_only_the_confirmations_of_its_own_input`, in `tests/controller/runtime/test_programs.py`.
+**Test.** `test_an_unread_output_keeps_only_the_confirmations_of_its_own_input`, in `tests/controller/node/test_programs.py`.

@@ -15,7 +15,7 @@ from types import SimpleNamespace
 from click.testing import CliRunner
 
 from rbfoundry.cli.main import cli
-from rbfoundry.controller.client import NodeClient
+from rbfoundry.controller.node.client import NodeClient
 from rbfoundry.net.layout import Address
 from rbfoundry.system.durable import write_file
 from testbed.chaos import with_testbed

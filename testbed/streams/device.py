@@ -5,7 +5,7 @@ from math import inf
 from typing import NamedTuple
 
 from rbfoundry.controller.effects import Surroundings
-from rbfoundry.controller.store import MemoryStore
+from rbfoundry.controller.storage.store import MemoryStore
 from rbfoundry.controller.streams import wire
 from rbfoundry.controller.streams.member import Machine
 from testbed.streams.judge import record as facts

@@ -6,7 +6,7 @@ from functools import partial
 from random import Random
 from string import ascii_lowercase
 
-from rbfoundry.controller.certificate import DEFAULT_SHARE
+from rbfoundry.controller.certificates.certificate import DEFAULT_SHARE
 from rbfoundry.controller.config import Limits
 from testbed.streams.changes import Changes
 from testbed.streams.designs import WEIGHTS, design

@@ -7,7 +7,7 @@ from collections import defaultdict
 
 from msgspec.structs import replace
 
-from rbfoundry.controller.closing import Drained
+from rbfoundry.controller.certificates.closing import Drained
 from rbfoundry.controller.streams import batches, wire
 from rbfoundry.core.errors import InputError
 from testbed.streams import lies

@@ -8,7 +8,7 @@ from math import inf
 from random import Random
 from string import ascii_lowercase
 
-from rbfoundry.controller.certificate import DEFAULT_SHARE
+from rbfoundry.controller.certificates.certificate import DEFAULT_SHARE
 from rbfoundry.controller.config import Limits
 from testbed.certificates import Operator, unproven
 from testbed.streams.designs import design

@@ -6,8 +6,8 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.cli.proofs import prove_plans
 from rbfoundry.controller.bundle import Bundle, Proof
-from rbfoundry.controller.keyring import Record
-from rbfoundry.controller.signing_keys import signing_key
+from rbfoundry.controller.certificates.keyring import Record
+from rbfoundry.controller.certificates.signing_keys import signing_key
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet import epochs
 from rbfoundry.fleet.differences import Provers

@@ -11,8 +11,8 @@ from rbfoundry.fleet.cells import Unreadable
 from rbfoundry.fleet.installed import misfits
 from rbfoundry.fleet.kinds import failure_kind
 from testbed.certificates import Operator
+from tests.controller.links.test_cut_links import CuttingRig
 from tests.controller.runtime.rig import until
-from tests.controller.runtime.test_cut_links import CuttingRig
 from tests.fleet.inventories import lines, read
 from tests.fleet.test_assessment import answer, judged
 

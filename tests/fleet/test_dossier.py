@@ -15,8 +15,8 @@ from hypothesis import strategies as st
 from rbfoundry import api
 from rbfoundry.cli import rollouts
 from rbfoundry.controller.bundle import Bundle, Proof
+from rbfoundry.controller.certificates.signing_keys import signing_key
 from rbfoundry.controller.keys import public_key
-from rbfoundry.controller.signing_keys import signing_key
 from rbfoundry.fleet.proposal import Refused
 from rbfoundry.fleet.seal import sealed, unsealed
 from tests.fleet import desk as stand_in

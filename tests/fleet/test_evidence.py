@@ -9,8 +9,8 @@ from unittest.mock import patch
 import pytest
 
 from rbfoundry import api
+from rbfoundry.controller.certificates.signing_keys import PASSPHRASE
 from rbfoundry.controller.keys import Keys
-from rbfoundry.controller.signing_keys import PASSPHRASE
 from rbfoundry.core.errors import InputError
 from tests.fleet.desk import desk, edit  # noqa: F401
 from tests.fleet.test_dossier import check, write

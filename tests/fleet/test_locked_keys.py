@@ -7,9 +7,9 @@ from pathlib import Path
 import pytest
 
 from rbfoundry.cli.commands.node import load_member
-from rbfoundry.controller import signing_keys
+from rbfoundry.controller.certificates import signing_keys
+from rbfoundry.controller.certificates.signing_keys import PASSPHRASE
 from rbfoundry.controller.keys import Keys
-from rbfoundry.controller.signing_keys import PASSPHRASE
 from rbfoundry.fleet.status.credential import key_for, read_credential
 from testbed.record_controllers import FIXTURES
 from tests.fleet.desk import certificate, desk, edit, files  # noqa: F401

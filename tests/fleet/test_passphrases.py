@@ -14,7 +14,7 @@ from cryptography.hazmat.primitives.serialization import (
     load_ssh_private_key,
 )
 
-from rbfoundry.controller.signing_keys import PASSPHRASE, signing_key
+from rbfoundry.controller.certificates.signing_keys import PASSPHRASE, signing_key
 from rbfoundry.core.errors import InputError
 
 

@@ -14,7 +14,7 @@ from pathlib import Path
 import pytest
 
 from rbfoundry.cli import rollouts
-from rbfoundry.controller.keyring import Record
+from rbfoundry.controller.certificates.keyring import Record
 from rbfoundry.controller.keys import Keys
 from rbfoundry.fleet import epochs, proposal
 from rbfoundry.fleet.status.objections import Heard

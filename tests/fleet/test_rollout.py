@@ -13,8 +13,8 @@ import pytest
 
 from rbfoundry import api
 from rbfoundry.controller.bundle import load_bundle
+from rbfoundry.controller.certificates.signing_keys import signing_key
 from rbfoundry.controller.group import Group, Keys
-from rbfoundry.controller.signing_keys import signing_key
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet import epochs
 from rbfoundry.fleet.addresses import file_name

@@ -11,8 +11,8 @@ import pytest
 from msgspec.structs import replace
 
 from rbfoundry import api
+from rbfoundry.controller.certificates.signing_keys import signing_key
 from rbfoundry.controller.keys import Keys, public_key
-from rbfoundry.controller.signing_keys import signing_key
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet.differences import cautions
 from rbfoundry.fleet.seal import sealed, unsealed

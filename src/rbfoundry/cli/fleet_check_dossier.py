@@ -10,8 +10,8 @@ from rbfoundry.cli.options import FILE, file_option, json_option, time_option
 from rbfoundry.cli.proofs import Unproven, prove_plans, prove_text
 from rbfoundry.cli.rollouts import refuse
 from rbfoundry.cli.terminal import status_line
-from rbfoundry.controller.files import read_bytes
-from rbfoundry.controller.signing_keys import read_public_key
+from rbfoundry.controller.certificates.files import read_bytes
+from rbfoundry.controller.certificates.signing_keys import read_public_key
 from rbfoundry.core.errors import InputError
 from rbfoundry.explain.answers import moment
 from rbfoundry.fleet.differences import Provers

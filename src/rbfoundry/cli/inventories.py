@@ -11,7 +11,7 @@ import click
 
 from rbfoundry.cli.options import file_option
 from rbfoundry.cli.terminal import paragraph, printable, table
-from rbfoundry.controller.files import read_bytes
+from rbfoundry.controller.certificates.files import read_bytes
 from rbfoundry.core.errors import InputError
 from rbfoundry.explain.words import counted, tally
 from rbfoundry.fleet.addresses import file_name

@@ -8,7 +8,7 @@ import msgspec
 
 from rbfoundry.cli.files import read_plans
 from rbfoundry.controller.bundle import Bundle, OriginPlan, Proof, check_runs_on, runnable
-from rbfoundry.controller.changes import check_quorums
+from rbfoundry.controller.certificates.changes import check_quorums
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem

@@ -18,8 +18,8 @@ from rbfoundry.cli.proofs import prove_plans, prove_text
 from rbfoundry.cli.terminal import paragraph, print_json, printable, table
 from rbfoundry.client import Client
 from rbfoundry.controller.bundle import Bundle
+from rbfoundry.controller.certificates.locked_keys import StoredKeys
 from rbfoundry.controller.group import Group as Certified
-from rbfoundry.controller.locked_keys import StoredKeys
 from rbfoundry.core.errors import InputError
 from rbfoundry.explain.words import counted
 from rbfoundry.fleet.addresses import file_name

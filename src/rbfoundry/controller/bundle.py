@@ -10,9 +10,9 @@ from typing import Protocol as Interface
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from rbfoundry.controller.certificate import Certificate
-from rbfoundry.controller.changes import check_quorums
-from rbfoundry.controller.files import FORMAT, check_format, read_json, write_json
+from rbfoundry.controller.certificates.certificate import Certificate
+from rbfoundry.controller.certificates.changes import check_quorums
+from rbfoundry.controller.certificates.files import FORMAT, check_format, read_json, write_json
 from rbfoundry.controller.keys import sign, verify
 from rbfoundry.core.adversary import Adversary, FaultModel, Faults, Kind, parse_adversary, parse_models
 from rbfoundry.core.errors import InputError

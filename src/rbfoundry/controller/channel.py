@@ -23,7 +23,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from rbfoundry.controller.certificate import MAX_CERTIFICATE_BYTES
+from rbfoundry.controller.certificates.certificate import MAX_CERTIFICATE_BYTES
 from rbfoundry.controller.datagrams import LENGTH_BYTES, Copies
 from rbfoundry.controller.keys import MAX_NAME, Keys, verify
 

@@ -7,12 +7,12 @@ from contextlib import aclosing
 from functools import cached_property
 
 from rbfoundry.controller.bundle import Bundle
-from rbfoundry.controller.closing import Drained
+from rbfoundry.controller.certificates.closing import Drained
 from rbfoundry.controller.config import DEFAULT_READER, check_payload, check_reader_name
 from rbfoundry.controller.driver import ControllerStopped, Driver, Outcome, Removed, listen
 from rbfoundry.controller.events import Event, Health, NotConfirmed, Superseded
 from rbfoundry.controller.group import Group, Keys
-from rbfoundry.controller.messages import Unconfirmed, Verdict, checked_expiry
+from rbfoundry.controller.node.messages import Unconfirmed, Verdict, checked_expiry
 from rbfoundry.controller.reading import ReadingTime
 from rbfoundry.controller.sending import Broadcast
 from rbfoundry.controller.streams.reading.readers import Reader

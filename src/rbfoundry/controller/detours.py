@@ -10,7 +10,7 @@ from collections.abc import Iterable, Mapping
 from itertools import permutations
 from random import Random
 
-from rbfoundry.controller.certificate import Certificate
+from rbfoundry.controller.certificates.certificate import Certificate
 
 Neighbours = Mapping[str, set[str]]
 

@@ -14,18 +14,18 @@ from pathlib import Path
 from typing import Self
 from weakref import WeakValueDictionary
 
-from rbfoundry.controller.addresses import split_address
 from rbfoundry.controller.bundle import Bundle
+from rbfoundry.controller.certificates.addresses import split_address
 from rbfoundry.controller.config import Limits
-from rbfoundry.controller.disk import DATABASE, Damaged, Disk, Outdated
 from rbfoundry.controller.effects import Surroundings
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.controller.links import Links
-from rbfoundry.controller.messages import Verdict
-from rbfoundry.controller.saver import Saver
-from rbfoundry.controller.seal import fingerprint
+from rbfoundry.controller.node.messages import Verdict
 from rbfoundry.controller.sending import Broadcast, Sending, verdicts_in
-from rbfoundry.controller.store import MemoryStore, Store
+from rbfoundry.controller.storage.disk import DATABASE, Damaged, Disk, Outdated
+from rbfoundry.controller.storage.saver import Saver
+from rbfoundry.controller.storage.seal import fingerprint
+from rbfoundry.controller.storage.store import MemoryStore, Store
 from rbfoundry.controller.streams.member import Machine
 from rbfoundry.controller.streams.opening import has_run_on
 from rbfoundry.controller.streams.reading.readers import Reader

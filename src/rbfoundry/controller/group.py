@@ -9,9 +9,9 @@ from pathlib import Path
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from rbfoundry.controller.addresses import split_address
 from rbfoundry.controller.bundle import Bundle
-from rbfoundry.controller.certificate import (
+from rbfoundry.controller.certificates.addresses import split_address
+from rbfoundry.controller.certificates.certificate import (
     DEFAULT_SHARE,
     GENERATION,
     GROUP_ID_BYTES,
@@ -19,14 +19,14 @@ from rbfoundry.controller.certificate import (
     Chain,
     Entry,
 )
-from rbfoundry.controller.changes import check_change
-from rbfoundry.controller.closing import Drained, closed_before, last_closing
-from rbfoundry.controller.files import pretty, read_current, write_json, write_new
-from rbfoundry.controller.keyring import OPERATOR_KEY, Keyring
+from rbfoundry.controller.certificates.changes import check_change
+from rbfoundry.controller.certificates.closing import Drained, closed_before, last_closing
+from rbfoundry.controller.certificates.files import pretty, read_current, write_json, write_new
+from rbfoundry.controller.certificates.keyring import OPERATOR_KEY, Keyring
+from rbfoundry.controller.certificates.layout import Layout
+from rbfoundry.controller.certificates.locked_keys import LockedKeys
+from rbfoundry.controller.certificates.signing_keys import to_pem
 from rbfoundry.controller.keys import MAX_NAME, Keys, check_name, key_from_hex, public_key
-from rbfoundry.controller.layout import Layout
-from rbfoundry.controller.locked_keys import LockedKeys
-from rbfoundry.controller.signing_keys import to_pem
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.network import Network

@@ -10,7 +10,7 @@ import msgspec
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
-from rbfoundry.controller.files import format_of, read_current
+from rbfoundry.controller.certificates.files import format_of, read_current
 from rbfoundry.core.errors import InputError
 
 KEY_BYTES = 32

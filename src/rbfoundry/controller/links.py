@@ -16,7 +16,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 
-from rbfoundry.controller.certificate import Entry
+from rbfoundry.controller.certificates.certificate import Entry
 from rbfoundry.controller.channel import Channel, Owner
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.group import Group, Keys

@@ -11,8 +11,8 @@ from typing import Annotated
 
 import msgspec
 
+from rbfoundry.controller.certificates.closing import Drained
 from rbfoundry.controller.channel import Channel
-from rbfoundry.controller.closing import Drained
 from rbfoundry.controller.events import Health
 
 MONITOR = "(monitor)"

@@ -20,7 +20,7 @@ from collections.abc import Callable, Sequence
 from itertools import pairwise
 from typing import Any, cast
 
-from rbfoundry.controller.addresses import split_address
+from rbfoundry.controller.certificates.addresses import split_address
 from rbfoundry.controller.keys import KEY_BYTES, SIGNATURE_BYTES, Keys, verify
 from rbfoundry.system import names
 from rbfoundry.system.gate import Entrant

@@ -11,8 +11,8 @@ from collections.abc import Callable, Mapping
 from contextlib import suppress
 from random import Random
 
-from rbfoundry.controller.addresses import split_address
-from rbfoundry.controller.certificate import Certificate, Entry
+from rbfoundry.controller.certificates.addresses import split_address
+from rbfoundry.controller.certificates.certificate import Certificate, Entry
 from rbfoundry.controller.channel import Channel
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.detours import Neighbours, draw_detour, neighbours_in

@@ -6,7 +6,7 @@ from collections.abc import Callable
 import msgspec
 
 from rbfoundry.controller.effects import Effects
-from rbfoundry.controller.messages import Confirmed, Unconfirmed, Verdict
+from rbfoundry.controller.node.messages import Confirmed, Unconfirmed, Verdict
 from rbfoundry.controller.streams.member import Machine
 from rbfoundry.controller.streams.signing import Turn
 from rbfoundry.core.errors import InputError

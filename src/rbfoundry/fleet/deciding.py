@@ -9,11 +9,11 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from rbfoundry.controller.bundle import Bundle, Proof
-from rbfoundry.controller.certificate import Certificate
-from rbfoundry.controller.changes import UnsafeChange, check_change
+from rbfoundry.controller.certificates.certificate import Certificate
+from rbfoundry.controller.certificates.changes import UnsafeChange, check_change
+from rbfoundry.controller.certificates.locked_keys import StoredKeys
 from rbfoundry.controller.group import Group as Certified
 from rbfoundry.controller.group import Keys, make_group
-from rbfoundry.controller.locked_keys import StoredKeys
 from rbfoundry.controller.upgrade.groups import is_current, key_sets
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model

@@ -5,7 +5,7 @@ from typing import Literal, NamedTuple
 
 from rbfoundry.api import KeyReport
 from rbfoundry.controller.bundle import Bundle
-from rbfoundry.controller.certificate import Certificate
+from rbfoundry.controller.certificates.certificate import Certificate
 from rbfoundry.controller.group import Group as Certified
 from rbfoundry.controller.group import Member
 from rbfoundry.controller.upgrade.groups import EarlierMember

@@ -22,7 +22,7 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.controller.bundle import Bundle
-from rbfoundry.controller.files import FORMAT, check_format, read_bytes
+from rbfoundry.controller.certificates.files import FORMAT, check_format, read_bytes
 from rbfoundry.controller.group import GROUP_FILE
 from rbfoundry.controller.group import Group as Certified
 from rbfoundry.controller.keys import public_key

@@ -16,19 +16,19 @@ from jinja2 import Environment, PackageLoader, StrictUndefined
 from msgspec.structs import replace
 
 from rbfoundry.controller.bundle import Bundle, load_bundle, save_bundle
-from rbfoundry.controller.certificate import Certificate, Chain
-from rbfoundry.controller.files import pretty, write_json
-from rbfoundry.controller.group import GROUP_FILE, Group
-from rbfoundry.controller.keyring import OPERATOR_KEY, Keyring, Record
-from rbfoundry.controller.keys import public_key
-from rbfoundry.controller.locked_keys import LockedKeys, StoredKeys, load_stored
-from rbfoundry.controller.signing_keys import (
+from rbfoundry.controller.certificates.certificate import Certificate, Chain
+from rbfoundry.controller.certificates.files import pretty, write_json
+from rbfoundry.controller.certificates.keyring import OPERATOR_KEY, Keyring, Record
+from rbfoundry.controller.certificates.locked_keys import LockedKeys, StoredKeys, load_stored
+from rbfoundry.controller.certificates.signing_keys import (
     has_passphrase,
     public_half,
     public_path,
     read_signing_key,
     signing_key,
 )
+from rbfoundry.controller.group import GROUP_FILE, Group
+from rbfoundry.controller.keys import public_key
 from rbfoundry.controller.upgrade.archive_file import ArchiveFile
 from rbfoundry.controller.upgrade.groups import EarlierGroup, load_any_group
 from rbfoundry.core.errors import InputError

@@ -11,7 +11,7 @@ from statistics import fmean
 
 from rbfoundry import api
 from rbfoundry.controller.bundle import Bundle, OriginPlan, Proof
-from rbfoundry.controller.certificate import Certificate
+from rbfoundry.controller.certificates.certificate import Certificate
 from rbfoundry.controller.group import Group as Certified
 from rbfoundry.controller.routes import cheapest_route, cutting
 from rbfoundry.core.errors import InputError

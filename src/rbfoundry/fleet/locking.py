@@ -6,10 +6,10 @@ from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from rbfoundry.controller.files import read_bytes
+from rbfoundry.controller.certificates.files import read_bytes
+from rbfoundry.controller.certificates.locked_keys import LockedKeys, lock_file, read_locked, unlock_file
 from rbfoundry.controller.group import GROUP_FILE, Group
 from rbfoundry.controller.keys import public_key
-from rbfoundry.controller.locked_keys import LockedKeys, lock_file, read_locked, unlock_file
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet import epochs
 from rbfoundry.fleet.status import credential

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from rbfoundry.controller.certificate import Chain
+from rbfoundry.controller.certificates.certificate import Chain
 from rbfoundry.controller.group import Group as Certified
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet.addresses import file_name

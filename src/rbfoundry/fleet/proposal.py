@@ -15,7 +15,7 @@ import msgspec
 from msgspec import Struct
 
 from rbfoundry import api
-from rbfoundry.controller.files import FORMAT, check_format, pretty, read_json
+from rbfoundry.controller.certificates.files import FORMAT, check_format, pretty, read_json
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet import epochs
 from rbfoundry.fleet.addresses import file_name

@@ -20,8 +20,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.controller.certificate import Certificate
-from rbfoundry.controller.files import pretty, read_json
+from rbfoundry.controller.certificates.certificate import Certificate
+from rbfoundry.controller.certificates.files import pretty, read_json
 from rbfoundry.controller.group import Group
 from rbfoundry.controller.keys import sign, verify
 from rbfoundry.controller.upgrade.groups import EarlierGroup

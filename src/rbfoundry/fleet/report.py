@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from xlsxwriter import Workbook
 
 from rbfoundry.api import MAX_BUDGET, Found, Plan, Question
-from rbfoundry.controller.files import pretty
+from rbfoundry.controller.certificates.files import pretty
 from rbfoundry.controller.traffic import ALARM_BYTES
 from rbfoundry.explain.claims import review_plan
 from rbfoundry.explain.pages import environment, stylesheet

@@ -15,8 +15,8 @@ from typing import NamedTuple
 import msgspec
 
 from rbfoundry.controller.bundle import Bundle
+from rbfoundry.controller.certificates.locked_keys import StoredKeys
 from rbfoundry.controller.group import Group as Certified
-from rbfoundry.controller.locked_keys import StoredKeys
 from rbfoundry.controller.upgrade.groups import is_current
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet import epochs, installed, locking

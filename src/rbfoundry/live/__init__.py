@@ -1,7 +1,6 @@
 """The controller runtime, and live runs that put it under faults."""
 
 from rbfoundry.controller.bundle import Bundle, OriginPlan, load_bundle
-from rbfoundry.controller.client import NodeClient
 from rbfoundry.controller.config import MAX_PAYLOAD, Limits
 from rbfoundry.controller.controller import Controller, ControllerStopped, Removed
 from rbfoundry.controller.events import (
@@ -15,6 +14,7 @@ from rbfoundry.controller.events import (
     Superseded,
 )
 from rbfoundry.controller.group import Group, Keys, Member, make_group
+from rbfoundry.controller.node.client import NodeClient
 from rbfoundry.live.host import Host, LocalHost
 from rbfoundry.live.report import LiveResult, prune_runs
 from rbfoundry.live.run import run_live, run_live_async, run_plans, run_plans_async

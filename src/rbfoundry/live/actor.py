@@ -22,14 +22,14 @@ import uvloop
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from rbfoundry.controller.addresses import split_address
+from rbfoundry.controller.certificates.addresses import split_address
 from rbfoundry.controller.channel import Channel, Owner, framed
 from rbfoundry.controller.config import Limits, Timing
 from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.events import Delivery, Event, Missed
 from rbfoundry.controller.keys import Keys, verify
 from rbfoundry.controller.sending import Broadcast
-from rbfoundry.controller.store import MemoryStore, Store
+from rbfoundry.controller.storage.store import MemoryStore, Store
 from rbfoundry.controller.streams.member import Machine
 from rbfoundry.core.protocol import mask, ranks
 from rbfoundry.live import orders

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from random import Random
 from typing import Any
 
-from rbfoundry.controller.certificate import Entry
+from rbfoundry.controller.certificates.certificate import Entry
 from rbfoundry.controller.effects import Effects
 from rbfoundry.controller.streams.batches import digest_of, order_of
 from rbfoundry.controller.streams.member import Machine

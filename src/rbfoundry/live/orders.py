@@ -8,7 +8,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from rbfoundry.controller.bundle import Bundle, Plan
-from rbfoundry.controller.certificate import Certificate
+from rbfoundry.controller.certificates.certificate import Certificate
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.controller.streams.batches import Batch
 from rbfoundry.controller.streams.wire import Stream

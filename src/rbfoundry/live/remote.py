@@ -6,9 +6,9 @@ import itertools
 import socket
 from pathlib import Path
 
-from rbfoundry.controller.addresses import split_address
+from rbfoundry.controller.certificates.addresses import split_address
+from rbfoundry.controller.certificates.files import read_bytes
 from rbfoundry.controller.channel import Channel, Owner
-from rbfoundry.controller.files import read_bytes
 from rbfoundry.controller.keys import Keys
 from rbfoundry.core.errors import InputError
 from rbfoundry.live.host import Host

@@ -12,7 +12,7 @@ import msgspec
 from msgspec import UNSET, UnsetType
 
 from rbfoundry.controller.bundle import Bundle
-from rbfoundry.controller.files import FORMAT
+from rbfoundry.controller.certificates.files import FORMAT
 from rbfoundry.live.audit import Finding
 
 KEPT_RUNS = 100  # of each outcome

@@ -12,7 +12,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from rbfoundry.controller.bundle import Bundle, Proof, save_bundle
-from rbfoundry.controller.closing import Drained, closed_before
+from rbfoundry.controller.certificates.closing import Drained, closed_before
 from rbfoundry.controller.group import Group as Files
 from rbfoundry.controller.group import Member, make_group
 from rbfoundry.controller.keys import public_key

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from rbfoundry.controller.config import MAX_PAYLOAD
 from rbfoundry.controller.controller import Controller
-from rbfoundry.controller.daemon import Load
+from rbfoundry.controller.node.daemon import Load
 from rbfoundry.controller.streams import wire
 from rbfoundry.controller.streams.batches import Batch, Line, make_batch, order_of, sign_stream
 from rbfoundry.controller.streams.member import Machine

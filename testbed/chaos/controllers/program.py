@@ -13,7 +13,7 @@ from typing import IO, Any
 
 import msgspec
 
-from rbfoundry.controller import messages
+from rbfoundry.controller.node import messages
 from testbed.chaos.history import DiskState, Event, NodeInput, NodeOutput, NodeStarted, Recorder
 from testbed.chaos.judge.controllers import URGENT
 

@@ -6,8 +6,8 @@ from click.testing import CliRunner
 
 from rbfoundry.cli.main import cli
 from rbfoundry.controller.bundle import save_bundle
+from rbfoundry.controller.certificates.signing_keys import signing_key
 from rbfoundry.controller.group import Group
-from rbfoundry.controller.signing_keys import signing_key
 from testbed.certificates import unproven
 from testbed.known import source
 

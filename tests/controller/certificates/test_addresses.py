@@ -7,7 +7,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from rbfoundry.controller.addresses import split_address
+from rbfoundry.controller.certificates.addresses import split_address
 from rbfoundry.core.errors import InputError
 
 

@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from rbfoundry.controller.bundle import Bundle
-from rbfoundry.controller.certificate import Certificate, Chain, Conflict
+from rbfoundry.controller.certificates.certificate import Certificate, Chain, Conflict
 from rbfoundry.controller.keys import public_key, verify
 from rbfoundry.core.errors import InputError
 from testbed.certificates import Operator, unproven

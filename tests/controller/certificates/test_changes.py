@@ -6,7 +6,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from rbfoundry.controller.changes import check_servable
+from rbfoundry.controller.certificates.changes import check_servable
 from rbfoundry.controller.group import Group, Member, make_group, save_group
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model

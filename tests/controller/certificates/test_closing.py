@@ -6,9 +6,9 @@ import os
 import msgspec
 import pytest
 
-from rbfoundry.controller.certificate import Certificate, Chain
-from rbfoundry.controller.closing import Drained, awaited, closed_before
-from rbfoundry.controller.files import pretty
+from rbfoundry.controller.certificates.certificate import Certificate, Chain
+from rbfoundry.controller.certificates.closing import Drained, awaited, closed_before
+from rbfoundry.controller.certificates.files import pretty
 from rbfoundry.controller.group import Group, Member, make_group, record_closing
 from rbfoundry.controller.keys import Keys
 from rbfoundry.core.errors import InputError

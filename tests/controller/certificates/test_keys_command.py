@@ -8,8 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from rbfoundry.controller.bundle import load_bundle, save_bundle
+from rbfoundry.controller.certificates.signing_keys import signing_key
 from rbfoundry.controller.group import Group, Keys
-from rbfoundry.controller.signing_keys import signing_key
 from rbfoundry.core.errors import InputError
 from testbed.certificates import unproven
 from testbed.known import source

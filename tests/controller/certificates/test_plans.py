@@ -9,10 +9,10 @@ import pytest
 from msgspec.structs import replace
 
 from rbfoundry.controller.bundle import Bundle, OriginPlan, load_bundle
-from rbfoundry.controller.certificate import Certificate
-from rbfoundry.controller.changes import UnsafeChange, check_change, check_quorums
+from rbfoundry.controller.certificates.certificate import Certificate
+from rbfoundry.controller.certificates.changes import UnsafeChange, check_change, check_quorums
+from rbfoundry.controller.certificates.quorums import Quorums
 from rbfoundry.controller.controller import Controller
-from rbfoundry.controller.quorums import Quorums
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.network_file import parse_network
 from testbed.certificates import Operator, unproven

@@ -11,9 +11,9 @@ from pathlib import Path
 import pytest
 
 from rbfoundry.controller.bundle import save_bundle
-from rbfoundry.controller.client import NodeClient
+from rbfoundry.controller.certificates.signing_keys import signing_key
 from rbfoundry.controller.controller import ControllerStopped
-from rbfoundry.controller.signing_keys import signing_key
+from rbfoundry.controller.node.client import NodeClient
 from rbfoundry.core.errors import InputError
 from testbed.certificates import unproven
 from testbed.known import source

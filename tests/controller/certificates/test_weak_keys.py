@@ -5,11 +5,11 @@ import pytest
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
-from rbfoundry.controller.certificate import Chain, Entry
+from rbfoundry.controller.certificates.certificate import Chain, Entry
+from rbfoundry.controller.certificates.keyring import Keyring
+from rbfoundry.controller.certificates.signing_keys import read_public_key
 from rbfoundry.controller.group import Group, Member, make_group
-from rbfoundry.controller.keyring import Keyring
 from rbfoundry.controller.keys import Keys, key_from_hex, sign, verify
-from rbfoundry.controller.signing_keys import read_public_key
 from rbfoundry.core.errors import InputError
 
 P = 2**255 - 19

@@ -4,7 +4,7 @@ from random import Random
 
 from rbfoundry.controller.config import Timing
 from rbfoundry.controller.effects import Surroundings
-from rbfoundry.controller.store import MemoryStore
+from rbfoundry.controller.storage.store import MemoryStore
 from rbfoundry.controller.streams.reading.log import Line, Log, Place
 from rbfoundry.controller.streams.reading.readers import Readers
 

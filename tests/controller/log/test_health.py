@@ -1,7 +1,7 @@
 """What health concludes from the facts that the rules give it."""
 
+from rbfoundry.controller.certificates.margin import OUTSIDE
 from rbfoundry.controller.config import Timing
-from rbfoundry.controller.margin import OUTSIDE
 from rbfoundry.controller.streams.health import LACKING, MISSED, Facts, Standing, Wait, Watch
 from testbed.certificates import Operator, unproven
 from testbed.known import source

@@ -5,10 +5,10 @@ from random import Random
 
 import pytest
 
-from rbfoundry.controller.certificate import Placement
-from rbfoundry.controller.margin import Margin, cover
-from rbfoundry.controller.quorums import Quorums
-from rbfoundry.controller.store import MemoryStore
+from rbfoundry.controller.certificates.certificate import Placement
+from rbfoundry.controller.certificates.margin import Margin, cover
+from rbfoundry.controller.certificates.quorums import Quorums
+from rbfoundry.controller.storage.store import MemoryStore
 from rbfoundry.core.protocol import mask
 from testbed.certificates import Operator
 

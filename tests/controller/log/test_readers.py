@@ -5,7 +5,7 @@ from random import Random
 import pytest
 
 from rbfoundry.controller.events import Delivery, Missed
-from rbfoundry.controller.store import MemoryStore
+from rbfoundry.controller.storage.store import MemoryStore
 from rbfoundry.controller.streams.reading import positions, readers
 from rbfoundry.controller.streams.reading.log import Log
 from rbfoundry.controller.streams.reading.positions import Doubt, Positions

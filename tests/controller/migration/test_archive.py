@@ -9,8 +9,8 @@ from pathlib import Path
 
 import pytest
 
-from rbfoundry.controller.disk import Disk
 from rbfoundry.controller.events import Missed, Replayed
+from rbfoundry.controller.storage.disk import Disk
 from rbfoundry.controller.streams.reading.archive import LACKS_ARCHIVE
 from rbfoundry.controller.upgrade import migration
 from rbfoundry.controller.upgrade.archive_file import ArchiveFile

@@ -13,8 +13,8 @@ import msgspec
 import pytest
 
 from rbfoundry.controller.bundle import load_bundle
-from rbfoundry.controller.disk import FORMAT, format_of
 from rbfoundry.controller.group import Group, Keys
+from rbfoundry.controller.storage.disk import FORMAT, format_of
 from rbfoundry.controller.upgrade.archive_file import ArchiveFile
 from rbfoundry.core.errors import InputError
 from testbed.ports import reserved_ports

@@ -11,10 +11,10 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from rbfoundry.controller.certificate import Chain
+from rbfoundry.controller.certificates.certificate import Chain
 from rbfoundry.controller.controller import Controller
-from rbfoundry.controller.disk import DATABASE
 from rbfoundry.controller.events import Delivery, Missed, Replayed
+from rbfoundry.controller.storage.disk import DATABASE
 from rbfoundry.controller.upgrade.archive_file import ArchiveFile
 from rbfoundry.controller.upgrade.collecting import make_archive
 from rbfoundry.controller.upgrade.contents import read_contents

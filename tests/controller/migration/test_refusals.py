@@ -10,8 +10,8 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from rbfoundry.controller.disk import FORMAT, format_of
 from rbfoundry.controller.group import Group
+from rbfoundry.controller.storage.disk import FORMAT, format_of
 from rbfoundry.controller.upgrade import migration
 from rbfoundry.core.errors import InputError
 from rbfoundry.system.durable import locked

@@ -4,7 +4,7 @@ from random import Random
 
 from rbfoundry.controller.config import Limits, Timing
 from rbfoundry.controller.effects import Surroundings
-from rbfoundry.controller.store import MemoryStore
+from rbfoundry.controller.storage.store import MemoryStore
 from rbfoundry.controller.streams import wire
 from rbfoundry.controller.streams.member import Machine
 from testbed.certificates import Operator, unproven

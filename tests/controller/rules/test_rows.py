@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from rbfoundry.controller.store import MemoryStore
+from rbfoundry.controller.storage.store import MemoryStore
 from rbfoundry.controller.streams import rows
 from rbfoundry.controller.streams.epochs import Epoch
 from rbfoundry.core.errors import InputError

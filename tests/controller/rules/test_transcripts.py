@@ -1,7 +1,7 @@
 """What crosses a link, and how often a member syncs, in ordinary runs."""
 
 from rbfoundry.controller.events import Delivery, Replayed
-from rbfoundry.controller.store import MemoryStore
+from rbfoundry.controller.storage.store import MemoryStore
 from rbfoundry.controller.streams import wire
 from rbfoundry.controller.streams.batches import Line, make_batch
 from rbfoundry.controller.streams.health import Wait

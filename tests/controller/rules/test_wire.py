@@ -9,7 +9,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from rbfoundry.controller.certificate import Entry
+from rbfoundry.controller.certificates.certificate import Entry
 from rbfoundry.controller.keys import Keys, verify
 from rbfoundry.controller.streams import batches, wire
 from rbfoundry.controller.streams.batches import Line, make_batch

@@ -11,12 +11,12 @@ import tempfile
 from pathlib import Path
 
 from rbfoundry.controller.bundle import save_bundle
-from rbfoundry.controller.client import NodeClient
+from rbfoundry.controller.certificates.files import write_json
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.controller import Controller
-from rbfoundry.controller.files import write_json
 from rbfoundry.controller.keys import public_key
-from rbfoundry.controller.messages import prefixed
+from rbfoundry.controller.node.client import NodeClient
+from rbfoundry.controller.node.messages import prefixed
 from testbed.certificates import Operator, unproven
 from testbed.known import source
 from tests.controller.runtime.rig import PATIENCE_SECONDS, QUICK, until

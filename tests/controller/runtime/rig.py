@@ -9,7 +9,7 @@ from contextlib import asynccontextmanager
 
 import pytest
 
-from rbfoundry.controller.certificate import DEFAULT_SHARE
+from rbfoundry.controller.certificates.certificate import DEFAULT_SHARE
 from rbfoundry.controller.config import Limits, Timing
 from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.events import Delivery, Missed

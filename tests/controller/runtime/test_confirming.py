@@ -10,11 +10,11 @@ import pytest
 from click.testing import CliRunner
 
 from rbfoundry.cli.commands import attest
-from rbfoundry.controller.client import NodeClient
 from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.events import NotConfirmed
-from rbfoundry.controller.feed import Marks
-from rbfoundry.controller.listener import Listener, bound
+from rbfoundry.controller.node.client import NodeClient
+from rbfoundry.controller.node.feed import Marks
+from rbfoundry.controller.node.listener import Listener, bound
 from rbfoundry.controller.streams.health import Wait
 from tests.controller.runtime.rig import Rig, numbered, until
 

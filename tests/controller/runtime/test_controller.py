@@ -10,10 +10,10 @@ import pytest
 
 from rbfoundry.controller.config import MAX_PAYLOAD
 from rbfoundry.controller.controller import Controller, ControllerStopped, Removed
-from rbfoundry.controller.disk import Disk
 from rbfoundry.controller.events import Delivery, Expired, Missed, Replayed
 from rbfoundry.controller.group import Member
-from rbfoundry.controller.messages import Confirmed
+from rbfoundry.controller.node.messages import Confirmed
+from rbfoundry.controller.storage.disk import Disk
 from rbfoundry.core.errors import InputError
 from testbed.certificates import Operator, unproven
 from testbed.known import source

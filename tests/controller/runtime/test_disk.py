@@ -12,8 +12,8 @@ from contextlib import closing, suppress
 
 import pytest
 
-from rbfoundry.controller.disk import Damaged, Disk
-from rbfoundry.controller.redo import CAPACITY
+from rbfoundry.controller.storage.disk import Damaged, Disk
+from rbfoundry.controller.storage.redo import CAPACITY
 from rbfoundry.core.errors import InputError
 
 KEYS = [table + b"row %d" % number for table in (b"n", b"p", b"s", b"v") for number in range(3)]
@@ -256,7 +256,7 @@ def test_files_that_cannot_be_read_are_not_set_aside(tmp_path, monkeypatch):
     (tmp_path / "damaged").mkdir()
     with monkeypatch.context() as patch:
         patch.setattr(Disk, "check", lambda disk: disk._checked(None, None, None))
-        patch.setattr("rbfoundry.controller.disk.file_digest", fail)
+        patch.setattr("rbfoundry.controller.storage.disk.file_digest", fail)
         with pytest.raises(InputError, match="Input/output error"):
             Disk(tmp_path)
     with closing(Disk(tmp_path)) as disk:
@@ -277,7 +277,7 @@ def test_no_flipped_bit_in_the_header_or_schema_stops_a_member_for_good(tmp_path
 
 
 def test_a_copy_of_an_open_folder_does_not_unlock_it(tmp_path):
-    script = "import pathlib, sys, rbfoundry.controller.disk as d; d.Disk(pathlib.Path(sys.argv[1]))"
+    script = "import pathlib, sys, rbfoundry.controller.storage.disk as d; d.Disk(pathlib.Path(sys.argv[1]))"
     with closing(Disk(tmp_path / "data")):
         shutil.copytree(tmp_path / "data", tmp_path / "copy")
         command = [sys.executable, "-c", script, tmp_path / "data"]

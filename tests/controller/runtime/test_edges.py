@@ -9,18 +9,18 @@ from itertools import permutations
 
 import pytest
 
+from rbfoundry.controller.certificates.signing_keys import signing_key
 from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.events import Delivery, Missed, Replayed
 from rbfoundry.controller.group import Member, make_group, save_group
-from rbfoundry.controller.signing_keys import signing_key
 from rbfoundry.controller.streams.health import MISSED
 from rbfoundry.core.errors import InputError
 from testbed.certificates import unproven
 from testbed.known import source
+from tests.controller.node.test_input import cut_off_with_a_full_window, opened
+from tests.controller.node.test_manual import blocks
 from tests.controller.runtime.pair import Pair, answers, ended, read_until, texts
 from tests.controller.runtime.rig import Rig, numbered, until
-from tests.controller.runtime.test_input import cut_off_with_a_full_window, opened
-from tests.controller.runtime.test_manual import blocks
 
 
 async def test_a_line_that_a_higher_version_has_overtaken_is_late_and_sets_nothing(tmp_path):

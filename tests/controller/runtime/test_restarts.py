@@ -14,8 +14,8 @@ import time
 import pytest
 
 from rbfoundry.controller.controller import ControllerStopped
-from rbfoundry.controller.disk import Disk
 from rbfoundry.controller.events import Delivery, Replayed
+from rbfoundry.controller.storage.disk import Disk
 from rbfoundry.core.errors import InputError
 from tests.controller.runtime.rig import MODELS, QUICK, Rig, numbered, until
 

@@ -6,9 +6,9 @@ from contextlib import closing
 
 import pytest
 
-from rbfoundry.controller.disk import DATABASE, Disk
-from rbfoundry.controller.redo import CAPACITY
-from rbfoundry.controller.seal import fingerprint
+from rbfoundry.controller.storage.disk import DATABASE, Disk
+from rbfoundry.controller.storage.redo import CAPACITY
+from rbfoundry.controller.storage.seal import fingerprint
 from tests.controller.runtime.rig import Rig, numbered
 
 

@@ -31,7 +31,7 @@ async def test_a_folder_refuses_every_epoch_of_a_group_that_was_numbered_anew(tm
 
 
 async def test_a_second_start_after_a_copy_of_the_folder_loses_no_accepted_broadcast(tmp_path):
-    script = "import pathlib, sys, rbfoundry.controller.disk as d; d.Disk(pathlib.Path(sys.argv[1]))"
+    script = "import pathlib, sys, rbfoundry.controller.storage.disk as d; d.Disk(pathlib.Path(sys.argv[1]))"
     async with Rig(tmp_path) as rig:
         rig.cut("a")
         await rig.send("a", numbered(10)[:5])

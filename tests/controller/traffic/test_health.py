@@ -4,10 +4,10 @@ from unittest.mock import patch
 
 import pytest
 
+from rbfoundry.controller.certificates.layout import Layout
+from rbfoundry.controller.certificates.margin import UNCOVERED
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.events import Missed
-from rbfoundry.controller.layout import Layout
-from rbfoundry.controller.margin import UNCOVERED
 from rbfoundry.controller.streams.health import HUNG, LACKING, MISSED, OVERDUE
 from rbfoundry.core.network import Link
 from tests.controller.rules.bench import Bench

@@ -3,7 +3,7 @@
 import click
 
 from rbfoundry.cli.terminal import bullets
-from rbfoundry.controller.client import NodeClient
+from rbfoundry.controller.node.client import NodeClient
 
 _PATIENCE_SECONDS = 10
 

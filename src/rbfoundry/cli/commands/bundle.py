@@ -11,7 +11,7 @@ from rbfoundry.cli.options import file_option, network_option, problem_of, size_
 from rbfoundry.cli.proofs import Unproven, plans_in, prove_bundle, prove_plans
 from rbfoundry.cli.terminal import printable, status_line
 from rbfoundry.controller.bundle import Bundle, save_bundle
-from rbfoundry.controller.signing_keys import public_path, signing_key
+from rbfoundry.controller.certificates.signing_keys import public_path, signing_key
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.language.parse import read_source

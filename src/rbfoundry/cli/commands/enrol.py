@@ -6,7 +6,7 @@ import click
 
 from rbfoundry.cli.options import file_option
 from rbfoundry.cli.terminal import printable
-from rbfoundry.controller.files import format_of, write_json
+from rbfoundry.controller.certificates.files import format_of, write_json
 from rbfoundry.controller.keys import Keys
 from rbfoundry.core.errors import InputError
 

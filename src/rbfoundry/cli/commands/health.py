@@ -6,7 +6,7 @@ import click
 
 from rbfoundry.cli.options import json_option
 from rbfoundry.cli.terminal import bullets, paragraph, print_json, table
-from rbfoundry.controller.client import NodeClient
+from rbfoundry.controller.node.client import NodeClient
 
 _PATIENCE_SECONDS = 10
 

@@ -13,19 +13,19 @@ import click
 from rbfoundry.cli.options import FILE, FOLDER, by_name, file_option, named_pairs, network_option
 from rbfoundry.cli.terminal import paragraph, printable, table
 from rbfoundry.controller.bundle import Bundle, load_bundle
-from rbfoundry.controller.certificate import DEFAULT_SHARE, Certificate, Entry
-from rbfoundry.controller.changes import check_servable, exposure
-from rbfoundry.controller.closing import Drained
-from rbfoundry.controller.group import NEEDS_ARCHIVE, Group, Keys, Member, make_group, save_group
-from rbfoundry.controller.keyring import OPERATOR_KEY, AlreadySigned, Keyring, Record
-from rbfoundry.controller.keys import key_from_hex
-from rbfoundry.controller.signing_keys import (
+from rbfoundry.controller.certificates.certificate import DEFAULT_SHARE, Certificate, Entry
+from rbfoundry.controller.certificates.changes import check_servable, exposure
+from rbfoundry.controller.certificates.closing import Drained
+from rbfoundry.controller.certificates.keyring import OPERATOR_KEY, AlreadySigned, Keyring, Record
+from rbfoundry.controller.certificates.signing_keys import (
     has_passphrase,
     is_encrypted,
     read_public_key,
     signing_key,
     to_pem,
 )
+from rbfoundry.controller.group import NEEDS_ARCHIVE, Group, Keys, Member, make_group, save_group
+from rbfoundry.controller.keys import key_from_hex
 from rbfoundry.controller.upgrade.archive_file import ArchiveFile
 from rbfoundry.controller.upgrade.groups import (
     EarlierGroup,

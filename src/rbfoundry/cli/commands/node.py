@@ -18,11 +18,11 @@ from rbfoundry.cli.terminal import printable
 from rbfoundry.controller.bundle import Bundle, load_bundle
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.controller import Controller, ControllerStopped, Removed
-from rbfoundry.controller.daemon import Daemon, Options
-from rbfoundry.controller.feed import Marks
 from rbfoundry.controller.group import Group, Keys, record_closing
-from rbfoundry.controller.input import may_hold_lines
-from rbfoundry.controller.messages import checked_expiry
+from rbfoundry.controller.node.daemon import Daemon, Options
+from rbfoundry.controller.node.feed import Marks
+from rbfoundry.controller.node.input import may_hold_lines
+from rbfoundry.controller.node.messages import checked_expiry
 from rbfoundry.core.errors import InputError
 
 FAILED, REMOVED = 1, 3

@@ -2,8 +2,8 @@
 
 import click
 
-from rbfoundry.controller.client import NodeClient
-from rbfoundry.controller.messages import encode_event
+from rbfoundry.controller.node.client import NodeClient
+from rbfoundry.controller.node.messages import encode_event
 
 
 @click.command()

@@ -10,9 +10,9 @@ from itertools import count
 import click
 
 from rbfoundry.cli.terminal import print_json
-from rbfoundry.controller.client import NodeClient
 from rbfoundry.controller.events import NotConfirmed
-from rbfoundry.controller.messages import Refused, Unconfirmed
+from rbfoundry.controller.node.client import NodeClient
+from rbfoundry.controller.node.messages import Refused, Unconfirmed
 from rbfoundry.core.errors import InputError
 
 

@@ -12,7 +12,7 @@ import msgspec
 from msgspec import Meta
 from msgspec.structs import astuple, replace
 
-from rbfoundry.controller.certificate import Entry
+from rbfoundry.controller.certificates.certificate import Entry
 from rbfoundry.controller.config import MAX_PAYLOAD
 from rbfoundry.controller.streams.wire import (
     STREAM_ID_BYTES,

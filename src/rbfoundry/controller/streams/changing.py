@@ -4,9 +4,9 @@ from collections.abc import Iterable
 
 import msgspec
 
-from rbfoundry.controller.certificate import Certificate, Chain, Conflict
-from rbfoundry.controller.closing import Drained, awaited, closed_before
-from rbfoundry.controller.store import Store
+from rbfoundry.controller.certificates.certificate import Certificate, Chain, Conflict
+from rbfoundry.controller.certificates.closing import Drained, awaited, closed_before
+from rbfoundry.controller.storage.store import Store
 from rbfoundry.controller.streams import rows
 from rbfoundry.controller.streams.bundles import Bundles
 from rbfoundry.controller.streams.confirming import Confirming

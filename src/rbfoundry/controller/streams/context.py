@@ -6,10 +6,10 @@ from collections.abc import Collection, Iterable, Mapping
 
 import msgspec
 
-from rbfoundry.controller.certificate import Chain
+from rbfoundry.controller.certificates.certificate import Chain
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.effects import Effects, Surroundings
-from rbfoundry.controller.store import Store
+from rbfoundry.controller.storage.store import Store
 from rbfoundry.controller.streams import rows
 from rbfoundry.controller.streams.batches import BATCH, STREAM, Signer, order_of
 from rbfoundry.controller.streams.epochs import HONEST, LASTING, SURVIVING, Epoch, Value

@@ -7,8 +7,8 @@ from operator import itemgetter
 from typing import TypeVar
 
 from rbfoundry.controller.bundle import Plan
-from rbfoundry.controller.certificate import Certificate
-from rbfoundry.controller.quorums import Quorums
+from rbfoundry.controller.certificates.certificate import Certificate
+from rbfoundry.controller.certificates.quorums import Quorums
 from rbfoundry.controller.streams.peers import Peer
 from rbfoundry.controller.streams.wire import Place
 

@@ -11,11 +11,11 @@ from enum import Enum
 from hashlib import sha256
 from typing import Any
 
-from rbfoundry.controller.certificate import Certificate
+from rbfoundry.controller.certificates.certificate import Certificate
+from rbfoundry.controller.certificates.margin import OUTSIDE, UNCOVERED, Margin, cover
 from rbfoundry.controller.config import Timing
 from rbfoundry.controller.effects import Surroundings
 from rbfoundry.controller.events import Health
-from rbfoundry.controller.margin import OUTSIDE, UNCOVERED, Margin, cover
 from rbfoundry.controller.streams.reading.log import Log
 from rbfoundry.core.protocol import mask, ranks
 

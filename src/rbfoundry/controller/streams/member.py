@@ -26,12 +26,12 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from rbfoundry.controller.bundle import Bundle
-from rbfoundry.controller.certificate import Chain, Entry
-from rbfoundry.controller.closing import Drained
+from rbfoundry.controller.certificates.certificate import Chain, Entry
+from rbfoundry.controller.certificates.closing import Drained
 from rbfoundry.controller.config import DEFAULT_READER, Limits
 from rbfoundry.controller.effects import Effects, Surroundings
 from rbfoundry.controller.events import Health, NotConfirmed
-from rbfoundry.controller.store import Store
+from rbfoundry.controller.storage.store import Store
 from rbfoundry.controller.streams import wire
 from rbfoundry.controller.streams.batches import Signer
 from rbfoundry.controller.streams.facts import facts_of

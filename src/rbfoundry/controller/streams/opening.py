@@ -9,9 +9,9 @@ from collections.abc import Callable
 
 import msgspec
 
-from rbfoundry.controller.certificate import Chain
+from rbfoundry.controller.certificates.certificate import Chain
 from rbfoundry.controller.effects import Surroundings
-from rbfoundry.controller.store import Store
+from rbfoundry.controller.storage.store import Store
 from rbfoundry.controller.streams import rows
 from rbfoundry.controller.streams.batches import order_of, sign_stream
 from rbfoundry.controller.streams.context import Context

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING
 
 from msgspec import Raw
 
-from rbfoundry.controller.closing import Drained
+from rbfoundry.controller.certificates.closing import Drained
 from rbfoundry.controller.streams.state import Lane, Row, StreamState
 from rbfoundry.controller.streams.wire import (
     MAX_MESSAGES,

@@ -4,11 +4,11 @@ import math
 from collections.abc import Iterable
 
 from rbfoundry.controller.bundle import Bundle
-from rbfoundry.controller.certificate import Chain
-from rbfoundry.controller.closing import Drained
+from rbfoundry.controller.certificates.certificate import Chain
+from rbfoundry.controller.certificates.closing import Drained
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.effects import Surroundings
-from rbfoundry.controller.store import Store
+from rbfoundry.controller.storage.store import Store
 from rbfoundry.controller.streams import wire
 from rbfoundry.controller.streams.batches import Signer, stream_id
 from rbfoundry.controller.streams.bodies.pulling import Pulling

@@ -4,7 +4,7 @@ import math
 from collections import deque
 from typing import NamedTuple
 
-from rbfoundry.controller.certificate import Certificate
+from rbfoundry.controller.certificates.certificate import Certificate
 from rbfoundry.controller.config import MAX_PAYLOAD, check_payload
 from rbfoundry.controller.streams.batches import LEAST_WEIGHT, Line, line_id, make_batch, weight_of
 from rbfoundry.controller.streams.confirming import Confirming

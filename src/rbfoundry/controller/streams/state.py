@@ -2,7 +2,7 @@
 
 from typing import TYPE_CHECKING
 
-from rbfoundry.controller.certificate import Entry
+from rbfoundry.controller.certificates.certificate import Entry
 from rbfoundry.controller.streams.rows import Progress, Record, row_key
 from rbfoundry.controller.streams.wire import NOWHERE, Counts, Order, Place, Stream
 

@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 from msgspec import Struct
 from msgspec.msgpack import decode
 
-from rbfoundry.controller.certificate import Certificate
+from rbfoundry.controller.certificates.certificate import Certificate
 from rbfoundry.controller.config import DEFAULT_READER
 from rbfoundry.controller.events import Delivery, Missed, Replayed
 from rbfoundry.controller.upgrade.database import Rows

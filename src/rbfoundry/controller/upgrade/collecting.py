@@ -10,10 +10,10 @@ from itertools import chain, groupby
 from pathlib import Path
 from typing import NamedTuple
 
-from rbfoundry.controller.disk import DATABASE, format_of
+from rbfoundry.controller.certificates.quorums import Quorums
 from rbfoundry.controller.events import Missed
 from rbfoundry.controller.group import Group
-from rbfoundry.controller.quorums import Quorums
+from rbfoundry.controller.storage.disk import DATABASE, format_of
 from rbfoundry.controller.upgrade.archive_file import (
     ArchiveFile,
     decode,

@@ -4,7 +4,7 @@ import sqlite3
 from collections.abc import Iterator
 from pathlib import Path
 
-from rbfoundry.controller.certificate import Chain
+from rbfoundry.controller.certificates.certificate import Chain
 from rbfoundry.controller.config import DEFAULT_READER
 from rbfoundry.controller.events import Missed
 from rbfoundry.controller.upgrade.batches import BatchFolder

@@ -10,7 +10,7 @@ from typing import Any
 
 from msgspec.msgpack import decode
 
-from rbfoundry.controller.redo import MARK_BYTES, Redo
+from rbfoundry.controller.storage.redo import MARK_BYTES, Redo
 from rbfoundry.controller.upgrade.history import Damaged, redo_records
 
 _NOTE, _LAST_RECORD = b"n", b"\0"

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import msgspec
 
-from rbfoundry.controller.disk import DATABASE, Disk
+from rbfoundry.controller.storage.disk import DATABASE, Disk
 from rbfoundry.controller.upgrade.history import Damaged
 from rbfoundry.core.errors import InputError
 from rbfoundry.system.durable import locked, move, sync_path

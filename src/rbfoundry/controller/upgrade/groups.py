@@ -5,7 +5,7 @@ from typing import TypeGuard
 
 import msgspec
 
-from rbfoundry.controller.files import format_of, read_json
+from rbfoundry.controller.certificates.files import format_of, read_json
 from rbfoundry.controller.group import Group
 from rbfoundry.core.model import Model
 

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
-from rbfoundry.controller.certificate import Certificate
+from rbfoundry.controller.certificates.certificate import Certificate
 from rbfoundry.controller.events import Delivery, Missed, Replayed
 from rbfoundry.controller.upgrade.history import Broadcast, Lineage
 

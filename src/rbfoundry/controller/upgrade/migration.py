@@ -8,10 +8,10 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import TypeVar
 
-from rbfoundry.controller.certificate import Chain
-from rbfoundry.controller.disk import DATABASE, format_of
+from rbfoundry.controller.certificates.certificate import Chain
 from rbfoundry.controller.events import Missed
-from rbfoundry.controller.store import Store
+from rbfoundry.controller.storage.disk import DATABASE, format_of
+from rbfoundry.controller.storage.store import Store
 from rbfoundry.controller.streams.member import Machine
 from rbfoundry.controller.streams.reading.log import EventEntry, Line, Log, Place, write_note
 from rbfoundry.controller.streams.reading.positions import Doubt, Positions

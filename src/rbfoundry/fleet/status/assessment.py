@@ -10,10 +10,10 @@ from typing import Literal, get_args
 
 import msgspec
 
-from rbfoundry.controller.certificate import Certificate
-from rbfoundry.controller.margin import OF_THE_MARGIN, Margin, allows_cut, cover
+from rbfoundry.controller.certificates.certificate import Certificate
+from rbfoundry.controller.certificates.margin import OF_THE_MARGIN, Margin, allows_cut, cover
+from rbfoundry.controller.certificates.quorums import Quorums
 from rbfoundry.controller.queries import Report
-from rbfoundry.controller.quorums import Quorums
 from rbfoundry.controller.routes import may_be_cut
 from rbfoundry.core.pairs import Pairs, listed, pairs_of
 from rbfoundry.core.protocol import mask, ranks

@@ -8,9 +8,9 @@ from typing import NamedTuple
 
 import msgspec
 
-from rbfoundry.controller.files import FORMAT, check_format, pretty, read_json
+from rbfoundry.controller.certificates.files import FORMAT, check_format, pretty, read_json
+from rbfoundry.controller.certificates.locked_keys import LockedKeys, StoredKeys
 from rbfoundry.controller.group import Group, Keys
-from rbfoundry.controller.locked_keys import LockedKeys, StoredKeys
 from rbfoundry.controller.upgrade.groups import is_current
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet import epochs

@@ -3,11 +3,11 @@
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
-from rbfoundry.controller.changes import UnsafeChange, check_change, exposure
-from rbfoundry.controller.closing import Drained
+from rbfoundry.controller.certificates.changes import UnsafeChange, check_change, exposure
+from rbfoundry.controller.certificates.closing import Drained
+from rbfoundry.controller.certificates.locked_keys import StoredKeys
+from rbfoundry.controller.certificates.quorums import Quorums
 from rbfoundry.controller.group import Group, Keys
-from rbfoundry.controller.locked_keys import StoredKeys
-from rbfoundry.controller.quorums import Quorums
 from rbfoundry.core.protocol import mask
 from rbfoundry.fleet.status.assessment import assess, possible_epochs
 from rbfoundry.fleet.status.survey import Survey, survey_all

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from rbfoundry.controller.addresses import split_address
+from rbfoundry.controller.certificates.addresses import split_address
 from rbfoundry.controller.channel import ANOTHER_GROUP, Channel, Owner
 from rbfoundry.controller.keys import Keys
 from rbfoundry.controller.queries import MAX_REPORT_BYTES, MONITOR, Report

@@ -7,7 +7,7 @@ from contextlib import suppress
 
 import uvloop
 
-from rbfoundry.controller.certificate import Certificate, Conflict, Entry
+from rbfoundry.controller.certificates.certificate import Certificate, Conflict, Entry
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet.status.query import Answer, ask

@@ -3,8 +3,8 @@
 No rule needs that history and no peer serves it. `upgrade.archive` puts it into the log, from a file.
 """
 
-from rbfoundry.controller.certificate import Chain
-from rbfoundry.controller.store import Store
+from rbfoundry.controller.certificates.certificate import Chain
+from rbfoundry.controller.storage.store import Store
 from rbfoundry.controller.streams.reading.log import Log, read_note, write_note
 
 LACKS_ARCHIVE = "this member may lack broadcasts from before the upgrade: start it with the group's archive"

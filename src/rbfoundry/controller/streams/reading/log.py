@@ -14,7 +14,7 @@ from typing import NamedTuple, Protocol, TypeVar
 import msgspec
 
 from rbfoundry.controller.events import Delivery, Missed, Replayed
-from rbfoundry.controller.store import Store
+from rbfoundry.controller.storage.store import Store
 
 # Every key of the log and its readers begins with "L".
 _ENTRY = b"Le"  # the number of the entry's last event

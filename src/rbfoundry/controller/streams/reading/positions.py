@@ -13,7 +13,7 @@ from weakref import WeakValueDictionary
 
 import msgspec
 
-from rbfoundry.controller.store import Store
+from rbfoundry.controller.storage.store import Store
 from rbfoundry.controller.streams.reading.log import pack, read_note, write_note
 
 _SPAN = b"Ls"  # the last position that was reserved for it

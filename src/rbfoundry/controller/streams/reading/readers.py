@@ -15,7 +15,7 @@ import msgspec
 from rbfoundry.controller.config import DEFAULT_READER, Timing
 from rbfoundry.controller.effects import Surroundings
 from rbfoundry.controller.events import Delivery, Event, Missed, Replayed, as_of
-from rbfoundry.controller.store import Store
+from rbfoundry.controller.storage.store import Store
 from rbfoundry.controller.streams.reading.log import BatchEntry, EventEntry, Line, Log, read_note, write_note
 from rbfoundry.controller.streams.reading.positions import RESERVE, Doubt, Positions, Span
 from rbfoundry.core.errors import InputError

@@ -5,7 +5,7 @@ from functools import lru_cache
 
 import msgspec
 
-from rbfoundry.controller.store import Store
+from rbfoundry.controller.storage.store import Store
 from rbfoundry.controller.streams import rows
 from rbfoundry.controller.streams.batches import digest_of
 from rbfoundry.controller.streams.epochs import Epoch

@@ -12,7 +12,7 @@ from functools import partial
 from typing import NamedTuple
 
 from rbfoundry.controller.controller import Controller, ControllerStopped
-from rbfoundry.controller.messages import UNDATED, Accepted, Refused
+from rbfoundry.controller.node.messages import UNDATED, Accepted, Refused
 from rbfoundry.controller.sending import Broadcast
 from rbfoundry.core.errors import InputError
 

@@ -8,8 +8,8 @@ from contextlib import closing
 
 import pytest
 
-from rbfoundry.controller.input import Input, is_named_pipe
-from rbfoundry.controller.messages import Accepted, Refused
+from rbfoundry.controller.node.input import Input, is_named_pipe
+from rbfoundry.controller.node.messages import Accepted, Refused
 from tests.controller.runtime.pair import Pair
 
 

@@ -15,12 +15,12 @@ from typing import Any
 from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.config import DEFAULT_READER
 from rbfoundry.controller.controller import Controller, ControllerStopped, Removed, listen
-from rbfoundry.controller.feed import Marks
 from rbfoundry.controller.group import Group, Keys
-from rbfoundry.controller.intake import Intake
-from rbfoundry.controller.listener import Listener, bound
-from rbfoundry.controller.output import Output
-from rbfoundry.controller.printer import Printer
+from rbfoundry.controller.node.feed import Marks
+from rbfoundry.controller.node.intake import Intake
+from rbfoundry.controller.node.listener import Listener, bound
+from rbfoundry.controller.node.output import Output
+from rbfoundry.controller.node.printer import Printer
 from rbfoundry.core.errors import InputError
 from rbfoundry.system.durable import make_folder
 
@@ -98,7 +98,7 @@ class Daemon:
                 port = None if options.metrics is None else services.enter_context(listen(options.metrics))
                 await services.enter_async_context(controller)
                 if port:
-                    from rbfoundry.controller.metrics import serve_metrics  # It loads an HTTP stack.
+                    from rbfoundry.controller.node.metrics import serve_metrics  # It loads an HTTP stack.
 
                     services.callback(serve_metrics(controller, port, options.metrics_token).close)
                 if local:

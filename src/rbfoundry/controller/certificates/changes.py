@@ -2,7 +2,7 @@
 
 from collections.abc import Set
 
-from rbfoundry.controller.certificate import Certificate, Chain
+from rbfoundry.controller.certificates.certificate import Certificate, Chain
 from rbfoundry.core.adversary import Adversary
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.families import family_of, has, subsets, unions

@@ -1,6 +1,6 @@
 """The only questions that the rules ask of a fault model. A set of members is a mask over the roster."""
 
-from rbfoundry.controller.certificate import Certificate
+from rbfoundry.controller.certificates.certificate import Certificate
 from rbfoundry.core.families import family_of, has, subsets
 from rbfoundry.core.model import Model
 

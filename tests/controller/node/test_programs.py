@@ -17,13 +17,13 @@ import msgspec
 import psutil
 import pytest
 
-from rbfoundry.controller.client import NodeClient
 from rbfoundry.controller.controller import Controller, ControllerStopped
 from rbfoundry.controller.events import Delivery, Expired
-from rbfoundry.controller.input import Arrivals
-from rbfoundry.controller.intake import _Answers
-from rbfoundry.controller.messages import Accepted, Confirmed, Refused, prefixed
-from rbfoundry.controller.output import Output
+from rbfoundry.controller.node.client import NodeClient
+from rbfoundry.controller.node.input import Arrivals
+from rbfoundry.controller.node.intake import _Answers
+from rbfoundry.controller.node.messages import Accepted, Confirmed, Refused, prefixed
+from rbfoundry.controller.node.output import Output
 from rbfoundry.controller.queries import Report, report_of
 from rbfoundry.controller.reading import ReadingTime
 from rbfoundry.controller.streams.health import Wait
@@ -68,7 +68,7 @@ async def test_neither_an_idle_input_nor_a_long_line_ends_a_stream(tmp_path, mon
         monkeypatch.setattr(Arrivals, "look", lambda arrivals: looks.append(look(arrivals)))
         hours = iter(range(0, 36_000, 3600))
         clock = type("Clock", (), {"time": time.time, "monotonic": lambda: next(hours, 36_000)})
-        monkeypatch.setattr("rbfoundry.controller.client.time", clock)
+        monkeypatch.setattr("rbfoundry.controller.node.client.time", clock)
         told = asyncio.create_task(to_thread(list, pair.client.send_lines(reading)))
         await until(lambda: len(looks) > 10 or told.done())
         assert not told.done()
@@ -361,8 +361,8 @@ async def test_what_closed_connections_have_left_outlasts_their_places_among_the
 async def test_past_its_bounds_a_node_stops_accepting_and_drops_no_closed_connections_broadcast(
     tmp_path, monkeypatch
 ):
-    monkeypatch.setattr("rbfoundry.controller.listener.MAX_CLIENTS", 4)
-    monkeypatch.setattr("rbfoundry.controller.listener._LEFT_BYTES", 4000)
+    monkeypatch.setattr("rbfoundry.controller.node.listener.MAX_CLIENTS", 4)
+    monkeypatch.setattr("rbfoundry.controller.node.listener._LEFT_BYTES", 4000)
     async with Rig(tmp_path, "eager", "ab", "crash:0", window=1) as rig, socket_of(rig.nodes["a"]) as path:
         heal, lines = rig.cut("a"), numbered(40, size=1000)
         for line in lines:
@@ -375,7 +375,7 @@ async def test_past_its_bounds_a_node_stops_accepting_and_drops_no_closed_connec
 
 
 async def test_a_writer_that_has_left_before_it_could_be_refused_is_still_read(tmp_path, monkeypatch):
-    monkeypatch.setattr("rbfoundry.controller.listener.MAX_CLIENTS", 1)
+    monkeypatch.setattr("rbfoundry.controller.node.listener.MAX_CLIENTS", 1)
     async with Rig(tmp_path, "eager", "ab", "crash:0") as rig, socket_of(rig.nodes["a"]) as path:
         with connect(Mock(socket=path), {"request": "follow"}) as staying:
             connect(Mock(socket=path), {"request": "send", "text": "first"}).close()
@@ -390,7 +390,9 @@ async def test_a_reader_that_finds_no_room_is_not_told_that_its_position_is_wron
     async with Rig(tmp_path, "eager", "ab", "crash:0") as rig, socket_of(rig.nodes["a"]) as path:
         await rig.send("b", [b"alarm"])
         with (
-            patch("rbfoundry.controller.spool.Spool._hold", side_effect=OSError("its disk is nearly full")),
+            patch(
+                "rbfoundry.controller.node.spool.Spool._hold", side_effect=OSError("its disk is nearly full")
+            ),
             pytest.raises(ConnectionError, match="no room"),
         ):
             await to_thread(next, NodeClient(path).follow())

@@ -7,8 +7,8 @@ from contextlib import asynccontextmanager
 import pytest
 
 from rbfoundry.controller.channel import Channel
+from tests.controller.links.test_channel import friends
 from tests.controller.runtime.rig import Rig, numbered, until
-from tests.controller.runtime.test_channel import friends
 
 
 @asynccontextmanager

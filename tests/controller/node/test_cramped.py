@@ -6,8 +6,8 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from rbfoundry.controller import spool
-from rbfoundry.controller.disk import DATABASE, Disk
+from rbfoundry.controller.node import spool
+from rbfoundry.controller.storage.disk import DATABASE, Disk
 
 
 @pytest.fixture(autouse=True)

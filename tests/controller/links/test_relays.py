@@ -12,7 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 from rbfoundry.controller import relay
-from rbfoundry.controller.addresses import split_address
+from rbfoundry.controller.certificates.addresses import split_address
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.keys import Keys
 from rbfoundry.controller.router import Router

@@ -10,10 +10,10 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
-from rbfoundry.controller import messages
 from rbfoundry.controller.config import DEFAULT_READER
 from rbfoundry.controller.controller import Controller, ControllerStopped
-from rbfoundry.controller.output import Output
+from rbfoundry.controller.node import messages
+from rbfoundry.controller.node.output import Output
 
 _UNWRITTEN_EVENT_BYTES, _UNWRITTEN_REPLY_BYTES = 256 << 10, 1 << 20
 _HEALTH_SECONDS, _TAKEN_SECONDS = 0.25, 0.1

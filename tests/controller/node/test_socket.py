@@ -21,11 +21,11 @@ from hypothesis import given
 from hypothesis import strategies as st
 from prometheus_client.parser import text_string_to_metric_families
 
-from rbfoundry.controller import messages
-from rbfoundry.controller.client import NodeClient
 from rbfoundry.controller.events import Delivery, Expired, Missed, Replayed
-from rbfoundry.controller.listener import MAX_CLIENTS, Listener
-from rbfoundry.controller.messages import Accepted, Confirmed, prefixed
+from rbfoundry.controller.node import messages
+from rbfoundry.controller.node.client import NodeClient
+from rbfoundry.controller.node.listener import MAX_CLIENTS, Listener
+from rbfoundry.controller.node.messages import Accepted, Confirmed, prefixed
 from rbfoundry.core.errors import InputError
 from testbed.ports import reserved_ports
 from tests.controller.runtime.pair import Pair, connect, ended, events, read_until, texts

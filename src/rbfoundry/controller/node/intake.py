@@ -9,8 +9,8 @@ from contextlib import suppress
 
 from rbfoundry.controller.config import MAX_PAYLOAD
 from rbfoundry.controller.controller import Controller
-from rbfoundry.controller.feed import Feed, Marks
-from rbfoundry.controller.input import (
+from rbfoundry.controller.node.feed import Feed, Marks
+from rbfoundry.controller.node.input import (
     MAX_LINE_BYTES,
     PIECE,
     Input,
@@ -18,8 +18,8 @@ from rbfoundry.controller.input import (
     TornLine,
     whole_lines,
 )
-from rbfoundry.controller.messages import Accepted, Answer, Refused, Verdict
-from rbfoundry.controller.printer import Printer
+from rbfoundry.controller.node.messages import Accepted, Answer, Refused, Verdict
+from rbfoundry.controller.node.printer import Printer
 from rbfoundry.core.errors import InputError
 
 # Of unanswered lines, and of their payloads alone. An urgent line can pass the latter two.

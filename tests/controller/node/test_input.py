@@ -13,7 +13,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from rbfoundry.controller.input import Input, whole_lines
+from rbfoundry.controller.node.input import Input, whole_lines
 from rbfoundry.core.errors import InputError
 from tests.controller.runtime.pair import Pair, answers, ended, events, make_socket_pair, read_until, verdicts
 from tests.controller.runtime.rig import numbered, until

@@ -4,8 +4,8 @@ from unittest.mock import AsyncMock, MagicMock, Mock
 
 import pytest
 
-from rbfoundry.controller import daemon
 from rbfoundry.controller.controller import ControllerStopped, Removed
+from rbfoundry.controller.node import daemon
 
 
 @pytest.mark.parametrize("has_answered", [True, False])

@@ -8,7 +8,7 @@ from typing import Protocol
 
 import msgspec
 
-from rbfoundry.controller.certificate import Certificate, Chain
+from rbfoundry.controller.certificates.certificate import Certificate, Chain
 from rbfoundry.controller.keys import verify
 
 _PURPOSE = b"drained"

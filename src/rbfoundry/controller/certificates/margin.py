@@ -1,6 +1,6 @@
 """What a group's proof still covers. A set of members is a mask over the roster."""
 
-from rbfoundry.controller.certificate import Certificate
+from rbfoundry.controller.certificates.certificate import Certificate
 from rbfoundry.core.adversary import Placement
 from rbfoundry.core.families import Family, cheapest, family_of, holding_all, subsets
 from rbfoundry.core.pairs import Pairs, touching

@@ -11,8 +11,8 @@ import tempfile
 from contextlib import ExitStack, chdir, suppress
 from pathlib import Path
 
-from rbfoundry.controller import messages
-from rbfoundry.controller.client import NodeClient
+from rbfoundry.controller.node import messages
+from rbfoundry.controller.node.client import NodeClient
 from testbed.known import DATA
 from testbed.ports import reserved_ports
 from tests.controller.runtime.pair import read_until

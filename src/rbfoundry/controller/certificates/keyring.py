@@ -8,11 +8,11 @@ from pathlib import Path
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from rbfoundry.controller.certificate import GROUP_ID_BYTES, Certificate, Chain, Entry
-from rbfoundry.controller.files import read_json
+from rbfoundry.controller.certificates.certificate import GROUP_ID_BYTES, Certificate, Chain, Entry
+from rbfoundry.controller.certificates.files import read_json
+from rbfoundry.controller.certificates.locked_keys import LockedKeys, load_stored
+from rbfoundry.controller.certificates.signing_keys import read_signing_key
 from rbfoundry.controller.keys import Keys
-from rbfoundry.controller.locked_keys import LockedKeys, load_stored
-from rbfoundry.controller.signing_keys import read_signing_key
 from rbfoundry.core.errors import InputError
 from rbfoundry.system.durable import locked, make_folder, write_file
 

@@ -4,7 +4,7 @@ import re
 import secrets
 from pathlib import Path
 
-from rbfoundry.controller.disk import DATABASE
+from rbfoundry.controller.storage.disk import DATABASE
 from rbfoundry.system.birth import born_ns
 from rbfoundry.system.durable import sync_path
 

@@ -11,7 +11,7 @@ import pytest
 
 from rbfoundry.cli.proofs import prove_plans
 from rbfoundry.controller.bundle import OriginPlan
-from rbfoundry.controller.layout import Layout
+from rbfoundry.controller.certificates.layout import Layout
 from rbfoundry.controller.routes import cheapest_route, cutting, next_route
 from rbfoundry.core.adversary import parse_adversary
 from rbfoundry.core.errors import InputError

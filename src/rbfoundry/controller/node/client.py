@@ -10,12 +10,21 @@ from contextlib import contextmanager, suppress
 
 from msgspec.structs import replace
 
-from rbfoundry.controller import messages
-from rbfoundry.controller.addresses import short_name
+from rbfoundry.controller.certificates.addresses import short_name
 from rbfoundry.controller.config import check_payload, check_reader_name
 from rbfoundry.controller.events import Event, Health, NotConfirmed, Superseded, as_of
-from rbfoundry.controller.input import LOOK_SECONDS, PIECE, READ_BYTES, Input, whole_lines
-from rbfoundry.controller.messages import Accepted, Answer, Confirmed, Error, Refused, Reply, Request, Send
+from rbfoundry.controller.node import messages
+from rbfoundry.controller.node.input import LOOK_SECONDS, PIECE, READ_BYTES, Input, whole_lines
+from rbfoundry.controller.node.messages import (
+    Accepted,
+    Answer,
+    Confirmed,
+    Error,
+    Refused,
+    Reply,
+    Request,
+    Send,
+)
 from rbfoundry.core.errors import InputError
 
 _AHEAD_BYTES = 256 << 10  # of requests that are encoded and not yet written

@@ -15,9 +15,9 @@ from functools import cached_property
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from rbfoundry.controller.addresses import split_address
+from rbfoundry.controller.certificates.addresses import split_address
+from rbfoundry.controller.certificates.layout import Layout
 from rbfoundry.controller.keys import KEY_BYTES, check_key, check_name, sign, verify
-from rbfoundry.controller.layout import Layout
 from rbfoundry.core.adversary import Adversary, Placement, parse_adversary
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import MAX_NODES, Model

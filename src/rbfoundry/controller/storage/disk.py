@@ -28,7 +28,7 @@ from pathlib import Path
 
 import msgspec
 
-from rbfoundry.controller.redo import CAPACITY, MARK_BYTES, Redo
+from rbfoundry.controller.storage.redo import CAPACITY, MARK_BYTES, Redo
 from rbfoundry.core.errors import InputError
 from rbfoundry.system.durable import locked, make_folder, move, sync_path
 

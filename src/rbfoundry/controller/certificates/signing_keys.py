@@ -13,7 +13,7 @@ from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding, PrivateFormat
 
-from rbfoundry.controller.files import read_text, write_new
+from rbfoundry.controller.certificates.files import read_text, write_new
 from rbfoundry.controller.keys import key_from_hex, public_key
 from rbfoundry.core.errors import InputError
 

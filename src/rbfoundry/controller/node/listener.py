@@ -15,13 +15,13 @@ from pathlib import Path
 
 import msgspec
 
-from rbfoundry.controller import messages
-from rbfoundry.controller.addresses import short_name
+from rbfoundry.controller.certificates.addresses import short_name
 from rbfoundry.controller.controller import Controller, ControllerStopped
 from rbfoundry.controller.events import Event, Superseded
-from rbfoundry.controller.feed import Feed, Marks
-from rbfoundry.controller.messages import Accepted, Attest, Error, Follow, Handled, Refused, Send
-from rbfoundry.controller.spool import Spool
+from rbfoundry.controller.node import messages
+from rbfoundry.controller.node.feed import Feed, Marks
+from rbfoundry.controller.node.messages import Accepted, Attest, Error, Follow, Handled, Refused, Send
+from rbfoundry.controller.node.spool import Spool
 from rbfoundry.core.errors import InputError
 
 MAX_CLIENTS = 512

@@ -15,7 +15,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
 
-from rbfoundry.controller.files import pretty, read_bytes, read_json
+from rbfoundry.controller.certificates.files import pretty, read_bytes, read_json
 from rbfoundry.controller.keys import LOCKED_FORMAT, Keys, is_locked, public_key
 from rbfoundry.core.errors import InputError
 from rbfoundry.system.durable import write_file

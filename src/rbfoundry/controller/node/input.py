@@ -27,7 +27,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from rbfoundry.controller.config import MAX_PAYLOAD
-from rbfoundry.controller.output import MARK_BYTES, WIDE_PIPE_BYTES, name_of_pipe
+from rbfoundry.controller.node.output import MARK_BYTES, WIDE_PIPE_BYTES, name_of_pipe
 from rbfoundry.core.errors import InputError
 from rbfoundry.system.birth import born_ns
 

@@ -1,0 +1,1 @@
+"""What a group is, and how its operator changes it."""
