@@ -28,10 +28,11 @@ The thief's case showed a worse hole. If the thief's batch won the slot, the pee
 | Under `uniform`, a peer had its vote, or it had delivered in an open slot | Votes are handed back there too, open slots are awaited, and a new connection voids unused votes |
 | A removed member drained on its count, and was then no longer awaited | All answer anew after such a closing |
 | An old group file and gone seats made a strong set before anyone had answered | Every epoch of its seat must show it as new |
+| Health said `up` during the sync that ended the blankness | It shows only what is on disk |
 
 These are now one module, `witnesses.py`. The price is that an emptied member beside a dead peer needs `attest` to be `up`, under every model. It still sends meanwhile.
 
-Three holes were in the order of broadcasts. A batch now names its folder's last batch beside the highest delivered, follows what was confirmed even in an epoch that it has given up, and may do so in any slot.
+Four holes were in the order of broadcasts. A peer's new connection made its word on open epochs unknown for a moment, which lifted every wait for a lower stream, so that word is now kept. A batch now names its folder's last batch beside the highest delivered, follows what was confirmed even in an epoch that it has given up, and may do so in any slot.
 The last restores a fix of 0.7.0. A liar could also give two payloads one version, by using one counter in both lanes, so the version now has the lane.
 
 ## The leads
@@ -56,6 +57,11 @@ The mutant that drains without its marks is caught, so the clause stays. One mem
   better than a lost one. Among liars no runtime can do this, as [the list](../../docs/internals/controller-limits.md) argues.
 - **A retired key forges nothing.** That holds wherever the group file has the closing. I considered making empty folders wait for peers that are not blank before they trust an earlier epoch. But a newcomer
   looks the same, and must take confirmed history from removed members when its own peers are dead.
+
+## Size
+
+The mends added about 450 lines, and the aim was to shrink. Sorting the modules into folders and removing leftovers saved about 30, with identical transcripts for 200 seeds. Three parts still track
+whether a member has caught up: `witnesses.py` for lost folders, `recovering.py` for any start, and `health.py` for peers. Merging them would change when `up` shows, so it needs a full sweep of its own.
 
 ## Wrong guesses
 
