@@ -1,4 +1,4 @@
-"""Records clients of real members through starts on sound, old and empty folders, and judges the record.
+"""Records programs beside real members through faults and changes of the group, and judges the record.
 
 README.md describes it.
 """
@@ -6,170 +6,132 @@ README.md describes it.
 import argparse
 import itertools
 import json
+import os
 import random
+import re
+import resource
 import shutil
 import signal
+import string
 import sys
 import tempfile
 import time
 from collections import Counter, defaultdict
-from contextlib import suppress
 from pathlib import Path
 
-from testbed.recorders.controllers.starts_rig import CannotRun, Group, spawn, within
+from testbed.recorders.controllers.judge import report
+from testbed.recorders.controllers.programs import VERDICTS, Run
+from testbed.recorders.controllers.starts_rig import CannotRun, Group, require, spawn, within
 
-_BROADCASTS = "delivery", "replayed"
 _CLOCK_ERRORS = 0, 0, -3600, 3600, -86400, -1_700_000_000
-_ATTACKS = (
-    "flood",
-    "reconnect",
-    "fork",
-    "equivocate",
-    "rounds",
-    "epochs",
-    "forge",
-)  # those with short payloads
-
-
-class Run:
-    """One process of a member, with a reader and a writer for each lane."""
-
-    def __init__(self, group, name, folder, is_sound):
-        self.name, self.folder, self.is_sound, self.ended = name, folder, is_sound, None
-        self.reader = group.client(name).ask("follow")
-        self.writers = [(group.client(name), []) for _ in range(2)]
-
-    def send(self, urgent, number):
-        client, sent = self.writers[urgent]
-        sent.append({"text": f"{self.name} {urgent:d} {number}", "sent": time.monotonic()})
-        with suppress(OSError):
-            client.ask("send", text=sent[-1]["text"], urgent=urgent, confirm=True)
-
-    def lines(self):
-        for client, sent in self.writers:
-            by_id = {}
-            for event in list(client.events):
-                line = sent[event["line"] - 1] if "line" in event else by_id[event["id"]]
-                line[event["event"]] = event
-                by_id[event.get("id")] = line
-            yield from sent
+_ATTACKS = "flood", "reconnect", "fork", "equivocate", "streams", "epochs"  # with short payloads
+_LARGE_BYTES = 1100, 5000, 20_000, 100_000, 1 << 20
+_DISTURBANCES = (
+    "kill restart restart stop copy copy empty old image image pause cut cut stall mend epoch clock"
+)
+_LEAST_SHARE_MIB, _USUAL_SHARE_MIB = 4, 32
+_PATIENCE_SECONDS, _LIARS_SECONDS = 45, 12
 
 
 class Recorder:
-    def __init__(self, group, fault, seed):
-        self.group, self.fault, self.random = group, fault, random.Random(seed)
-        self.most = int(fault.partition(":")[2]) - len(group.liars)  # that may be dead or lose folders
-        self.runs, self.running, self.folders, self.lost, self.paused = [], {}, Counter(), set(), set()
-        self.loading, self.broken, self.images = True, defaultdict(list), set()
+    def __init__(self, group, options):
+        self.group, self.options, self.random = group, options, random.Random(options.seed)
+        self.most = int(re.findall(r"\d+", options.fault)[0]) - len(
+            group.liars
+        )  # that may be dead or lose folders
+        self.runs, self.running, self.folders, self.positions = [], {}, Counter(), {}
+        self.lost, self.paused, self.images = set(), set(), {}  # an image has the epoch of its files
+        self.faulty = set()  # the lost, and the names whose gone keys count until the closing
+        self.loading, self.broken, self.forced, self.done = True, defaultdict(list), [], Counter()
+        self.calm_since = self.calm = 0.0  # what was sent before the first had reached all at the second
 
-    def note(self, *words):
-        print(f"{time.monotonic():.1f}", *words, flush=True)
+    def note(self, kind, *words):
+        self.done[kind] += 1
+        print(f"{time.monotonic():.1f}", kind, *words, flush=True)
 
-    def load(self, rate):
+    def load(self):
         choices = random.Random(0)
         for number in itertools.takewhile(lambda _: self.loading, itertools.count()):
             if runs := [run for run in list(self.running.values()) if run.name not in self.paused]:
-                choices.choice(runs).send(choices.random() < 0.4, number)
-            time.sleep(1 / rate)
+                run, urgent = choices.choice(runs), choices.random() < 0.4
+                text = f"{run.name} {urgent:d} {number} "
+                if not urgent and choices.random() < self.options.large:
+                    text = (text + choices.randbytes(1 << 19).hex())[: choices.choice(_LARGE_BYTES)]
+                run.writers[urgent].send(text)
+            time.sleep(1 / self.options.rate)
 
-    def attach(self, name):
-        self.running[name] = run = Run(self.group, name, self.folders[name], name not in self.lost)
-        self.runs.append(run)
+    # Devices.
 
     def start(self, name):
         if name not in self.running:
             clock = self.random.choice(_CLOCK_ERRORS)
             self.note("start", name, clock)
             self.group.start(name, clock)
-            self.attach(name)
+            run = Run(self.group, name, self.folders[name], name not in self.lost, self.positions.get(name))
+            self.running[name] = run
+            self.runs.append(run)
 
-    def kill(self, name):
+    def kill(self, name, how=signal.SIGKILL, code=None):
         if run := self.running.pop(name, None):
-            self.group.kill(name)
+            how = signal.SIGKILL if name in self.paused else how
+            expected = code or (0 if how == signal.SIGTERM else -how)
+            if (ended := self.group.kill(name, how)) != expected:
+                self.broken["a wrong exit code"].append((name, ended, self.group.log(name)[-600:]))
             self.paused.discard(name)
-            run.ended = time.monotonic()
+            run.end()
+            self.positions[name] = run.position
+
+    def copy(self, name):
+        self.kill(name)
+        copy = self.group.folder / f"{name}.copy"
+        shutil.rmtree(copy, ignore_errors=True)
+        shutil.copytree(self.group.folder / name, copy / "data")
+        for suffix in "json", "bundle":
+            shutil.copy(self.group.folder / f"{name}.{suffix}", copy)
+        self.images[name] = self.group.given[name]
 
     def lose(self, name, kind):
         """An `image` is written into the same files, so that the member cannot see that it is old."""
         self.kill(name)
-        self.lost.add(name)
+        self.lost.add(name), self.faulty.add(name)
         self.folders[name] += 1
         folder, copy = self.group.folder / name, self.group.folder / f"{name}.copy"
-        if kind == "image" and name in self.images:
+        kind = kind if name in self.images else "empty"
+        self.note(f"lose:{kind}", name)
+        if kind == "image":
             (folder / "history.db-wal").unlink(missing_ok=True)
-            for file in copy.glob("history.db*"):
+            for file in copy.glob("data/history.db*"):
                 shutil.copyfile(file, folder / file.name)
-            return
-        shutil.rmtree(folder)
-        if kind == "old" and name in self.images:
-            shutil.copytree(copy, folder)
-        self.images.discard(name)
-
-    def copy(self, name):
-        self.kill(name)
-        shutil.rmtree(self.group.folder / f"{name}.copy", ignore_errors=True)
-        shutil.copytree(self.group.folder / name, self.group.folder / f"{name}.copy")
-        self.images.add(name)
-
-    def heal(self):
-        self.note("heal")
-        self.group.mend()
-        while self.paused:
-            self.group.processes[self.paused.pop()].send_signal(signal.SIGCONT)
-        for name in self.group.honest:
-            self.start(name)
-        self.group.all_up()
-        self.lost.clear()
-
-    def install(self, members):
-        """Without as many members as may fail. Two must run, since one alone may be a replaced device."""
-        group = self.group
-        group.certify(members, self.fault)
-        group.give_files()
-        for name in group.liars:
-            group.start(name)
-        self.demand_deliveries(self.random.sample(group.honest, max(2, len(group.honest) - self.most)))
-        self.heal()
-
-    def crash_most(self):
-        """The others must go on delivering, also after restarts on their own folders."""
-        names = self.random.sample(self.group.honest, len(self.group.honest))
-        crashed, left = names[: self.most], names[self.most :]
-        self.note("crash", crashed)
-        for name in crashed + left[: self.random.randint(1, len(left))]:
-            self.kill(name)
-        self.demand_deliveries(left)
-
-    def demand_deliveries(self, left):
-        for name in left:
-            self.start(name)
-        since = time.monotonic()
-
-        def delivers():
-            runs = [self.running[name] for name in left]
-            common = set.intersection(*({each.get("text") for each in run.reader.events} for run in runs))
-            lanes = (sent for run in runs for _, sent in run.writers)
-            return all(any(one["sent"] > since and one["text"] in common for one in sent) for sent in lanes)
-
-        if not within(45, delivers):
-            health = {name: self.group.health(name)["warnings"] for name in left}
-            self.broken["no delivery with the allowed crashes"].append((since, left, health))
+        else:
+            shutil.rmtree(folder)
+            if kind == "old":
+                shutil.copytree(copy / "data", folder)
+        if kind != "empty" and self.random.random() < 0.5:
+            self.note("old files", name)
+            self.group.given[name] = self.images[name]
+            for file in copy.glob(f"{name}.*"):
+                shutil.copy(file, self.group.folder)
 
     def disturb(self):
-        group, name = self.group, self.random.choice([*self.group.honest, *sorted(self.lost) * 2])
-        kinds = "kill restart restart copy copy empty old image image pause cut cut mend epoch clock clock"
-        self.note(kind := self.random.choice(kinds.split()), name)
-        if kind in ("kill", "restart"):
-            self.kill(name)
+        group = self.group
+        name = self.random.choice([*group.honest, *sorted(self.lost & {*group.honest}) * 2])
+        kind = self.random.choice(_DISTURBANCES.split())
+        others = self.random.sample(group.members, self.random.randint(1, len(group.members)))
+        if kind in ("empty", "old", "image"):
+            if len(self.faulty | {name}) <= self.most and name in group.used:
+                self.lose(name, kind)
+        elif kind != "epoch" or self.may_change:
+            self.note(kind, name, *others * (kind in ("cut", "stall")))
+        if kind in ("kill", "restart", "stop"):
+            self.kill(name, signal.SIGTERM if kind == "stop" else signal.SIGKILL)
         elif kind == "copy":
+            self.start(name)
             self.copy(name)
-        elif kind in ("empty", "old", "image") and len(self.lost | {name}) <= self.most:
-            self.lose(name, kind)
         elif kind == "pause" and name in self.running:
             self.paused.add(name)
             group.processes[name].send_signal(signal.SIGSTOP)
-        elif kind == "cut":
-            group.cut(name, self.random.sample(group.members, self.random.randint(1, len(group.members))))
+        elif kind in ("cut", "stall"):
+            getattr(group, kind)(name, others)
         elif kind == "clock":
             group.set_clock(name, self.random.choice(_CLOCK_ERRORS))
         elif kind == "mend":
@@ -177,194 +139,328 @@ class Recorder:
         elif kind == "epoch" and self.may_change:
             self.may_change = False
             group.certify()
-            group.give_files()
+            group.give_files([name])
         if kind != "kill":
             self.start(name)
         time.sleep(self.random.choice([0, 0.2, 1, 3]))
 
-    def record(self, seconds):
-        """Each of the three larger steps comes at least once."""
-        deadline, steps = time.monotonic() + seconds, (self.crash_most, self.close, self.replace)
-        while time.monotonic() < deadline:
-            for step in self.random.sample(steps, len(steps)):
-                self.storm(may_change=True)
-                self.note(step.__name__)
-                step()
-                self.heal()
-
-    def storm(self, may_change):
+    def storm(self, may_change=False):
         self.may_change = may_change
         for _ in range(self.random.randint(3, 9)):
             self.disturb()
         self.heal()
 
-    def close(self):
-        """Then a member goes back to its folder of the epoch that has just been closed."""
+    # What must come about.
+
+    def heal(self):
+        group = self.group
+        self.note("heal")
+        group.mend()
+        while self.paused:
+            group.processes[self.paused.pop()].send_signal(signal.SIGCONT)
+        for name in group.honest:
+            self.start(name)
+        group.give_files()
+        began = time.monotonic()
+        require("all being up", self.are_up)
+        self.demand("no closing in the files", self.has_closed)
+        self.demand("a lasting warning", lambda: not any(map(self.warnings, group.honest)))
+        self.lost.clear(), self.faulty.clear()
+        since = time.monotonic()
+        self.demand_broadcasts(group.honest, "confirmed", ["delivery"])
+        self.calm_since, self.calm = since, time.monotonic()
+        self.note("calm", f"after {since - began:.1f} s")
+
+    def waits_for_liars(self, words):
+        """Whether some member has a warning with the words, which has named only liars for a while."""
+        warnings = (text for name in self.group.honest for text in self.warnings(name) if words in text)
+        names = {name for text in warnings for name in text.rpartition(": ")[2].split(", ")}
+        has_lasted = time.monotonic() > self.group.signed_at + _LIARS_SECONDS
+        return has_lasted and names and names <= self.group.liars.keys()
+
+    def are_up(self):
+        """Liars may leave slots open, which a new certificate ends. They may also hold up its closing."""
+        group = self.group
+        if all(map(group.is_up, group.honest)):
+            return True
+        if group.liars and self.has_closed() and self.waits_for_liars("until slots from before its start"):
+            self.note("a new certificate for open slots")
+            group.certify()
+            group.give_files()
+        return False
+
+    def has_closed(self):
+        """Once health names only liars, their devices are replaced."""
+        group = self.group
+        if group.epoch == 1 or (self.forced and self.forced[-1]["epoch"] == group.epoch):
+            return True
+        if group.liars and self.waits_for_liars("`--gone`"):
+            self.demand_broadcasts(group.honest, "confirmed")
+            self.renew_liars(sorted(group.liars), gone="".join(group.processes.keys() - {*group.members}))
+        return all(group.closing_in(name) == group.epoch for name in group.honest)
+
+    def renew_liars(self, names, gone=""):
+        group = self.group
+        self.note("new keys for liars", names, gone)
+        group.certify(*(f"--new-key={name}" for name in names), gone=gone)
+        for name in names:
+            self.stop_liar(name)
+            shutil.rmtree(group.folder / name)
+        group.give_files()
+        for name in names:
+            group.start(name)
+
+    def stop_liar(self, name):
+        if (code := self.group.kill(name)) != -signal.SIGKILL:
+            self.broken["a liar has stopped"].append((name, code, self.group.log(name)[-600:]))
+
+    def warnings(self, name):
+        warnings = self.group.health(name)["warnings"]
+        may_miss = self.options.prunes or self.group.liars
+        return [text for text in warnings if not (may_miss and "were missed" in text)]
+
+    def demand(self, failure, holds):
+        if not within(_PATIENCE_SECONDS, holds):
+            health = {name: self.group.health(name) for name in self.running}
+            self.note("FAILED", failure, *map(_summary, health.values()))
+            self.broken[failure].append(time.monotonic())
+
+    def demand_broadcasts(self, names, answer, kinds=("delivery", "replayed")):
+        """From each of them in each lane, a new broadcast gets the answer and reaches them all."""
+        since, runs = time.monotonic(), [self.running[name] for name in names]
+
+        def has_reached_all():
+            readers = [reader.events for run in runs for reader in run.readers.values()]
+            recent = (itertools.takewhile(lambda x: x["at"] > since, reversed(x)) for x in readers)
+            common = set.intersection(*({x["text"] for x in log if x["event"] in kinds} for log in recent))
+            return all(
+                any(x["sent"] > since and answer in x and x["text"] in common for x in writer.lines())
+                for run in runs
+                for writer in run.writers
+            )
+
+        self.demand(f"nothing is {answer} and reaches {len(names)} members", has_reached_all)
+
+    # The larger steps.
+
+    def install(self, members):
+        """Without as many members as may fail. Two must run, since one alone may be a replaced device."""
+        group = self.group
+        group.certify(*[f"--share={_LEAST_SHARE_MIB}"] * self.options.prunes, add=members)
+        group.give_files()
+        for name in group.liars:
+            group.start(name)
+        for name in (first := self.random.sample(group.honest, max(2, len(group.honest) - self.most))):
+            self.start(name)
+        self.demand_broadcasts(first, "accepted")
+        self.heal()
+
+    def outage(self):
+        """The others must go on delivering after restarts on their own folders, and confirm once attested."""
+        names = self.random.sample(self.group.honest, len(self.group.honest))
+        crashed, left = names[: self.most], names[self.most :]
+        restarted = left[: self.random.randint(1, len(left))]
+        self.note("crash", crashed, "and restart", restarted)
+        for name in crashed + restarted:
+            self.kill(name)
+        for name in left:
+            self.start(name)
+        self.demand_broadcasts(left, "accepted")
+        if len(left) > self.most:
+            for name in left:
+                self.group.health(name, "attest")
+            self.demand_broadcasts(left, "confirmed")
+
+    def go_back(self):
+        """A member goes back to its folder of an epoch that has closed."""
         self.copy(name := self.random.choice(self.group.honest))
         self.start(name)
-        self.group.change()
-        self.group.change(close=True)
+        self.group.certify()
+        self.heal()
         if self.most:
-            self.note(kind := self.random.choice(["empty", "old", "image"]), name)
-            self.lose(name, kind)
+            self.lose(name, self.random.choice(["empty", "old", "image"]))
+            self.start(name)
+            self.storm()
+
+    def newcomers(self, count):
+        return "".join([name for name in string.ascii_lowercase if name not in self.group.used][:count])
 
     def replace(self):
         """The removal comes amid faults, and while some of those that stay lack the latest broadcasts."""
         group = self.group
-        gone, *others = self.random.sample(group.honest, len(group.honest))
-        group.change(group.members + (new := chr(ord(max(group.used)) + 1)), self.fault)
-        self.attach(new)
+        removed, *others = self.random.sample(group.honest, len(group.honest))
+        group.certify(add=self.newcomers(1))
+        group.give_files()
+        self.heal()
         for name in others[: self.most]:
             group.cut(name, group.members)
         time.sleep(1)
-        self.note("remove", gone, "without", others[: self.most])
-        group.certify(group.members.replace(gone, ""), self.fault)
+        self.note("remove", removed, "without", others[: self.most])
+        group.certify(remove=removed)
         group.give_files()
-        self.storm(may_change=False)
-        if not within(45, lambda: group.processes[gone].poll() == 3):
-            self.broken["a removed member does not stop"].append(gone)
-        self.kill(gone)
-        self.folders[gone] += 1
+        leaving = self.running.pop(removed)  # It may stop at any time, so it is not asked for its health.
+        for writer in leaving.writers * 20:
+            writer.send(f"{removed} last {self.random.random()}")
+        self.storm()
+        self.demand("a removed member does not stop", lambda: group.processes[removed].poll() is not None)
+        self.running[removed] = leaving
+        self.kill(removed, code=3)
 
-    def judge(self):
-        self.loading, broken = False, self.broken
+    def write_off(self):
+        """A dead member is replaced, at once or after an attempt to remove it in the ordinary way."""
+        group = self.group
+        dead, *others = self.random.sample(group.honest, len(group.honest))
+        group.cut(dead, self.random.sample(others, self.random.randint(0, len(others))))
+        time.sleep(1)
+        self.kill(dead)
+        self.folders[dead] += 1
+        self.faulty.add(dead)
+        self.note("gone", dead)
+        new = self.newcomers(1)
+        if self.random.random() < 0.5:
+            group.certify(add=new, remove=dead)
+            group.give_files()
+            self.start(new)
+            self.demand_broadcasts(group.honest, "accepted")
+        group.certify(add="" if new in group.members else new, gone=dead)
+        group.give_files()
+        self.start(new)
+        self.storm()
 
-        def unanswered():
-            lines = (line for run in self.running.values() for line in run.lines())
-            return [line for line in lines if not line.keys() & {"confirmed", "unconfirmed", "refused"}]
+    def renew(self):
+        """A new key goes on with the old folder, or has none. Without faults to spare, it is a liar's."""
+        group = self.group
+        name = self.random.choice(group.honest if self.most else sorted(group.liars))
+        if name in group.liars:
+            self.renew_liars([name])
+        else:
+            self.note("new key", name)
+            group.cut(name, self.random.choice([[], group.members]))  # so that it alone holds some
+            time.sleep(1)
+            group.certify(f"--new-key={name}")
+            self.kill(name)
+            self.images.pop(name, None)
+            self.faulty.add(name)
+            if self.random.random() < 0.5:
+                self.lose(name, "empty")
+            group.give_files()
+            self.start(name)
+        self.storm()
 
-        within(45, lambda: not unanswered())
-        broken["no verdict"] += unanswered()
-        self.group.kill(self.group.liars)
-        readers = {name: self.group.client(name).ask("follow", after=0) for name in self.running}
-        time.sleep(45 if self.group.liars else 8)  # a liar's last broadcast may need a round
-        liars = self.group.liars
-        self.judge_lies({name: list(reader.events) for name, reader in readers.items()})
-        logs = {
-            name: [x for x in reader.events if x["event"] in _BROADCASTS and x["origin"] not in liars]
-            for name, reader in readers.items()
+    def force(self):
+        """Up to one more member than the model allows is lost for good."""
+        group = self.group
+        count = 0 if group.network else self.random.randint(0, min(self.most + 1, len(group.honest) - 1))
+        dead = "".join(self.random.sample(group.honest, count))
+        self.note("gone by force", dead)
+        for name in dead:
+            self.kill(name)
+            self.folders[name] += 1
+        closing = {"calm_sent": self.calm_since, "calm": self.calm_since, "exceeds_model": count > self.most}
+        group.certify("--close", add=self.newcomers(count), gone=dead)
+        self.forced.append(closing | {"epoch": group.epoch, "ended": float("inf")})
+        group.give_files()
+        self.heal()
+        self.forced[-1]["ended"] = self.calm_since
+
+    def record(self):
+        """Each larger step comes at least once."""
+        steps = [self.outage, self.go_back, self.renew, self.force]
+        if not self.group.network:  # Plans name their members, and a protocol may serve only one size.
+            steps += [self.replace] * (not self.options.protocol) + [self.write_off] * (self.most > 0)
+        steps = [step for step in steps if step.__name__ in (self.options.step or [step.__name__])]
+        deadline = time.monotonic() + self.options.seconds
+        for done, step in enumerate(itertools.cycle(self.random.sample(steps, len(steps)))):
+            if (done >= len(steps) and time.monotonic() > deadline) or self.broken or not self.newcomers(5)[4:]:
+                return
+            self.storm(may_change=True)
+            self.note(step.__name__)
+            step()
+            self.heal()
+
+    def finish(self):
+        """Returns the record, with each member's whole log."""
+        self.loading, group = False, self.group
+        group.mend()
+        for name in self.paused:
+            group.processes[name].send_signal(signal.SIGCONT)
+        self.running = {x: run for x, run in self.running.items() if group.processes[x].poll() is None}
+        runs = self.running.values()
+        within(_PATIENCE_SECONDS, lambda: all(x.keys() & VERDICTS for run in runs for x in run.lines()))
+        for name in group.liars:
+            self.stop_liar(name)
+        logs = {name: group.client(name).ask("follow", after=0) for name in self.running}
+        readers, sizes = [*logs.values(), *(x for run in runs for x in run.readers.values())], None
+        while sizes != (sizes := [len(reader.events) for reader in readers]):
+            time.sleep(8)
+        for name in group.used - group.liars.keys():
+            lines = group.log(name).splitlines()
+            self.broken["a traceback"] += [(name, line) for line in lines if "Traceback" in line]
+        return {
+            "runs": [run.record() for run in self.runs],
+            "logs": {name: list(reader.events) for name, reader in logs.items()},
+            "folders": {name: self.folders[name] for name in group.used},
+            "liars": sorted(group.liars),
+            "forced": self.forced,
+            "prunes": self.options.prunes,
+            "share": (_LEAST_SHARE_MIB if self.options.prunes else _USUAL_SHARE_MIB) << 20,
+            "broken": {kind: cases for kind, cases in self.broken.items() if cases},
         }
-        texts = [{each["text"] for each in log} for log in logs.values()]
-        everywhere, versions = set.intersection(*texts), {}
-        broken["the sets differ"] += sorted(set.union(*texts) - everywhere)
-        for name, log in logs.items():
-            missed = (each for each in readers[name].events if each["event"] == "missed")
-            broken["missed"] += [(name, each) for each in missed if each["origin"] not in liars]
-            broken["twice in a log"] += _repeats((name, each["text"]) for each in log)
-            health = self.group.health(name)
-            broken["not up"] += [(name, x) for x in self.group.honest if health["members"][x] != "up"]
-            if not readers[name].count("missed"):
-                broken["a lasting warning"] += [(name, text) for text in health["warnings"]]
-        seen = [
-            (run, each)
-            for run in self.runs
-            for each in run.reader.events
-            if "version" in each and each["origin"] not in liars
-        ]
-        for _, each in seen:
-            if versions.setdefault(each["text"], each["version"]) != each["version"]:
-                broken["two versions"].append(each)
-        lines = [line | {"run": run} for run in self.runs for line in run.lines()]
-        self.judge_repeats(seen, {line["text"]: line for line in lines})
-        broken["never sent"] += versions.keys() - {line["text"] for line in lines}
-        self.judge_lines(sorted(lines, key=lambda line: line["sent"]), everywhere, versions)
-        confirmed = {line["text"] for line in lines if "confirmed" in line}
-        for name, log in logs.items():
-            last = {}
-            for lane, number in (each["text"].rsplit(" ", 1) for each in log if each["text"] in confirmed):
-                if last.get(lane, -1) > int(number):
-                    broken["out of order"].append((name, lane, last[lane], number))
-                last[lane] = int(number)
-        self.note(dict(Counter(key for line in lines for key in line.keys() - {"run", "text"})))
-
-    def judge_lies(self, events):
-        """Members may differ in a liar's broadcasts only where one reports `missed`."""
-        lies = {name: [x for x in log if x.get("origin") in self.group.liars] for name, log in events.items()}
-        facts = {
-            name: {(x["origin"], x["id"], x.get("text"), x["version"]) for x in log if "version" in x}
-            for name, log in lies.items()
-        }
-        every = set.union(*facts.values())
-        self.broken["a liar's id names two broadcasts"] += _repeats(fact[1] for fact in every)
-        for name, log in lies.items():
-            missed = {each["origin"] for each in log if each["event"] == "missed"}
-            lacking = [(name, fact) for fact in every - facts[name] if fact[0] not in missed]
-            self.broken["a liar has split the sets"] += lacking
-            self.broken["twice in a log"] += _repeats((name, x["id"]) for x in log if "version" in x)
-        self.broken["a liar was idle"] += self.group.liars.keys() - {fact[0] for fact in every}
-        self.note(len(every), "broadcasts of liars")
-
-    def judge_repeats(self, seen, lines):
-        """A second `delivery` takes lost folders at both ends, and a line that was not confirmed before."""
-        first = {}
-        for run, each in seen:
-            if each["event"] == "delivery" and (line := lines.get(each["text"])):
-                if before := first.get((run.name, each["text"])):
-                    both_lost = (
-                        before.folder != run.folder and line["run"].folder != self.folders[each["origin"]]
-                    )
-                    if not both_lost or ("confirmed" in line and line["confirmed"]["at"] < before.ended):
-                        self.broken["a delivery twice"].append((run.name, each["text"]))
-                first[run.name, each["text"]] = run
-
-    def judge_lines(self, lines, everywhere, versions):
-        broken, moments, highest = self.broken, [], defaultdict(tuple)
-        for line in lines:
-            run, text = line["run"], line["text"]
-            is_kept = "confirmed" in line or ("accepted" in line and run.folder == self.folders[run.name])
-            if is_kept and text not in everywhere:
-                broken["confirmed and lost" if "confirmed" in line else "accepted and lost"].append(line)
-            if run.is_sound and run.name in self.running and line.keys() & {"unconfirmed", "refused"}:
-                broken["given up on a sound folder"].append(line)
-            if text in versions:
-                read = line["accepted"]["at"] if "accepted" in line else run.ended or time.monotonic()
-                moments += [(line["sent"], False, line), (read, True, line)]
-        for _, is_read, line in sorted(moments, key=lambda moment: moment[0]):
-            run, entry = line["run"], (versions[line["text"]], line["text"])
-            if is_read:
-                highest[run.name] = max(highest[run.name], entry)
-            elif entry < highest[run.name] and ("confirmed" in line or run.is_sound):
-                broken["an earlier one outranks it"].append((highest[run.name], entry, line))
 
 
-def _repeats(items):
-    return [item for item, count in Counter(items).items() if count > 1]
+def _summary(health):
+    states = {name: state for name, state in health["members"].items() if state != "up"}
+    return f"\n  {health['member']} in epoch {health['epoch']}: {states} {health['warnings']}"
 
 
-def main():
+def _options():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--fault", default="crash:3")
     for option, default in ("--n", 7), ("--seed", 1), ("--seconds", 120), ("--rate", 30), ("--liars", 0):
         parser.add_argument(option, type=int, default=default)
-    options = parser.parse_args()
+    parser.add_argument("--large", type=float, default=0.02, help="the share of settings that are large")
+    parser.add_argument("--prunes", action="store_true", help="members keep as little history as they may")
+    parser.add_argument("--attack", action="append", help="of the liars, in place of the usual ones")
+    parser.add_argument("--step", action="append", help="take only these larger steps")
+    parser.add_argument("--protocol", type=os.path.abspath, help="a .rbp file, or a network's saved plans")
+    parser.add_argument("--network", type=os.path.abspath, help="its nodes must be a, b, c and so on")
+    parser.add_argument("--keep", action="store_true", help="keep the record even if every promise held")
+    return parser.parse_args()
+
+
+def main():
+    options = _options()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    group = Group(Path(tempfile.mkdtemp(prefix="starts-")))
-    members, choices = "abcdefghijklmnop"[: options.n], random.Random(f"liars {options.seed}")
+    resource.setrlimit(resource.RLIMIT_NOFILE, resource.getrlimit(resource.RLIMIT_NOFILE)[1:] * 2)
+    group = Group(Path(tempfile.mkdtemp(prefix="starts-")), options.fault, options.network, options.protocol)
+    members, choices = string.ascii_lowercase[: options.n], random.Random(f"liars {options.seed}")
     for name in choices.sample(members, options.liars):
-        attacks = choices.sample(_ATTACKS, len(_ATTACKS))
+        attacks = options.attack or choices.sample(_ATTACKS, len(_ATTACKS))
         group.liars[name] = [f"--seed={options.seed}", *(f"--attack={attack}" for attack in attacks)]
     group.gives_first_start = options.seed % 2 == 1
-    recorder = Recorder(group, options.fault, options.seed)
+    group.options = ["--history=1"] * options.prunes
+    recorder = Recorder(group, options)
+    print("The record is in", group.folder)
     try:
-        spawn(recorder.load, options.rate)
+        spawn(recorder.load)
         try:
             recorder.install(members)
-            recorder.record(options.seconds)
+            recorder.record()
         except CannotRun as error:
-            recorder.broken[str(error)] += [group.health(name) for name in recorder.running]
-        recorder.judge()
+            alive = [
+                x for x in recorder.running.keys() - recorder.paused if group.processes[x].poll() is None
+            ]
+            recorder.note("FAILED", error, *(_summary(group.health(name)) for name in alive))
+            recorder.broken[str(error)].append(time.monotonic())
+        record = recorder.finish()
     finally:
-        group.kill(list(group.processes))
-    broken = {kind: cases for kind, cases in recorder.broken.items() if cases}
-    for kind, cases in broken.items():
-        print(f"BROKEN: {kind}, {len(cases)} times: {cases[:3]}")
-    if not broken:
-        shutil.rmtree(group.folder)
-        return 0
-    record = [(run.name, run.folder, list(run.lines()), run.reader.events) for run in recorder.runs]
+        for name in list(group.processes):
+            group.kill(name)
     (group.folder / "record.json").write_text(json.dumps(record))
-    print("The record is in", group.folder)
-    return 1
+    print(dict(recorder.done))
+    if (has_held := report(record)) and not options.keep:
+        shutil.rmtree(group.folder)
+    return not has_held
 
 
 if __name__ == "__main__":

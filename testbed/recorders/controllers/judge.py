@@ -1,0 +1,239 @@
+"""Checks a record of starts.py against the controller's promises. It imports nothing from the product.
+
+python -m testbed.recorders.controllers.judge FOLDER/record.json
+"""
+
+import json
+import math
+import sys
+from collections import Counter, defaultdict
+from pathlib import Path
+
+from testbed.recorders.controllers.programs import READERS, VERDICTS
+
+_LINE_BYTES, _LEAST_WEIGHT = 40, 512  # how a broadcast counts toward a share, at most
+
+
+class Judge:
+    """`broken` has the cases of each broken promise, and `counts` what happened within the promises."""
+
+    def __init__(self, record):
+        self.record, self.broken, self.counts = record, defaultdict(list), Counter()
+        self.runs, self.liars = record["runs"], record["liars"]
+        self.logs = {name: _broadcasts(log) for name, log in record["logs"].items()}
+        self.lines = {
+            line["text"]: line | {key: run[key] for key in ("name", "folder", "is_sound", "ended")}
+            for run in self.runs
+            for line in run["lines"]
+        }
+        self.versions = {}
+        for check in self.identities, self.sets, self.verdicts, self.order, self.readers, self.lies:
+            check()
+        self.broken = {kind: cases for kind, cases in self.broken.items() if cases}
+
+    def is_kept(self, run):
+        return run["folder"] == self.record["folders"][run["name"]]
+
+    def is_forced_out(self, line):
+        """Whether a forced closing may have cut it off. Only too many faults take a confirmed one."""
+        for closing in self.record["forced"]:
+            is_saved = "confirmed" in line and (
+                line["confirmed"]["at"] < closing["calm"] or not closing["exceeds_model"]
+            )
+            if closing["calm_sent"] < line["sent"] < closing["ended"] and not is_saved:
+                return True
+        return False
+
+    def identities(self):
+        seen = [x for run in self.runs for kind in READERS for x in _broadcasts(run[kind])]
+        facts = {(x["origin"], x["id"], x["text"], x["version"]) for x in sum(self.logs.values(), seen)}
+        self.broken["an id names two broadcasts"] += _repeats(id for _, id, _, _ in facts)
+        self.broken["a version names two broadcasts"] += _repeats(
+            (origin, version) for origin, _, _, version in facts if origin not in self.liars
+        )
+        for origin, id, text, version in facts:
+            line = self.lines.get(text)
+            if origin in self.liars:
+                continue
+            if not line or line["name"] != origin or line.get("accepted", {"id": id})["id"] != id:
+                self.broken["never sent"].append((origin, id, text))
+            elif self.versions.setdefault(text, version) != version:
+                self.broken["two versions"].append(text)
+            elif "refused" in line:
+                self.broken["refused and delivered"].append(line)
+
+    def sets(self):
+        due = {text: "confirmed" for text, line in self.lines.items() if "confirmed" in line}
+        for text, line in self.lines.items():
+            if "accepted" in line and self.is_kept(line):
+                due.setdefault(text, "accepted")
+        kept = [_broadcasts(run["saving"]) for run in self.runs if self.is_kept(run)]
+        for log in [*self.logs.values(), *kept]:
+            for each in log:
+                if each["origin"] not in self.liars and each["text"] in self.lines:
+                    due.setdefault(each["text"], "delivered")
+        self.due = due
+        for name, log in self.logs.items():
+            self.broken["twice in a log"] += _repeats((name, each["id"]) for each in log)
+            missed = self.missed(self.record["logs"][name])
+            self.broken["missed"] += [(name, each) for each in missed if not self.record["prunes"]]
+            for text in due.keys() - {each["text"] for each in log}:
+                if self.is_reported(text, missed):
+                    self.counts["lacked, and reported as missed"] += 1
+                elif self.is_forced_out(self.lines[text]):
+                    self.counts[f"{due[text]}, and lacked after a forced closing"] += 1
+                else:
+                    self.broken[f"{due[text]} and lost"].append((name, self.lines[text]))
+
+    def missed(self, events):
+        return [x for x in events if x["event"] == "missed" and x["origin"] not in self.liars]
+
+    def is_reported(self, text, missed):
+        line, version = self.lines[text], self.versions.get(text)
+        if not any(
+            x["origin"] in (None, line["name"])
+            and (not version or x.get("first", "") <= version <= x.get("last", "~"))
+            for x in missed
+        ):
+            return False
+        return self.is_outrun(line)
+
+    def is_outrun(self, line, until=math.inf):
+        """Whether its origin has followed it with a share in the same lane."""
+        lane = (x for x in self.lines.values() if (x["name"], x["urgent"]) == (line["name"], line["urgent"]))
+        later = (x for x in lane if line["sent"] <= x["sent"] < until)
+        return sum(max(x["bytes"] + _LINE_BYTES, _LEAST_WEIGHT) for x in later) >= self.record["share"]
+
+    def verdicts(self):
+        for line in self.lines.values():
+            self.counts.update(["sent", *line.keys() & {"accepted", *VERDICTS}])
+            if len(line.keys() & VERDICTS) > 1:
+                self.broken["two verdicts"].append(line)
+            if not (line["ended"] or line.keys() & VERDICTS):
+                self.broken["no verdict"].append(line)
+            is_given_up = line.keys() & {"unconfirmed", "refused"} and not self.is_forced_out(line)
+            if "unconfirmed" in line and self.is_outrun(line, line["unconfirmed"]["at"]):
+                self.counts["unconfirmed, a share later"] += 1
+            elif is_given_up and line["is_sound"] and line["name"] in self.logs:
+                self.broken["given up on a sound folder"].append(line)
+
+    def order(self):
+        lines = sorted((self.lines[text] for text in self.versions), key=lambda line: line["sent"])
+        confirmed = [line for line in lines if "confirmed" in line]
+        self.broken["one folder's versions fall"] += self.outranked(lines, lines, "accepted", "folder")
+        self.broken["a confirmed one is outranked"] += self.outranked(
+            confirmed, confirmed, "confirmed", "name"
+        )
+        self.counts["confirmed, below an unconfirmed one of a lost folder"] = len(
+            self.outranked(lines, confirmed, "accepted", "name")
+        )
+        for name, log in self.logs.items():
+            latest, highest = {}, defaultdict(str)
+            for each in (each for each in log if each["text"] in self.versions):
+                line = self.lines[each["text"]]
+                lane = line["name"], line["urgent"]
+                if latest.setdefault((lane, line["folder"]), line)["sent"] > line["sent"]:
+                    if self.is_forced_out(line):
+                        self.counts["late after a forced closing"] += 1
+                    else:
+                        self.broken["out of order"].append((name, latest[lane, line["folder"]], line))
+                is_late = each["version"] < highest[lane]
+                if each.get("late", is_late) != is_late:
+                    self.broken["`late` is wrong"].append((name, each))
+                self.counts["confirmed, and late after a lost folder"] += is_late and "confirmed" in line
+                latest[lane, line["folder"]], highest[lane] = line, max(highest[lane], each["version"])
+
+    def outranked(self, earlier, later, answer, scope):
+        """Those of `later` that are below one of `earlier` which had the answer before they were sent."""
+        moments = [(line["sent"], False, line) for line in later]
+        moments += [(line[answer]["at"], True, line) for line in earlier if answer in line]
+        highest, cases = defaultdict(tuple), []
+        for _, is_answer, line in sorted(moments, key=lambda moment: moment[0]):
+            key, entry = (line["name"], line[scope]), (self.versions[line["text"]], line["text"])
+            if is_answer:
+                highest[key] = max(highest[key], entry)
+            elif entry < highest[key]:
+                cases.append((highest[key], entry, line))
+        return cases
+
+    def readers(self):
+        for name in {run["name"] for run in self.runs}:
+            runs = [run for run in self.runs if run["name"] == name]
+            for kind in READERS:
+                events = [each for run in runs for each in run[kind]]
+                self.broken["a reader got an error"] += [x for x in events if x["event"] == "error"]
+                self.commands_in_order(name, kind, events)
+                seen = set()
+                for each in _broadcasts(events):
+                    if each["event"] == "delivery" and each["id"] in seen:
+                        self.broken["a delivery of what the program had"].append((name, kind, each))
+                    seen.add(each["id"])
+                    self.counts[each["event"]] += 1
+                lacking = [x for x in self.logs.get(name, []) if x["id"] not in seen]
+                self.broken["a reader skipped an event"] += [(name, kind, x) for x in lacking]
+            self.exactly_once(runs)
+
+    def commands_in_order(self, name, kind, events):
+        """A program that acts only on a `delivery` that is not `late` runs no confirmed ones in reverse."""
+        latest = {}
+        for each in events:
+            line = self.lines.get(each.get("text"), {})
+            if each["event"] == "delivery" and "confirmed" in line and each["origin"] not in self.liars:
+                lane = line["name"], line["urgent"]
+                if latest.setdefault(lane, line)["sent"] > line["confirmed"]["at"]:
+                    self.counts["confirmed commands in reverse, marked `late`"] += each["late"]
+                    if not each["late"]:
+                        self.broken["confirmed commands in reverse"].append((name, kind, latest[lane], line))
+                latest[lane] = max(latest[lane], line, key=lambda line: line["sent"])
+
+    def exactly_once(self, runs):
+        """A program that passes its position sees nothing twice, for as long as the member takes it."""
+        seen, position, folder = set(), 0, runs[0]["folder"]
+        for run in runs:
+            if run["was_refused"] and run["folder"] == folder:
+                self.broken["a position was refused by its folder"].append((run["name"], position))
+            if run["after"] is None:
+                seen, position = set(), 0
+            for each in (each for each in run["saving"] if "position" in each):
+                if each["position"] <= position or each.get("id", "") in seen:
+                    self.broken["an event twice after a position"].append((run["name"], each))
+                seen.add(each.get("id"))
+                position, folder = each["position"], run["folder"]
+
+    def lies(self):
+        ids = {
+            name: {x["id"]: x for x in log if x["origin"] in self.liars} for name, log in self.logs.items()
+        }
+        every = {id: each for lies in ids.values() for id, each in lies.items()}
+        for name, log in self.record["logs"].items():
+            missed = [x for x in log if x["event"] == "missed" and x["origin"] in self.liars]
+            self.counts["missed, of a liar"] += len(missed)
+            excused = {x["origin"] for x in missed if self.record["prunes"] or self.record["forced"]}
+            lacking = (every[id] for id in every.keys() - ids[name].keys())
+            self.broken["a liar has split the sets"] += [
+                (name, x) for x in lacking if x["origin"] not in excused
+            ]
+        self.broken["a liar was idle"] += {*self.liars} - {each["origin"] for each in every.values()}
+        self.counts["broadcasts of liars"] = len(every)
+
+
+def _broadcasts(events):
+    return [each for each in events if "version" in each]
+
+
+def _repeats(items):
+    return [item for item, count in Counter(items).items() if count > 1]
+
+
+def report(record):
+    """Returns whether every promise held."""
+    judge = Judge(record)
+    print(dict(+judge.counts))
+    broken = record["broken"] | judge.broken
+    for kind, cases in broken.items():
+        print(f"BROKEN: {kind}, {len(cases)} times: {cases[:3]}")
+    return not broken
+
+
+if __name__ == "__main__":
+    sys.exit(not report(json.loads(Path(sys.argv[1]).read_text())))
