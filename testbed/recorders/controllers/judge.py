@@ -114,8 +114,19 @@ class Judge:
             is_given_up = line.keys() & {"unconfirmed", "refused"} and not self.is_forced_out(line)
             if "unconfirmed" in line and self.is_outrun(line, line["unconfirmed"]["at"]):
                 self.counts["unconfirmed, a share later"] += 1
+            elif "refused" in line and self.is_overtaken(line):
+                self.counts["refused, behind the other lane"] += 1
             elif is_given_up and line["is_sound"] and line["name"] in self.logs:
                 self.broken["given up on a sound folder"].append(line)
+
+    def is_overtaken(self, line):
+        """Whether the other lane has accepted one while this one waited."""
+        others = (
+            x for x in self.lines.values() if x["name"] == line["name"] and x["urgent"] != line["urgent"]
+        )
+        return any(
+            line["sent"] < x["accepted"]["at"] < line["refused"]["at"] for x in others if "accepted" in x
+        )
 
     def order(self):
         lines = sorted((self.lines[text] for text in self.versions), key=lambda line: line["sent"])
@@ -133,7 +144,8 @@ class Judge:
                 line = self.lines[each["text"]]
                 lane = line["name"], line["urgent"]
                 if latest.setdefault((lane, line["folder"]), line)["sent"] > line["sent"]:
-                    if self.is_forced_out(line):
+                    later = latest[lane, line["folder"]]["sent"]
+                    if any(line["sent"] < x["ended"] and x["calm"] < later for x in self.record["forced"]):
                         self.counts["late after a forced closing"] += 1
                     else:
                         self.broken["out of order"].append((name, latest[lane, line["folder"]], line))

@@ -371,7 +371,8 @@ class Recorder:
         steps = [step for step in steps if step.__name__ in (self.options.step or [step.__name__])]
         deadline = time.monotonic() + self.options.seconds
         for done, step in enumerate(itertools.cycle(self.random.sample(steps, len(steps)))):
-            if (done >= len(steps) and time.monotonic() > deadline) or self.broken or not self.newcomers(5)[4:]:
+            is_over = done >= len(steps) and time.monotonic() > deadline
+            if is_over or self.broken or len(self.newcomers(self.most + 1)) <= self.most:
                 return
             self.storm(may_change=True)
             self.note(step.__name__)
