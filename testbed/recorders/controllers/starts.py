@@ -305,6 +305,9 @@ class Recorder:
         self.demand("a removed member does not stop", lambda: group.processes[removed].poll() is not None)
         self.running[removed] = leaving
         self.kill(removed, code=3)
+        if not group.liars:  # Otherwise it may have been written off.
+            lines = (line for line in leaving.lines() if "accepted" in line)
+            self.broken["a removed member gave no verdict"] += [x for x in lines if not x.keys() & VERDICTS]
 
     def write_off(self):
         """A dead member is replaced, at once or after an attempt to remove it in the ordinary way."""
@@ -353,14 +356,17 @@ class Recorder:
         count = 0 if group.network else self.random.randint(0, min(self.most + 1, len(group.honest) - 1))
         dead = "".join(self.random.sample(group.honest, count))
         self.note("gone by force", dead)
+        group.cut(self.random.choice(group.honest), self.random.choice([[], group.members]))
+        time.sleep(1)
         for name in dead:
             self.kill(name)
             self.folders[name] += 1
+            self.faulty.add(name)
         closing = {"calm_sent": self.calm_since, "calm": self.calm_since, "exceeds_model": count > self.most}
         group.certify("--close", add=self.newcomers(count), gone=dead)
         self.forced.append(closing | {"epoch": group.epoch, "ended": float("inf")})
         group.give_files()
-        self.heal()
+        self.storm()
         self.forced[-1]["ended"] = self.calm_since
 
     def record(self):
@@ -372,7 +378,7 @@ class Recorder:
         deadline = time.monotonic() + self.options.seconds
         for done, step in enumerate(itertools.cycle(self.random.sample(steps, len(steps)))):
             is_over = done >= len(steps) and time.monotonic() > deadline
-            if is_over or self.broken or len(self.newcomers(self.most + 1)) <= self.most:
+            if is_over or any(self.broken.values()) or len(self.newcomers(self.most + 1)) <= self.most:
                 return
             self.storm(may_change=True)
             self.note(step.__name__)
