@@ -9,7 +9,7 @@ import sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from testbed.recorders.controllers.programs import READERS, VERDICTS
+from testbed.recorders.controllers.programs import READERS, VERDICTS, is_answered
 
 _LINE_BYTES, _LEAST_WEIGHT = 40, 512  # how a broadcast counts toward a share, at most
 
@@ -36,13 +36,8 @@ class Judge:
 
     def is_forced_out(self, line):
         """Whether a forced closing may have cut it off. Only too many faults take a confirmed one."""
-        for closing in self.record["forced"]:
-            is_saved = "confirmed" in line and (
-                line["confirmed"]["at"] < closing["calm"] or not closing["exceeds_model"]
-            )
-            if closing["calm_sent"] < line["sent"] < closing["ended"] and not is_saved:
-                return True
-        return False
+        closings = (x for x in self.record["forced"] if x["calm"] < line["sent"] < x["ended"])
+        return any("confirmed" not in line or closing["exceeds_model"] for closing in closings)
 
     def identities(self):
         seen = [x for run in self.runs for kind in READERS for x in _broadcasts(run[kind])]
@@ -109,7 +104,7 @@ class Judge:
             self.counts.update(["sent", *line.keys() & {"accepted", *VERDICTS}])
             if len(line.keys() & VERDICTS) > 1:
                 self.broken["two verdicts"].append(line)
-            if not (line["ended"] or line.keys() & VERDICTS):
+            if not (line["ended"] or is_answered(line)):
                 self.broken["no verdict"].append(line)
             is_given_up = line.keys() & {"unconfirmed", "refused"} and not self.is_forced_out(line)
             if "unconfirmed" in line and self.is_outrun(line, line["unconfirmed"]["at"]):
@@ -138,22 +133,33 @@ class Judge:
         self.counts["confirmed, below an unconfirmed one of a lost folder"] = len(
             self.outranked(lines, confirmed, "accepted", "name")
         )
+        had = {}  # when a folder first gave out each broadcast of its own name
+        for run in self.runs:
+            for each in (each for each in _broadcasts(run["saving"]) if each["origin"] == run["name"]):
+                had.setdefault((run["folder"], each["text"]), each["at"])
         for name, log in self.logs.items():
-            latest, highest = {}, defaultdict(str)
-            for each in (each for each in log if each["text"] in self.versions):
-                line = self.lines[each["text"]]
-                lane = line["name"], line["urgent"]
-                if latest.setdefault((lane, line["folder"]), line)["sent"] > line["sent"]:
-                    later = latest[lane, line["folder"]]["sent"]
-                    if any(line["sent"] < x["ended"] and x["calm"] < later for x in self.record["forced"]):
+            self.lanes_in_order(name, log, had)
+
+    def lanes_in_order(self, name, log, had):
+        """A broadcast follows its folder's earlier ones, and confirmed ones that the folder had."""
+        latest, highest = defaultdict(dict), defaultdict(str)  # by lane. The first is also by folder.
+        for each in (each for each in log if each["text"] in self.versions):
+            line = self.lines[each["text"]]
+            lane = line["name"], line["urgent"]
+            for folder, later in latest[lane].items():
+                known = had.get((folder, line["text"]), math.inf) if "confirmed" in line else math.inf
+                if (line["sent"] if folder == line["folder"] else known) < later["sent"]:
+                    if any(
+                        line["sent"] < x["ended"] and x["calm"] < later["sent"] for x in self.record["forced"]
+                    ):
                         self.counts["late after a forced closing"] += 1
                     else:
-                        self.broken["out of order"].append((name, latest[lane, line["folder"]], line))
-                is_late = each["version"] < highest[lane]
-                if each.get("late", is_late) != is_late:
-                    self.broken["`late` is wrong"].append((name, each))
-                self.counts["confirmed, and late after a lost folder"] += is_late and "confirmed" in line
-                latest[lane, line["folder"]], highest[lane] = line, max(highest[lane], each["version"])
+                        self.broken["out of order"].append((name, later, line))
+            is_late = each["version"] < highest[lane]
+            if each.get("late", is_late) != is_late:
+                self.broken["`late` is wrong"].append((name, each))
+            self.counts["confirmed, and late"] += is_late and "confirmed" in line
+            latest[lane][line["folder"]], highest[lane] = line, max(highest[lane], each["version"])
 
     def outranked(self, earlier, later, answer, scope):
         """Those of `later` that are below one of `earlier` which had the answer before they were sent."""
@@ -174,29 +180,19 @@ class Judge:
             for kind in READERS:
                 events = [each for run in runs for each in run[kind]]
                 self.broken["a reader got an error"] += [x for x in events if x["event"] == "error"]
-                self.commands_in_order(name, kind, events)
-                seen = set()
-                for each in _broadcasts(events):
+                seen = {}  # with the folder that gave it
+                for folder, each in ((run["folder"], x) for run in runs for x in _broadcasts(run[kind])):
                     if each["event"] == "delivery" and each["id"] in seen:
-                        self.broken["a delivery of what the program had"].append((name, kind, each))
-                    seen.add(each["id"])
+                        # A liar can misdate a batch, as it could send its payload again.
+                        if each["origin"] in self.liars and seen[each["id"]] != folder:
+                            self.counts["a liar's, delivered again after a lost folder"] += 1
+                        else:
+                            self.broken["a delivery of what the program had"].append((name, kind, each))
+                    seen[each["id"]] = folder
                     self.counts[each["event"]] += 1
                 lacking = [x for x in self.logs.get(name, []) if x["id"] not in seen]
                 self.broken["a reader skipped an event"] += [(name, kind, x) for x in lacking]
             self.exactly_once(runs)
-
-    def commands_in_order(self, name, kind, events):
-        """A program that acts only on a `delivery` that is not `late` runs no confirmed ones in reverse."""
-        latest = {}
-        for each in events:
-            line = self.lines.get(each.get("text"), {})
-            if each["event"] == "delivery" and "confirmed" in line and each["origin"] not in self.liars:
-                lane = line["name"], line["urgent"]
-                if latest.setdefault(lane, line)["sent"] > line["confirmed"]["at"]:
-                    self.counts["confirmed commands in reverse, marked `late`"] += each["late"]
-                    if not each["late"]:
-                        self.broken["confirmed commands in reverse"].append((name, kind, latest[lane], line))
-                latest[lane] = max(latest[lane], line, key=lambda line: line["sent"])
 
     def exactly_once(self, runs):
         """A program that passes its position sees nothing twice, for as long as the member takes it."""

@@ -10,6 +10,10 @@ READERS = "plain", "named", "saving"
 """One gives no position, one a name, and one the last position that it got."""
 
 
+def is_answered(line):
+    return bool(line.keys() & VERDICTS) or ("accepted" in line and not line["confirm"])
+
+
 class Writer:
     """It has a thread of its own, since a member that has no room stops reading."""
 
@@ -17,20 +21,19 @@ class Writer:
         self._client, self._urgent, self._waiting, self._sent = client, urgent, queue.SimpleQueue(), []
         spawn(self._write)
 
-    def send(self, text):
-        self._waiting.put(text)
+    def send(self, text, confirm=True):
+        self._waiting.put((text, confirm))
+
+    def close(self):
+        self._waiting.put(None)
 
     def _write(self):
-        while text := self._waiting.get():
+        for text, confirm in iter(self._waiting.get, None):
+            options = {"urgent": self._urgent, "confirm": confirm}
             self._sent.append(
-                {
-                    "text": shortened(text),
-                    "bytes": len(text),
-                    "urgent": self._urgent,
-                    "sent": time.monotonic(),
-                }
+                {"text": shortened(text), "bytes": len(text), "sent": time.monotonic()} | options
             )
-            self._client.ask("send", text=text, urgent=self._urgent, confirm=True)
+            self._client.ask("send", text=text, **options)
 
     def lines(self):
         by_id = {}
@@ -68,7 +71,7 @@ class Run:
     def end(self):
         self.ended = time.monotonic()
         for writer in self.writers:
-            writer.send(None)
+            writer.close()
         within(30, lambda: all(reader.has_ended for reader in self.readers.values()))
 
     @property

@@ -20,7 +20,7 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 from testbed.recorders.controllers.judge import report
-from testbed.recorders.controllers.programs import VERDICTS, Run
+from testbed.recorders.controllers.programs import Run, is_answered
 from testbed.recorders.controllers.starts_rig import CannotRun, Group, require, spawn, within
 
 _CLOCK_ERRORS = 0, 0, -3600, 3600, -86400, -1_700_000_000
@@ -43,7 +43,8 @@ class Recorder:
         self.lost, self.paused, self.images = set(), set(), {}  # an image has the epoch of its files
         self.faulty = set()  # the lost, and the names whose gone keys count until the closing
         self.loading, self.broken, self.forced, self.done = True, defaultdict(list), [], Counter()
-        self.calm_since = self.calm = 0.0  # what was sent before the first had reached all at the second
+        self.is_probing, self.burst_until = False, 0.0  # with --quiet, the only times at which it sends
+        self.calm_since = 0.0  # when all were last seen up, with every earlier epoch closed
 
     def note(self, kind, *words):
         self.done[kind] += 1
@@ -52,12 +53,14 @@ class Recorder:
     def load(self):
         choices = random.Random(0)
         for number in itertools.takewhile(lambda _: self.loading, itertools.count()):
-            if runs := [run for run in list(self.running.values()) if run.name not in self.paused]:
+            runs = [run for run in list(self.running.values()) if run.name not in self.paused]
+            is_busy = self.is_probing or not self.options.quiet
+            if runs and (is_busy or time.monotonic() < self.burst_until):
                 run, urgent = choices.choice(runs), choices.random() < 0.4
                 text = f"{run.name} {urgent:d} {number} "
                 if not urgent and choices.random() < self.options.large:
                     text = (text + choices.randbytes(1 << 19).hex())[: choices.choice(_LARGE_BYTES)]
-                run.writers[urgent].send(text)
+                run.writers[urgent].send(text, confirm=is_busy)
             time.sleep(1 / self.options.rate)
 
     # Devices.
@@ -113,7 +116,7 @@ class Recorder:
                 shutil.copy(file, self.group.folder)
 
     def disturb(self):
-        group = self.group
+        group, self.burst_until = self.group, time.monotonic() + 0.5
         name = self.random.choice([*group.honest, *sorted(self.lost & {*group.honest}) * 2])
         kind = self.random.choice(_DISTURBANCES.split())
         others = self.random.sample(group.members, self.random.randint(1, len(group.members)))
@@ -168,7 +171,7 @@ class Recorder:
         self.lost.clear(), self.faulty.clear()
         since = time.monotonic()
         self.demand_broadcasts(group.honest, "confirmed", ["delivery"])
-        self.calm_since, self.calm = since, time.monotonic()
+        self.calm_since = since
         self.note("calm", f"after {since - began:.1f} s")
 
     def waits_for_liars(self, words):
@@ -239,7 +242,9 @@ class Recorder:
                 for writer in run.writers
             )
 
+        self.is_probing = True
         self.demand(f"nothing is {answer} and reaches {len(names)} members", has_reached_all)
+        self.is_probing = False
 
     # The larger steps.
 
@@ -307,7 +312,7 @@ class Recorder:
         self.kill(removed, code=3)
         if not group.liars:  # Otherwise it may have been written off.
             lines = (line for line in leaving.lines() if "accepted" in line)
-            self.broken["a removed member gave no verdict"] += [x for x in lines if not x.keys() & VERDICTS]
+            self.broken["a removed member gave no verdict"] += [x for x in lines if not is_answered(x)]
 
     def write_off(self):
         """A dead member is replaced, at once or after an attempt to remove it in the ordinary way."""
@@ -362,7 +367,7 @@ class Recorder:
             self.kill(name)
             self.folders[name] += 1
             self.faulty.add(name)
-        closing = {"calm_sent": self.calm_since, "calm": self.calm_since, "exceeds_model": count > self.most}
+        closing = {"calm": self.calm_since, "exceeds_model": count > self.most}
         group.certify("--close", add=self.newcomers(count), gone=dead)
         self.forced.append(closing | {"epoch": group.epoch, "ended": float("inf")})
         group.give_files()
@@ -393,8 +398,8 @@ class Recorder:
             group.processes[name].send_signal(signal.SIGCONT)
         self.running = {x: run for x, run in self.running.items() if group.processes[x].poll() is None}
         runs = self.running.values()
-        within(_PATIENCE_SECONDS, lambda: all(x.keys() & VERDICTS for run in runs for x in run.lines()))
-        for name in group.liars:
+        within(_PATIENCE_SECONDS, lambda: all(is_answered(x) for run in runs for x in run.lines()))
+        for name in group.liars.keys() & group.processes:
             self.stop_liar(name)
         logs = {name: group.client(name).ask("follow", after=0) for name in self.running}
         readers, sizes = [*logs.values(), *(x for run in runs for x in run.readers.values())], None
@@ -427,6 +432,7 @@ def _options():
         parser.add_argument(option, type=int, default=default)
     parser.add_argument("--large", type=float, default=0.02, help="the share of settings that are large")
     parser.add_argument("--prunes", action="store_true", help="members keep as little history as they may")
+    parser.add_argument("--quiet", action="store_true", help="members must recover with no load to wake them")
     parser.add_argument("--attack", action="append", help="of the liars, in place of the usual ones")
     parser.add_argument("--step", action="append", help="take only these larger steps")
     parser.add_argument("--protocol", type=os.path.abspath, help="a .rbp file, or a network's saved plans")

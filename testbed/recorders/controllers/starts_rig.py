@@ -9,13 +9,14 @@ import shutil
 import signal
 import socket
 import subprocess
+import sys
 import threading
 import time
 import zlib
 from pathlib import Path
 
 RBF = shlex.split(os.environ.get("RBF", str(Path("scripts/rbfoundry").absolute())))
-LIAR = ["env", f"PYTHONPATH={Path.cwd()}", f"{Path.cwd()}/.venv/bin/python", "-m", "testbed", "chaos", "liar"]
+LIAR = [sys.executable, "-m", "testbed", "chaos", "liar"]
 RELAY = "protocol relay\non broadcast: send M to all\non M from all: send M to all, deliver\n"
 BRACHA = """protocol bracha
 on broadcast: send INIT to all
@@ -177,6 +178,8 @@ class Group:
 
     def start(self, name, clock=None):
         env, path = dict(os.environ), self.folder / f"{name}.socket"
+        if name in self.liars:
+            env["PYTHONPATH"] = os.pathsep.join(sys.path)
         if clock is not None:
             if not (found := glob.glob("/usr/lib*/*/faketime/libfaketimeMT.so.1")):
                 raise CannotRun("a wrong clock needs libfaketime")
