@@ -85,13 +85,21 @@ class Recorder:
             self.positions[name] = run.position
 
     def copy(self, name):
-        self.kill(name)
+        """Half are snapshots, after which the same process runs on."""
+        if is_snapshot := name in self.running and name not in self.paused and self.random.random() < 0.5:
+            self.note("snapshot", name)
+            (process := self.group.processes[name]).send_signal(signal.SIGSTOP)
+            os.waitpid(process.pid, os.WUNTRACED)
+        else:
+            self.kill(name)
         copy = self.group.folder / f"{name}.copy"
         shutil.rmtree(copy, ignore_errors=True)
         shutil.copytree(self.group.folder / name, copy / "data")
         for suffix in "json", "bundle":
             shutil.copy(self.group.folder / f"{name}.{suffix}", copy)
         self.images[name] = self.group.given[name]
+        if is_snapshot:
+            process.send_signal(signal.SIGCONT)
 
     def lose(self, name, kind):
         """An `image` is written into the same files, so that the member cannot see that it is old."""
@@ -335,6 +343,24 @@ class Recorder:
         self.start(new)
         self.storm()
 
+    def rejoin(self):
+        """A device that has left comes back under its name, with a new key and its old folder."""
+        group = self.group
+        if not group.used - {*group.members}:
+            self.write_off()
+            self.heal()
+        back = self.random.choice(sorted(group.used - {*group.members}))
+        leaving = self.random.choice(group.honest)
+        self.note("back", back, "for", leaving)
+        self.images.pop(back, None)
+        self.kill(leaving)
+        self.folders[leaving] += 1
+        self.lost.add(back), self.faulty.add(leaving)
+        group.certify(add=back, gone=leaving)
+        group.give_files()
+        self.start(back)
+        self.storm()
+
     def renew(self):
         """A new key goes on with the old folder, or has none. Without faults to spare, it is a liar's."""
         group = self.group
@@ -378,7 +404,9 @@ class Recorder:
         """Each larger step comes at least once."""
         steps = [self.outage, self.go_back, self.renew, self.force]
         if not self.group.network:  # Plans name their members, and a protocol may serve only one size.
-            steps += [self.replace] * (not self.options.protocol) + [self.write_off] * (self.most > 0)
+            steps += [self.replace] * (not self.options.protocol) + [self.write_off, self.rejoin] * (
+                self.most > 0
+            )
         steps = [step for step in steps if step.__name__ in (self.options.step or [step.__name__])]
         deadline = time.monotonic() + self.options.seconds
         for done, step in enumerate(itertools.cycle(self.random.sample(steps, len(steps)))):
