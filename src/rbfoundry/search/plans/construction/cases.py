@@ -18,7 +18,6 @@ class Outline(NamedTuple):
 
     voters: int
     core: int  # the nodes that say when they are ready
-    by_majority: bool = True  # whether a minority of the votes loses wherever the faults allow that
     heeds_crashers: bool = True  # if not, a node whose delivery does not count may be done when it likes
 
 
@@ -118,7 +117,7 @@ class Cases:
         for count in range(1, voters.bit_count() + 1):
             for_it, against = (at_least(count, voters, side, votes) for side in (ayes, noes))
             minority, majority = minority | against & ~for_it, majority | for_it & ~against
-        barred = table.every ^ votes | losing | minority & ~winning * outline.by_majority
+        barred = table.every ^ votes | losing | minority & ~winning
         seeds = {Signal(node, VOTE): voted[node] for node in ranks((1 << n) - 1)}
         return Threats(table, seeds, barred, half, votes & ~majority & ~winning)
 

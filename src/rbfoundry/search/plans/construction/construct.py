@@ -1,7 +1,7 @@
 """Constructs one circuit, stage by stage. docs/internals/construction.md says why it is right."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from functools import reduce
 from random import Random
 
@@ -22,8 +22,8 @@ from rbfoundry.search.plans.construction.circuit import (
 )
 from rbfoundry.search.plans.construction.learning import Learner
 from rbfoundry.search.plans.construction.routing import Detour, Router, random_lane
-from rbfoundry.search.plans.construction.runs import Runs, Threats
-from rbfoundry.search.plans.construction.thinning import Duty, Part, thinned
+from rbfoundry.search.plans.construction.runs import Race, Runs, Threats
+from rbfoundry.search.plans.construction.thinning import Need, need_of, thinned
 
 _NOISE = 0.3
 _LANES_TRIED = 5  # the detour for the hardest of them often serves the rest
@@ -46,10 +46,17 @@ class Construction:
         self._open(VOTE, self._everyone)
         self._open(DONE, self._everyone * cases.restarts)
         yield from self._establish(self._voters, owed, cases.invented)
-        helpers = [one for one in reversed(self.circuit.triggers) if one not in (BROADCAST, *self._voters)]
-        self.circuit = yield from thinned(self.circuit, self._uses(helpers), [Duty(owed, self._voters)])
-        self._open(DONE, self._everyone * cases.restarts)
+        for signal in [
+            *self._voters,
+            *self.circuit.holders(VOTE),
+        ]:  # Helpers leave their types to forwarders.
+            heard = inputs(triggers := self.circuit.triggers[signal])
+            helpers = [one for one in reversed(heard) if one not in (BROADCAST, *self._voters)]
+            self.circuit.triggers[signal] = thinned(triggers, helpers, [need_of(signal, self.circuit, owed)])
+            yield
+        self.circuit = self.circuit.needed_for(self._voters)
         owed.reset()
+        self._open(DONE, self._everyone * cases.restarts)
         self._open(READY, self._outline.core)
         yield from self._establish(self._core, owed, self._outvoted)
         yield from self._cure(doubts)
@@ -58,62 +65,82 @@ class Construction:
             yield from self._establish(self._hearers, runs, doubts.stalls)
 
     def hasten(self) -> Iterator[None]:
-        """Each node learns to act on the first messages that allow it. Raises StuckError if that is too late.
+        """Where some node is late, all learn to act on the first messages that allow it. Raises StuckError.
 
-        It may also deliver on so many votes that the whole core must become ready.
+        Failing that, they may also be done on so many votes that the whole core must become ready.
         """
-        race, circuit, linked = self._cases.race(), self.circuit, self._layout.linked
-        if self._voters:
+        race = self._cases.race()
+        self._open(VOTE, self._everyone)
+        race.spread(self.circuit)
+        yield from self._hurry(race)
+        if race.lacking(self._hearers) and self._voters:
             self._doubts.append(Doubts(VOTE, self._outline, self._cases))
             yield from self._cure(self._doubts[-1])
-        threats = [[self._cases.invented], [self._outvoted], [doubts.stalls for doubts in self._doubts]]
-        learners = [
-            (signal, self._learner(signal, one))
-            for stage in STAGES
-            for one in threats[stage]
-            for signal in circuit.holders(stage)
-        ]
-        for some in threats:
-            for one in some:
-                one.follow(circuit)
-        for node, news in race.play(circuit, {signal: linked[signal.node] for signal in circuit.triggers}):
-            for signal, learner in learners:
-                if signal.node == node and (wanted := news & race.waiting(signal)):
-                    inbox = race.inbox(node)
-                    learner.learn(inbox, wanted ^ holding(circuit.triggers[signal], inbox, wanted), math.inf)
-            self._require_room()
-            yield
+            yield from self._hurry(race)
         if race.lacking(self._hearers):
             raise StuckError("some node is late")
 
-    def thin(self, *, messages: bool) -> Iterator[None]:
-        """Leaves out forwarders, then if asked the dearest messages, and then triggers."""
-        cases = self._cases
-        owed = [cases.all_ready(self._outline.core), cases.owed(), *[cases.race()] * bool(self._layout.limit)]
-        duties = [Duty(runs, self._hearers) for runs in owed]
-        duties += [Duty(cases.all_ready(self._outline.core), self._core)]  # It keeps the core's signals.
+    def thin(self) -> Iterator[None]:
+        """Leaves out forwarders, the dearest messages, and triggers.
+
+        In the lanes that this would make late, each signal must still be sent as soon as it was.
+        """
+        whole, race, critical = self.circuit, self._cases.race(), 0
+        causes = race.causes(whole) if self._layout.limit else {}
+        while True:
+            self.circuit = whole.needed_for([*self._hearers, *self._core])
+            yield from self._thin({one: (inbox, lanes & critical) for one, (inbox, lanes) in causes.items()})
+            self.circuit = self.circuit.needed_for(self._hearers)
+            if causes:
+                race.spread(self.circuit)
+            if not (causes and (late := race.lacking(self._hearers) & ~critical)):
+                return
+            critical |= late
+
+    def _hurry(self, race: Race) -> Iterator[None]:
+        circuit, linked, late = self.circuit, self._layout.linked, race.lacking(self._hearers)
+        threats = [(VOTE, self._cases.invented), (READY, self._outvoted)]
+        threats += [(DONE, doubts.stalls) for doubts in self._doubts]
+        learners = [
+            (signal, self._learner(signal, one))
+            for stage, one in threats
+            for signal in circuit.holders(stage)
+        ]
+        for _, one in threats:
+            one.follow(circuit)
+        for node, news in race.play(circuit, {signal: linked[signal.node] for signal in circuit.triggers}):
+            for signal, learner in learners:
+                if signal.node == node and (wanted := late & news & race.waiting(signal)):
+                    inbox = race.inbox(node)
+                    if learner.learn(
+                        inbox, wanted ^ holding(circuit.triggers[signal], inbox, wanted), math.inf
+                    ):
+                        self._require_room()
+                        yield
+
+    def _thin(self, timely: Mapping[Signal, Need]) -> Iterator[None]:
+        cases, prices, random = self._cases, self._layout.prices, self._random
+        runs = [cases.all_ready(self._outline.core), owed := cases.owed()]
         for stage in reversed(STAGES):
-            if stage == READY:
-                duties[:0] = map(self._cures_owed, self._doubts)
-            circuit = self.circuit
-            forwarders = [one for one in reversed(circuit.sources) if circuit.root(one).type == stage]
-            groups = self._uses(forwarders) + (self._dearest_first(stage) if messages else [])
-            self.circuit = circuit = yield from thinned(circuit, groups, duties)
-            triggers = [(one, trigger) for one in circuit.holders(stage) for trigger in circuit.triggers[one]]
-            triggers.sort(key=lambda part: -len(part[1]))
-            self.circuit = yield from thinned(circuit, [[part] for part in triggers], duties)
+            runs += map(self._cures_owed, self._doubts if stage == READY else ())
+            holders = self.circuit.holders(stage)
+            for signal in random.sample(holders, len(holders)):
+                circuit = self.circuit
+                needs = [need_of(signal, circuit, one) for one in ([owed] if stage == VOTE else runs)]
+                costs = {
+                    one: (
+                        one in circuit.sources,
+                        prices[signal.node][one.node] * random.lognormvariate(0, _NOISE),
+                    )
+                    for one in inputs(circuit.triggers[signal])
+                }
+                needs += [timely[signal]] if signal in timely else []
+                unwanted = sorted(costs, key=costs.__getitem__, reverse=True)
+                circuit.triggers[signal] = thinned(circuit.triggers[signal], unwanted, needs)
+                yield
+            self.circuit = self.circuit.needed_for([*self._hearers, *self._core])
 
-    def _dearest_first(self, stage: int) -> list[list[Part]]:
-        circuit, prices, random = self.circuit, self._layout.prices, self._random
-        parts = [(one, other) for one in circuit.holders(stage) for other in inputs(circuit.triggers[one])]
-        parts.sort(key=lambda part: -prices[part[0].node][part[1].node] * random.lognormvariate(0, _NOISE))
-        return [[part] for part in parts]
-
-    def _uses(self, some: list[Signal]) -> list[list[Part]]:
-        readers = [(one, inputs(triggers)) for one, triggers in self.circuit.triggers.items()]
-        return [[(one, signal) for one, heard in readers if signal in heard] for signal in some]
-
-    def _cures_owed(self, doubts: Doubts) -> Duty:
+    def _cures_owed(self, doubts: Doubts) -> Runs:
         """The least lanes that are no stalls, and in which some node may be done."""
         circuit, stalls, lanes = self.circuit, doubts.stalls, 0
         stalls.follow(circuit)
@@ -121,7 +148,7 @@ class Construction:
             for trigger in circuit.triggers[signal]:
                 possible = holding([trigger], stalls.inbox, stalls.truthful[signal.node])
                 lanes |= 0 if possible & stalls.barred else possible
-        return Duty(doubts.runs_in(stalls.table.only(stalls.table.least(lanes))), self._core)
+        return doubts.runs_in(stalls.table.only(stalls.table.least(lanes)))
 
     def _open(self, stage: int, nodes: int) -> None:
         for signal in signals(stage, nodes):

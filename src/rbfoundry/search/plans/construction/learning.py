@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 from functools import reduce
 from itertools import accumulate
-from operator import and_
+from operator import and_, or_
 from random import Random
 
 from rbfoundry.core.protocol import MAX_TESTS, Test, ranks
@@ -30,17 +30,20 @@ class Learner:
         """Adds triggers for the `wanted` lanes that can safely have one. Returns whether there were any."""
         threats, added = self._threats, 0
         arrived = {one: lanes for one in self._offered if (lanes := inbox[one.type][one.node] & wanted)}
-        wanted = _union(arrived.values())
+        wanted = reduce(or_, arrived.values(), 0)
         while wanted and added < most:
             lane = 1 << wanted.bit_length() - 1
             heard = [one for one, lanes in arrived.items() if lanes & lane]
             possible, wanted = reduce(and_, map(threats.may, heard), self._every), wanted ^ lane
-            if (
-                barred := possible & threats.barred
-            ):  # So is every lane with no more than this threat can send.
-                threat = 1 << barred.bit_length() - 1
-                wanted &= _union(lanes for one, lanes in arrived.items() if not threats.may(one) & threat)
-            elif not threats.harm(possible):
+            if threats.harm(possible):  # So is every lane with no more than the worst such threat can send.
+                unsent = []
+                for one in (one for one in arrived if one not in heard):
+                    if threats.harm(fewer := possible & threats.may(one)):
+                        possible = fewer
+                    else:
+                        unsent.append(arrived[one])
+                wanted &= reduce(or_, unsent, 0)
+            else:
                 self._shunned = 0 if possible & threats.shunned else threats.shunned
                 ways = [(holding([way], inbox, wanted), way) for way in self._generalised(heard)]
                 if ways:
@@ -105,13 +108,6 @@ class Learner:
 
     def _cost(self, signal: Signal) -> float:
         return self._prices[signal.node] * self._random.random()
-
-
-def _union(some: Iterable[int]) -> int:
-    lanes = 0
-    for one in some:
-        lanes |= one
-    return lanes
 
 
 def _by_type(some: Iterable[Signal]) -> dict[int, int]:

@@ -13,6 +13,7 @@ from rbfoundry.search.plans.construction.circuit import (
     Inbox,
     Signal,
     holding,
+    inputs,
     listening,
 )
 from rbfoundry.search.plans.construction.tables import Table
@@ -97,6 +98,17 @@ class Race(Runs):
 
     def inbox(self, node: int) -> Inbox:
         return self._inboxes[node]
+
+    def causes(self, circuit: Circuit) -> dict[Signal, tuple[Inbox, int]]:
+        """For each signal: in each lane, what its node had heard when it was sent; and those lanes."""
+        heard = {signal: [[0] * self._layout.n for _ in range(MAX_TYPES)] for signal in circuit.triggers}
+        owned = circuit.by_node()
+        for node, news in self.play(circuit, circuit.readers()):
+            for signal, triggers in owned.get(node, ()):
+                waiting = news & self.waiting(signal)
+                for sender, kind in inputs(triggers) if waiting else ():
+                    heard[signal][kind][sender] |= self._inboxes[node][kind][sender] & waiting
+        return {signal: (inbox, self.sent[signal.type][signal.node]) for signal, inbox in heard.items()}
 
     def play(self, circuit: Circuit, hearers: Mapping[Signal, int]) -> Iterator[tuple[int, int]]:
         """From the start. It yields each node with the lanes in which it has mail, before that node acts."""

@@ -1,8 +1,9 @@
 """Decides which outline is constructed next, and which circuits are worth a proof."""
 
 import math
-from collections.abc import Callable, Generator, Iterator
-from itertools import accumulate, count
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from itertools import accumulate, cycle
 from operator import or_
 from random import Random
 
@@ -15,10 +16,9 @@ from rbfoundry.search.plans.construction.construct import Construction
 from rbfoundry.search.plans.construction.tables import size_of
 from rbfoundry.search.plans.voting import Voting
 
-_SIGNALS, _RULES, _COUNTERS = 66, 64, 32  # the most that the checker sweeps: in all, and the rest at one node
-_FIRST_LANES, _MOST_LANES = 100_000, 4_000_000  # of one table
-_LANES_GROWTH = 1.5  # with each try
-_FIRST_TRIES = 3  # after which the smallest circuit is offered, even if its proof will be slow
+_SIGNALS, _RULES, _COUNTERS = 64, 64, 32  # the most that the checker sweeps: in all, and the rest at one node
+_LANES, _MOST_LANES = 50_000, 2_000_000  # of one table: more with each try, and at most
+_FIRST_TRIES = 6  # after which the smallest circuit is offered, even if its proof will be slow
 
 
 class Constructions:
@@ -26,40 +26,23 @@ class Constructions:
         self._layout, self._voting, self._random = layout, voting, random
 
     def run(self, offer: Callable[[list[Rule]], object]) -> Iterator[None]:
-        """Yields every few milliseconds. `offer` says whether the plan could be used."""
-        kinds = [Cases(self._layout, restarts=one) for one in (False, True)[: 1 + self._layout.signed]]
-        lanes, smallest, due = float(_FIRST_LANES), math.inf, _FIRST_TRIES
-        waiting: Construction | None = None
-        for tries in count(1):
+        """Yields every few milliseconds."""
+        layout, smallest, due, waiting = self._layout, math.inf, _FIRST_TRIES, list[Rule]()
+        kinds = [Cases(layout, restarts=restarts) for restarts in (False, True)[: 1 + layout.signed]]
+        for tries, cases in enumerate(cycle(kinds), 1):
             yield
-            cases = kinds[(tries - 1) % len(kinds)]
-            construction = yield from self._construct(cases, self._outline(cases, lanes))
-            if construction and (bulk := _bulk(construction.circuit)) <= smallest:
-                waiting, smallest = construction, max(bulk, 1)
-            lanes = min(lanes * _LANES_GROWTH, _MOST_LANES) if smallest > 1 else lanes
+            outline = self._outline(cases, min(_LANES * (tries + 1), _MOST_LANES))
+            construction = Construction(cases, outline, self._random)
+            with suppress(StuckError):
+                yield from construction.build()
+                yield from construction.hasten() if layout.limit else ()
+                yield from construction.thin()
+                rules = construction.circuit.rules(layout.sure_of_itself)
+                if len(rules) <= MAX_RULES and (bulk := _bulk(construction.circuit)) <= smallest:
+                    waiting, smallest = rules, max(bulk, 1)
             if waiting and (smallest == 1 or tries >= due):
-                yield from self._hand_over(waiting, offer)
-                waiting, due = None, 2 * tries
-
-    def _construct(self, cases: Cases, outline: Outline) -> Generator[None, None, Construction | None]:
-        construction = Construction(cases, outline, self._random)
-        try:
-            yield from construction.build()
-            if self._layout.limit:
-                yield from construction.hasten()
-        except StuckError:
-            return None
-        return construction
-
-    def _hand_over(self, construction: Construction, offer: Callable[[list[Rule]], object]) -> Iterator[None]:
-        def rules() -> list[Rule]:
-            return construction.circuit.rules(self._layout.sure_of_itself)
-
-        if _bulk(construction.circuit) > 1 or len(rules()) > MAX_RULES:
-            yield from construction.thin(messages=False)
-        if offer(rules()):
-            yield from construction.thin(messages=True)
-            offer(rules())
+                offer(waiting)
+                waiting, due = [], 2 * tries
 
     def _outline(self, cases: Cases, lanes: float) -> Outline:
         """The fewest near nodes that the faults allow, and then some more, while the tables stay small."""
