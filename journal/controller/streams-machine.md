@@ -94,6 +94,6 @@ An alarm takes the same rounds in both. The extra 8% of bytes is mostly the vote
 6. Measure the rate, the p99 and the idle traffic against 0.7.0 on a quiet host, with the scenarios in which Byzantine members flood. One figure is known to miss: on a shared uplink of 2 Mbit/s, an alarm beside a
    setting of 256 KiB takes 373 ms, against 96. The least window is one piece for each link, and pieces of 2 KiB give 99 ms.
 7. Have nodes and `keys` write `Machine.drained` back into `group.json`, and make `--new-key` imply `--gone`. Without the first, a retired key can mislead an emptied member.
-8. Make the edits that [the runtime's entry](streams-runtime.md#the-switch) lists, turn on the migration, replace `docs/internals/controller.md` with `streams.md`, and delete the old machine.
+8. Make the edits that [the runtime's entry](streams-runtime.md) lists, turn on the migration, replace `docs/internals/controller.md` with `streams.md`, and delete the old machine.
 9. Shrink `controller/`. Without the old machine it has about 12,800 lines, and the aim is 9,500.
 10. Write the short list of what no runtime can avoid, and have someone else try to refute it. The model's entry has its first four items.

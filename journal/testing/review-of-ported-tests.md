@@ -36,7 +36,7 @@ The deleted `test_carried.py` ran seed 8065 thirty times. That was repeated once
 
 Every old test file and every controller script in the five folders of reports has a row in one of the three tables of ports. The reasons why a scenario no longer applies are true, with these gaps:
 
-- Most files were ported from their names alone, and several orders of events were lost. [test_sleepers.py](../../tests/controller/simulation/test_lagging_members.py) has sixteen more scenarios, in 90 cases.
+- Most files were ported from their names alone, and several orders of events were lost. test_sleepers.py has sixteen more scenarios, in 90 cases.
   Among them are a paused member that delivers after the change, a holder that is removed beside a liar, a second sleeper, a holder that loses its folder in a handover, and a folder that lacks only its last moments.
 - The ports of forks accept any `missed`, where the old tests demanded the count. That hid the first two faults above.
 - Release 0.5.0 took a liar's files at 8 MiB a second, and tested that. They are now paced only while others broadcast, and no test has a limit in bytes. In 1.5 simulated seconds, 22 MiB arrived beside alarms and all 60 without. The old test allowed 20. This was not restored.
