@@ -144,7 +144,7 @@ def test_a_full_disk_is_not_blamed_on_the_keys_record(desk, monkeypatch):
 def test_a_rollout_of_an_earlier_release_lists_its_groups_without_a_status_key(tmp_path):
     with tarfile.open(FIXTURES / "0.5.0.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")
-    assert "0.5.0 or earlier" in read_credential(tmp_path / "rollout").groups["north"]
+    assert "0.7.0 or earlier" in read_credential(tmp_path / "rollout").groups["north"]
 
 
 def test_the_status_key_is_not_taken_for_a_members_old_key_file(desk):
