@@ -12,6 +12,7 @@ import pytest
 
 from rbfoundry import api
 from rbfoundry.cli.commands.up import _drains_slowly
+from rbfoundry.coordinator.service import SMALL_NETWORK_BYTES
 from rbfoundry.launch import local
 from testbed.known import source
 from tests.docs.test_alerts import RULES
@@ -100,8 +101,8 @@ def test_a_worker_that_is_one_too_many_stays_until_its_job_has_ended(site):
 
 def test_a_cluster_that_has_used_a_pool_of_processes_stops_without_a_warning(site):
     network = 'lan = { price = 1, delay = 1 }\n[sites]\na = ["a1", "a2", "a3"]\n'
+    network += "\n" * SMALL_NETWORK_BYTES  # A small one may be worked out on a thread.
     with site.up(workers=0) as client:
-        client.submit(EASY)  # A lone small network is worked out on a thread.
         client.submit(api.Question(faults=("crash:1",), network=network))
     helpers = [one for n in (1, 2) for one in psutil.Process(site.pid(f"coordinator-{n}")).children()]
     assert helpers and local.stop(site.data)
