@@ -381,10 +381,13 @@ class Operator:
 
 
 def _is_seen_to_lead_to(log: MemoryLog, later: MemoryLog) -> bool:
-    """Both hold its last entry, and its last command."""
+    """Both hold its last entry. Both hold its last command too, or no command has followed that."""
+    if later.view_at(log.last.op) != log.last.view:
+        return False
     shared = range(max(log.base.op, later.base.op) + 1, log.last.op + 1)
     has_command = shared.start == 1 or any(log.read(op, op, 0)[0].is_command for op in shared)
-    return has_command and later.view_at(log.last.op) == log.last.view
+    further = range(log.last.op + 1, later.last.op + 1)
+    return has_command or not any(later.read(op, op, 0)[0].is_command for op in further)
 
 
 def _upgrade(disk: MemoryDisk, name: str) -> None:

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from rbfoundry.ledger.disk import Identity, Meta
+from rbfoundry.ledger.election import leader_of
 from rbfoundry.ledger.state import State
 from rbfoundry.ledger.storage import folder as layout
 from rbfoundry.ledger.storage.volume import Volume
@@ -78,7 +79,7 @@ async def test_a_restored_ledger_waits_for_its_fifth_folder_and_says_so(rig, cli
     assert (await command("restore", rig.data / "old-1", "--data", rig.data)).exit_code == 0
     shutil.copy(rig.data / layout.NAME_FILE, rig.credentials)
     restored = rig.folders[0].rename(rig.data / "restored-1")
-    rig.put_back_old_disk(1), rig.start(*ALL)
+    (rig.data / "old-1").rename(rig.folders[0]), rig.start(*ALL)
     with closing(rig.client()) as told:
         await until(told, lambda health: "first start needs all 5" in health.summary)
         rig.kill(1), rig.wipe(1), restored.rename(rig.folders[0]), rig.start(1)
@@ -125,3 +126,20 @@ async def test_its_folder_is_set_aside_if_it_has_only_the_originals_views_and_nu
     with closing(rig.client()) as told:
         assert await told.settle(PATIENCE) and await read(told, saved) == saved
     assert set_aside(rig) == [5]
+
+
+@pytest.mark.parametrize("is_winner", [False, True])
+@trial
+async def test_a_folder_that_was_refilled_just_before_the_upgrade_agrees(rig, client, is_winner):
+    """It has a copy of the state and no log, while the logs of the others end in a command."""
+    saved = await run(rig, "saved", 5)
+    with closing(Volume(rig.folders[0])) as volume:
+        winner = leader_of(volume.log.last.view)
+    drop_the_log(rig.folders[winner if is_winner else winner - 1])
+    as_if_format_7_had_written(rig)
+    rig.start(*ALL)
+    with closing(rig.client()) as told:
+        health = await until(told, lambda health: "does not agree" in health.summary or health.available)
+        assert health.available and await read(told, saved) == saved
+        await until(told, lambda health: all(replica.recovered for replica in health.replicas))
+    assert not set_aside(rig)

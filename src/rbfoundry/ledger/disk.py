@@ -62,10 +62,17 @@ FIRST_TICKET = Ticket(0, 0)
 
 
 class Tip(NamedTuple):
-    """Where a log ends, and a checksum of its entries from the last command on (`tips.py`)."""
+    """Where a log ends, and two checksums of what led there, each 0 if it is unknown (`tips.py`)."""
 
     position: Position
-    checksum: int
+    entries: int
+    """Of the entries from the last command on."""
+    sessions: int
+    """Of the clients' sessions after those entries."""
+
+    def agrees_with(self, other: "Tip") -> bool:
+        checksums = (self.entries, other.entries), (self.sessions, other.sessions)
+        return self.position == other.position and next((a == b for a, b in checksums if a and b), False)
 
 
 class Run(NamedTuple):

@@ -8,7 +8,7 @@ import itertools
 import logging
 import struct
 import zlib
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any, Protocol
 
 import msgspec
@@ -113,12 +113,23 @@ def roster_entry(table: Reader) -> bytes:
     return table.get(ROSTER_KEY) or b""
 
 
-def sessions_checksum(table: Reader) -> int:
-    """Each client has a random name, so tables that reflect different commands differ in this."""
-    checksum = 0
-    for key, value in table.scan(_SESSION_PREFIX):
-        checksum = zlib.crc32(key + value, checksum)
+def sessions_checksum(table: Reader, later: Iterable[Entry] = ()) -> int:
+    """As they will be after the `later` entries. Each client has a random name, so it shows what has run."""
+    state, checksum = State(draft := Transaction(table), _Idle()), 1
+    for entry in later:
+        state.apply(entry)
+    for key, _ in draft.scan(_SESSION_PREFIX):
+        checksum = zlib.crc32(key, checksum)
     return checksum
+
+
+class _Idle:
+    """An application that does nothing, so that a command changes only its client's session."""
+
+    def apply(self, *_: object) -> bytes:
+        return b""
+
+    query = apply
 
 
 def note_upgrade(table: Table, format: int) -> None:

@@ -6,22 +6,26 @@ the candidate's log, and its run lists the tips that agreed. A disk of run 0 wit
 """
 
 import zlib
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 
 from rbfoundry.ledger.application import Reader
-from rbfoundry.ledger.disk import QUORUM, START, Disk, Position, Run, Tip
+from rbfoundry.ledger.disk import QUORUM, START, Disk, Entry, Position, Run, Tip
 from rbfoundry.ledger.messages import Report
-from rbfoundry.ledger.state import sessions_checksum
+from rbfoundry.ledger.state import applied_position, sessions_checksum
 
 
 class Tips:
     def __init__(self, disk: Disk) -> None:
         self._disk, self._log = disk, disk.log
-        self._sessions = 0
-        """It stands for the last command if the log has none, as in a backup."""
+        self._sessions: dict[Position, int] = {}
+        """They stand for the last command beside a log that has none, as in a backup or a refilled disk."""
 
     def load(self, table: Reader) -> None:
-        self._sessions = sessions_checksum(table) if self._is_in_run_0 else 0
+        self._sessions = {}
+        if self._is_in_run_0:
+            applied, last = applied_position(table), self._log.last
+            self._sessions[applied] = sessions_checksum(table)
+            self._sessions[last] = sessions_checksum(table, self._between(applied.op, last.op))
 
     @property
     def _is_in_run_0(self) -> bool:
@@ -33,19 +37,36 @@ class Tips:
 
     def _at(self, op: int) -> Tip | None:
         """That of the log if it ended at `op`. None if it lacks that entry."""
-        log, checksum = self._log, 0
-        if (view := log.view_at(op)) is None:
+        if (view := self._log.view_at(op)) is None:
             return None
+        return Tip(Position(view, op), self._entries_at(op), self._sessions_at(op))
+
+    def _entries_at(self, op: int) -> int:
+        log, checksum = self._log, 1
         for earlier in range(op, log.base.op, -1):
             entry = log.read(earlier, earlier, 0)[0]
             checksum = zlib.crc32(entry.body, zlib.crc32(b"%d " % entry.view, checksum))
             if entry.is_command:
-                return Tip(Position(view, op), checksum)
-        return Tip(Position(view, op), checksum ^ (self._sessions if log.base.op else 0))
+                return checksum
+        return 0 if log.base.op else checksum
+
+    def _sessions_at(self, op: int) -> int:
+        for (view, known), checksum in self._sessions.items():
+            if self._log.view_at(known) == view and not any(e.is_command for e in self._between(op, known)):
+                return checksum
+        return 0
+
+    def _between(self, one: int, other: int) -> Iterator[Entry]:
+        """Those after the earlier op, up to the later."""
+        return (self._log.read(op, op, 0)[0] for op in range(min(one, other) + 1, max(one, other) + 1))
 
     def agreeing(self, reports: Collection[Report]) -> list[Report]:
         """The reports of the disks whose whole logs are shown to be part of this one."""
-        return [r for r in reports if r.last == START or (r.tip and r.tip == self._at(r.last.op))]
+
+        def agrees(tip: Tip | None) -> bool:
+            return bool(tip and (own := self._at(tip.position.op)) and own.agrees_with(tip))
+
+        return [report for report in reports if report.last == START or agrees(report.tip)]
 
     def in_dispute(self, own: Report, reports: Collection[Report]) -> list[int]:
         """The replicas, of the other four, that keep this log from winning a first start.
@@ -66,5 +87,6 @@ class Tips:
         meta, last = self._disk.meta, self._log.last
         if not self._is_in_run_0 or last in (START, meta.attested_at):
             return True
-        first = leaders[1]
-        return first.id in (run.id for run in meta.history.runs) or self.own in first.tips
+        first, own = leaders[1], self.own
+        is_listed = own is not None and any(map(own.agrees_with, first.tips))
+        return is_listed or first.id in (run.id for run in meta.history.runs)
