@@ -127,7 +127,7 @@ class Inventory:
             return self
         text = "No new group is signed for until the groups in service are confirmed."
         names = BETWEEN_NAMES.join(group.name for group in self.groups)
-        choices = {"NAMES": f'those in service, with "|" between them. The file has {names}'}
+        choices = {"NAMES": f'those in service, with " | " between them. The file has {names}'}
         question = Question(
             CONFIRMED, new[0].place, text, choices, groups={fold(g.name): g.place for g in new}
         )
