@@ -14,7 +14,7 @@ The cases are in `testbed/streams/cases/reviewed.py` and `recovering.py`. Each m
 | A liar kept a vote back, and bound its voter after that was `up` | Take votes back only while blank, which leaves images unprotected. Let a bound member pass on what an honest set has voted for, which no general protocol allows. Renew a secret at each recovery, which an image cannot follow. | Tags carry a date: the voter's last stream that a quorum has listed. Once all peers have answered, and its stream is above all earlier ones, a folder ignores older dates. Tags grew from 12 to 13 bytes. |
 | A thief split the folder's last slot, and silenced its next key | Drop an old key's unfinished slots, which loses broadcasts at every renewal. Sign them again, which can deliver them twice. Wait for force. | A slot can only be stuck if a correct member has the thief's vote, and that member hands it to the seat's new key. A rival of an own batch proves a thief, so the folder gives up that epoch's unfinished batches. |
 | A stolen key's tags opened any number of instances at its successor | A window, which a correct peer's votes may exceed. A quota. | One missing vote of an earlier key shows a thief or an old folder. Either is a fault in that key's epochs, so the folder stops voting there. That takes one number. |
-| An empty folder learnt its past from a new device in an old seat | Count a peer only in epochs that its folder has seen, which waits for ever beside a liar that holds an epoch open. | `--first-start` speaks for the key, and not for the name. A new key of an old name learns its past before it is `up`. |
+| An empty folder learnt its past from a new device in an old seat | Count a peer only in epochs that its folder has seen, which waits for ever beside a liar that holds an epoch open. | `--first-start` speaks for the key, and not for the name. A new device of an old name is blank, like any emptied member. Making it only learn its past still lost a confirmed batch. |
 
 The thief's case showed a worse hole. If the thief's batch won the slot, the peers' counts **confirmed the batch that had lost.** Among liars, an origin now confirms only what it has vouched for.
 
@@ -34,6 +34,9 @@ These are now one module, `witnesses.py`. The price is that an emptied member be
 
 Four holes were in the order of broadcasts. A peer's new connection made its word on open epochs unknown for a moment, which lifted every wait for a lower stream, so that word is now kept. A batch now names its folder's last batch beside the highest delivered, follows what was confirmed even in an epoch that it has given up, and may do so in any slot.
 The last restores a fix of 0.7.0. A liar could also give two payloads one version, by using one counter in both lanes, so the version now has the lane.
+
+The fault test on separate machines showed that a liar could tell a restored member that its whole history was new: 92 broadcasts came as a `delivery` twice. What an honest set's first answers show is now never new.
+One peer's word would not do, since a liar could then have every correct origin's commands marked `replayed`.
 
 ## The leads
 

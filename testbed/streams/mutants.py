@@ -209,7 +209,7 @@ _add("9 it exits before others know", "a_removed_member_stays_until_its_signatur
 _add("1 a folder stays known after a closing", "a_closing_does_not_let_an_emptied_member_vote_twice",
      _VOTING + "may_begin", "folder.known[0] < row.stream.epoch", "not folder.known[0]")
 _add("1 a new key has no past", "an_empty_folder_does_not_learn_its_past_from_a_new_device_in_an_old_seat",
-     "opening:open_folder", "joined[key] > min(joined.values())", "False")
+     "opening:open_folder", "joined[key] == min(joined.values())", "True")
 _add("1 a peer's first answer is not caught up with",
      "a_witness_that_answers_last_does_not_let_an_emptied_member_vote_again",
      "witnesses:Witnesses._lacks", "", "return False")
@@ -229,6 +229,10 @@ _add("7 it confirms what it has not vouched for", "a_thiefs_batch_does_not_confi
      _CONFIRMING + "advance", "at.judged < at.count", "True")
 _add("every stream is newer than every start", "an_unnoticed_restore_does_not_repeat_a_command",
      "reading.meetings:Meetings.signed_since", "", "return 1 << 30")
+_add("a liar says what is new", "a_liar_cannot_call_its_history_new",
+     "reading.meetings:Meetings._known_slots", "", "return 0")
+_add("one source is asked for an alarm", "a_liar_that_votes_without_an_alarms_body_does_not_delay_it",
+     _VOTING + "is_small", "", "return False")
 _add("a stream names no process", "an_alarm_from_a_restart_beside_a_dead_member_is_new",
      "reading.meetings:Meetings.on_answered", "", "return")
 # fmt: on

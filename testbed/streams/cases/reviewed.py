@@ -2,6 +2,8 @@
 
 from unittest.mock import patch
 
+from msgspec.structs import replace
+
 from rbfoundry.controller.events import NotConfirmed
 from rbfoundry.controller.streams import listing, wire
 from rbfoundry.controller.streams.votes import ballots
@@ -23,6 +25,7 @@ from testbed.streams.cases.stage import (
     set_moods,
 )
 from testbed.streams.designs import BRACHA, MAJORITY, mixed
+from testbed.streams.judge.record import DELIVERY, REPLAYED
 from testbed.streams.liar import payload_of
 from testbed.streams.tap import is_data, is_offer, is_vote
 from testbed.streams.world import World
@@ -201,6 +204,33 @@ def a_stolen_keys_tags_do_not_fill_its_successors_folder():
     assert len(world["g2"].store.rows) == before and _state(world, "g2") == "recovering"
 
 
+def a_liar_cannot_call_its_history_new():
+    """It tells a restored member that it has signed nothing yet."""
+    for has_image in False, True:
+        world = World.running("liar-4", liars="d")
+        image = world["a"].backup() if has_image else None
+        old = world["d"].broadcast()
+        world.run(A_WHILE)
+        set_moods(world, lambda _, each: replace(each, counts=(0, 0)) if type(each) is wire.Running else each)
+        world.restore("a", image)
+        world.run(A_WHILE)
+        new = world["d"].broadcast()
+        world.run(1)
+        assert [(event.payload, event.kind) for event in world["a"].folder.log] == [
+            (old, REPLAYED),
+            (new, DELIVERY),
+        ]
+
+
+def a_second_copy_raises_an_alarm():
+    world = World.running("liar-4")
+    world.cut("a")
+    world.send(world.start_twin("a", world["a"].backup()), wait=1)
+    call = world.send("a", wait=1)
+    world.rest()
+    assert call.unconfirmed_at < world.now and any("another folder" in alarm for alarm in world["a"].alarms)
+
+
 def a_new_key_on_an_old_image_does_not_vote_twice():
     world = World.running("mixed-6", liars="f")
     set_moods(world, idle_and_denying)
@@ -325,6 +355,29 @@ def a_peer_that_reconnects_does_not_lift_the_wait_for_a_lower_stream():
     world["d"].wake()
     world.run(1)
     assert world.who_has(opening.payload) == "be" and "d" not in world.who_has(closing.payload)
+
+
+def a_liar_that_votes_without_an_alarms_body_does_not_delay_it():
+    """c decides on votes that have no body, and asks the liar first, since the others have been slow."""
+    world = World.running("liar-4", liars="d", source=BRACHA)
+    set_moods(
+        world,
+        lambda liar, message: lies.denying(liar, message) and lies.bare(liar, lies.denying(liar, message)),
+    )
+    world.drop(lambda _, receiver, message: receiver == "c" and is_data(message))
+    world.send("a", wait=2 * A_WHILE)
+    world.rest()
+    held = []
+    world.network.drop = lambda sender, receiver, message: (
+        receiver == "c" and sender != "d" and is_vote(message) and not held.append((sender, message))
+    )
+    alarm = world.send("a", urgent=True, wait=0.05)
+    world.network.drop = None
+    for sender, vote in held:
+        world["c"].machine.receive(world[sender].key.public, wire.encode([replace(vote, body=b"")]))
+    world["c"].wake()
+    world.run(0.5)
+    assert world.who_has(alarm.payload) == "abc"
 
 
 def alarms_wait_for_a_slower_member_before_it_would_miss_them():

@@ -110,6 +110,7 @@ class Confirming:
             ids = [line_id(batch.digest, index) for index in range(batch.lines)]
             if failure:
                 self._save(row, at.judged, batch, failure)
+                context.alarm_once(str(NotConfirmed.because(failure)))
                 context.effects.unconfirmed += [(id, failure) for id in ids]
             else:
                 context.effects.confirmed += ids

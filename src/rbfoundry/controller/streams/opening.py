@@ -50,11 +50,10 @@ def open_folder(store: Store, key: bytes, chain: Chain, world: Surroundings, fir
             f"the data folder belongs to another key, of {chain.name_of(folder.key)}: "
             f"expected the folder of {name}, or an empty one"
         )
-    if not first_start and not has_run_on(store, world.fingerprint):
+    is_new_name = first_start and joined[key] == min(joined.values())
+    if not is_new_name and not has_run_on(store, world.fingerprint):
         folder.blank, folder.knows_past = world.random_bytes(NONCE_BYTES), False
         folder.is_copy = data is not None
-    elif not data and joined[key] > min(joined.values()):
-        folder.knows_past = False  # The key is new, but its name is not.
     if folder.key != key:
         if any(joined[folder.key] < number < joined[key] for number in joined.values()):
             folder.since = joined[key]  # Some key in between has voted from another folder.

@@ -221,9 +221,9 @@ class Rules:
             link.unmatched = {}
         elif peer.standing and not peer.answered:
             peer.answered = True
+            self.meetings.on_answered(peer, peer.standing.process, peer not in self.witnesses.heard)
             self.witnesses.on_answered(link)
             self.pulling.on_answered()
-            self.meetings.on_answered(peer, peer.standing.process)
             self.context.recount_all()
 
     def _on_counts(self, peer: Peer, row: Row, counts: wire.Counts) -> None:

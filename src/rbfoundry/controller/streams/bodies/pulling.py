@@ -195,9 +195,12 @@ class Pulling:
             offset = self._joiners[gap.source, row.urgent].kept(stream.id, bodies)
             link.say(Pull(stream.id, row.urgent, at.count, bodies, stop, offset))
         origin = context.peers[stream.origin.key]  # which then stops pushing these slots
+        # A liar may have voted without a body that should have ridden on its vote, so all are asked for it.
+        small = next((slot for slot in range(bodies, stop) if not self._voting.is_small(row, slot)), stop)
+        span = (bodies, small) if small > bodies else (stop, stop)
         for peer in dict.fromkeys([origin, *(() if is_enough and not gap.failures else ahead)]):
             if peer.link and peer is not gap.source:
-                peer.link.say(Pull(stream.id, row.urgent, at.count, stop, stop))
+                peer.link.say(Pull(stream.id, row.urgent, at.count, *span))
 
     def _has_large(self, row: Row, slot: int) -> bool:
         """Whether it has a body for the slot that came in pieces, and so should not come again."""

@@ -129,6 +129,14 @@ class Log:
             del lane.meetings[:-_MOST_MEETINGS]
             self._store.put(key, pack(lane))
 
+    def narrow(self, unsigned: Place) -> None:
+        """Whatever its origin has told this start, the slots before this one were signed."""
+        key, lane = self._lane(unsigned)
+        for each in lane.meetings:
+            if (each.start, each.stream) == (self.start, unsigned.stream) and each.signed < unsigned.slot:
+                each.signed = unsigned.slot
+                self._store.put(key, pack(lane))
+
     def add_batch(self, place: Place, count: int, signed_since: int = 0) -> int:
         """Returns the number of the batch's last event, which `drop` takes.
 

@@ -2,13 +2,15 @@
 
 Each process has a random id. An origin's folder remembers the last id of each peer, and its streams name
 them. For a stream that is older than the connection, the origin says how many slots it had filled.
+A Byzantine origin may say too few, so what an honest set had passed when it first answered is never new.
 """
 
 from rbfoundry.controller.streams.context import Context
+from rbfoundry.controller.streams.epochs import HONEST
 from rbfoundry.controller.streams.history import log_place
 from rbfoundry.controller.streams.peers import Link, Peer
 from rbfoundry.controller.streams.reading.log import Log
-from rbfoundry.controller.streams.state import StreamState
+from rbfoundry.controller.streams.state import Row, StreamState
 from rbfoundry.controller.streams.wire import Running
 
 _ID_BYTES = 8
@@ -20,9 +22,22 @@ class Meetings:
         self._context, self._log, folder = context, log, context.folder
         folder.met[context.me.name] = process = context.world.random_bytes(_ID_BYTES)
         folder.starts = dict([*folder.starts.items(), (process, log.start)][-_KEPT_STARTS:])
+        self._passed: dict[Row, dict[Peer, int]] = {}  # the counts in the peers' first answers
+        self._early: dict[Peer, Running] = {}
 
-    def on_answered(self, peer: Peer, process: bytes) -> None:
-        self._context.folder.met[peer.name] = process
+    def on_answered(self, peer: Peer, process: bytes, is_first: bool) -> None:
+        context = self._context
+        context.folder.met[peer.name] = process
+        if is_first and context.entered.has_liars:
+            for row in (row for stream in context.streams.values() for row in stream.rows):
+                if row.count_of(peer) > row.at.done:
+                    self._passed.setdefault(row, {})[peer] = row.count_of(peer)
+                    self._log.narrow(log_place(row, self._known_slots(row)))
+        for origin in list(self._early):
+            self.on_running(origin, self._early.pop(origin))
+
+    def _known_slots(self, row: Row) -> int:
+        return self._context.entered.reach(HONEST, self._passed.get(row, {}), 0)
 
     def tell(self, link: Link, stream: StreamState | None) -> None:
         """When the link or the stream begins."""
@@ -30,9 +45,13 @@ class Meetings:
             link.running = Running(stream.id, (stream.rows[0].at.signed, stream.rows[1].at.signed))
 
     def on_running(self, peer: Peer, running: Running) -> None:
-        if (stream := self._context.streams.get(running.stream)) and stream.origin.key == peer.key:
+        """Among liars it waits for a quorum's answers, before which nothing is delivered."""
+        context, now = self._context, self._context.entered
+        if now.has_liars and not now.is_quorum(now.mask(context.answered())):
+            self._early[peer] = running
+        elif (stream := context.streams.get(running.stream)) and stream.origin.key == peer.key:
             for row, count in zip(stream.rows, running.counts, strict=True):
-                self._log.meet(log_place(row, count))
+                self._log.meet(log_place(row, max(count, self._known_slots(row))))
 
     def signed_since(self, stream: StreamState) -> int:
         """The latest start of this folder that the stream names, or 0."""

@@ -342,6 +342,11 @@ class Voting:
         slots = self.rows.get(row)
         return instance.node.delivered if slots and (instance := slots.instances.get(slot)) else None
 
+    def is_small(self, row: Row, slot: int) -> bool:
+        """Whether the slot is decided, for a batch whose body rides on votes."""
+        digest = self.decision(row, slot)
+        return bool(digest and self._candidates[digest].header.size <= self.context.limits.inline_bytes)
+
     # The end of an instance.
 
     def sweep(self) -> None:
