@@ -79,8 +79,10 @@ async def test_a_restored_ledger_waits_for_its_fifth_folder_and_says_so(rig, cli
     assert (await command("restore", rig.data / "old-1", "--data", rig.data)).exit_code == 0
     shutil.copy(rig.data / layout.NAME_FILE, rig.credentials)
     restored = rig.folders[0].rename(rig.data / "restored-1")
-    (rig.data / "old-1").rename(rig.folders[0]), rig.start(*ALL)
+    (rig.data / "old-1").rename(rig.folders[0]), rig.start(2, 3, 4, 5)
     with closing(rig.client()) as told:
+        assert "empty folder will do" not in (await until_running(told, 2, 3, 4, 5)).summary
+        rig.start(1)
         await until(told, lambda health: "first start needs all 5" in health.summary)
         rig.kill(1), rig.wipe(1), restored.rename(rig.folders[0]), rig.start(1)
         assert await told.settle(PATIENCE)

@@ -337,6 +337,8 @@ def _without_quorum(
             why += (
                 ". Beside an old disk, empty folders could lose saved records, so use their own if you can."
             )
+        elif holders and seats.disks_needed(max(holders, key=lambda r: r.last).roster, holders) == REPLICAS:
+            why += ", and not on an empty folder, since this is the ledger's first start."
         else:
             why += "; an empty folder will do for a lost disk."
     if len([r for r in holders if r not in (*old, *copies)]) >= QUORUM:
@@ -359,7 +361,7 @@ def _why_no_cold_start(replicas: Sequence[ReplicaStatus], holders: Sequence[Repl
         return (
             f"These folders have never run in this release, and a first start needs all {needed}. If "
             "the ledger has run on copies of them, start those instead. Otherwise put the missing folders "
-            'in place, or read "Attesting" in docs/recovery.md.'
+            'in place, or read "Attesting" and "Backup and restore" in docs/recovery.md.'
         )
     if latest := next((r for r in holders if r.disputed_by), None):
         others = named(r for r in replicas if r.number in latest.disputed_by)
