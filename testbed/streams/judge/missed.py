@@ -75,12 +75,12 @@ def _find_fault(record, gap, calls, versions):
 
 
 def _may_be_outrun(record, call, gap):
-    """An origin may not wait for a member on a slower link if a liar could play that part."""
+    """An origin may not wait for a slower link, or a folder that cannot vote, if a liar could feign it."""
     faults = record.certificates[call.epoch or record.newest.number].faults
     is_slow = any(
         label == gap.run.label and begin <= gap.at and call.at <= end for label, begin, end in record.slow
     )
-    return (is_slow or not record.has_even_delays) and faults.has_liars
+    return (is_slow or gap.by_a_fault or not record.has_even_delays) and faults.has_liars
 
 
 def _every_quorum_has_it(record):

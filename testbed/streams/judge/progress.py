@@ -229,7 +229,7 @@ def _judge_health(record, rest, members):
             member = next(each for each in members if each.label == label)
             waits = state == "recovering" and _names_one(own, _awaited(record, rest, member))
             need(waits, "health", f"{run.label} shows {label} as {state}")
-        for label in () if record.liars else _uncovered(record, rest):
+        for label in () if record.liars else _uncovered(record, rest) - unwell:
             need(_names_one(health, {label[0]}), "health", f"{run.label} hides that no proof covers {label}")
         most = newest.faults.most - len(unwell)
         text = f"{run.label} shows {health.faults_left} faults left, with {len(unwell)} members not up"

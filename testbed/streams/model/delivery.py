@@ -72,7 +72,7 @@ class Delivery:
 
     def steps(self, state: State) -> Iterator[tuple[str, State]]:
         if (state.empties or state.restores) and not any(state.since):
-            for name in dict.fromkeys(self.keys.lower()):
+            for name in dict.fromkeys(self.scenario.at_risk or self.keys.lower()):
                 since = tuple(_PRESENT * (key.lower() == name) for key in self.keys)
                 yield f"the folder of {name} is at risk", state._replace(since=since)
             return

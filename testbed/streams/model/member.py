@@ -30,6 +30,7 @@ class Scenario:
     deaths: int = 0
     empties: int = 0
     restores: int = 0
+    at_risk: str = ""  # the names whose folders may be lost, if not all
     without: str = ""  # the clause that is left out
 
 
