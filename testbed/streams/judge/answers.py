@@ -51,9 +51,11 @@ def _may_give_up(record, call, versions):
     if label in record.newest.gone and record.removed_at(label) <= at:
         return True
     own = (other for other in record.calls.values() if other.run is call.run and other.epoch == call.epoch)
-    is_ranked = any(other.confirmed_at <= at for other in own)  # Until then it may wait for a strong set.
+    ranked_at = min(other.confirmed_at for other in own)  # Until then it may wait for a strong set.
     if record.has_changed(call.epoch, at) and record.has_rival_folder(call):
         return True
-    if record.removed_at(label) <= at and not is_ranked:
+    if record.removed_at(label) <= min(at, ranked_at):
         return True
-    return is_pushed_out(record, call, at, versions) and not (is_ranked and record.is_peaceful(call.at, at))
+    return is_pushed_out(record, call, at, versions) and not (
+        ranked_at <= at and record.is_peaceful(call.at, at)
+    )

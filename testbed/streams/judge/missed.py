@@ -69,7 +69,10 @@ def _find_fault(record, gap, calls, versions):
             return f"{text}, though less than a share has followed it"
         if record.is_peaceful(call.at, gap.at) and not _may_be_outrun(record, call, gap):
             return f"{text}, with no fault since it was sent"
-        if call.confirmed_at <= gap.at and _every_quorum_has_it(record):
+        is_early = call.confirmed_at <= gap.at and not is_pushed_out(
+            record, call, call.confirmed_at, versions
+        )
+        if is_early and _every_quorum_has_it(record):
             return f"{text}, though every quorum has it"
     return None
 
