@@ -115,7 +115,8 @@ class Device:
         )
         self.store = WatchedStore(self.store.rows, self._on_saved)
         self._on_saved(tag for value in self.store.rows.values() for tag in TAG.findall(value))
-        self.folder.is_blank |= self.next_start == facts.COPY or not (self.store.rows or first_start)
+        is_first = first_start and self.label == self.name  # A later key's name has a past.
+        self.folder.is_blank |= self.next_start == facts.COPY or not (self.store.rows or is_first)
         chain, bundle, drained, _ = self.files
         options = {"first_start": first_start, "drained": drained}
         self.machine = Machine(self.key, chain, bundle, self.store, surroundings, self.limits, **options)
