@@ -44,7 +44,7 @@ In these cases no protocol could do better.
 | A forced closing may lose what is then called `unconfirmed`. After faults beyond the model, only what an honest set of the new roster has must reach all. | What fewer have looks like a lie. |
 | A confirmed command may come after a later one from another folder, if the holders that had told the receiver of it could all fail, or without liars if none had. `late` must say so. An ordinary broadcast from an empty folder that has met a peer from its past has no such excuse. | The holders may be dead, or a liar and a member that is alone with its batch. The later command must then be delivered. |
 | Among liars, a member that is still `recovering`, or behind a slower or longer link, may miss a share with no new fault | A liar could feign either, and stop the origin. |
-| A liar's broadcast may be a `delivery` twice after a restore | It could as well send the command again. |
+| A liar's broadcast may be a `delivery` twice after a restore, unless all other correct members had it before, in the newest epoch | It could as well send the command again. |
 | The last member of a site that is down may have its own slots stall, and hold up a closing. Health must name it, and it must still get all that the others have. | It is no placement of the model, and the plan may send that origin's votes only through its site. |
 
 These are choices of the design, which [the list of limits](../../docs/internals/controller-limits.md) or the manual states.

@@ -31,10 +31,24 @@ def judge_at_rest(record, rest):
 def _judge_repeats(record, reading):
     seen = set()
     for event in reading.events:
-        if event.kind == DELIVERY and event.id in seen and event.payload not in record.lies:
+        if event.kind == DELIVERY and event.id in seen:
             text = f"a reader of {event.run.label} has had {show(event.payload)}, and gets it as a delivery"
-            need(record.calls[event.payload].run.label in record.liars, "replayed", text)
+            is_a_liars = event.payload in record.lies or record.calls[event.payload].run.label in record.liars
+            need(is_a_liars and not _all_knew_of(record, event), "replayed", text)
         seen.add(event.id)
+
+
+def _all_knew_of(record, event):
+    """Whether every other correct member had the broadcast when the process began, and has kept its folder."""
+    began, epoch = event.run.began, int(event.version[1:9], 16)
+    others = record.newest.roster - record.liars.keys() - {event.run.label}
+    had = {
+        each.run.label
+        for folder in record.folders
+        for each in folder.log
+        if each.id == event.id and each.at < began and not record.has_forgotten_since(each.run.label, each.at)
+    }
+    return epoch == record.newest.number and others <= had - record.twins
 
 
 def _judge_session(session, last):

@@ -90,7 +90,9 @@ class Story:
         self.record.liars.setdefault(label, self.tick())
         self.record.lies[payload] = label, self.tick()
         for receiver in to:
-            self.log(receiver, kind=DELIVERY, origin=label[0], id="false", version="x9", payload=payload)
+            self.log(
+                receiver, kind=DELIVERY, origin=label[0], id="false", version="x00000001", payload=payload
+            )
 
     def read(self, label, events, after=None, reading=None):
         if reading is None:
@@ -391,6 +393,15 @@ def a_restore_repeats_a_delivery(story):
     reading = story.read("b", story.events("b"))
     story.start("b", Folder(), IMAGE)
     story.deliver(story.first, "b")
+    story.read("b", story.events("b"), reading=reading)
+
+
+@breaks("replayed")
+def a_restore_repeats_a_lie_that_all_others_had(story):
+    story.lie("d", b"<x1>", to="abc")
+    reading = story.read("b", story.events("b"))
+    story.start("b", Folder(), IMAGE)
+    story.lie("d", b"<x1>", to="b")
     story.read("b", story.events("b"), reading=reading)
 
 
