@@ -39,7 +39,7 @@ def _judge_repeats(record, reading):
 
 
 def _all_knew_of(record, event):
-    """Whether every other correct member had the broadcast when the process began, and has kept its folder."""
+    """Whether every other correct member had the broadcast when the process began, and still has it."""
     began, epoch = event.run.began, int(event.version[1:9], 16)
     others = record.newest.roster - record.liars.keys() - {event.run.label}
     had = {
