@@ -62,16 +62,19 @@ class Delays:
 
     def _forged(self, limit: int) -> Iterator[Haste]:
         """Theorem N8, for liars without the origin."""
-        for liars, times in self._past_liars:
-            late = np.argwhere((times > limit) & self._may_deliver(liars))
-            for target, case in late[:1].tolist():
-                yield Haste("N8", liars, (Witnessed(target, 0, *self._cases[case]),))
+        liar_sets, times = self._past_liars
+        if (is_late := times > limit).any():
+            target, place, case = np.argwhere(is_late)[0].tolist()
+            yield Haste("N8", liar_sets[place], (Witnessed(target, 0, *self._cases[case]),))
 
     def _divided(self, limit: int) -> Iterator[Haste]:
         """Theorem N8, for liars who include the origin."""
         for liars, times in self._by_witness:
             witnesses = np.where(self._may_deliver(liars), _sets(times <= limit) & ~liars, -1)
-            family = family_of(np.unique(witnesses[witnesses >= 0]).tolist(), self._n)
+            sets = witnesses[witnesses >= 0]
+            if 2 * int(np.bitwise_count(sets).min(initial=self._n)) > self._n - liars.bit_count():
+                continue  # Any two share a node.
+            family = family_of(np.unique(sets).tolist(), self._n)
             for one in sets_of(family & subsets(complements(family, self._n), self._n))[:1]:
                 other = next(other for other in sets_of(family) if not one & other)
                 yield Haste("N8", liars, tuple(self._witnessed(witnesses, each) for each in (one, other)))
@@ -92,17 +95,21 @@ class Delays:
         return None
 
     @cached_property
-    def _past_liars(self) -> list[tuple[int, Times]]:
-        """By target and case, the fastest path from the origin that passes no liar."""
-        found = []
-        for liars in [] if self._is_signed else self._some_liars(with_origin=False):
-            times, before = self._links[0].copy(), None
-            while not np.array_equal(times, before):  # type: ignore[arg-type]
-                before = times.copy()
-                for node in self._truthful(liars):
-                    np.minimum(times, times[node] + self._links[node], out=times)
-            found.append((liars, times))
-        return found
+    def _past_liars(self) -> tuple[list[int], Times]:
+        """By target, liars and case, the fastest path from the origin past no liar. To a liar it is 0."""
+        liar_sets = [] if self._is_signed else self._some_liars(with_origin=False)
+        is_lying = (np.array(liar_sets, np.int32) >> np.arange(self._n)[:, None] & 1)[:, :, None] == 1
+        times = np.repeat(self._links[0, :, None], len(liar_sets), axis=1)
+        while True:
+            before = times.copy()
+            for node in range(1, self._n):
+                np.minimum(
+                    times,
+                    np.where(is_lying[node], _NEVER, times[node]) + self._links[node, :, None],
+                    out=times,
+                )
+            if np.array_equal(times, before):
+                return liar_sets, np.where(is_lying | ~self._may_deliver(0)[:, None], 0, times)
 
     @cached_property
     def _by_witness(self) -> list[tuple[int, Times]]:
@@ -139,10 +146,7 @@ class Delays:
 
 
 def _sets(by_node: NDArray[np.bool_]) -> NDArray[np.int64]:
-    sets = np.zeros(by_node.shape[1:], np.int64)
-    for node, holds in enumerate(by_node):
-        sets |= holds.astype(np.int64) << node
-    return sets
+    return cast(NDArray[np.int64], np.einsum("n,n...->...", 1 << np.arange(len(by_node)), by_node))
 
 
 delays = lru_cache(maxsize=2)(Delays)
