@@ -40,8 +40,14 @@ class Construction:
         self._outvoted = cases.outvoted(outline)
         self._doubts = [Doubts(READY, outline, cases)]
 
-    def build(self) -> Iterator[None]:
+    def run(self) -> Iterator[None]:
         """Yields every few milliseconds. Raises StuckError."""
+        yield from self._build()
+        if self._layout.limit:
+            yield from self._hasten()
+        yield from self._thin()
+
+    def _build(self) -> Iterator[None]:
         cases, owed, [doubts] = self._cases, self._cases.owed(), self._doubts
         self._open(VOTE, self._everyone)
         self._open(DONE, self._everyone * cases.restarts)
@@ -64,8 +70,8 @@ class Construction:
         for runs in (owed, cases.all_ready(self._outline.core)):
             yield from self._establish(self._hearers, runs, doubts.stalls)
 
-    def hasten(self) -> Iterator[None]:
-        """Where some node is late, all learn to act on the first messages that allow it. Raises StuckError.
+    def _hasten(self) -> Iterator[None]:
+        """Where some node is late, all learn to act on the first messages that allow it.
 
         Failing that, they may also be done on so many votes that the whole core must become ready.
         """
@@ -80,7 +86,7 @@ class Construction:
         if race.lacking(self._hearers):
             raise StuckError("some node is late")
 
-    def thin(self) -> Iterator[None]:
+    def _thin(self) -> Iterator[None]:
         """Leaves out forwarders, the dearest messages, and triggers.
 
         In the lanes that this would make late, each signal must still be sent as soon as it was.
@@ -89,7 +95,8 @@ class Construction:
         causes = race.causes(whole) if self._layout.limit else {}
         while True:
             self.circuit = whole.needed_for([*self._hearers, *self._core])
-            yield from self._thin({one: (inbox, lanes & critical) for one, (inbox, lanes) in causes.items()})
+            timely = {one: (inbox, lanes & critical) for one, (inbox, lanes) in causes.items()}
+            yield from self._thin_each(timely)
             self.circuit = self.circuit.needed_for(self._hearers)
             if causes:
                 race.spread(self.circuit)
@@ -118,8 +125,8 @@ class Construction:
                         self._require_room()
                         yield
 
-    def _thin(self, timely: Mapping[Signal, Need]) -> Iterator[None]:
-        cases, prices, random = self._cases, self._layout.prices, self._random
+    def _thin_each(self, timely: Mapping[Signal, Need]) -> Iterator[None]:
+        cases, random = self._cases, self._random
         runs = [cases.all_ready(self._outline.core), owed := cases.owed()]
         for stage in reversed(STAGES):
             runs += map(self._cures_owed, self._doubts if stage == READY else ())
@@ -127,18 +134,20 @@ class Construction:
             for signal in random.sample(holders, len(holders)):
                 circuit = self.circuit
                 needs = [need_of(signal, circuit, one) for one in ([owed] if stage == VOTE else runs)]
-                costs = {
-                    one: (
-                        one in circuit.sources,
-                        prices[signal.node][one.node] * random.lognormvariate(0, _NOISE),
-                    )
-                    for one in inputs(circuit.triggers[signal])
-                }
                 needs += [timely[signal]] if signal in timely else []
-                unwanted = sorted(costs, key=costs.__getitem__, reverse=True)
+                unwanted = self._worst_inputs(signal)
                 circuit.triggers[signal] = thinned(circuit.triggers[signal], unwanted, needs)
                 yield
             self.circuit = self.circuit.needed_for([*self._hearers, *self._core])
+
+    def _worst_inputs(self, signal: Signal) -> list[Signal]:
+        """Forwarders first, and then roughly the dearest messages."""
+        circuit, prices = self.circuit, self._layout.prices[signal.node]
+
+        def rank(one: Signal) -> tuple[bool, float]:
+            return one in circuit.sources, prices[one.node] * self._random.lognormvariate(0, _NOISE)
+
+        return sorted(inputs(circuit.triggers[signal]), key=rank, reverse=True)
 
     def _cures_owed(self, doubts: Doubts) -> Runs:
         """The least lanes that are no stalls, and in which some node may be done."""

@@ -18,7 +18,7 @@ from rbfoundry.search.plans.voting import Voting
 
 _SIGNALS, _RULES, _COUNTERS = 64, 64, 32  # the most that the checker sweeps: in all, and the rest at one node
 _LANES, _MOST_LANES = 50_000, 2_000_000  # of one table: more with each try, and at most
-_FIRST_TRIES = 6  # after which the smallest circuit is offered, even if its proof will be slow
+_PATIENCE = 1200  # steps, after which the smallest circuit is offered, even if its proof will be slow
 
 
 class Constructions:
@@ -27,22 +27,22 @@ class Constructions:
 
     def run(self, offer: Callable[[list[Rule]], object]) -> Iterator[None]:
         """Yields every few milliseconds."""
-        layout, smallest, due, waiting = self._layout, math.inf, _FIRST_TRIES, list[Rule]()
+        layout, smallest, waiting, steps, due = self._layout, math.inf, list[Rule](), 0, _PATIENCE
         kinds = [Cases(layout, restarts=restarts) for restarts in (False, True)[: 1 + layout.signed]]
-        for tries, cases in enumerate(cycle(kinds), 1):
+        for tries, cases in enumerate(cycle(kinds), 2):
             yield
-            outline = self._outline(cases, min(_LANES * (tries + 1), _MOST_LANES))
+            outline = self._outline(cases, min(_LANES * tries, _MOST_LANES))
             construction = Construction(cases, outline, self._random)
             with suppress(StuckError):
-                yield from construction.build()
-                yield from construction.hasten() if layout.limit else ()
-                yield from construction.thin()
+                for _ in construction.run():
+                    steps += 1
+                    yield
                 rules = construction.circuit.rules(layout.sure_of_itself)
                 if len(rules) <= MAX_RULES and (bulk := _bulk(construction.circuit)) <= smallest:
                     waiting, smallest = rules, max(bulk, 1)
-            if waiting and (smallest == 1 or tries >= due):
+            if waiting and (smallest == 1 or steps >= due):
                 offer(waiting)
-                waiting, due = [], 2 * tries
+                waiting, due = [], 2 * steps
 
     def _outline(self, cases: Cases, lanes: float) -> Outline:
         """The fewest near nodes that the faults allow, and then some more, while the tables stay small."""
