@@ -26,7 +26,7 @@ from rbfoundry.search.goal import Limits
 from rbfoundry.search.plans.searcher import PlanSearcher
 from testbed.networks.topologies import drawn_request
 
-PROOF_SECONDS, TARGET = 120, 0.95
+PROOF_STATES, TARGET = 20_000_000, 0.95
 
 
 class Result(NamedTuple):
@@ -43,7 +43,7 @@ def first_plan(problem: Problem, limits: Limits, seconds: float, seed: int) -> R
         spent += time.process_time() - began
         for plan in harvest.found + harvest.oversized:
             began, ranked = time.process_time(), problem.ranked(plan.ranks)
-            verdict, charges = prove_plan(plan.source, ranked, seconds=PROOF_SECONDS)
+            verdict, charges = prove_plan(plan.source, ranked, seconds=None, max_states=PROOF_STATES)
             if verdict.outcome == "failed" or (verdict.outcome == "verified" and charges != plan.charges):
                 raise click.ClickException(f"a plan was {verdict.outcome}, with {charges}:\n{plan.source}")
             if verdict.outcome == "verified":

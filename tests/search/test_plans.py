@@ -147,7 +147,9 @@ def test_what_a_walk_proves_on_a_network_is_verified_at_those_charges(seed):
     referee.offer = offered.append
     walks_alone = PlanTactics(annealed_share=0, dense_share=0, sparse_share=0, least_committee_share=0)
     steering = Steering(Guide("", 0, UNTRAINED), problem, Layout(problem), walks_alone, rng)
-    search = PlanSearch(Layout(problem), Limits(), referee, steering, Thresholds(problem, 0), rng)
+    search = PlanSearch(
+        Layout(problem), Limits(), referee, steering, Thresholds(problem, 0, patient_check), rng
+    )
     for _ in range(150):
         search.step()
     assert offered

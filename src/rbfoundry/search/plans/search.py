@@ -30,6 +30,7 @@ _STEP_EFFORT = 0.5  # and one step of that, or the upkeep of a walk's slice
 _OPENING = 30  # the most steps by which any policy can let the annealer hold up the first build
 _QUICK_BUILD = 6  # nodes, for which a build is over before even a short run
 _ROOM = 1.6  # times the lower bound
+_THRESHOLD_RESCUE = 0.25  # is enough, since that search has its quickest protocols almost at once
 _LINES = 8  # kept, at half a megabyte each
 _OLD, _BUILT, _ADAPTED = "old", "built", "adapted"  # the kinds of line that share the time
 
@@ -66,10 +67,10 @@ class PlanSearch:
         self._sidelines = []
         if thresholds.can_fit:
             run = partial(thresholds.run, limits)
-            self._sidelines.append(Sideline(run, self._take_rules, thresholds.promise))
+            self._sidelines.append(Sideline(run, self._take_rules, _THRESHOLD_RESCUE, thresholds.promise))
         if not self._may_flood and voting.can_vote((1 << layout.n) - 1 - ORIGIN):
             constructions = Constructions(layout, voting, random)
-            self._sidelines.append(Sideline(constructions.run, self._take_rules, 0))
+            self._sidelines.append(Sideline(constructions.run, self._take_rules, 1))
         self._writers = fewest_writers(layout)
         self._walk_steps = self._run()
         is_quicker = self._tactics.first_slices <= _OPENING / 3 and layout.n > _QUICK_BUILD

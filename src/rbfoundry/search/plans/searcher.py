@@ -58,7 +58,7 @@ class PlanSearcher(BaseSearcher):
         self._nets: deque[tuple[Net, Charges | None]] = deque(
             maxlen=_NETS_KEPT
         )  # for targets that come later
-        self._thresholds = Thresholds(problem, seed)
+        self._thresholds = Thresholds(problem, seed, checker)
         self._guide = Guide(network_family(problem.adversary), seed, policy)
         self.aim([])
 

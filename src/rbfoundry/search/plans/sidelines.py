@@ -11,16 +11,18 @@ Offer = Callable[[list[Rule]], Charges | None]
 
 _HEAD_START = 600  # steps of the other searches, whose plans are usually far cheaper if they find any
 _MOST_SHARE = 2  # its steps for each of theirs, which take about twice as long
-_LEADING = 0.25  # the part of that which it keeps while it has the best plan
+_LEADING = 0.25  # the part of that which it has while it has the best plan
 _PATIENCE = 1500  # its own steps without a gain, which halve its share
 _TOLERANCE = 0.1  # by which it may be dearer than the best, for a third of that share
 
 
 class Sideline:
-    """It gets its full share if the others find no plan. Its `promise` is the part that it gets anyway."""
+    """Of the most share, it gets the part `rescue` if the others find no plan, and `promise` anyway."""
 
-    def __init__(self, run: Callable[[Offer], Iterator[None]], offer: Offer, promise: float) -> None:
-        self._offer, self._steps, self._promise = offer, run(self._take), promise
+    def __init__(
+        self, run: Callable[[Offer], Iterator[None]], offer: Offer, rescue: float, promise: float = 0
+    ) -> None:
+        self._offer, self._steps, self._rescue, self._promise = offer, run(self._take), rescue, promise
         self._due, self._cheapest, self._idle = 0.0, math.inf, 0
         self._waited = 0
 
@@ -38,7 +40,7 @@ class Sideline:
 
     def _share(self, bar: float) -> float:
         if bar == math.inf:
-            return 1 if self._waited > _HEAD_START else self._promise
+            return max(self._rescue * (self._waited > _HEAD_START), self._promise)
         standing = _LEADING * math.exp(-max(self._cheapest / bar - 1, 0) / _TOLERANCE)
         return max(standing, self._promise) / (1 + (self._idle / _PATIENCE) ** 2)
 

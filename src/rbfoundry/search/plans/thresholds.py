@@ -16,6 +16,7 @@ from statistics import fmean
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
 from rbfoundry.core.protocol import Protocol, Rule, ranks
+from rbfoundry.core.verdict import Verdict
 from rbfoundry.language.parse import parse
 from rbfoundry.language.roles import moved
 from rbfoundry.language.tariff import Limits, charges, traffic
@@ -30,8 +31,8 @@ _TRIES = 300  # at timing the ranks of one protocol
 class Thresholds:
     """One for all of an origin's limits."""
 
-    def __init__(self, problem: Problem, seed: int) -> None:
-        self._problem, self._random = problem, Random(seed)
+    def __init__(self, problem: Problem, seed: int, checker: Callable[..., Verdict]) -> None:
+        self._problem, self._random, self._checker = problem, Random(seed), checker
         self._goal = Goal(problem.n, _covering(problem), signed=problem.signed)
         self._finds: list[Found] = []
         self._seeds: deque[str] = deque(maxlen=_SEEDS_WAITING)
@@ -62,7 +63,7 @@ class Thresholds:
 
     @cached_property
     def _searcher(self) -> Searcher:
-        return Searcher(self._goal, self._random.getrandbits(63))
+        return Searcher(self._goal, self._random.getrandbits(63), checker=self._checker)
 
     def run(self, limits: Limits, offer: Callable[[list[Rule]], object]) -> Iterator[None]:
         """Yields after each slice. It offers each find in the best ranks that it has seen, even if late."""
@@ -89,11 +90,9 @@ class Thresholds:
         delays = [link.delay for row in self._problem.network.links for link in row if link and link.delay]
         allowed = [most for most in _STEPS if self._goal.lower_bound(most) is not None]
         sure, hoped = limits.max_delay // max(delays), limits.max_delay // min(delays)
-        return (
-            [sure]
-            if sure > _STEPS[-1]
-            else [most for most in allowed if sure <= most <= hoped] or [_STEPS[-1]]
-        )
+        if sure > _STEPS[-1]:
+            return [sure]
+        return [most for most in allowed if sure <= most <= hoped] or [_STEPS[-1]]
 
     def _placed(self, protocol: Protocol, max_delay: int | None) -> Generator[None, None, list[Rule]]:
         """Exchanges two nodes while that spares missing links, or else lateness, or else price."""
@@ -123,9 +122,8 @@ class Thresholds:
             missing, _, price = at_best(nodes)
             if missing or not max_delay:
                 return missing, 0, price
-            delay = charges(
-                replace(protocol, rules=tuple(rules_at(nodes))), problem.adversary, problem.network
-            ).delay
+            plan = replace(protocol, rules=tuple(rules_at(nodes)))
+            delay = charges(plan, problem.adversary, problem.network).delay
             return 0, max((delay or 0) - max_delay, 0), price
 
         nodes = [0, *self._random.sample(range(1, n), n - 1)]  # by the rank that each takes

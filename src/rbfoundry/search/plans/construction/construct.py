@@ -52,10 +52,7 @@ class Construction:
         self._open(VOTE, self._everyone)
         self._open(DONE, self._everyone * cases.restarts)
         yield from self._establish(self._voters, owed, cases.invented)
-        for signal in [
-            *self._voters,
-            *self.circuit.holders(VOTE),
-        ]:  # Helpers leave their types to forwarders.
+        for signal in [*self._voters, *self.circuit.holders(VOTE)]:  # A needless helper takes up a type.
             heard = inputs(triggers := self.circuit.triggers[signal])
             helpers = [one for one in reversed(heard) if one not in (BROADCAST, *self._voters)]
             self.circuit.triggers[signal] = thinned(triggers, helpers, [need_of(signal, self.circuit, owed)])
@@ -119,9 +116,8 @@ class Construction:
             for signal, learner in learners:
                 if signal.node == node and (wanted := late & news & race.waiting(signal)):
                     inbox = race.inbox(node)
-                    if learner.learn(
-                        inbox, wanted ^ holding(circuit.triggers[signal], inbox, wanted), math.inf
-                    ):
+                    wanted ^= holding(circuit.triggers[signal], inbox, wanted)
+                    if learner.learn(inbox, wanted, math.inf):
                         self._require_room()
                         yield
 

@@ -17,7 +17,7 @@ from rbfoundry.search.plans.construction.tables import size_of
 from rbfoundry.search.plans.voting import Voting
 
 _SIGNALS, _RULES, _COUNTERS = 64, 64, 32  # the most that the checker sweeps: in all, and the rest at one node
-_LANES, _MOST_LANES = 50_000, 2_000_000  # of one table: more with each try, and at most
+_LANES, _MOST_LANES = 50_000, 2_000_000  # of one table: more with each try that fails, and at most
 _PATIENCE = 1200  # steps, after which the smallest circuit is offered, even if its proof will be slow
 
 
@@ -31,7 +31,7 @@ class Constructions:
         kinds = [Cases(layout, restarts=restarts) for restarts in (False, True)[: 1 + layout.signed]]
         for tries, cases in enumerate(cycle(kinds), 2):
             yield
-            outline = self._outline(cases, min(_LANES * tries, _MOST_LANES))
+            outline = self._outline(cases, min(_LANES * (tries if smallest > 1 else 2), _MOST_LANES))
             construction = Construction(cases, outline, self._random)
             with suppress(StuckError):
                 for _ in construction.run():
@@ -54,24 +54,18 @@ class Constructions:
         unsure = unions(family_of(layout.silent_sets, n), hostile, n)
         too_few = subsets(unions(unsure, family_of([0, *(one & ~ORIGIN for one in cases.forgers)], n), n), n)
 
+        def wider(nodes: int) -> list[int]:
+            return [*accumulate((1 << node for node in order if not nodes >> node & 1), or_, initial=nodes)]
+
         def grown(nodes: int, more: int) -> int:
-            sets = accumulate((1 << node for node in order if not nodes >> node & 1), or_, initial=nodes)
-            return [one for one in sets if one == nodes or size_of(cases.hostile_blocks(one)) <= lanes][
-                : more + 1
-            ][-1]
+            fitting = (one for one in wider(nodes)[: more + 1] if size_of(cases.hostile_blocks(one)) <= lanes)
+            return max(fitting, default=nodes)
 
         if layout.limit and has_vote:
             voters = grown(voters, random.choice([0, 1, 2, 4, n]))
-        core = next(
-            (
-                one
-                for one in accumulate((1 << node for node in order), or_, initial=voters)
-                if not has(too_few, one)
-            ),
-            mask(order),
-        )
-        is_mixed = len({one.uniform for one in layout.placements if one.crashers}) > 1
+        core = next((one for one in wider(voters) if not has(too_few, one)), mask(order))
         core = grown(core, random.choice([0, 2, n, n]))
+        is_mixed = len({one.uniform for one in layout.placements if one.crashers}) > 1
         return Outline(voters, core, heeds_crashers=not is_mixed or random.random() < 0.5)
 
 
