@@ -74,8 +74,8 @@ BUGS = {
 ON_NETWORKS = {
     "answering before the run": Bug(
         "catalog/requests.py",
-        "elif record.question.awaits_live_run and",
-        "elif False and",
+        "if not record.question.awaits_live_run:",
+        "if record.question.is_on_network or not record.question.awaits_live_run:",
         "kill",
         17,
         "that no run had confirmed",

@@ -162,8 +162,9 @@ def _write(tables: Tables, command: _Write) -> c.Receipt:
         case c.SaveOffers():
             requests.save_offers(tables, command)
         case c.SaveLive():
-            if request_id := runs.save(tables, command):
-                Requests(tables, Fronts(tables)).conclude(requests.load(tables, request_id))
+            request_id = runs.save(tables, command)
+            if request_id and requests.load(tables, request_id).state == "confirming":
+                Requests(tables, Fronts(tables)).decide(request_id)
             return c.Receipt(version=tables.next_version)
         case c.SaveCheck():
             jobs.save_check(tables, command)

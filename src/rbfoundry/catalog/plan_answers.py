@@ -5,7 +5,7 @@ from functools import cache, partial
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import problems, proofs, runs, starts
+from rbfoundry.catalog import problems, proofs, repeats, runs, starts
 from rbfoundry.catalog.fronts import Fronts, name_of, stands, still_stands
 from rbfoundry.catalog.jobs import enqueue
 from rbfoundry.catalog.preferences import chosen
@@ -29,14 +29,17 @@ RETRACTED = "a plan of this answer has since been disputed or withdrawn, or awai
 UNSAFE = "The installed plan from {} has no proof under these faults, and may be unsafe."
 
 
-def may_close(tables: Tables, origins: Origins) -> bool:
-    """Not on the word of a scheduler that has yet to hear of a dispute, which may have taken its plans."""
-    records = map(tables.searches.get, origins.by_problem())
-    return all(record and record.generation == tables.meta.generation for record in records)
+def is_known(tables: Tables, fronts: Fronts, record: RequestRecord) -> bool:
+    return repeats.is_repeat(tables, record)
 
 
-def with_plans(fronts: Fronts, record: RequestRecord) -> RequestRecord:
-    """With the plans that the atlas gives now."""
+def has_untried(tables: Tables, fronts: Fronts, record: RequestRecord) -> bool:
+    """A scheduler that has yet to hear of a dispute has not tried to replace the plans that it took."""
+    searches = map(tables.searches.get, record.origins.by_problem() if record.state == "searching" else ())
+    return not all(search and search.generation == tables.meta.generation for search in searches)
+
+
+def drawn(fronts: Fronts, record: RequestRecord) -> RequestRecord:
     each = tuple(
         replace(origin, plan=chosen(record.question, fronts.standing(origin.problem_id), origin))
         for origin in record.origins.each
@@ -50,9 +53,10 @@ def with_fronts(fronts: Fronts, record: RequestRecord) -> RequestRecord:
     return replace(record, fronts={name: fronts.front(name) for name in record.origins.by_problem()})
 
 
-def answered(tables: Tables, fronts: Fronts, record: RequestRecord) -> RequestRecord:
+def handed_out(tables: Tables, fronts: Fronts, record: RequestRecord) -> tuple[RequestRecord, list[str]]:
     """A key has a price under each tariff. Its report shows those of the latest answer that holds it."""
     starts.note_shown(tables, record.origins)
+    repeats.note_answer(tables, record)
     homes = dict[str, dict[str, ProblemId]]()
     for origin in record.origins.each:
         if origin.plan:
@@ -64,13 +68,7 @@ def answered(tables: Tables, fronts: Fronts, record: RequestRecord) -> RequestRe
         name = earlier[1] if earlier and earlier[1] in by_origin else next(iter(by_origin))
         if earlier != (home := (by_origin[name], name)):
             tables.plan_homes.put(key, home)
-    return with_fronts(fronts, record)
-
-
-def keys(tables: Tables, record: RequestRecord) -> list[str]:
-    """Those that an answer hands out."""
-    digests = dict.fromkeys(origin.plan.digest for origin in record.origins.each if origin.plan)
-    return [proofs.key_of_plan(tables, digest) for digest in digests]
+    return with_fronts(fronts, record), list(homes)
 
 
 def standing(tables: Tables, record: RequestRecord) -> list[Origin]:
@@ -78,7 +76,7 @@ def standing(tables: Tables, record: RequestRecord) -> list[Origin]:
     return [o for o in record.origins.each if o.plan and still_stands(tables, o.problem_id, o.plan)]
 
 
-def live_jobs(tables: Tables, record: RequestRecord) -> list[LiveJob]:
+def live_jobs(tables: Tables, fronts: Fronts, record: RequestRecord) -> list[LiveJob]:
     """One run, in which every origin that has a plan broadcasts. A repeated answer has the same."""
     origins, key_of = standing(tables, record), cache(partial(proofs.key_of_plan, tables))
     texts = tuple(RunText(o.plan.digest, key_of(o.plan.digest), o.ranks) for o in origins if o.plan)
@@ -91,8 +89,11 @@ def ranked(record: RequestRecord, ranks: tuple[str, ...]) -> Problem:
     return Problem(question.n, question.faults, question.network or "", ranks, record.origins.is_signed)
 
 
-def reopened(tables: Tables, origins: Origins) -> Origins:
-    """Without the plans that were fixed. If one is gone for good, the search gets all its time again."""
+def reopened(tables: Tables, record: RequestRecord) -> Origins | None:
+    """Its origins without their plans, if one no longer stands. If that is final, the search begins anew."""
+    origins = record.origins
+    if standing(tables, record) == [origin for origin in origins.each if origin.plan]:
+        return None
     if any(is_ruled_out(tables, proofs.key_of_plan(tables, o.plan.digest)) for o in origins.each if o.plan):
         origins = problems.begun(tables, origins)
     return replace(origins, each=tuple(replace(origin, plan=None) for origin in origins.each), run=None)

@@ -28,10 +28,9 @@ def note_plan(tables: Tables, problem_id: ProblemId) -> None:
 
 def note_answer(tables: Tables, record: RequestRecord) -> None:
     question = record.question
-    is_whole = (
-        record.outcome == "found" and question.seconds is None and not (question.offered or record.given_up)
-    )
-    if is_whole and not _has_had_news(tables, record, record.origins):
+    is_found = record.state == "done" and record.outcome == "found"
+    is_whole = question.seconds is None and not (question.offered or record.given_up)
+    if is_found and is_whole and not _has_had_news(tables, record, record.origins):
         tables.repeats.put(name_of(record.question), _offerings(tables, record))
 
 

@@ -2,19 +2,21 @@
 
 A request is a list of problems: one for a size, and one for each distinct origin on a network. The protocols
 that it offers are proved first, by a stored job. Only a cancel closes it before that has ended. The scheduler
-then says when it has had enough search, and the ledger tests that again.
+then says when it has had enough search, unless the ledger knows that it needs none.
 
-Without a network, the winner is run live first, and the answer is what the atlas holds as it closes
-(size_answers.py). On a network, the scheduler's word fixes the plans (plan_answers.py). The request is then
-`confirming` until their live run has a result. If one no longer stands by then, it goes back to `searching`.
+One rule closes a request, whatever the scheduler says: the atlas holds nothing that is yet to be tried for
+it, and the live runs of its answer have their results. While a run is lacking, a size's answer stays open to
+cheaper protocols. Plans are fixed instead, since a gain at any of 16 origins would void their run. The
+request is then `confirming`, and goes back to `searching` if a plan is disputed or withdrawn.
 """
 
 from itertools import islice
+from typing import Protocol
 
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import history, jobs, plan_answers, problems, repeats, runs, size_answers
+from rbfoundry.catalog import history, jobs, plan_answers, problems, runs, size_answers
 from rbfoundry.catalog.commands import Cancel, SaveOffers, Submit
 from rbfoundry.catalog.fronts import Fronts
 from rbfoundry.catalog.records import (
@@ -30,11 +32,43 @@ from rbfoundry.catalog.records import (
 )
 from rbfoundry.catalog.tables import EVERYONE, Tables, place
 from rbfoundry.core.errors import InputError
-from rbfoundry.core.problem import Problem, ProblemId
+from rbfoundry.core.problem import ProblemId
 
 MOST_CLOSED_BY_A_PROOF = 8
 """How many of a problem's open requests the command that saves a proof looks at."""
 REVIEW_PAGE, REVIEW_BYTES = 256, 2 << 20
+
+
+class Answers(Protocol):
+    """What differs between the answer for a size (size_answers.py) and on a network (plan_answers.py)."""
+
+    def is_known(self, tables: Tables, fronts: Fronts, record: RequestRecord, /) -> bool:
+        """Whether a new request needs no search."""
+
+    def has_untried(self, tables: Tables, fronts: Fronts, record: RequestRecord, /) -> bool:
+        """Whether a job must end first, because it may improve the answer."""
+
+    def drawn(self, fronts: Fronts, record: RequestRecord, /) -> RequestRecord:
+        """The request with the answer that the atlas gives now."""
+
+    def live_jobs(self, tables: Tables, fronts: Fronts, record: RequestRecord, /) -> list[LiveJob]:
+        """The runs that its answer needs, whether or not they have been made."""
+
+    def handed_out(
+        self, tables: Tables, fronts: Fronts, record: RequestRecord, /
+    ) -> tuple[RequestRecord, list[str]]:
+        """The request as it is stored when it closes, and the keys of its answer."""
+
+    def view(
+        self, tables: Tables, fronts: Fronts, record: RequestRecord, request: api.Request, /
+    ) -> api.Request:
+        """Adds the answer to the `request`'s view."""
+
+
+def answers_for(record: RequestRecord) -> Answers:
+    if record.question.is_on_network:
+        return plan_answers
+    return size_answers
 
 
 def load(tables: Tables, request_id: str) -> RequestRecord:
@@ -76,11 +110,10 @@ def save_offers(tables: Tables, command: SaveOffers) -> None:
 
 
 def as_it_stands(tables: Tables, fronts: Fronts, record: RequestRecord) -> RequestRecord:
-    """With the effort so far, and on a network the atlas's plans, unless those are fixed."""
+    """With the effort so far and the atlas's answer, unless its answer is fixed."""
     if record.state != "searching":
         return record
-    record = problems.with_effort(tables, record)
-    return plan_answers.with_plans(fronts, record) if record.question.is_on_network else record
+    return answers_for(record).drawn(fronts, problems.with_effort(tables, record))
 
 
 class Requests:
@@ -107,42 +140,41 @@ class Requests:
         record = RequestRecord(
             command.id, number, command.engineer, question, origins, "searching", tables.now
         )
+        is_known = False
         if command.impossible is not None:
             record = replace(
                 record, state="done", finished=tables.now, outcome="impossible", reason=command.impossible
             )
             record = plan_answers.with_fronts(self._fronts, record) if question.is_on_network else record
-        elif question.is_on_network:
-            self._open(record)
-            plan_answers.note_design(tables, record)
         else:
-            record = self._admit(record, question.problem())
+            is_known = not question.offered and answers_for(record).is_known(tables, self._fronts, record)
+            answer = self._answer(record) if is_known else None
+            record = self._answered(answer, "done") if answer and self._is_run(answer) else self._open(record)
+            self._list_in_atlas(record)
         tables.counts.requests = number
         tables.requests.put(record.id, record)
         for name in places(record):
             tables.numbered.put(name, record.id)
             if not record.closed:
                 tables.waiting.put(name, record.id)
-        if question.is_on_network and not record.closed and repeats.is_repeat(tables, record):
+        if is_known and not record.closed:
             self.decide(record.id)
             return tables.requests[record.id]
         return record
 
-    def _admit(self, record: RequestRecord, problem: Problem) -> RequestRecord:
-        tables, fronts, question = self._tables, self._fronts, record.question
-        is_known = not question.offered and size_answers.needs_no_search(tables, fronts, question)
-        if is_known and size_answers.may_close(tables, fronts, question):
-            record = self._answered(record, "done")
-        else:
-            self._open(record)
-            if (
-                question.prefer == "simplest"
-            ):  # The scheduler hears of short texts only while a request waits.
-                tables.touch("cell", problem.id)
+    def _list_in_atlas(self, record: RequestRecord) -> None:
+        """A size that a request has to wait for is also taken up by idle workers."""
+        tables = self._tables
+        if record.question.is_on_network:
+            return plan_answers.note_design(tables, record)
+        problem = record.question.problem()
+        tables.asked.put(problem.id, (tables.asked.get(problem.id) or 0) + 1)
+        if not record.closed:
             problems.note_wanted(tables, problem.family)
             self._resume(problem.id, other_sizes(problem.family), BACKGROUND_AUDIT)
-        tables.asked.put(problem.id, (tables.asked.get(problem.id) or 0) + 1)
-        return record
+            # The scheduler hears of short texts only while a request waits.
+            if record.question.prefer == "simplest":
+                tables.touch("cell", problem.id)
 
     def _resume(self, *subjects: str) -> None:
         """Background work stays cancelled only until a request has to wait for it."""
@@ -151,47 +183,47 @@ class Requests:
                 self._tables.cancelled.delete(name)
                 self._tables.touch("cancelled", name)
 
-    def _open(self, record: RequestRecord) -> None:
+    def _open(self, record: RequestRecord) -> RequestRecord:
         jobs.take_slot(self._tables, record.engineer)
         self._tables.open.put(_open_name(record), record.id)
         if record.offers_job:
             jobs.enqueue(self._tables, OffersJob(record.offers_job, record.id))
         self._tables.touch("request", record.id)
+        return record
 
     def decide(self, request_id: str) -> None:
-        """The scheduler sees no reason for this request to wait."""
-        tables, fronts, record = self._tables, self._fronts, load(self._tables, request_id)
-        if record.closed or record.offers_job:
+        """Close a request that needs no more search, or move it as far toward that as it may go."""
+        tables, record = self._tables, load(self._tables, request_id)
+        if record.closed or (answer := self._answer(record)) is None:
             return
-        if not record.question.is_on_network:
-            if size_answers.may_close(tables, fronts, record.question):
-                self._close(record, "done")
-        elif record.state == "confirming":
-            self.conclude(record)
-        elif plan_answers.may_close(tables, record.origins):
-            self.conclude(replace(as_it_stands(tables, fronts, record), state="confirming"))
-
-    def conclude(self, record: RequestRecord) -> None:
-        """Move a request on, if its plans are fixed: to their live run, to its end, or back to its search."""
-        tables, origins = self._tables, record.origins
-        if record.state != "confirming":
-            return
-        if plan_answers.standing(tables, record) != [origin for origin in origins.each if origin.plan]:
-            origins = plan_answers.reopened(tables, origins)
+        if record.state == "confirming" and (origins := plan_answers.reopened(tables, record)):
             self._change(replace(record, state="searching", outcome=None, origins=origins))
-        elif record.question.awaits_live_run and (unfinished := self.order_runs(record)):
-            self._resume(*unfinished)
-            self._change(replace(record, origins=replace(origins, run=unfinished[0])))
-        else:
-            self._close(record, "done")
+        elif self._is_run(answer):
+            self._close(answer, "done")
+        elif record.question.is_on_network:
+            (run,) = self._order_runs(answer)
+            self._resume(run)
+            self._change(replace(answer, state="confirming", origins=replace(answer.origins, run=run)))
 
-    def order_runs(self, record: RequestRecord) -> list[str]:
+    def _answer(self, record: RequestRecord) -> RequestRecord | None:
+        """The request with its answer, or None while a job may still improve that."""
+        tables, fronts = self._tables, self._fronts
+        if record.offers_job or answers_for(record).has_untried(tables, fronts, record):
+            return None
+        return as_it_stands(tables, fronts, record)
+
+    def _is_run(self, record: RequestRecord) -> bool:
+        """Whether its answer has had the live runs that it waits for."""
+        if not record.question.awaits_live_run:
+            return True
+        return not any(runs.next_attempt(self._tables, job.key) for job in self._live_jobs(record))
+
+    def _live_jobs(self, record: RequestRecord) -> list[LiveJob]:
+        return answers_for(record).live_jobs(self._tables, self._fronts, record)
+
+    def _order_runs(self, record: RequestRecord) -> list[str]:
         """Queue the live runs that an answer lacks. Returns the ids of their jobs."""
-        if record.question.is_on_network:
-            needed = plan_answers.live_jobs(self._tables, record)
-        else:
-            needed = size_answers.live_jobs(self._fronts, record)
-        return [job.id for job in needed if runs.order(self._tables, job)]
+        return [job.id for job in self._live_jobs(record) if runs.order(self._tables, job)]
 
     def review_answers(self) -> None:
         """Queue what the next page of answers lacks. Each dispute, withdrawal or restore starts a review.
@@ -206,7 +238,7 @@ class Requests:
             return
         page, meta.next_winner = tables.requests.page(meta.next_winner, REVIEW_PAGE, REVIEW_BYTES)
         for record in (record for record in page if record.closed):
-            self.order_runs(record)
+            self._order_runs(record)
             plan_answers.price_again(tables, record)
 
     def _change(self, record: RequestRecord) -> None:
@@ -235,6 +267,7 @@ class Requests:
             return record
         if record.offers_job:
             jobs.dequeue(self._tables, record.offers_job)
+        record = as_it_stands(self._tables, self._fronts, record)
         return self._close(replace(record, reason="the request was cancelled"), "cancelled")
 
     def waiting_for(self, job: LiveJob | ReproveJob) -> str | None:
@@ -254,26 +287,18 @@ class Requests:
         failures = (problems.failures(self._tables, name) for name in record.origins.by_problem())
         record = self._answered(replace(record, failures=sum(failures, ())), state)
         save_ended(self._tables, record)
-        if state == "done" and record.question.is_on_network:
-            repeats.note_answer(self._tables, record)
         return record
 
     def _answered(self, record: RequestRecord, state: api.RequestState) -> RequestRecord:
         tables, fronts = self._tables, self._fronts
-        record = as_it_stands(tables, fronts, record)
         gains = history.so_far(fronts, record) if record.effort.seconds else ()
         given_up = (
             why for name in record.origins.by_problem() for why in problems.load(tables, name).given_up
         )
         record = replace(record, state=state, finished=tables.now, history=gains, rigour=api.Rigour.FULL)
         record = replace(record, given_up=tuple(dict.fromkeys(given_up)))
-        if record.question.is_on_network:
-            record = plan_answers.answered(tables, fronts, record)
-            keys = plan_answers.keys(tables, record)
-        else:
-            record = size_answers.answered(tables, fronts, record)
-            keys = size_answers.keys(fronts, record)
+        record, keys = answers_for(record).handed_out(tables, fronts, record)
         for key in dict.fromkeys(keys):
             tables.handed.put(f"{key}/{record.id}", record.id)
-        self.order_runs(record)
+        self._order_runs(record)
         return record

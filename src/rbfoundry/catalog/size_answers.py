@@ -1,9 +1,4 @@
-"""The answer to a request without a network: a front of protocols, whose winner has been run live.
-
-Whatever the scheduler says, no such request is closed while a protocol of another size might yet do better,
-or while its only protocol awaits a proof, or before a live run has confirmed the protocol that it prefers, of
-all that the atlas then holds.
-"""
+"""The answer to a request without a network: a front of protocols, whose winner has been run live."""
 
 import math
 from itertools import starmap
@@ -35,7 +30,8 @@ def admitted(fronts: Fronts, question: api.Question) -> list[Indexed]:
     return [entry for entry in fronts.front(question.problem().id) if question.admits(*entry.costs)]
 
 
-def needs_no_search(tables: Tables, fronts: Fronts, question: api.Question) -> bool:
+def is_known(tables: Tables, fronts: Fronts, record: RequestRecord) -> bool:
+    question = record.question
     costs = [entry.costs for entry in admitted(fronts, question)]
     if question.seconds == 0 or (question.first and costs):
         return True
@@ -49,15 +45,14 @@ def needs_no_search(tables: Tables, fronts: Fronts, question: api.Question) -> b
     )
 
 
-def may_close(tables: Tables, fronts: Fronts, question: api.Question) -> bool:
-    search = problems.load(tables, question.problem().id)
-    hopeful = needed_by(question, fronts.resizes(question.problem()), fronts.front(question.problem().id))
+def has_untried(tables: Tables, fronts: Fronts, record: RequestRecord) -> bool:
+    """A protocol of another size might do better, or its only or its simplest protocol awaits a proof."""
+    question, problem = record.question, record.question.problem()
+    search = problems.load(tables, problem.id)
+    hopeful = needed_by(question, fronts.resizes(problem), fronts.front(problem.id))
     if untried(hopeful, set(search.resized)) or _proofs_of_simpler(tables, fronts, question):
-        return False
-    if (winner := _winner(fronts, question)) is None:
-        return question.seconds == 0 or not _awaits_proof(question, search)
-    unrun = (runs.next_attempt(tables, job.key) for job in _runs_of(fronts, question, winner.digest))
-    return not (question.awaits_live_run and any(unrun))
+        return True
+    return question.seconds != 0 and _awaits_proof(question, search) and not admitted(fronts, question)
 
 
 def _awaits_proof(question: api.Question, search: SearchRecord) -> bool:
@@ -87,60 +82,51 @@ def waits_for(tables: Tables, fronts: Fronts, record: RequestRecord, job: LiveJo
     question = record.question
     if isinstance(job, ReproveJob):
         return job.id in _proofs_of_simpler(tables, fronts, question)
-    winner = question.awaits_live_run and _winner(fronts, question)
-    if not (winner and any(run.id == job.id for run in _runs_of(fronts, question, winner.digest))):
+    needed = live_jobs(tables, fronts, drawn(fronts, record))
+    if not (question.awaits_live_run and any(run.id == job.id for run in needed)):
         return False
     costs = [entry.costs for entry in admitted(fronts, question)]
     is_optimal = all(corner in costs for corner in bounds(question.problem()) if question.admits(*corner))
     return is_optimal or problems.with_effort(tables, record).effort.seconds >= (question.seconds or 0)
 
 
-def answered(tables: Tables, fronts: Fronts, record: RequestRecord) -> RequestRecord:
-    """With the answer that the atlas gives now."""
-    question, problem_id = record.question, record.question.problem().id
-    if fitting := admitted(fronts, question):
-        texts = tuple(entry.digest for entry in fitting)
-        simplest = _winner(fronts, replace(question, prefer="simplest"))
-        record = replace(
-            record, outcome="found", texts=texts, simplest=simplest and simplest.digest, given_up=()
-        )
-    else:
-        front = fronts.front(problem_id)
-        nearest = [entry for entry in front if question.in_time(entry.time)][:1] or front[-1:]
-        record = replace(record, outcome="none-found", nearest=nearest[0].digest if nearest else None)
-    if not fitting or question.preference == "cheapest":
-        record = replace(
-            record, checked=checked.better(tables, question, fitting[0].cost if fitting else None)
-        )
-    return record
-
-
-def keys(fronts: Fronts, record: RequestRecord) -> list[str]:
-    """Those that an answer hands out."""
-    texts = filter(None, (*record.texts, record.simplest, record.nearest))
-    protocols = filter(None, (fronts.found(text, record.question.models()) for text in texts))
-    return [proof.key for protocol in protocols for proof in protocol.proofs]
-
-
-def live_jobs(fronts: Fronts, record: RequestRecord) -> list[LiveJob]:
-    """Those of an answer's winner, which is the best of its texts that stand."""
+def drawn(fronts: Fronts, record: RequestRecord) -> RequestRecord:
     question = record.question
-    winner = winner_of(
-        question, filter(None, (fronts.found(t, question.models()) for t in _contenders(record)))
-    )
-    return _runs_of(fronts, question, text_digest(winner.source)) if winner else []
+    if texts := tuple(entry.digest for entry in admitted(fronts, question)):
+        simplest = _winner(fronts, replace(question, prefer="simplest"))
+        return replace(record, outcome="found", texts=texts, simplest=simplest and simplest.digest)
+    front = fronts.front(question.problem().id)
+    nearest = [entry for entry in front if question.in_time(entry.time)][:1] or front[-1:]
+    return replace(record, outcome="none-found", nearest=nearest[0].digest if nearest else None)
+
+
+def handed_out(tables: Tables, fronts: Fronts, record: RequestRecord) -> tuple[RequestRecord, list[str]]:
+    """An answer names a checked file that beats it. Only one that is empty names the jobs that failed."""
+    question, protocols = record.question, _found(fronts, record, *record.texts)
+    if not protocols or question.preference == "cheapest":
+        messages = protocols[0].messages if protocols else None
+        record = replace(record, checked=checked.better(tables, question, messages))
+    shown = *protocols, *_found(fronts, record, record.simplest, record.nearest)
+    keys = [proof.key for protocol in shown for proof in protocol.proofs]
+    return replace(record, given_up=()) if protocols else record, keys
+
+
+def live_jobs(tables: Tables, fronts: Fronts, record: RequestRecord) -> list[LiveJob]:
+    """The runs of an answer's winner, which is the best of its texts that stand."""
+    question = record.question
+    if (winner := winner_of(question, _found(fronts, record, *_contenders(record)))) is None:
+        return []
+    keys = [proof.key for proof in winner.proofs]
+    return list(runs.of_protocol(text_digest(winner.source), keys, question.models()))
+
+
+def _found(fronts: Fronts, record: RequestRecord, *texts: str | None) -> list[api.Found]:
+    return list(filter(None, (fronts.found(text, record.question.models()) for text in texts if text)))
 
 
 def _contenders(record: RequestRecord) -> tuple[str, ...]:
     is_simplest = record.question.prefer == "simplest"
     return (record.simplest, *record.texts) if is_simplest and record.simplest else record.texts
-
-
-def _runs_of(fronts: Fronts, question: api.Question, digest: str) -> list[LiveJob]:
-    protocol = fronts.found(digest, models := question.models())
-    return (
-        list(runs.of_protocol(digest, [proof.key for proof in protocol.proofs], models)) if protocol else []
-    )
 
 
 def fits(fronts: Fronts, record: RequestRecord, text: str) -> bool:
@@ -167,7 +153,7 @@ def view(tables: Tables, fronts: Fronts, record: RequestRecord, request: api.Req
 
     request = replace(request, lower_bound=least)
     if not record.closed:
-        front = filter(None, (shown(entry.digest) for entry in admitted(fronts, question)))
+        front = filter(None, map(shown, record.texts))
         return replace(request, front=tuple(front), failures=problems.failures(tables, problem_id))
 
     named = {

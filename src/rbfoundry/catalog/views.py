@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import checked, history, plan_answers, requests, size_answers
+from rbfoundry.catalog import checked, history, requests, size_answers
 from rbfoundry.catalog.commands import Listing, ListRequests, Submitted
 from rbfoundry.catalog.fronts import Fronts
 from rbfoundry.catalog.records import RequestRecord, encode
@@ -27,9 +27,7 @@ def view(tables: Tables, fronts: Fronts, record: RequestRecord) -> api.Request:
         offers=tuple(_offer_today(tables, result) for result in record.offers),
         history=history.shown(tables, fronts, record),
     )
-    request = (plan_answers.view if question.is_on_network else size_answers.view)(
-        tables, fronts, record, request
-    )
+    request = requests.answers_for(record).view(tables, fronts, record, request)
     if record.given_up and (answer := request.answer):
         if record.outcome == "none-found":
             answer = replace(answer, reason=f"{answer.reason}. But {'; and '.join(record.given_up)}")
