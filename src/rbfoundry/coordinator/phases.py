@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 from rbfoundry.api import Effort, Question
 from rbfoundry.catalog.records import AnyJob, LiveJob, Origin, RequestRecord
+from rbfoundry.coordinator import policy
 from rbfoundry.coordinator.candidates import Candidate
 from rbfoundry.core.problem import ProblemId
 
@@ -31,16 +32,19 @@ class Phase(IntEnum):
 class Moment(NamedTuple):
     """What a review goes by. `attempts` says which keys need a live run.
 
-    On a `roomy` cluster, a search may last longer, and its winner is run a moment before it ends. One that
-    `has_backlog` is crowded, with more searches than any one request has.
+    Requests wait for so many `problems`. On a `roomy` cluster, a search may last longer, and its winner is
+    run a moment before it ends.
     """
 
     clock: float
     version: int
     attempts: Mapping[str, int]
     workers: int
-    roomy: bool
-    has_backlog: bool = False
+    problems: int
+
+    @property
+    def roomy(self) -> bool:
+        return policy.ROOMY_WORKERS * (self.problems - 1) < self.workers
 
 
 @dataclass(slots=True, eq=False)

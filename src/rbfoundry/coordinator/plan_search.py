@@ -25,6 +25,7 @@ from rbfoundry.coordinator.candidates import ADAPTED, MOST_REJECTED, Candidate, 
 from rbfoundry.coordinator.phases import Moment, Phase, Request, Waiter
 from rbfoundry.coordinator.search import Errand, Search, Targets
 from rbfoundry.coordinator.shares import Claim
+from rbfoundry.core.network import MAX_NETWORK_NODES
 from rbfoundry.core.problem import ProblemId
 from rbfoundry.net.messages import Find, JobReport, SearchOrder, Seed
 
@@ -47,14 +48,13 @@ class _Starts:
 
 
 class PlanSearch(Search):
-    goes_on = False
+    goes_on, most_problems, save_cpu = False, MAX_NETWORK_NODES, policy.PLAN_SAVE_CPU
 
     def __init__(self, problem_id: ProblemId, others: Mapping[ProblemId, Search]) -> None:
         """It has its `problem` from its first request. A worker's finds may come before that."""
         super().__init__(problem_id)
         self._others, self._opened_by, self._floor, self._least_delay = others, "", 0, 0
         self._starts: dict[str, _Starts] = {}
-        self._proved_at = Effort()
         self._staffed = Effort()
         """The seconds that workers were given to it, and the CPU time that they got in those."""
         self._outgrown: list[Costs] = []
@@ -219,27 +219,18 @@ class PlanSearch(Search):
         proven = (entry.costs for entry in self.entries if question.in_time(*entry.costs[1:]))
         return all(rank_of(question, costs) < rank_of(question, other) for other in proven)
 
-    def _due(self, waiter: Waiter, hopeful: list[Candidate], moment: Moment) -> Iterable[Candidate]:
-        """An unchecked find may take days to prove, so the best checked one is proved beside it."""
-        awaited, question = waiter.awaited, waiter.question
-        best = {*awaited[:1], *islice((one for one in awaited if one.checked), 1)}
-        pinned = [one for one in awaited if one.pinned]
-        if not waiter.goals:
-            return [*pinned, *best]
-        since = self.record.effort - self._proved_at
-        may_wait = moment.has_backlog and question.seconds is None and all(one.checked for one in awaited[:1])
-        is_worth_saving = not policy.Allowance(
-            policy.SAVE, policy.BACKLOG_SAVE_CPU if may_wait else policy.SAVE_CPU
-        ).left(since)
-        has_none = not any(question.in_time(*entry.costs[1:]) for entry in self.entries)
-        busy = {one.checked for one in self.candidates if one.owed and not one.large}
-        due = [
-            one
-            for one in best
-            if one.checked not in busy and (is_worth_saving or (has_none and not may_wait))
-        ]
-        self._proved_at = self.record.effort if due else self._proved_at
-        return [*pinned, *due]
+    def _is_pressing(self, waiter: Waiter, moment: Moment) -> bool:
+        """A first plan is proved at once, so that it can be shown, and so that a cancel has an answer."""
+        return not (self._has_backlog(moment) or self._has_answer(waiter))
+
+    def _worth_proving(self, waiter: Waiter, due: list[Candidate]) -> Iterable[Candidate]:
+        """An unchecked find may take days to prove, so the best checked one is proved beside it.
+
+        While the search goes on, each of the two waits for the last of its kind.
+        """
+        best = *due[:1], *islice((one for one in due if one.checked), 1)
+        busy = {one.checked for one in self.candidates if one.owed and not one.large and waiter.goals}
+        return [*(one for one in waiter.awaited if one.pinned), *(o for o in best if o.checked not in busy)]
 
     def _is_adapting(self, waiter: Waiter) -> bool:
         starts = self._starts[waiter.record.id]

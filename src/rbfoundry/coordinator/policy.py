@@ -21,6 +21,8 @@ YOUNG, YOUNG_CPU = 5.0, 240.0
 """After this much of both, a size's search goes on only if it has gained in the second half."""
 TIMED_CPU = 0.25
 """The least CPU time that a `--time` of a second or more is given."""
+ROOMY_WORKERS = 8
+"""With fewer for each problem, longer searches and early live runs would hold up the runs that count."""
 GAIN = 0.01
 """A cost must fall by this share for the search to count as gaining."""
 
@@ -55,9 +57,9 @@ MOST_OVERTIME = 2
 # Proofs
 HEAD_START = 0.5
 """With workers to spare, the best protocol so far is proved and run this long before its search ends."""
-SAVE, SAVE_CPU, BACKLOG_SAVE_CPU = 1.0, 4.0, 10.0
-"""How often a search's best candidates are proved while nobody needs them yet. Plans also go by CPU time, and
-under a backlog by more of it, so that most default searches have only their last plan proved."""
+SAVE, SAVE_CPU, PLAN_SAVE_CPU, BACKLOG_SAVE_CPU = 1.0, 1.0, 4.0, 10.0
+"""The time and the CPU time between two proofs of a search's best finds, while nobody needs them yet. A
+plan's proof costs more. Under a backlog, most default searches have only their last finds proved."""
 FLUSH = 0.4
 """Workers hold back a plan while they may yet improve it. They hand it over this soon after a search ends."""
 LONG_PROOF = 10.0

@@ -85,6 +85,9 @@ class Errand:
 class Search(ABC):
     goes_on: ClassVar[bool]
     """Whether it outlasts its requests, so that idle workers improve its front and finish its proofs."""
+    most_problems: ClassVar[int]
+    """How many problems of this kind one request can have."""
+    save_cpu: ClassVar[float]
     problem: Problem
 
     def __init__(self, problem_id: ProblemId) -> None:
@@ -107,6 +110,8 @@ class Search(ABC):
         self.aims: set[int] = set()
         """Those that are being searched for."""
         self._reviews = self._news_after = 0
+        self._saved_at, self._is_saving = Effort(), False
+        """The effort when its candidates were last due to be saved, and whether they are in this review."""
 
     # What differs between sizes and networks
 
@@ -126,8 +131,11 @@ class Search(ABC):
         """The candidates that would improve what the atlas can tell the request, best first."""
 
     @abstractmethod
-    def _due(self, waiter: Waiter, hopeful: list[Candidate], moment: Moment) -> Iterable[Candidate]:
-        """Those of them that should be proved now."""
+    def _is_pressing(self, waiter: Waiter, moment: Moment) -> bool:
+        """Whether the request gains by a proof now, although its search goes on."""
+
+    def _worth_proving(self, waiter: Waiter, due: list[Candidate]) -> Iterable[Candidate]:
+        return due
 
     @abstractmethod
     def _errands(self) -> Iterable[Errand]:
@@ -153,6 +161,7 @@ class Search(ABC):
         origins = [origin for origin in record.origins.each if origin.problem_id == self.id]
         began = self.record.effort if self.is_loaded and not inherited else origins[0].began
         waiter = Waiter(record, origins, began, inherited, request.joined_at, searched=inherited)
+        self._saved_at = self._saved_at if self.running else began
         self.waiters[record.id] = request.waiters[self.id] = waiter
 
     def leave(self, request_id: str) -> None:
@@ -235,6 +244,10 @@ class Search(ABC):
         self.candidates.prune(self.entries, moment.version)
         self._note_best()
         self._begin_review(moment)
+        self._is_saving = self._is_time_to_save(moment)
+        if self._is_saving:
+            self._saved_at = self.record.effort
+            owe(self.candidates if self.goes_on else ())
         for waiter in self._to_review():
             waiter.review, waiter.reviewed_at = self._reviews, moment.clock
             self._assess(waiter, moment)
@@ -269,6 +282,15 @@ class Search(ABC):
             )
             self.progress.forget_lost(known, longest)
 
+    def _is_time_to_save(self, moment: Moment) -> bool:
+        cpu = policy.BACKLOG_SAVE_CPU if self._has_backlog(moment) else self.save_cpu
+        allowance = policy.Allowance(policy.SAVE, cpu)
+        return bool(self.candidates) and not allowance.left(self.record.effort - self._saved_at)
+
+    def _has_backlog(self, moment: Moment) -> bool:
+        """Whether the cluster is crowded, and by more than one request."""
+        return not moment.roomy and moment.problems > self.most_problems
+
     def _to_review(self) -> list[Waiter]:
         """Of each engineer's, as many as of any other's: those that have gone longest without a review."""
         if len(self.waiters) <= MOST_REVIEWED:
@@ -294,10 +316,27 @@ class Search(ABC):
         waiter.awaited = [
             candidate for candidate in hopeful if self._is_awaited(waiter, candidate, has_answer)
         ]
-        owe(self._due(waiter, hopeful, moment))
+        owe(self._worth_proving(waiter, self._due(waiter, hopeful, moment)))
         if waiter.finds_until is not None:
             waits = waiter.awaited or self._is_adapting(waiter) or now < waiter.finds_until
             waiter.phase = Phase.PROVING if waits else Phase.READY
+
+    def _due(self, waiter: Waiter, hopeful: list[Candidate], moment: Moment) -> list[Candidate]:
+        """The rule for proofs. Most finds are soon beaten, so they wait for a save or for the search's end.
+
+        One that could end the search does not wait.
+        """
+        question, until = waiter.question, waiter.finds_until
+        if until is not None:
+            is_whole = self.goes_on and waiter.searched and not question.first
+            return [*waiter.awaited, *(one for one in hopeful if is_whole and one.found_at <= until)]
+        is_unmet = waiter.left == math.inf and not (question.prefer == "fastest" and self._has_answer(waiter))
+        is_urgent = question.first or is_unmet or self._is_pressing(waiter, moment)
+        return [
+            candidate
+            for candidate in waiter.awaited
+            if self._is_saving or (is_urgent and question.admits(*candidate.entry.costs))
+        ]
 
     def _search_left(self, waiter: Waiter, goal: Question, by_default: float) -> float:
         """The stopping rule. Returns the seconds for which a goal is still to be searched."""

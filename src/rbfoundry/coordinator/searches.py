@@ -23,7 +23,6 @@ from rbfoundry.coordinator.queues import KeyedQueue
 from rbfoundry.coordinator.search import MOST_REVIEWED, SUSPECT_LOSSES, Search
 from rbfoundry.coordinator.shares import Claim, Shares
 from rbfoundry.coordinator.slices import Steps
-from rbfoundry.core.network import MAX_NETWORK_NODES
 from rbfoundry.core.problem import FamilyId, Problem, ProblemId, is_on_network
 from rbfoundry.net import timing
 from rbfoundry.net.messages import JobReport, SearchOrder, Work
@@ -31,8 +30,6 @@ from rbfoundry.net.messages import JobReport, SearchOrder, Work
 MOST_REPORTED = 128
 """Problems in one command, each counted once for every request that it is to close."""
 MOST_WANTED = 120
-ROOMY_WORKERS = 8
-"""With fewer for each problem, longer searches and early live runs would hold up the runs that count."""
 SHORTEST_PAUSE, REVIEWS_A_SECOND, PAUSE_SHARE = 0.025, 1000, 1 / 8
 """Without news, searches are reviewed at this rate in all. One that has lately had news pauses for no more
 than this share of the time since."""
@@ -240,9 +237,7 @@ class Searches:
         return self._timers.take(self.now)
 
     def moment(self, workers: int) -> Moment:
-        roomy = ROOMY_WORKERS * (len(self._awaited) - 1) < workers
-        has_backlog = len(self._awaited) > MAX_NETWORK_NODES and not roomy
-        return Moment(self.clock, self._version, self._attempts, workers, roomy, has_backlog)
+        return Moment(self.clock, self._version, self._attempts, workers, len(self._awaited))
 
     def review(self, problem_id: ProblemId, moment: Moment) -> None:
         search = self.active[problem_id]

@@ -123,7 +123,7 @@ class Family:
 
 
 class SizeSearch(Search):
-    goes_on = True
+    goes_on, most_problems, save_cpu = True, 1, policy.SAVE_CPU
 
     def __init__(self, problem: Problem, family: Family) -> None:
         super().__init__(problem.id)
@@ -144,7 +144,6 @@ class SizeSearch(Search):
         """The names of resizes whose proofs need shards. They are left untried until a request waits."""
         self._polished: Counter[Costs] = Counter()
         """By cost, the tries that have been made at shortening its text."""
-        self._saved_at = 0.0
         self._shown: object = None
 
     @property
@@ -184,7 +183,7 @@ class SizeSearch(Search):
 
     def join(self, request: Request) -> None:
         super().join(request)
-        self.rest_until, self._saved_at = -math.inf, self._saved_at if self.running else request.joined_at
+        self.rest_until = -math.inf
 
     def learn(self, state: ProblemState, generation: int, is_first: bool) -> None:
         super().learn(state, generation, is_first)
@@ -224,10 +223,6 @@ class SizeSearch(Search):
     # Reviews
 
     def review(self, moment: Moment) -> float:
-        """A gain at any size can cost a closing request its winner, so until that has closed, none is saved.
-
-        On a crowded cluster, nor is one before the time limit: early finds would all be resized, and beaten.
-        """
         if not self.is_loaded:
             return math.inf
         left = super().review(moment)
@@ -236,13 +231,13 @@ class SizeSearch(Search):
             self.progress.change(gained_at=self.record.effort.seconds)
             self.rest_until, self.round_end = -math.inf, policy.FIRST_ROUND
         self._start_resizing(self._needed_resizes())
-        is_lasting = moment.roomy or self.record.effort.seconds > policy.LONG_TIME_LIMIT
-        is_closing = any(other.is_closing for other in self.family.searches.values())
-        if moment.clock >= self._saved_at + policy.SAVE and is_lasting and not is_closing:
-            self._saved_at = moment.clock
-            owe(self.candidates)
         owe(candidate for candidate in self.candidates if candidate.entry.costs in self._bounds)
         return left
+
+    def _is_time_to_save(self, moment: Moment) -> bool:
+        """A gain at any size can cost a closing request its winner, so none is saved meanwhile."""
+        others = self.family.searches.values()
+        return super()._is_time_to_save(moment) and not any(other.is_closing for other in others)
 
     def _begin_review(self, moment: Moment) -> None:
         super()._begin_review(moment)
@@ -302,17 +297,9 @@ class SizeSearch(Search):
             self.candidates, key=lambda one: rank_of(waiter.question, one.entry.costs, one.entry.lines)
         )
 
-    def _due(self, waiter: Waiter, hopeful: list[Candidate], moment: Moment) -> Iterable[Candidate]:
-        question = waiter.question
-        if waiter.finds_until is not None:
-            is_whole = waiter.searched and not question.first
-            return [
-                *waiter.awaited,
-                *(one for one in hopeful if is_whole and one.found_at <= waiter.finds_until),
-            ]
-        is_unmet = waiter.left == math.inf and not (question.prefer == "fastest" and self._has_answer(waiter))
-        is_due = question.first or is_unmet or waiter.left <= moment.roomy * policy.HEAD_START
-        return (one for one in hopeful if is_due and question.admits(*one.entry.costs))
+    def _is_pressing(self, waiter: Waiter, moment: Moment) -> bool:
+        """With workers to spare, the winner is proved and run just before the search ends."""
+        return waiter.left <= moment.roomy * policy.HEAD_START
 
     def _is_adapting(self, waiter: Waiter) -> bool:
         return bool(needed_by(waiter.question, self._untried, self.entries))
@@ -341,7 +328,7 @@ class SizeSearch(Search):
             waiter.lead = lead.id if lead else None
         texts = (*self.front, *self._brief) if question.prefer == "simplest" else self.front
         entry = winner_of(question, (proven.entry for proven in texts))
-        if entry is None or not question.awaits_live_run or waiter.left > moment.roomy * policy.HEAD_START:
+        if entry is None or not question.awaits_live_run or not self._is_pressing(waiter, moment):
             return
         runs = self._runs(next(proven for proven in texts if proven.entry is entry), moment.attempts)
         if runs and waiter.phase is Phase.READY:
