@@ -136,7 +136,7 @@ def team_member(
             read += 1
             searcher.add_seed(found.source, n)
             if n == request.n:
-                searcher.raise_bar(found.messages, found.steps)
+                searcher.raise_bar((found.messages, found.steps))
                 finds.append(found)
         board.extend([(request.n, found) for found in searcher.run(0.03).found])
 

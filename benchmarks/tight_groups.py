@@ -45,7 +45,7 @@ def attempt(request: Request, size: int, seconds: float, seed: int) -> tuple[flo
         searcher.aim([(request.budget, request.max_steps)])
         for found in finds[read[searcher] :]:
             searcher.add_seed(found.source, request.n)
-            searcher.raise_bar(found.messages, found.steps)
+            searcher.raise_bar((found.messages, found.steps))
         finds += searcher.run(0.1).found
         read[searcher] = len(finds)
     spent = time.process_time() - started

@@ -22,7 +22,7 @@ def in_a_team(seed, tactics):
     searcher = Searcher(goal_for(9, FAULTS, RIVAL.messages - 1), seed, tactics=tactics)
     gather(searcher, lambda total: total.screened)
     searcher.add_seed(RIVAL.source, 9)
-    searcher.raise_bar(RIVAL.messages, RIVAL.steps)
+    searcher.raise_bar((RIVAL.messages, RIVAL.steps))
     return searcher
 
 

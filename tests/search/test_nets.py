@@ -238,14 +238,14 @@ def test_a_per_node_seed_of_another_size_is_grown():
 
 def test_an_improvement_that_nobody_awaits_is_held_back_until_a_flush():
     searcher = Searcher(goal_for(7, "byzantine:2", 1000), 3)
-    searcher.raise_bar(900, 2)
+    searcher.raise_bar((900, 2))
     assert not gather(searcher, lambda total: total.found, generations=25).found
     assert searcher.flush().found
 
 
 def test_the_first_protocol_to_meet_a_target_is_handed_over_at_once():
     searcher = Searcher(goal_for(7, "byzantine:2", 1000), 3)
-    searcher.raise_bar(900, 2)
+    searcher.raise_bar((900, 2))
     searcher.aim([(800, None)])
     assert first_found(searcher, generations=25)
 
@@ -254,9 +254,9 @@ def test_a_search_is_settled_only_when_its_whole_front_is_at_the_bounds():
     searcher = Searcher(goal_for(7, "crash:3,uniform", 1000), 4)
     for point in ((36, 4), (42, 2), (37, 3)):
         assert not searcher.settled
-        searcher.raise_bar(*point)
+        searcher.raise_bar(point)
     assert searcher.settled
-    searcher.lower_bar(37, 3)
+    searcher.lower_bar((37, 3))
     assert not searcher.settled
 
 

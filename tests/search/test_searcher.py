@@ -57,7 +57,7 @@ def test_an_answer_is_proven_within_bounds(request_):
 
 def test_each_answer_improves_the_front_and_respects_the_bar():
     searcher = Searcher(goal_for(9, "byzantine:2", 400), 4)
-    searcher.raise_bar(100, 3)
+    searcher.raise_bar((100, 3))
     found = gather(searcher, lambda total: {2, 3} <= {one.steps for one in total.found}).found
     assert {2, 3} <= {one.steps for one in found}
     points = [(100, 3)]

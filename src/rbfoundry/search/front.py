@@ -16,7 +16,7 @@ class Front:
         self._goal = goal
         self._bound = cache(goal.lower_bound)
         self.targets: list[Target] = [(goal.budget, goal.max_steps)]
-        self.points: dict[str, tuple[int, int]] = {}  # messages and steps, by a name that can withdraw them
+        self.points: dict[object, tuple[int, int]] = {}  # messages and steps; the referee keeps them
 
     def reaches(self, messages: int, steps: int | None) -> bool:
         return any(

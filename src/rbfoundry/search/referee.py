@@ -18,8 +18,9 @@ from rbfoundry.language.canonical import Canonical, canonical
 from rbfoundry.language.cost import cost, floodable
 from rbfoundry.language.parse import parse
 from rbfoundry.language.roles import written
+from rbfoundry.search.base import BaseReferee
 from rbfoundry.search.front import Front
-from rbfoundry.search.goal import Checked, Found, Goal, Harvest
+from rbfoundry.search.goal import Checked, Found, Goal
 from rbfoundry.search.tidy import polish
 
 HOLD_SECONDS = 0.15
@@ -45,21 +46,19 @@ class Candidate:
     due: float = math.inf
 
 
-class Referee:
+class Referee(BaseReferee[tuple[int, int]]):
     def __init__(self, goal: Goal, check: Callable[..., Verdict], random: Random) -> None:
         self._goal, self._check, self._random = goal, check, random
-        self.front, self.harvest = Front(goal), Harvest()
-        self.clock = 0.0
+        self.front = Front(goal)
+        super().__init__(self.front.points, tuple)
         self.is_sampling = True
         self.has_note = False  # It waits for a failure, which carries it to the ledger.
         self._held: list[Candidate] = []
         self._oversized: dict[str, tuple[int, int]] = {}  # they bar only their own cost, as they may fail
-        self._rejected: set[str] = set()
         self._failure_due = self._rested = self._examined = 0.0
 
     def reject(self, source: str) -> None:
-        self._rejected.add(source)
-        self.front.points.pop(source, None)
+        super().reject(source)
         self._oversized.pop(source, None)
 
     def wants(self, messages: int, steps: int) -> bool:
@@ -80,7 +79,6 @@ class Referee:
         self._held = [held for held in self._held if held not in beaten] + [replace(candidate, due=due)]
 
     def hand_over(self, *, everything: bool = False) -> None:
-        """Check the candidates that are awaited or due, cheapest first, and harvest those that are right."""
         for held in sorted(self._held, key=lambda held: held.messages):
             wanted = self.front.wants(held.messages, held.steps)
             if (

@@ -15,7 +15,6 @@ from rbfoundry.api import Effort
 from rbfoundry.catalog.preferences import beats
 from rbfoundry.catalog.records import VerdictRecord, costs_of, in_order, text_digest
 from rbfoundry.core.problem import Problem
-from rbfoundry.language.tariff import Charges, Limits
 from rbfoundry.net import timing
 from rbfoundry.net.messages import Advice, Find, Policy, SearchOrder, Work
 from rbfoundry.search.goal import Found, Goal
@@ -188,26 +187,17 @@ def _searcher_for(problem: Problem, seed: int, weights: bytes) -> "AnySearcher":
 
 
 def _tell(searcher: "AnySearcher", problem: Problem, advice: Advice, earlier: Advice) -> None:
-    """Pass on what is new in the advice, in the terms of that kind of searcher."""
-    raised, lowered = set(advice.bars).difference(earlier.bars), set(earlier.bars).difference(advice.bars)
-    seeds = [seed for seed in advice.seeds if seed not in earlier.seeds]
-    if isinstance(searcher, Searcher):
-        if advice.targets != earlier.targets:
-            searcher.aim((budget or 0, steps) for budget, steps in advice.targets)
-        for costs in raised:
-            searcher.raise_bar(*costs)
-        for costs in lowered:
-            searcher.lower_bar(*costs)
-        for seed in seeds:
+    """Pass on what is new in the advice."""
+    if advice.targets != earlier.targets:
+        searcher.aim(advice.targets)
+    for costs in set(advice.bars).difference(earlier.bars):
+        searcher.raise_bar(costs)
+    for costs in set(earlier.bars).difference(advice.bars):
+        searcher.lower_bar(costs)
+    for seed in (seed for seed in advice.seeds if seed not in earlier.seeds):
+        if isinstance(searcher, Searcher):
             searcher.add_seed(seed.source, seed.n)
-    else:
-        if advice.targets != earlier.targets:
-            searcher.aim(Limits(*target) for target in advice.targets)
-        for costs in raised:
-            searcher.raise_bar(Charges(*costs))
-        for costs in lowered:
-            searcher.lower_bar(Charges(*costs))
-        for seed in seeds:
+        else:
             searcher.add_seed(seed.source, in_order(problem, seed.order).ranks)
 
 

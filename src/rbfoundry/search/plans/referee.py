@@ -22,7 +22,8 @@ from rbfoundry.language.parse import parse
 from rbfoundry.language.plan_bounds import lowest_price
 from rbfoundry.language.printer import render
 from rbfoundry.language.tariff import Charges, charges, undelayed
-from rbfoundry.search.goal import Found, Harvest, Limits
+from rbfoundry.search.base import BaseReferee
+from rbfoundry.search.goal import Found, Limits
 from rbfoundry.search.nodes.export import to_rules
 from rbfoundry.search.nodes.fitting import without_dead_gates
 from rbfoundry.search.nodes.net import Net
@@ -43,14 +44,13 @@ class Candidate(NamedTuple):
     refuted: Callable[[], None]
 
 
-class PlanReferee:
+class PlanReferee(BaseReferee[Charges]):
     def __init__(self, problem: Problem, check: Callable[..., Verdict]) -> None:
+        super().__init__({}, Charges._make)
         self._problem, self._check = problem, check
         self._bound = cache(partial(lowest_price, problem))
-        self.targets, self.harvest, self.clock = [Limits()], Harvest(), 0.0
-        self.points: dict[str | Charges, Charges] = {}  # by a name that can withdraw them
+        self.targets = [Limits()]
         self._held: dict[Limits, tuple[float, Candidate]] = {}  # the best for each target, and when it is due
-        self._rejected: set[str] = set()
 
     def cheapest(self, limits: Limits) -> tuple[float, float]:
         """The best price and delay that have been reached within the limits, whatever the budget."""
@@ -71,10 +71,6 @@ class PlanReferee:
     def is_awaited(self, charged: Charges) -> bool:
         """Whether it would be the first plan to meet some target."""
         return any(limits.admit(charged) and not self.is_met(limits) for limits in self.targets)
-
-    def reject(self, source: str) -> None:
-        self._rejected.add(source)
-        self.points.pop(source, None)
 
     def offer(self, candidate: Candidate) -> None:
         least = _LEAST_HOLD + _PLACEMENT_HOLD * len(self._problem.adversary.placements)

@@ -67,9 +67,9 @@ class PlanSearcher(BaseSearcher):
         """Whether each target has a plan at the lower bound, or can have none."""
         return all(map(self._referee.is_settled, self._referee.targets))
 
-    def aim(self, targets: Iterable[Limits]) -> None:
+    def aim(self, targets: Iterable[tuple[int | None, ...]]) -> None:
         """What open requests want. With none, it seeks the cheapest plan."""
-        self._referee.targets = list(targets) or [Limits()]
+        self._referee.targets = [Limits(*target) for target in targets] or [Limits()]
         wanted = {limits._replace(budget=None) for limits in self._referee.targets}
         self._searches = {limits: search for limits, search in self._searches.items() if limits in wanted}
         self._guide.set_request(f"{self._problem.digest} {sorted(map(str, wanted))}")
@@ -79,14 +79,6 @@ class PlanSearcher(BaseSearcher):
         if (seed := (source, tuple(ranks))) not in self._seen:
             self._seen = dict.fromkeys([*self._seen, seed][-_SEEDS_REMEMBERED:])
             self._arrivals.append(seed)
-
-    def raise_bar(self, charges: Charges) -> None:
-        """What someone has reached already. Only what improves on it is handed over."""
-        self._referee.points[charges] = charges
-
-    def lower_bar(self, charges: Charges) -> None:
-        """Withdraw what was given to `raise_bar`, since its plan was not confirmed."""
-        self._referee.points.pop(charges, None)
 
     def run(self, seconds: float) -> Harvest:
         """Search for about `seconds`, and at least one step. Returns at once on a new answer."""
