@@ -11,7 +11,7 @@ from typing import Any
 from rbfoundry.api import WorkerStatus
 from rbfoundry.catalog.records import AuditJob, is_background
 from rbfoundry.coordinator.phases import Phase
-from rbfoundry.coordinator.scheduler import Scheduler
+from rbfoundry.coordinator.scheduler import Scheduler, Unused
 from rbfoundry.coordinator.search import SUSPECT_LOSSES, Search
 from rbfoundry.coordinator.slices import Steps
 from rbfoundry.coordinator.tasks import Tasks
@@ -21,8 +21,11 @@ from rbfoundry.net import timing
 from rbfoundry.net.messages import Overview
 
 MOST_SHOWN, MOST_WARNINGS = 1000, 5
-SILENT = "silent"
-"""What a worker is doing that is listed only because it is missed."""
+_UNUSED: dict[Unused, str] = {
+    "silent": "are silent and get no work: they may be paused or cut off",
+    "wrong ledger": "use another ledger and get no work: correct their --replicas",
+    "old release": "run an earlier release and get no work: upgrade them",
+}
 _NO_WORKER = "no worker can take it: see `rbfoundry status`"
 _BARRED = (
     "1 worker runs a withdrawn build and gets no work: upgrade it",
@@ -45,9 +48,7 @@ def overview(scheduler: Scheduler, now: float) -> Steps[Overview]:
         running |= {job_id: worker.report(job_id).shown() for job_id in worker.jobs}
         tasks.add(worker)
         yield
-    listed += [_status(worker, "wrong ledger", now) for worker in scheduler.strays.values()]
-    listed += [_status(worker, "old release", now) for worker in scheduler.outdated.values()]
-    listed += [_status(worker, SILENT, now) for worker in scheduler.silent.values()]
+    listed += [_status(worker, why, now) for why, worker in scheduler.unused.values()]
     yield from tasks.add_background()
 
     delays = scheduler.placing.delays(now)
@@ -128,17 +129,14 @@ def _worker_warnings(scheduler: Scheduler, present: list[WorkerRecord], now: flo
         yield "no worker is connected, so requests queue: start one with `rbfoundry worker`"
     if draining := [worker.name for worker in present if worker.is_draining]:
         yield f"{_some(draining)} drain, because of a file named drain in their folder or `up --workers`"
-    if scheduler.silent:
-        yield f"{_some(scheduler.silent)} are silent and get no work: they may be paused or cut off"
+    for reason, warning in _UNUSED.items():
+        if names := [name for name, (why, _) in scheduler.unused.items() if why == reason]:
+            yield f"{_some(names)} {warning}"
     if scheduler.reservations.lacks_workers and (absent := scheduler.roster.absent):
         yield (
             f"a sharded check waits for {_some(absent)}. If they are gone for good, "
             'read "Draining workers" in docs/deploy.md'
         )
-    if scheduler.strays:
-        yield f"{_some(scheduler.strays)} use another ledger and get no work: correct their --replicas"
-    if scheduler.outdated:
-        yield f"{_some(scheduler.outdated)} run an earlier release and get no work: upgrade them"
     troubled: defaultdict[str, list[str]] = defaultdict(list)
     for worker in present:
         if now >= worker.stalled_since + timing.OVERDUE_POLL and worker.trouble:

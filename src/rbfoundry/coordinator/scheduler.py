@@ -26,7 +26,7 @@ import math
 from collections import deque
 from collections.abc import Iterable, Iterator
 from itertools import chain
-from typing import TypeVar
+from typing import Literal, TypeVar
 
 from rbfoundry.catalog.commands import Changes, Report
 from rbfoundry.catalog.records import (
@@ -60,6 +60,8 @@ MAIN_SLICES = 4
 _SERIAL_BITS = 32
 
 T = TypeVar("T")
+Unused = Literal["wrong ledger", "old release", "silent"]
+"""A silent worker has stopped polling without closing its connection."""
 
 
 class Scheduler:
@@ -79,11 +81,8 @@ class Scheduler:
         """Whether it has heard of all open work. It plans nothing before."""
         self.is_behind = False
         """Whether the last plan left something for the next."""
-        self.strays: dict[str, WorkerRecord] = {}
-        """Workers that use another ledger."""
-        self.outdated: dict[str, WorkerRecord] = {}
-        """Workers of an earlier release."""
-        self._silent: dict[str, WorkerRecord] = {}
+        self.unused: dict[str, tuple[Unused, WorkerRecord]] = {}
+        """The workers that are only listed, each with the reason."""
         self._ledger: str | None = None
         self._fenced: dict[str, int] = {}
         self._expired: dict[Stamp, None] = {}
@@ -139,7 +138,7 @@ class Scheduler:
         self._advance(now)
         stamp, worker = poll.stamp, self.workers.get(poll.stamp.worker)
         if self._ledger not in (None, poll.lead.ledger):  # What it saved would never arrive here.
-            self.strays[stamp.worker] = WorkerRecord(stamp, now, poll)
+            self.unused[stamp.worker] = "wrong ledger", WorkerRecord(stamp, now, poll)
             return None, False
         if stamp.epoch <= self._fenced.get(stamp.worker, 0) or (worker and stamp.epoch < worker.stamp.epoch):
             return None, False
@@ -147,7 +146,7 @@ class Scheduler:
             worker = self._admit(stamp, worker)
         if (earlier := worker.poll) is None:
             worker.number = 0
-            self._silent.pop(worker.name, None)
+            self.unused.pop(worker.name, None)
             self._unheard.discard(worker.name)
         if worker.brought is None:
             worker.brought = poll.shard[0]
@@ -180,18 +179,10 @@ class Scheduler:
         if self.workers.get(worker.name) is worker:
             self.workers.to_visit.advance(worker.name, now + timing.LATE)
 
-    @property
-    def silent(self) -> dict[str, WorkerRecord]:
-        """Workers that stopped polling without closing their connections, until they count as gone."""
-        refused = self.strays | self.outdated
-        return {name: worker for name, worker in self._silent.items() if name not in refused}
-
     def heard_outdated(self, stamp: Stamp, now: float) -> None:
-        self.outdated[stamp.worker] = WorkerRecord(stamp, now)
+        self.unused[stamp.worker] = "old release", WorkerRecord(stamp, now)
 
     def _admit(self, stamp: Stamp, earlier: WorkerRecord | None) -> WorkerRecord:
-        self.strays.pop(stamp.worker, None)
-        self.outdated.pop(stamp.worker, None)
         self.lose(stamp.worker)
         born = earlier.born if earlier else -math.inf
         if earlier and earlier.stamp.incarnation != stamp.incarnation:
@@ -395,7 +386,7 @@ class Scheduler:
 
     def _visit(self, worker: WorkerRecord) -> None:
         if worker.poll and self._now > worker.heard + timing.SILENT:
-            self._silent[worker.name] = worker
+            self.unused.setdefault(worker.name, ("silent", worker))
             self.lose(worker.name)
         if self._now > worker.heard + timing.LEASE:
             self._fence(worker.stamp)
@@ -429,11 +420,11 @@ class Scheduler:
 
     def _tidy(self) -> None:
         now = self._now
-        self._silent = {name: one for name, one in self._silent.items() if now < one.heard + timing.AWAY}
-        self.strays, self.outdated = (
-            {name: worker for name, worker in workers.items() if now < worker.heard + timing.SILENT}
-            for workers in (self.strays, self.outdated)
-        )
+        self.unused = {
+            name: (why, worker)
+            for name, (why, worker) in self.unused.items()
+            if now < worker.heard + (timing.AWAY if why == "silent" else timing.SILENT)
+        }
         self.reservations.review(bool(self.searches.needed), self.workers.lendable, now)
         for job_id in self.reservations.closed_jobs():
             if not self.hosting.proving(job_id):

@@ -119,10 +119,7 @@ class Service:
 
     async def request(self, request_id: str, wait: float = 0) -> api.Request:
         """Returns the moment that the request closes, or after `wait` seconds."""
-        request = await self._until_closed(c.GetRequest(request_id), wait)
-        if wait and not request.closed:
-            self._require_usable_workers(f"request {request_id}")
-        return self._with_progress(request)
+        return self._with_progress(await self._until_closed(c.GetRequest(request_id), wait, "request"))
 
     async def requests(self, query: c.ListRequests) -> list[api.Request]:
         return (await self.some_requests(query, math.inf)).requests
@@ -174,9 +171,7 @@ class Service:
             return await self._call(command)
 
     async def check(self, check_id: str, wait: float = 0) -> api.Check:
-        check = await self._until_closed(c.GetCheck(check_id), wait)
-        if wait and check.state == "queued":
-            self._require_usable_workers(f"job {check_id}")
+        check = await self._until_closed(c.GetCheck(check_id), wait, "job")
         if check.state != "queued":
             return check
         overview = self._coordinator.overview()
@@ -212,10 +207,7 @@ class Service:
         return await self._call(c.StartAudit(audit_id, engineer.name))
 
     async def audit(self, audit_id: str, wait: float = 0) -> api.Audit:
-        audit = await self._until_closed(c.GetAudit(audit_id), wait)
-        if wait and not audit.done:
-            self._require_usable_workers(f"audit {audit_id}")
-        return audit
+        return await self._until_closed(c.GetAudit(audit_id), wait, "audit")
 
     async def cancel_audit(self, engineer: api.Engineer, audit_id: str) -> api.Cancellation:
         return await self._call(c.CancelTask(audit_id, engineer, only_audit=True))
@@ -272,13 +264,19 @@ class Service:
         )
         yield from status.samples(self._coordinator)
 
-    async def _until_closed(self, query: c.Query[Work], wait: float) -> Work:
+    async def _until_closed(self, query: c.Query[Work], wait: float, kind: str) -> Work:
         left = min(wait, timeouts.LONGEST_WAIT)
         until = time.monotonic() + left
         while True:
             work = await self._call(query, min(left, timeouts.LEDGER_POLL))
             if work.closed or left <= timeouts.LEDGER_POLL or (left := until - time.monotonic()) <= 0:
-                return work
+                break
+        if wait and not work.closed and self._coordinator.withdrawn and self._coordinator.overview().barred:
+            raise InputError(
+                f"{kind} {work.id} is saved and stays queued, but every worker runs a "
+                "withdrawn build: it will be served once one is upgraded"
+            )
+        return work
 
     async def _call(self, message: c.Command[R] | c.Query[R], wait: float = 0) -> R:
         try:
@@ -298,13 +296,6 @@ class Service:
                 "ledger.name names. `rbfoundry ledger status` says which. Put the lost folders back, or use "
                 "`rbfoundry ledger restore` on a backup or a surviving replica's folder"
             ) from None
-
-    def _require_usable_workers(self, name: str) -> None:
-        if self._coordinator.withdrawn and self._coordinator.overview().barred:
-            raise InputError(
-                f"{name} is saved and stays queued, but every worker runs a "
-                "withdrawn build: it will be served once one is upgraded"
-            )
 
     def _with_progress(self, request: api.Request) -> api.Request:
         if request.closed and request.unproven is None:

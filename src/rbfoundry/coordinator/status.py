@@ -7,7 +7,6 @@ from msgspec.structs import asdict
 
 from rbfoundry import api
 from rbfoundry.catalog.commands import GetTotals, Totals
-from rbfoundry.coordinator.overview import SILENT
 from rbfoundry.coordinator.process import Coordinator
 from rbfoundry.net.clients import replica_statuses
 from rbfoundry.net.messages import Overview
@@ -39,7 +38,7 @@ async def gather(coordinator: Coordinator) -> api.Status:
         warnings=tuple(warnings),
         replicas=replica_statuses(health),
         coordinators=coordinators,
-        workers=tuple(one for one in overview.workers if one.doing != SILENT),
+        workers=tuple(one for one in overview.workers if one.doing != "silent"),
         learner=overview.learner,
         counts=totals.counts if totals else None,
         builds=totals.builds if totals else (),
@@ -48,7 +47,7 @@ async def gather(coordinator: Coordinator) -> api.Status:
         sharded_checks=overview.on_shards,
         background=overview.background,
         tasks=overview.tasks,
-        silent_workers=tuple(one for one in overview.workers if one.doing == SILENT),
+        silent_workers=tuple(one for one in overview.workers if one.doing == "silent"),
     )
 
 
@@ -80,7 +79,7 @@ def samples(coordinator: Coordinator) -> Iterator[Sample]:
     overview = coordinator.overview()
     yield Sample("coordinator_active", "1 if this coordinator leads", coordinator.scheduler is not None)
     yield Sample("coordinator_epoch", "How many times the lead has been taken", coordinator.leader.epoch)
-    yield Sample("workers", "Connected workers", sum(one.doing != SILENT for one in overview.workers))
+    yield Sample("workers", "Connected workers", sum(one.doing != "silent" for one in overview.workers))
     yield Sample("searches", "Searches that are queued or running", overview.searches)
     yield Sample("jobs", "All other work that is queued or running", overview.jobs)
     yield Sample("background", "Searches and jobs that idle workers took up", overview.background)
