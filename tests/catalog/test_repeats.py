@@ -46,3 +46,14 @@ def with_the_best_protocol_disputed_meanwhile():
 
 def test_the_next_best_protocol_is_priced_if_the_best_was_disputed_meanwhile():
     assert price_of_a_repeat(with_the_best_protocol_disputed_meanwhile()) == price(DEAR)
+
+
+def test_a_repeat_that_the_ledger_answers_needs_no_place_among_the_open_requests(monkeypatch):
+    world = Networked()
+    world.search("first")
+    world.find_plan(GOOD)
+    world.run(LONG)
+    monkeypatch.setattr("rbfoundry.api.MAX_OPEN_REQUESTS_EACH", 0)
+    world.search("again")
+    assert world.prices("again") == world.prices("first")
+    assert world.request("again").plans[0].proof.live.outcome == "confirmed"
