@@ -48,6 +48,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 
 - [Annealing who hears whom](search/annealing-wirings.md)
 - [Plans under dense fault models](search/committees.md)
+- [A plan wherever the links allow one](search/construction.md)
 - [The search's figures before the crowds and the annealer](search/figures-before-the-crowds.md)
 - [Runs that end late, and checks that come too soon](search/late-runs.md)
 - [A learned policy for the search on networks](search/policy-on-networks.md)

@@ -38,6 +38,23 @@ for each side would add nothing: if no single silent set separates the rest, two
 
 None of 480 random networks was ruled out by N6 alone, so it has a test of its own.
 
+## Limits on delay
+
+N4 allows the fastest path to the furthest node, though against liars a node must hear from several that have heard the origin. Most requests that got neither a plan nor a refusal lay between the two.
+N8 and N9 ask who can be heard in time. Without a limit, N8 says what N1, N2 and N6 do.
+
+| Network | N4 | N8 | Quickest known plan |
+|---|---|---|---|
+| `dual-hub-16`, its slowest origin | 21 | 50 | 50 |
+| `mesh-12` | 12 | 24 | 24 |
+| `ring-15` | 15 | 30 | 37 |
+
+To attack them, the search was given a limit of 1 ms under the bound, with the theorems switched off, on 493 drawn networks of up to eight nodes where they say more than N4. It found nothing, and met the bound itself on 317.
+Every protocol of a family of 8,200 for four nodes, and 3,200 for three, was checked under one liar, signed or not, or one uniform crash. On each of 64 tariffs the quickest that passed was never under the bound, and met it in 253 of the 256 cases.
+
+The theorems need the fastest paths under each placement and each set of liars. With arrays over all of those they take 10 to 50 ms for an origin, and only a request with a limit, or that prefers speed, pays that.
+What is left open is mostly the choice between two links in a row and three: the bound allows two, and for a small group on uneven links nobody knows whether that can be had.
+
 ## The smallest change
 
 For missing links, it tries each single link, then all links between two sites. Failing those, it adds every missing link and takes away each that can be spared, which gives a minimal set but not always the smallest.

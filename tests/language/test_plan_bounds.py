@@ -226,3 +226,10 @@ def test_only_the_origins_that_are_asked_for_count():
     origins = problem_of("triangle-9").origins()
     assert impossible_plans(origins[::-1], budget=200).origin == "b3"
     assert impossible_plans(origins[6:], budget=200) is None
+
+
+def test_a_set_that_can_be_held_needs_enough_writers_though_it_is_no_site():
+    text = 'lan = { price = 1, delay = 1 }\n[sites]\nall = ["a", "b", "c", "d", "e"]\n'
+    text += '[domains]\nvendor = [["a", "b"], ["c", "d"], ["e"]]\n'
+    refusal = impossible_plans([Problem.on_network(text, ["crash:1@vendor", "byzantine:1"]).from_origin("a")])
+    assert "into c and d" in refusal.reason and "N3" in refusal.reason

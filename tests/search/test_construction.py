@@ -95,3 +95,13 @@ def test_it_delivers_on_the_votes_themselves_if_time_is_short():
     problem = graph([2] * 5, combinations(range(5), 2), ["byzantine:1,cut:1"])
     assert constructed(problem, max_delay=6)[0].charges.delay <= 6
     assert least_delay(problem) <= 6
+
+
+def test_a_signed_plan_needs_one_link_fewer_into_a_far_node():
+    problem = graph([1] * 7, [*combinations(range(6), 2), (1, 6), (2, 6), (3, 6)], ["byzantine:1,crash:1"])
+    assert lowest_price(problem) is None
+    assert constructed(replace(problem, signed=True))
+
+
+def test_a_crasher_may_deliver_early_under_the_model_that_is_not_uniform():
+    assert constructed(graph([2, 2], [(0, 1)], ["crash:1@site", "crash:1,uniform"]))

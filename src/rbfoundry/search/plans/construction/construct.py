@@ -49,8 +49,8 @@ class Construction:
 
     def _build(self) -> Iterator[None]:
         cases, owed, [doubts] = self._cases, self._cases.owed(), self._doubts
-        self._open(VOTE, self._everyone)
-        self._open(DONE, self._everyone * cases.restarts)
+        self._add(VOTE, self._everyone)
+        self._add(DONE, self._everyone * cases.restarts)
         yield from self._establish(self._voters, owed, cases.invented)
         for signal in [*self._voters, *self.circuit.holders(VOTE)]:  # A needless helper takes up a type.
             heard = inputs(triggers := self.circuit.triggers[signal])
@@ -59,11 +59,11 @@ class Construction:
             yield
         self.circuit = self.circuit.needed_for(self._voters)
         owed.reset()
-        self._open(DONE, self._everyone * cases.restarts)
-        self._open(READY, self._outline.core)
+        self._add(DONE, self._everyone * cases.restarts)
+        self._add(READY, self._outline.core)
         yield from self._establish(self._core, owed, self._outvoted)
         yield from self._cure(doubts)
-        self._open(DONE, self._everyone)
+        self._add(DONE, self._everyone)
         for runs in (owed, cases.all_ready(self._outline.core)):
             yield from self._establish(self._hearers, runs, doubts.stalls)
 
@@ -73,7 +73,7 @@ class Construction:
         Failing that, they may also be done on so many votes that the whole core must become ready.
         """
         race = self._cases.race()
-        self._open(VOTE, self._everyone)
+        self._add(VOTE, self._everyone)
         race.spread(self.circuit)
         yield from self._hurry(race)
         if race.lacking(self._hearers) and self._voters:
@@ -155,7 +155,7 @@ class Construction:
                 lanes |= 0 if possible & stalls.barred else possible
         return doubts.runs_in(stalls.table.only(stalls.table.least(lanes)))
 
-    def _open(self, stage: int, nodes: int) -> None:
+    def _add(self, stage: int, nodes: int) -> None:
         for signal in signals(stage, nodes):
             self.circuit.triggers.setdefault(signal, ())
 
