@@ -128,8 +128,9 @@ def compare(case, key):
         facts += [f"catches {name}" for name in traps if opinion.violating.isdisjoint(tried[name])]
     else:
         price, delay, most_sends, messages, _ = opinion.costs
-        least = lowest_price(problem, delay, most_sends, protocol.signed)
-        if least is None or price < least or messages < floors(problem, protocol.signed).messages:
+        as_asked = problem.with_signature() if protocol.signed else problem
+        least = lowest_price(as_asked, delay, most_sends)
+        if least is None or price < least or messages < floors(as_asked).messages:
             problems.append(
                 f"verified at {opinion.costs}, but the theorems' lowest price for that is {least}"
             )
