@@ -41,6 +41,7 @@ Each rule is needed by itself. `tests/ledger/test_operations.py` takes each out,
 | Views and numbers are enough for that test | A copy that was started as often as its original has the same ones. Reports now carry a checksum of the last saved command |
 | An announcement can simply take the next version | In 1 of about 1,500 seeds, one that only a client remembered tied with a later seat. Announcements are now counted within a version |
 | A disk without a seat may vote early like any other elector | Two seated replicas and two unseated ones elected a leader again and again that could save nothing, and so kept a cold start from beginning |
+| A disk may keep its last 16 votes for good | A copy's folder that had only voted passed for an old disk, rejoined, and went on vouching for the copy's run. One seed of a long sweep then waited for ever. On real processes with such a vote, two more of that copy's folders won a cold start, and the three sound disks were set aside. A disk now forgets its votes when it has a leader |
 
 ## What it costs
 

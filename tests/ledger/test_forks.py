@@ -15,6 +15,7 @@ from rbfoundry.ledger.application import Rejected
 from rbfoundry.ledger.disk import DiskUnusable, History, Position, Run
 from rbfoundry.ledger.health import assess
 from rbfoundry.ledger.messages import Append, Vote
+from rbfoundry.ledger.storage import folder as layout
 from testbed.ledger.copies import simulate_copies
 from testbed.ledger.promises import Violation
 from testbed.ledger.rig import ALL, read
@@ -78,6 +79,22 @@ async def test_folders_of_a_copy_that_was_started_more_often_win_no_cold_start(r
     await run_and_stop(rig, {})
     saved = await fork(rig, 4, 5, starts=3)
     rig.start(*ALL)
+    await assert_only_the_copies_go(rig, client, saved, 4, 5)
+
+
+@trial
+async def test_a_folder_that_only_voted_in_the_copy_speaks_for_it_no_more_once_it_has_rejoined(rig, client):
+    await run_and_stop(rig, {})
+    original = rig.addresses, rig.folders
+    copy_elsewhere(rig, *ALL)
+    for start in range(4):
+        await run(rig, f"only in the copy {start}", 3)
+    copies, (rig.addresses, rig.folders) = rig.folders, original
+    last_run, label = layout.read_label(copies[2]).meta.history.runs[-1], layout.read_label(rig.folders[2])
+    voted = replace(label.meta, history=runs.with_vote(label.meta.history, last_run.id))
+    layout.write_label(rig.folders[2], replace(label, meta=voted))
+    saved = await run(rig, "saved", 20)
+    rig.wipe(4, 5), copies[3].rename(rig.folders[3]), copies[4].rename(rig.folders[4]), rig.start(*ALL)
     await assert_only_the_copies_go(rig, client, saved, 4, 5)
 
 

@@ -43,6 +43,10 @@ def test_four_machines_that_were_left_before_the_first_start_displace_no_replica
     assert simulate_operations(2003566)["returning machines"] >= 4
 
 
+def test_a_rejoined_folder_that_had_voted_in_a_copy_holds_up_no_cold_start():
+    assert simulate_operations(4000794)["lose disks"] >= 2
+
+
 def test_an_announcement_that_only_a_client_remembers_outranks_no_later_seat():
     client = AddressBook("ledger", [f"home:{index}" for index in range(5)])
     for address in "b:1", "z:1", "z:1":

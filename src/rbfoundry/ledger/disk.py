@@ -91,7 +91,7 @@ class History(NamedTuple):
     runs: tuple[Run, ...] = (Run(0, START),)
     """Oldest first, as the disk's latest leader listed them."""
     votes: tuple[int, ...] = ()
-    """The ids of the latest runs for which the disk has voted, whether or not they began."""
+    """The ids of the runs for which the disk has voted since, whether or not they began."""
 
     def run_at(self, last: Position) -> Run:
         """The run that wrote a log's last entry."""

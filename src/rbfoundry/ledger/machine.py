@@ -65,7 +65,7 @@ from rbfoundry.ledger.addresses import AddressBook
 from rbfoundry.ledger.application import Reader
 from rbfoundry.ledger.claims import NO_ELECTORS, UNCLAIMED, Register
 from rbfoundry.ledger.detours import Detours
-from rbfoundry.ledger.disk import QUORUM, REPLICAS, START, Disk, Entry, Identity, Position, Run
+from rbfoundry.ledger.disk import QUORUM, REPLICAS, START, Disk, Entry, History, Identity, Position, Run
 from rbfoundry.ledger.eras import Membership
 from rbfoundry.ledger.following import Following
 from rbfoundry.ledger.leadership import Leadership
@@ -697,10 +697,12 @@ class Machine:
     def _join(self, leaders: tuple[Run, ...]) -> None:
         """Entries are matched by view and number, which is sound only if the leader's runs wrote them."""
         history = self.disk.meta.history
-        if history.runs != leaders:
-            if not (runs.continues(leaders, history, self.log.last) and self._tips.is_admitted(leaders)):
-                raise runs.OtherRun
-            self.disk.save(replace(self.disk.meta, history=history._replace(runs=leaders)))
+        if history.runs != leaders and not (
+            runs.continues(leaders, history, self.log.last) and self._tips.is_admitted(leaders)
+        ):
+            raise runs.OtherRun
+        if history != History(leaders):  # Any other vote was for a start that failed, or for a copy's.
+            self.disk.save(replace(self.disk.meta, history=History(leaders)))
 
     def _release_from(self, op: int) -> None:
         """The entry at `op` is not the leader's, so `resume` must miss neither it nor those after it."""

@@ -3,6 +3,7 @@
 A copy has the ledger's name, and writes other entries under the same views and numbers. But it cannot write
 one without a cold start, and every cold start begins a *run* with a random id. All five disks save that id
 before they vote. So three sound disks know each run of the ledger, and only a copy's disks know its runs.
+A copy's disk that has only voted passes for an old one, so a disk forgets its votes once it has a leader.
 An attestation begins a run too, whose id is its era's draw (`eras.py`).
 """
 
@@ -73,4 +74,4 @@ def with_run(history: History, run: Run, voters: Collection[Position]) -> Histor
     runs = history.runs[: history.runs.index(history.run_at(run.began)) + 1]
     oldest = min([run.began, *(last for last in voters if last != START)])
     first = min(runs.index(history.run_at(oldest)), max(len(runs) + 1 - KEPT_RUNS, 0))
-    return History((*runs[first:], run), history.votes)
+    return History((*runs[first:], run))
