@@ -1,7 +1,7 @@
 """Plans on networks whose voters lack links, and plans that have time for only two links in a row."""
 
 from dataclasses import replace
-from itertools import combinations
+from itertools import combinations, product
 from random import Random
 
 import pytest
@@ -98,7 +98,9 @@ def test_it_delivers_on_the_votes_themselves_if_time_is_short():
 
 
 def test_a_signed_plan_needs_one_link_fewer_into_a_far_node():
-    problem = graph([1] * 7, [*combinations(range(6), 2), (1, 6), (2, 6), (3, 6)], ["byzantine:1,crash:1"])
+    problem = graph(
+        [1] * 10, [*combinations(range(9), 2), *product(range(1, 6), [9])], ["byzantine:2,crash:1"]
+    )
     assert lowest_price(problem) is None
     assert constructed(replace(problem, signed=True))
 
