@@ -32,7 +32,7 @@ The thief's case showed a worse hole. If the thief's batch won the slot, the pee
 
 These are now one module, `witnesses.py`. The price is that an emptied member beside a dead peer needs `attest` to be `up`, under every model. It still sends meanwhile.
 
-Four holes were in the order of broadcasts. A peer's new connection made its word on open epochs unknown for a moment, which lifted every wait for a lower stream, so that word is now kept. A batch now names its folder's last batch beside the highest delivered, follows what was confirmed even in an epoch that it has given up, and may do so in any slot.
+Four holes were in the order of broadcasts. A peer's new connection made its word on open epochs unknown for a moment, which lifted every wait for a lower stream, so that word is now kept. A batch now names its folder's last batch beside the highest delivered of any other folder, follows what was confirmed even in an epoch that it has given up, and may do so in any slot.
 The last restores a fix of 0.7.0. A liar could also give two payloads one version, by using one counter in both lanes, so the version now has the lane.
 
 The fault test on separate machines showed that a liar could tell a restored member that its whole history was new: 92 broadcasts came as a `delivery` twice. What an honest set's first answers show is now never new.

@@ -310,7 +310,7 @@ def a_liars_large_alarms_do_not_starve_a_slow_link():
 # Catching up.
 
 
-def an_alarm_follows_what_its_emptied_origin_has_since_delivered():
+def _an_alarm_follows_the_past(restarts):
     """Its stream began before it knew its past. e reaches only the origin, which gives it no old bodies."""
     world = World.running("two-crashes-5")
     world.split("abc")
@@ -322,9 +322,18 @@ def an_alarm_follows_what_its_emptied_origin_has_since_delivered():
     world.drop(lambda _, receiver, message: receiver in "de" and is_offer(message))
     world.run(0.5)
     assert world.who_has(opening.payload) == "abc"
+    if restarts:
+        world.restart("a")
     closing = world.send("a", urgent=True, wait=1)
+    afters = world.tap.headers[bytes.fromhex(closing.id[:64])].afters
+    assert world.tap.stream_of(opening) in [after.order.id for after in afters]
     world.rest()
     assert all(payloads(world, label)[-1] == closing.payload for label in "abcde")
+
+
+def an_alarm_follows_what_its_emptied_origin_has_since_delivered():
+    for restarts in False, True:
+        _an_alarm_follows_the_past(restarts)
 
 
 def a_peer_that_reconnects_does_not_lift_the_wait_for_a_lower_stream():

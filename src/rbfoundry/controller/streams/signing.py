@@ -174,7 +174,7 @@ class Signing:
         return not self.awaited(row)
 
     def _afters(self, row: Row) -> list[Place]:
-        """How far the folder has got in the highest lower stream, and in its own last, if that is news."""
+        """How far the folder has got in its last stream, and in the highest of any other, if that is news."""
         if row.at.signed and not row.lane.has_late:
             return []
         context, ends = self._context, {}
@@ -185,8 +185,8 @@ class Signing:
                 end = max(min(at.done, shared), at.confirmed)
             if end:
                 ends[each.place(end)] = each.stream.mine
-        own = [place for place in ends if ends[place]]
-        return sorted({max(places) for places in (ends, own) if places}, reverse=True)
+        sides = ([place for place in ends if ends[place] == is_own] for is_own in (False, True))
+        return sorted((max(places) for places in sides if places), reverse=True)
 
     def awaited(self, row: Row) -> list[str]:
         """The members that lack what the row's next batch comes after, while too few have that.

@@ -83,7 +83,7 @@ class Header(msgspec.Struct, frozen=True, array_like=True, gc=False):
     last: Count  # and of its last
     asks: bool  # whether the origin wants a member's count as soon as it has passed this slot
     after: Place | None = None  # how far the origin had got in its name's highest lower stream
-    after_own: Place | None = None  # and the end of what its folder had signed, if that is in another one
+    after_own: Place | None = None  # and in a second: one is its own folder's last, and one another folder's
     signature: Signature = b""
 
     @property
