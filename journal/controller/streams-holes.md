@@ -38,6 +38,8 @@ The last restores a fix of 0.7.0. A liar could also give two payloads one versio
 The fault test on separate machines showed that a liar could tell a restored member that its whole history was new: 92 broadcasts came as a `delivery` twice. What an honest set's first answers show is now never new.
 One peer's word would not do, since a liar could then have every correct origin's commands marked `replayed`.
 
+A removed member had skipped a slot by a mark that lay in a later epoch. The others dropped that mark, and waited for its count for ever. They now take it as the end of its epoch.
+
 ## The leads
 
 | Lead | Real | Now |

@@ -186,3 +186,15 @@ def test_a_busy_pair_does_not_warn_of_its_holders():
     for _ in range(300):
         world.send("a", wait=0.1)
     assert not world["a"].alarms and not world["a"].health().warnings
+
+
+def test_a_removed_members_mark_in_a_later_epoch_makes_only_its_own_epochs_old():
+    """It may have skipped by that mark, and then nobody could fetch or skip what it counts."""
+    world = World.running("crash-3")
+    world.drop(lambda _sender, _receiver, message: type(message) is wire.HasDrained)
+    world.change("abd")
+    world.run(1)
+    later = wire.Place(wire.Order(2, 1, bytes(wire.STREAM_ID_BYTES)), 9)
+    world["b"].machine.receive(world["c"].key.public, wire.encode([wire.Mark("a", False, later)]))
+    lane = world["b"].machine.context.lanes["a"][0]
+    assert min(lane.rows) < lane.mark.order < wire.Order(2, 1, b"")

@@ -5,7 +5,7 @@ from rbfoundry.controller.streams.epochs import HONEST, QUORUM
 from rbfoundry.controller.streams.history import History
 from rbfoundry.controller.streams.reading.readers import Readers
 from rbfoundry.controller.streams.state import Lane, Row
-from rbfoundry.controller.streams.wire import NOWHERE, Place
+from rbfoundry.controller.streams.wire import NOWHERE, Order, Place
 
 _STEPS = 8  # in a share. A mark moves by steps, so that no batch costs a walk over the history.
 _RESERVE_BYTES = 32 << 20  # of the disk, for the database's log and for a start
@@ -54,9 +54,8 @@ class Forgetting:
         """An epoch's members cannot make a later epoch old."""
         context = self._context
         for epoch in context.trusted:
-            mark = epoch.reach(HONEST, lane.marks, lane.mark)
-            if mark.order.epoch <= epoch.number:
-                self._raise_mark(lane, mark)
+            end = Place(Order(epoch.number + 1, 0, b""), 0)
+            self._raise_mark(lane, min(epoch.reach(HONEST, lane.marks, lane.mark), end))
         self._stuck_at = -1
 
     def _raise_mark(self, lane: Lane, mark: Place) -> None:
