@@ -76,6 +76,7 @@ passed different entries after it (4 of 1,200). And a log need not hold a comman
 That last rule at first gave each log one checksum, of either kind, and the simulator's judge excused the waits that followed. But the manual says to replace a lost disk before an upgrade. On an idle ledger with a trimmed log,
 the refilled disk then holds no command while the other four do, and a real upgrade from 0.7.0 waited for `attest`. Now a tip has both checksums, and the sessions are worked out for the log's end, since the state may lag.
 With that excuse taken out of the judge, 2,500 seeds had 1,048 upgrades, and none waited without a copy.
+The sessions alone let a copy's folder with another opening entry pass, once in over 20,000 seeds, so the last entries that both logs hold are compared too.
 
 **Claims of left machines.** In 3 of about 17,000 seeds, four machines that were left before the first start answered each other, claimed their numbers, and passed the claims through an
 empty fifth replica to the ledger, where a current replica had to start anew. Refusing such claims after the cold start was known did not help, since they had been made before. A process whose disk has missed the latest cold start now gives its claim up too.

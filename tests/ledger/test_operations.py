@@ -47,6 +47,10 @@ def test_a_rejoined_folder_that_had_voted_in_a_copy_holds_up_no_cold_start():
     assert simulate_operations(4000794)["lose disks"] >= 2
 
 
+def test_a_copys_log_with_no_command_is_still_compared_by_the_entries_that_it_has():
+    assert simulate_operations(4022844)["upgrade beside a copy"] >= 1
+
+
 def test_an_announcement_that_only_a_client_remembers_outranks_no_later_seat():
     client = AddressBook("ledger", [f"home:{index}" for index in range(5)])
     for address in "b:1", "z:1", "z:1":

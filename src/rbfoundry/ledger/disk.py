@@ -3,6 +3,7 @@
 Owns the types and the contract. `storage/` meets it with files, and the simulator with memory.
 """
 
+import operator
 from collections.abc import Sequence
 from typing import NamedTuple, Protocol
 
@@ -62,17 +63,23 @@ FIRST_TICKET = Ticket(0, 0)
 
 
 class Tip(NamedTuple):
-    """Where a log ends, and two checksums of what led there, each 0 if it is unknown (`tips.py`)."""
+    """Where a log ends, and checksums of what led there (`tips.py`)."""
 
     position: Position
-    entries: int
-    """Of the entries from the last command on."""
+    entries: tuple[int, ...]
+    """Of each of the last few entries that came after the last command, the latest first."""
+    past: int
+    """Of that command and all that came after it. It is 0 if the log lacks some of those."""
     sessions: int
-    """Of the clients' sessions after those entries."""
+    """Of the clients' sessions after that command, or 0 if they are unknown."""
 
     def agrees_with(self, other: "Tip") -> bool:
-        checksums = (self.entries, other.entries), (self.sessions, other.sessions)
-        return self.position == other.position and next((a == b for a, b in checksums if a and b), False)
+        pasts = (self.past, other.past), (self.sessions, other.sessions)
+        return (
+            self.position == other.position
+            and all(map(operator.eq, self.entries, other.entries))
+            and next((one == two for one, two in pasts if one and two), False)
+        )
 
 
 class Run(NamedTuple):

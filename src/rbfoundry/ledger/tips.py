@@ -13,6 +13,8 @@ from rbfoundry.ledger.disk import QUORUM, START, Disk, Entry, Position, Run, Tip
 from rbfoundry.ledger.messages import Report
 from rbfoundry.ledger.state import applied_position, sessions_checksum
 
+_MOST_ENTRIES = 16
+
 
 class Tips:
     def __init__(self, disk: Disk) -> None:
@@ -37,18 +39,18 @@ class Tips:
 
     def _at(self, op: int) -> Tip | None:
         """That of the log if it ended at `op`. None if it lacks that entry."""
-        if (view := self._log.view_at(op)) is None:
+        log, entries, past = self._log, list[int](), 1
+        if (view := log.view_at(op)) is None:
             return None
-        return Tip(Position(view, op), self._entries_at(op), self._sessions_at(op))
-
-    def _entries_at(self, op: int) -> int:
-        log, checksum = self._log, 1
         for earlier in range(op, log.base.op, -1):
             entry = log.read(earlier, earlier, 0)[0]
-            checksum = zlib.crc32(entry.body, zlib.crc32(b"%d " % entry.view, checksum))
+            past = zlib.crc32(entry.body, zlib.crc32(b"%d " % entry.view, past))
             if entry.is_command:
-                return checksum
-        return 0 if log.base.op else checksum
+                break
+            entries.append(past)
+        else:
+            past = 0 if log.base.op else past
+        return Tip(Position(view, op), tuple(entries[:_MOST_ENTRIES]), past, self._sessions_at(op))
 
     def _sessions_at(self, op: int) -> int:
         for (view, known), checksum in self._sessions.items():
