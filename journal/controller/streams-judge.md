@@ -22,7 +22,7 @@ each stream, which votes have arrived, and which disks have had a payload's byte
 A member that has lost its folder counts as a fault until its own health says `up`, and an image until its health says so of all. The simulator
 polls health between its moves, and the next fault may follow in the same millisecond. That makes health a promise. A renewed key on its folder is
 no fault, and any number may be renewed at once. An old image may stand beside all the liars of its model, as a crash. A replaced device is a
-fault until it exits.
+fault until it exits. A member that has run beside a copy is restarted before its key is renewed, since only then is it handed the copy's votes.
 
 A quarter of the rests are judged while an origin keeps sending, and in a third the liars keep moving. A group has 60 simulated seconds.
 A quarter of the runs end with 18 idle seconds. A member may then write nothing, and send each peer a byte a second, with ten more for each

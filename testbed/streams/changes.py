@@ -59,6 +59,12 @@ class Changes:
         """Any number of keys at once, on their folders. One more may go to a new device, beside the old."""
         world, random = self.world, self.random
         sound = [label for label in world.correct() if label not in world.twins and world[label].has_synced]
+        # Only a restart hands a member the votes of a copy that has run beside it.
+        sound = [
+            label
+            for label in sound
+            if label not in world.record.twins or not world.record.runs_twice(world[label].run)
+        ]
         moving = random.sample(sound, min(len(sound), random.choice((0, 1, 1, 2, len(sound)))))
         others = [label for label in world.roster if label not in moving]
         replaced = random.sample(others, len(others) > 1 and random.random() < 0.4)

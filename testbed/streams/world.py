@@ -352,9 +352,8 @@ class World:
         record, forgetful = self.record, {*self.unrecovered, *forgetful}
         lying, down = {*record.liars, *liars}, {*self.dead, *down, None}
         devices = [*map(self.devices.get, self.correct()), *self.twins.values()]
-        ghosts = [
-            label for label in self.correct(forgetful) if not (self[label].run and self[label].run.exited)
-        ]
+        exited = {label for label, each in self.devices.items() if each.run and each.run.exited}
+        ghosts = {*self.correct(forgetful)} - exited | self.twins.keys()
         since = min(since, self.closed, *(device.closed for device in devices))
         for terms in record.certificates.values():
             seats = {label: record.seat_holder(label) for label in terms.roster}
