@@ -57,6 +57,7 @@ These are choices of the design, which [the list of limits](../../docs/internals
 | A waiting broadcast may be `refused` if the other lane has overtaken it, and a change, a rival stream or a blank folder may have ended that stream | Give it a new counter, and so let it outrank a later one. |
 | The range of a `missed` may be open to its stream's end. Whatever in it no share has followed is still due. | Wait for the next batch, which may be lost. |
 | A new broadcast may be `replayed` if either process runs beside a copy, or the origin's key lies | Remember several processes of each peer. |
+| Among liars, a new broadcast may be `replayed` if an honest set had it before it first met the reader's process | Believe the origin, so that a liar can have an old command carried out again. |
 | An alarm may take over a second to reach a member that is `recovering`, or in a group whose relays may lie | The member is a fault, and a relay can cut a connection at any time. |
 
 ## What it found

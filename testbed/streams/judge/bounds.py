@@ -11,7 +11,7 @@ ROWS_A_BROADCAST = 6
 ROWS_A_LIAR = 400, 4  # at once, and for each second since
 IDLE_BYTES_A_SECOND = 1  # without the link's framing
 ASKING_BYTES_A_SECOND = 10  # for each broadcast that a member lacks, whose body may be lost
-MEMORY_AT_FIRST, MEMORY_A_KEY, MEMORY_A_STREAM, MEMORY_A_LISTING = 60_000, 4000, 3500, 200
+MEMORY_AT_FIRST, MEMORY_A_KEY, MEMORY_A_STREAM, MEMORY_A_LISTING = 60_000, 9000, 3500, 200
 MEMORY_A_BROADCAST, MEMORY_A_LIE = 500, 4000  # A lie may stay undecided, with its instance and its body.
 
 

@@ -71,6 +71,17 @@ def _judge_session(session, last):
             need(places, "readers", f"a reader of {who} gets {show(event.payload) or 'a gap'} out of turn")
 
 
+def _strangers_had(record, event, met):
+    """Among liars, an honest set's first statuses overrule an origin that calls a broadcast new."""
+    known = {run.label for run in met}
+    holders = (run for run in record.runs if any(each.id == event.id for each in run.folder.log))
+    strangers = {run.label for run in holders if run.began <= event.at} - known
+    return any(
+        terms.faults.has_liars and terms.faults.is_honest(strangers | record.liars.keys())
+        for terms in record.certificates.values()
+    )
+
+
 def _identity(event):
     return event.id or (event.origin, event.version, event.last)
 
@@ -90,7 +101,7 @@ def _judge_labels(record, events, opened):
                 record.runs_twice(call.run) or record.runs_twice(event.run) or call.run.label in record.liars
             )
             need(
-                not has_met or is_outranked,
+                not has_met or is_outranked or _strangers_had(record, event, runs),
                 "replayed",
                 f"{event.run.label} calls {call} replayed, which is new",
             )
