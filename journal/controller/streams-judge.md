@@ -42,7 +42,7 @@ In these cases no protocol could do better.
 | So may a new key on another folder, while an earlier epoch with liars awaits an absent member | It cannot know its seat's votes. |
 | An unconfirmed broadcast, or a lone delivery, may be lost if another folder of its name has run after the change. The broadcast may then come after its folder's later ones, if it was called `unconfirmed` first. | Nothing shows the group that the first folder exists. Under `uniform` a delivery has no such excuse. |
 | A forced closing may lose what is then called `unconfirmed`. After faults beyond the model, only what an honest set of the new roster has must reach all. | What fewer have looks like a lie. |
-| A confirmed command may come after a later one from another folder, if the holders that had told the receiver of it could all fail, or without liars if none had. `late` must say so. An ordinary broadcast from an empty folder that has met a peer from its past has no such excuse. | The holders may be dead, or a liar and a member that is alone with its batch. The later command must then be delivered. |
+| A confirmed command may come after a later one from another folder, if the holders that had told the receiver of it could all fail, or without liars if none had. A holder has told it after a heartbeat, or on a later connection. `late` must say so. An ordinary broadcast from an empty folder that has met a peer from its past has no such excuse. | The holders may be dead, or a liar and a member that is alone with its batch. The later command must then be delivered. |
 | Among liars, a member that is still `recovering`, or behind a slower or longer link, may miss a share with no new fault | A liar could feign either, and stop the origin. |
 | A liar's broadcast may be a `delivery` twice after a restore, unless all other correct members had it before, in the newest epoch | It could as well send the command again. |
 | The last member of a site that is down may have its own slots stall, and hold up a closing. Health must name it, and it must still get all that the others have. | It is no placement of the model, and the plan may send that origin's votes only through its site. |
@@ -58,7 +58,7 @@ These are choices of the design, which [the list of limits](../../docs/internals
 | The range of a `missed` may be open to its stream's end. Whatever in it no share has followed is still due. | Wait for the next batch, which may be lost. |
 | A new broadcast may be `replayed` if either process runs beside a copy, or the origin's key lies | Remember several processes of each peer. |
 | Among liars, a new broadcast may be `replayed` if an honest set had it before it first met the reader's process | Believe the origin, so that a liar can have an old command carried out again. |
-| An alarm may take over a second to reach a member that is `recovering`, or in a group whose relays may lie | The member is a fault, and a relay can cut a connection at any time. |
+| An alarm may take over a second to reach a member that is `recovering`, in a group whose relays may lie, or where a member's `inline_bytes` is below the origin's | The member is a fault, and a relay can cut a connection at any time. For the last, the origin could push every body. |
 
 ## What it found
 

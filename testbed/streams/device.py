@@ -75,6 +75,7 @@ class Device:
         self.links, self.readers, self.alarms = {}, [], []
         self.reach = frozenset()  # the correct peers that have told it their whole status, and are connected
         self.reach_at_tick = frozenset()  # the same when it last logged events
+        self.reached_at = {}  # by label: when each last came into reach
         self.epoch_at_tick = 0
         self.clock_error, self.clock_rate, self.sync_seconds = 0, 1, 0
         self.sent_bytes = self.commits = 0
@@ -230,6 +231,7 @@ class Device:
     def receive(self, peer, frame):
         if peer.label not in self.reach and not peer.is_lying and _has(frame, wire.Complete):
             self.reach |= {peer.label}
+            self.reached_at = self.reached_at | {peer.label: self._timeline.now}
         self.machine.receive(peer.key.public, frame)
         self.wake()
 

@@ -205,6 +205,8 @@ class Fate:
             uncovered = world.record.newest.faults.uncovered(members)
             if origin in uncovered or ((world.network.lacking or world.network.cuts) and world.liars):
                 return  # A lying relay may cut a connection at any time.
+            if any(world[label].limits.inline_bytes < world[origin].limits.inline_bytes for label in members):
+                return  # The origin pushes no body, and that member passes none on.
             for label in sorted(set(members) - uncovered):
                 is_a_fault = world[label].health().states[label[0]] == "recovering"
                 text = f"{label} lacks {show(alarm.payload)} after {ALARM_SECONDS} s"

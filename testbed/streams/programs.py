@@ -16,7 +16,7 @@ def _short(version):
 
 
 def _fact(device, event):
-    seen = {"by_a_fault": device.is_faulty, "reach": device.reach_at_tick}
+    seen = {"by_a_fault": device.is_faulty, "reach": device.reach_at_tick, "reached_at": device.reached_at}
     place = device.world.now, device.run
     if isinstance(event, events.Missed):
         gap = {"version": event.first, "last": event.last, "count": event.count}

@@ -6,6 +6,8 @@ from math import inf
 
 from testbed.streams.judge.record import COPY, DELIVERY, EMPTY, IMAGE, MISSED, need
 
+TELLING_SECONDS = 3  # A count that rises on a standing connection waits for the heartbeat.
+
 
 def judge(record):
     versions, by_name = record.versions(), defaultdict(list)
@@ -83,7 +85,10 @@ def _may_overtake(record, later, seen, earlier):
         return True  # A call that has not returned may rank on either side.
     if is_own or _has_learnt_of(record, later, earlier):
         return False
-    return not _could_tell(record, earlier, seen.reach)
+    peers = seen.reach
+    if seen.reached_at and seen.at < earlier.confirmed_at + TELLING_SECONDS:
+        peers = {label for label in peers if seen.reached_at[label] > earlier.confirmed_at}
+    return not _could_tell(record, earlier, peers)
 
 
 def _has_learnt_of(record, later, earlier):

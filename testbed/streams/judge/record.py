@@ -134,6 +134,7 @@ class Event(NamedTuple):
     overdue: bool = False  # its expiry had passed by the reader's clock
     by_a_fault: bool = False
     reach: frozenset[str] = frozenset()  # the connected peers whose whole status had arrived
+    reached_at: dict[str, float] | None = None  # when, for each of them
 
     def covers(self, origin, version):
         return self.kind == MISSED and self.origin == origin and self.version <= version <= self.last
