@@ -24,6 +24,7 @@ from rbfoundry.search.goal import UNLIMITED, Found, Goal
 from rbfoundry.search.searcher import Searcher
 
 _STEPS = (2, 3)  # the limits on steps that it seeks under a limit on delay
+_LEAST_LIKENESS = 0.25  # of the prices. With less, its early plans are dear, and mislead the other searches.
 _SEEDS_WAITING = 2
 _TRIES = 300  # at timing the ranks of one protocol
 
@@ -55,7 +56,8 @@ class Thresholds:
         terms = (term for model in self._problem.adversary.models for term in model.terms)
         prices = [link.price for row in self._problem.network.links for link in row if link and link.price]
         is_exact = all(unit.bit_count() == 1 for term in terms for unit in term.units)
-        return is_exact * (min(prices) / fmean(prices)) ** 2
+        likeness = min(prices) / fmean(prices)
+        return likeness**2 if is_exact and likeness >= _LEAST_LIKENESS else 0
 
     def add_seed(self, source: str) -> None:
         """Another worker's plan, from any origin."""
