@@ -6,8 +6,9 @@ from collections import Counter
 
 from rbfoundry.ledger.disk import Meta
 from rbfoundry.ledger.messages import Status
-from testbed.ledger.faults import EVERYONE, MAX_BAD_DISKS, Storm, recover
+from testbed.ledger.faults import CALM_TICKS, EVERYONE, MAX_BAD_DISKS, Storm, recover
 from testbed.ledger.memory import MemoryDisk
+from testbed.ledger.promises import Violation
 from testbed.ledger.world import Process, World
 
 
@@ -68,6 +69,11 @@ def _copy_that_went_on(original: World) -> World:
             other.fail_disk(index), other.restart(index)
         other.run(15)
     _start_cold(original), original.run(20)
+    deadline = original.now + CALM_TICKS
+    while not any(process.machine.leadership for process in original.processes):  # A campaign may fail.
+        if original.now > deadline:
+            raise Violation("the original did not start again")
+        original.run(20)
     return other
 
 
