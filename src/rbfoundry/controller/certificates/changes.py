@@ -99,7 +99,7 @@ def exposure(before: Chain, closed: int, chain: Chain) -> str:
         names = ", ".join(retired)
         return (
             f"the retired key of {names} (if a dead member holds up the closing, write off {names} too with "
-            "--gone, which loses nothing once health no longer waits for that key)"
+            "--gone, which loses nothing once health waits for the dead member alone)"
         )
     faults = {fault for each in earlier for fault in each.faults} - {*last.faults}
     return f"the earlier fault model {' or '.join(sorted(faults))}" if faults else ""
