@@ -36,9 +36,8 @@ _PATIENCE_SECONDS, _LIARS_SECONDS = 45, 12
 class Recorder:
     def __init__(self, group, options):
         self.group, self.options, self.random = group, options, random.Random(options.seed)
-        self.most = int(re.findall(r"\d+", options.fault)[0]) - len(
-            group.liars
-        )  # that may be dead or lose folders
+        faults = sum(map(int, re.findall(r"\d+", options.fault.partition(" or ")[0])))
+        self.most = faults - len(group.liars)  # that may be dead or lose folders
         self.runs, self.running, self.folders, self.positions = [], {}, Counter(), {}
         self.lost, self.paused, self.images = set(), set(), {}  # an image has the epoch of its files
         self.faulty = set()  # the lost, and the names whose gone keys count until the closing
@@ -455,7 +454,7 @@ def _summary(health):
 
 def _options():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--fault", default="crash:3")
+    parser.add_argument("--fault", default="crash:3", help="of 'A or B', the faults follow A")
     for option, default in ("--n", 7), ("--seed", 1), ("--seconds", 120), ("--rate", 30), ("--liars", 0):
         parser.add_argument(option, type=int, default=default)
     parser.add_argument("--large", type=float, default=0.02, help="the share of settings that are large")

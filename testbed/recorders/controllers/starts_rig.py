@@ -106,6 +106,10 @@ class Group:
     def honest(self):
         return [name for name in self.members if name not in self.liars]
 
+    @property
+    def _fault_options(self):
+        return [f"--fault={model}" for model in self.fault.split(" or ")]
+
     def port(self, key):
         """It stays bound, so that no other program is given it."""
         if key not in self._ports:
@@ -127,7 +131,7 @@ class Group:
         if not (self.folder / self.bundle).exists():
             (self.folder / "p.rbp").write_text(BRACHA if "byzantine" in self.fault else RELAY)
             model = ["--network", self.network] if self.network else ["--n", len(self.members)]
-            model += ["--fault", self.fault]
+            model += self._fault_options
             self.run(
                 "bundle", self._protocol or "p.rbp", *model, "--key", "foundry.key", "--out", self.bundle
             )
@@ -140,7 +144,7 @@ class Group:
             witness = max(self.honest, key=self.closing_in)
             arguments += ["--after", f"epoch-{self.epoch}/group.json", "--closing", f"{witness}.json"]
         else:
-            arguments += ["--foundry", "foundry.key.pub", "--fault", self.fault]
+            arguments += ["--foundry", "foundry.key.pub", *self._fault_options]
             arguments += ["--network", self.network] if self.network else []
         self.members = "".join(name for name in self.members + add if name not in remove + gone)
         self._prove()
