@@ -298,16 +298,18 @@ class Recorder:
         return "".join([name for name in string.ascii_lowercase if name not in self.group.used][:count])
 
     def replace(self):
-        """The removal comes amid faults, and while some of those that stay lack the latest broadcasts."""
+        """The removal comes amid faults, while some or all of those that stay lack its latest broadcasts."""
         group = self.group
         removed, *others = self.random.sample(group.honest, len(group.honest))
         group.certify(add=self.newcomers(1))
         group.give_files()
         self.heal()
-        for name in others[: self.most]:
+        for name in (absent := self.random.choice([others[: self.most], [removed]])):
             group.cut(name, group.members)
+        for number in range(6):  # so that handing over takes a while
+            self.running[removed].writers[0].send(f"{removed} owes {group.epoch} {number}".ljust(1 << 20))
         time.sleep(1)
-        self.note("remove", removed, "without", others[: self.most])
+        self.note("remove", removed, "without", absent)
         group.certify(remove=removed)
         group.give_files()
         leaving = self.running.pop(removed)  # It may stop at any time, so it is not asked for its health.
