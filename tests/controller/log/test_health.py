@@ -99,3 +99,14 @@ def test_no_restart_clears_the_warning_of_a_loss_before_it_has_been_shown_for_an
     group.sync()
     group.restart()
     assert group.health().warnings == []
+
+
+def test_what_only_its_origin_has_makes_the_origin_behind_unless_just_one_member_lacks_it():
+    group, origins = Group(), {"s": "a"}
+    group.health()
+    group.members["a"].counts = {"s": 1}
+    *_, health = (group.health(OVERDUE_SECONDS, origins=origins) for _ in range(2))
+    assert (list(health.members.values()), health.faults_left) == (["behind", "up", "up", "up"], 0)
+    group.members["c"].is_connected = group.members["d"].is_connected = False
+    *_, health = (group.health(OVERDUE_SECONDS, origins=origins) for _ in range(2))
+    assert (health.members["a"], health.members["b"]) == ("up", "behind")

@@ -5,7 +5,7 @@ from unittest.mock import patch
 import pytest
 
 from rbfoundry.controller.certificates.layout import Layout
-from rbfoundry.controller.certificates.margin import UNCOVERED
+from rbfoundry.controller.certificates.margin import OUTSIDE, UNCOVERED
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.events import Missed
 from rbfoundry.controller.streams.health import HUNG, LACKING, MISSED, OVERDUE
@@ -156,3 +156,27 @@ def test_what_was_gone_before_a_member_joined_is_no_warning_and_a_loss_is_one_fo
         assert (health(world, "d").warnings, world["d"].alarms.count(MISSED)) == ([MISSED], losses)
     world.run(3600)
     assert is_quiet(world, "d")
+
+
+@pytest.mark.parametrize("rates", [(40_000,) * 3, (20_000, 40_000, 25_000)])
+@pytest.mark.parametrize("name", ["liar-4", "crash-4", "two-crashes-4", "uniform-3"])
+def test_a_large_setting_on_its_way_over_a_slow_link_makes_only_its_origin_a_fault(name, rates):
+    world = LinkedWorld.running(name)
+    *near, far = world.roster
+    for label, rate in zip(near, rates, strict=False):
+        world.narrow(far, label, rate)
+        world.narrow(label, far, 40_000)
+        for ends in (world[far], world[label]), (world[label], world[far]):
+            world.network.route(*ends).latency = 0.3
+    world.reset(far)
+    world.run(5)
+    world.send(far, 1_000_000)
+    while not all(world.got(label) for label in world.roster):
+        assert world.now < 90
+        world.run(0.5)
+        for label in world.roster:
+            assert {health(world, label).members[other] for other in near} == {"up"}
+            assert OUTSIDE not in health(world, label).warnings
+    assert OVERDUE in world[far].alarms
+    world.rest()
+    assert is_quiet(world, world.roster)

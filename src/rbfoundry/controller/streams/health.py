@@ -71,6 +71,7 @@ class Facts:
     own: Standing
     peers: Mapping[bytes, Standing]  # by key. One that is left out is unreachable.
     is_honest: Callable[[int], bool]  # whether the members of a mask cannot all be Byzantine
+    origins: Mapping[Any, str] = field(default_factory=dict)  # the name whose stream each count is of
     waits: Mapping[Wait, Collection[str]] = field(default_factory=dict)
     warnings: Collection[str] = ()  # any others, which become alarms at once
     alarms: Collection[str] = ()
@@ -99,7 +100,7 @@ class Watch:
         self._raised = {MISSED} if log.losses else set()
         self._losses, self._lost_at = log.losses, self._monotonic()
         self._margin: Margin | None = None
-        self._samples: deque[tuple[float, _Counts]] = deque()  # of `_known_counts`
+        self._samples: deque[tuple[float, _Counts, _Counts]] = deque()  # of the known and the spread counts
         self._targets: dict[bytes, _Counts] = {}  # what each member that has come back must still reach
         self._caught_up: set[bytes] = set()
 
@@ -110,14 +111,17 @@ class Watch:
             for entry in certificate.members
         ]
         known = _known_counts(facts, standings)
-        overdue = self._sample(now, known)
+        spread = _spread_counts(facts, standings, known)
+        overdue, overdue_spread = self._sample(now, known, spread)
         states = [
-            self._state(key, standing, facts, known, overdue)
+            self._state(key, standing, facts, known, overdue_spread)
             for key, standing in zip(certificate.keys, standings, strict=True)
         ]
         members = dict(zip(certificate.names, states, strict=True))
-        if now >= facts.syncing_since + self._timing.stall and members.get(facts.member) == "up":
-            members[facts.member] = "behind"
+        slow = {facts.origins[row] for row in known if spread[row] < min(known[row], overdue.get(row, 0))}
+        if now >= facts.syncing_since + self._timing.stall:
+            slow.add(facts.member)
+        members |= {name: "behind" for name in slow if members.get(name) == "up"}
         faults_left, uncovered = self._margin_of(certificate, list(members.values()), standings)
         is_lacking = _lacks(facts.own, overdue, known)
         return Health(
@@ -134,14 +138,21 @@ class Watch:
             alarms=list(facts.alarms),
         )
 
-    def _sample(self, now: float, known: _Counts) -> _Counts:
-        """Returns the counts that were known long enough ago for every member to have them."""
+    def _sample(self, now: float, known: _Counts, spread: _Counts) -> tuple[_Counts, _Counts]:
+        """Returns the counts that were known long enough ago for every member to have them.
+
+        The second result has those of them that had also spread half that time ago.
+        """
         samples, due = self._samples, now - self._timing.overdue
         if not samples or now >= samples[-1][0] + self._timing.overdue / 4:
-            samples.append((now, known))
+            samples.append((now, known, spread))
         while len(samples) > 1 and samples[1][0] <= due:
             samples.popleft()
-        return samples[0][1] if samples[0][0] <= due else {}
+        if samples[0][0] > due:
+            return {}, {}
+        overdue = samples[0][1]
+        *_, lately = (counts for at, _, counts in samples if at <= (now + due) / 2)
+        return overdue, {stream: min(count, lately.get(stream, count)) for stream, count in overdue.items()}
 
     def _state(self, key: bytes, standing: Standing, facts: Facts, known: _Counts, overdue: _Counts) -> str:
         if standing.is_byzantine:
@@ -238,6 +249,21 @@ def _known_counts(facts: Facts, standings: list[Standing]) -> _Counts:
                 known[stream] = count
                 break
     return known
+
+
+def _spread_counts(facts: Facts, standings: list[Standing], known: _Counts) -> _Counts:
+    """The known counts, without what only a stream's origin has and several others lack.
+
+    One slow origin explains that better than several faults do.
+    """
+    members = zip(facts.certificate.names, standings, strict=True)
+    running = {name: standing for name, standing in members if standing.is_connected and standing.can_vote}
+    spread = dict(known)
+    for stream, origin in facts.origins.items():
+        others = [standing.counts.get(stream, 0) for name, standing in running.items() if name != origin]
+        if origin in running and len(others) > 1:
+            spread[stream] = min(known[stream], max(others))
+    return spread
 
 
 def _lacks(standing: Standing, earlier: _Counts, known: _Counts) -> bool:

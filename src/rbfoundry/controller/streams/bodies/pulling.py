@@ -34,6 +34,7 @@ class _Gap:
         self.credit = 0  # the bytes that may still earn time before the row moves
         self.credited_at = -1, -1, -math.inf
         self.failures = 0  # since it last made progress
+        self.lone_source = -1, math.inf  # a slot that only its origin has had, and since when
 
 
 class Pulling:
@@ -140,6 +141,7 @@ class Pulling:
             if pushed.is_joining(row.stream.id, at.held):
                 pause = context.timing.stall  # as for any source
             gap = self._gaps[row] = _Gap(count, held, context.now + pause)
+        self._leave_slow_origin(row, gap)
         has_moved = gap.asked_at > -math.inf and gap.asked_from != (at.count, at.held)
         if context.now >= gap.due or (has_moved and gap.source is None):
             if gap.source:
@@ -155,6 +157,17 @@ class Pulling:
             self._ask(row, gap, min(max(count, held), at.count + MAX_PULL))
         context.mark_dirty_at(row, gap.due)
         return 0
+
+    def _leave_slow_origin(self, row: Row, gap: _Gap) -> None:
+        """If every peer took long to get a body, its origin's link is slow. The first to have it is asked."""
+        context, slot, origin = self._context, row.at.count, self._context.peers[row.stream.origin.key]
+        since = gap.lone_source[1] if gap.lone_source[0] == slot else math.inf
+        if all(peer is origin for peer in self._servers(row, slot)):
+            gap.lone_source = slot, min(since, context.now)
+            return
+        gap.lone_source = -1, math.inf
+        if context.now >= since + context.timing.overdue:
+            gap.due, self._turns[origin] = context.now, context.now + context.timing.overdue
 
     def _wanted(self, row: Row) -> tuple[int, int]:
         """The count that the member has reason to reach, and the slots that it must hold in order to vote."""
