@@ -1,6 +1,6 @@
 # The speed of the machine with streams
 
-The switch required that the rate, the p99 delay and idle traffic be no more than 10% worse than release 0.7.0's. They are better. Two smaller costs remain, at the end of this page.
+The switch required that the rate, the p99 delay and idle traffic be no more than 10% worse than release 0.7.0's. In the median they are better. What is still worse is at the end of this page.
 
 ## Figures
 
@@ -32,6 +32,18 @@ of 25 ms instead: an instance and its candidates referred to each other. One lin
 | 16 members, an urgent alarm beside a setting: median in ms | 182, 180.5, 181.5 | 203, 178, 170 |
 | The same: copies of the setting for each peer | 1.11, 1.11, 1.11 | 1.20, 1.20, 1.19 |
 
+[The manual's figures](../../docs/figures.md#controllers) are of commit 96ffb552. There one run of `sites` had a p99 of 157 ms, so that scenario was run nine more times. A star marks a run in which the machine's
+processors waited over 20 s in all for its host.
+
+| | p99 in ms |
+|---|---|
+| 0.7.0 | 128\*, 292\*, 86, 89, 78, 78, 193\*, 97, 99 |
+| Streams | 140\*, 77, 84, 77, 278, 71, 122\*, 83, 81 |
+
+So two runs of 15 had a high p99 on a quiet host, and none of 0.7.0's 15 did. The worst delay of one, 697 ms, fits a TCP timeout that was followed by a second. With two members down, every
+status is needed, and a lane stops 64 slots past the stable one. In both machines' simulators, one link that stalls for 0.65 s holds up the whole group in this way, the new one somewhat more.
+Whether chance or the new rules made the difference is not known.
+
 ## Large bodies
 
 One regression was known: an alarm beside a setting took 360 ms against 71, because the least window was a piece of 16 KiB on each link. Porting the old machine's tests of slow links showed
@@ -54,6 +66,12 @@ Options that lost:
 - **Going on with a body from another peer**, as the old machine did. A liar's first half then spoils a correct peer's second, and nobody can be convicted. That took the old machine a rule of its own.
 - **Telling all counts when a member has caught up**, so that peers show it as `up` sooner. It changed no case: under load the member still lacks a batch that is on its way.
 
+## A slow origin
+
+One setting of 1 MB from a member on 40 kB/s made the group warn that it was outside its proof. Three members of four lacked what the origin had, so all three were `behind`. Now the origin is, as long as
+nobody else has the batch and several lack it. That was not enough on real processes: one peer had the body after 30 s, and another went on waiting for the origin until 44 s, since its pieces kept coming.
+A member now turns to the first peer that has a body which only its origin has had for ten seconds. Turning at once would fetch bodies twice on a slow downlink, where the peers' counts come a heartbeat late.
+
 ## A lone alarm
 
 It sent 23,400 bytes against 13,400. The guess was the second count. In fact 9,600 bytes were listings: with a stream's first count, every member listed it again to every peer, which might have deleted it as empty at a closing.
@@ -63,4 +81,6 @@ Now a member does that only for a peer that shows the epoch as closed, or when i
 
 - A lone alarm takes about 13% more bytes. A count is told again once it is stable, a vote has a tag, and a header names its stream and its body's hash. On `ring-15` the reported bound for a link between sites rose from 7.3 to 10.3 kB, and an idle day fell from 205 to 194 MB.
 - The benchmark shows 7% more bytes for a setting among 16 members. In the simulator the same setting takes 1.04 copies, so the rest is probably the second counts of the alarms before it.
-- A flood of files took up to 26 MiB more memory. That was measured before the cycles were broken, and was not traced.
+- A flood of files takes 13 MiB more memory, which was not traced.
+
+One weakness is the old window's too. A connection keeps its shortest round trip for good. If that then grows by more than 50 ms on a slow link, bodies cross at 2 KiB a round trip until the connection is made again.
