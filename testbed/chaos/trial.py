@@ -101,15 +101,20 @@ def _keep_survivors(rig: Rig) -> bool:
 
 
 async def _restore_and_read(rig: Rig, backup: Path, since: float, until: float, log: Recorder) -> None:
-    """One replica keeps its disk of another ledger, which must not count."""
+    """A first start needs all five folders. Then one replica gets its disk of another ledger back."""
     await rig.kill(rig.everyone)
     restore(backup, restored := backup.with_suffix(".restored"))
     rig.change_ledger(restored)
-    stray = next(name for name in REPLICAS if rig.disks[name].folder.exists())
-    for name in set(REPLICAS) - {stray}:
+    stray = next(rig.disks[name] for name in REPLICAS if rig.disks[name].folder.exists())
+    stray.folder.rename(earlier := backup.with_suffix(".stray"))
+    for name in REPLICAS:
         rig.disks[name].swap_for(restored / name)
     rig.start(REPLICAS)
     with contextlib.closing((catalog := connect(rig.layout)).ledger):
+        await read_ledger(catalog)
+        await rig.kill(REPLICAS)
+        stray.swap_for(earlier)
+        rig.start(REPLICAS)
         _, verdicts, requests = await read_ledger(catalog)
         marks = [(place, Mark.of(record)) for place, record in verdicts]
         log.add(Restored(since, until, marks, requests, await send_again(catalog, verdicts)))
