@@ -71,6 +71,22 @@ With `--prefer fastest` and three workers, Dallas, Frankfurt and Sydney each get
 The two new searches first started after 60 steps without a plan. Their dear first plans then took time from the annealer and became its starts, and two example requests with tight limits cost 2,104 and 3,507
 after 3 s, in place of 880 and 838. They now wait for 600 steps, by which time the examples nearly always have a plan.
 
+## Fresh draws
+
+`python -m benchmarks.topologies 10000 10199` was run once, after the tuning, on a loaded machine. Each origin has 20 CPU seconds.
+
+| Search | Found | Impossible | Neither |
+|---|---|---|---|
+| Before | 117 | 68 | 15 |
+| Now | 124 | 72 | 4 |
+| Now, with `--signed` | 124 | 72 | 4 |
+
+All 149 requests without a limit on delay were answered. Unsigned, no first plan took over 6.7 CPU seconds, and no proof over 6.1. The four misses have limits of 1 to 1.9 times their bounds.
+With 150 seconds, three still got nothing. The fourth, number 10173, got a candidate that was not proved within minutes, so it may have a plan.
+
+Networks in which every node has just six links are the hardest for "three crash, or two lie". A cube of eight sites of two gets its first candidate after 12 s, and such a proof has taken over a minute.
+The circulant graphs of 13 and 16 nodes that were tried get nothing, since their circuits pass 512 rules or 100 forwarders. A sweep of 128 signals and 64 sets of senders would probably make the first kind quick.
+
 ## What did not work
 
 Plans under dense faults with cuts are still dear. These are single runs of 6 CPU seconds, on sites with a fibre between every two.
