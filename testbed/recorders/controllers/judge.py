@@ -62,12 +62,12 @@ class Judge:
         for text, line in self.lines.items():
             if "accepted" in line and self.is_kept(line):
                 due.setdefault(text, "accepted")
-        kept = [_broadcasts(run["saving"]) for run in self.runs if self.is_kept(run)]
-        for log in [*self.logs.values(), *kept]:
-            for each in log:
-                if each["origin"] not in self.liars and each["text"] in self.lines:
+        kept = [(run["name"], _broadcasts(run["saving"])) for run in self.runs if self.is_kept(run)]
+        for name, log in [*self.logs.items(), *kept]:
+            since = self.record["returned"].get(name, 0)  # What a gone member alone held is lost.
+            for each in (each for each in log if each["origin"] not in self.liars):
+                if each["text"] in self.lines and self.lines[each["text"]]["sent"] > since:
                     due.setdefault(each["text"], "delivered")
-        self.due = due
         for name, log in self.logs.items():
             self.broken["twice in a log"] += _repeats((name, each["id"]) for each in log)
             missed = self.missed(self.record["logs"][name])
@@ -212,7 +212,7 @@ class Judge:
         ids = {
             name: {x["id"]: x for x in log if x["origin"] in self.liars} for name, log in self.logs.items()
         }
-        every = {id: each for lies in ids.values() for id, each in lies.items()}
+        every = {id: x for name in ids.keys() - self.record["returned"] for id, x in ids[name].items()}
         for name, log in self.record["logs"].items():
             missed = [x for x in log if x["event"] == "missed" and x["origin"] in self.liars]
             self.counts["missed, of a liar"] += len(missed)

@@ -40,6 +40,7 @@ class Recorder:
         self.most = faults - len(group.liars)  # that may be dead or lose folders
         self.runs, self.running, self.folders, self.positions = [], {}, Counter(), {}
         self.lost, self.paused, self.images = set(), set(), {}  # an image has the epoch of its files
+        self.returned = {}  # when each device that has come back had stopped
         self.faulty = set()  # the lost, and the names whose gone keys count until the closing
         self.loading, self.broken, self.forced, self.done = True, defaultdict(list), [], Counter()
         self.is_probing, self.burst_until = False, 0.0  # with --quiet, the only times at which it sends
@@ -354,6 +355,7 @@ class Recorder:
         leaving = self.random.choice(group.honest)
         self.note("back", back, "for", leaving)
         self.images.pop(back, None)
+        self.returned[back] = max(run.ended for run in self.runs if run.name == back)
         self.kill(leaving)
         self.folders[leaving] += 1
         self.lost.add(back), self.faulty.add(leaving)
@@ -443,6 +445,7 @@ class Recorder:
             "folders": {name: self.folders[name] for name in group.used},
             "liars": sorted(group.liars),
             "forced": self.forced,
+            "returned": self.returned,
             "prunes": self.options.prunes,
             "share": (_LEAST_SHARE_MIB if self.options.prunes else _USUAL_SHARE_MIB) << 20,
             "broken": {kind: cases for kind, cases in self.broken.items() if cases},
