@@ -222,6 +222,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [Scripts of the ledger's known bugs that needed a port](testing/ledger-ported-scripts.md)
 - [A second reading of moves, probes and restarts](testing/operations-review.md)
 - [The main job on each Python](testing/pythons.md)
+- [Recording the controller with streams on real processes](testing/recording-the-streams.md)
 - [0.3.0 against 0.4.0, side by side](testing/release-timing.md), and 0.5.0 against 0.6.0
 - [A second reading of the tests that changed after 0.4.0](testing/review-of-changed-tests.md)
 - [A review of loosened tests, unexplained failures and ports that were made from names](testing/review-of-loosened-tests.md)
