@@ -64,7 +64,7 @@ and the liar usually holds up that certificate's closing until its key is replac
 | One slow origin made every peer say that the group was outside its model | One setting of 1 MiB over a link of 40 KB a second | Fixed in 284733cb |
 | The test liar crashed after a new key | Any renewal of its key | Fixed in 60a616ba |
 | A device that was written off keeps what it alone had delivered | It came back on its old folder, under Byzantine faults | The manual says how it should return |
-| A member that knows of a second archive cannot restart with the first | It crashed before its turn, and exited with 2 | Reported. Copying the file to it ends that |
+| A member that knows of a second archive cannot restart with the first | It crashed before its turn, and exited with 2 | The manual says to copy the file to every member first |
 
 These found nothing: 120 certificates while a member was down, 275 starts in one epoch, 25 folders with bytes overwritten or files cut or deleted, and 40 stops of an embedded member.
 On the slow link, alarms beside large settings took under a second. The earlier recorder of pipes and expiries, given `--one-writer`, held on three and four members. In a pair it objected once to the order across a lost folder, as in the first row of exceptions.
