@@ -15,7 +15,16 @@ from testbed.ledger.rig import ALL, WriteOnce, read
 from tests.ledger.test_forks import fork, run, set_aside
 from tests.ledger.test_moves import move, start_elsewhere, until_running
 from tests.ledger.test_new_lists import copy_elsewhere, run_and_stop
-from tests.ledger.test_processes import PATIENCE, assert_silent, command, fill, rig, trial, until
+from tests.ledger.test_processes import (
+    PATIENCE,
+    assert_silent,
+    command,
+    fill,
+    rig,
+    start_settled,
+    trial,
+    until,
+)
 
 __all__ = ["rig"]
 
@@ -86,6 +95,28 @@ async def test_a_restored_ledger_waits_for_its_fifth_folder_and_says_so(rig, cli
         await until(told, lambda health: "first start needs all 5" in health.summary)
         rig.kill(1), rig.wipe(1), restored.rename(rig.folders[0]), rig.start(1)
         assert await told.settle(PATIENCE)
+
+
+@trial
+async def test_a_restored_ledger_attested_beside_its_sources_folder_takes_nothing_from_it(rig, client):
+    await start_settled(rig, client, *ALL)
+    saved = await fill(client, "saved", 5)
+    rig.kill(*ALL), rig.copy_disk(1)
+    await start_settled(rig, client, *ALL)
+    later = await fill(client, "after the backup", 20)
+    rig.kill(*ALL)
+    stray = rig.folders[4].rename(rig.data / "stray")
+    rig.wipe(1, 2, 3, 4)
+    assert (await command("restore", rig.data / "old-1", "--data", rig.data)).exit_code == 0
+    shutil.copy(rig.data / layout.NAME_FILE, rig.credentials)
+    rig.wipe(5), stray.rename(rig.folders[4]), rig.start(*ALL)
+    with closing(rig.client()) as told:
+        await until(told, lambda health: "first start needs all 5" in health.summary)
+        await assert_silent(told)
+        result = await command("attest", "--current", "1,2,3", *rig.options)
+        assert result.exit_code == 0, result.output
+        assert await told.settle(PATIENCE)
+        assert await read(told, saved | later) == saved | dict.fromkeys(later)
 
 
 @pytest.mark.parametrize("is_trimmed", [False, True])

@@ -98,6 +98,8 @@ def test_a_member_whose_disk_hangs_says_so():
     world.send("b", wait=15)
     assert "up" not in (health(world, "a").members["a"], health(world, "b").members["a"])
     assert HUNG in health(world, "a").warnings
+    world.rest()
+    assert is_quiet(world, "a")
 
 
 def test_a_known_liar_leaves_only_the_models_that_allow_one():
