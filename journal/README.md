@@ -228,6 +228,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [A review of loosened tests, unexplained failures and ports that were made from names](testing/review-of-loosened-tests.md)
 - [A review of the checker's new orders, the shortcuts for speed, and changed tests](testing/review-of-orders-and-shortcuts.md)
 - [A second reading of the tests that were ported or loosened for 0.6.0](testing/review-of-ported-tests.md)
+- [A second reading of the tests that changed with the machine of streams](testing/review-of-the-switch.md)
 - [A second review of the judges and the changed tests](testing/second-review-of-the-judges.md)
 - [A simulator and a judge for the controller on hash chains](testing/simulator-for-hash-chains.md)
 - [A third reading of the tests for 0.6.0](testing/third-reading-of-the-tests.md)

@@ -10,7 +10,8 @@ from rbfoundry.controller.events import Delivery, Replayed
 from rbfoundry.controller.keys import public_key
 from rbfoundry.controller.streams import batches, wire
 from rbfoundry.core.errors import InputError
-from testbed.certificates import Operator
+from testbed.certificates import Operator, unproven
+from testbed.known import source
 from testbed.streams import lies
 from testbed.streams.cases.stage import (
     A_WHILE,
@@ -372,3 +373,33 @@ def test_the_liar_of_a_pair_cannot_stop_the_other_with_the_greatest_numbers(lie)
         bench.run(A_WHILE)
         assert bench.payloads("a")[-1] == payload
         bench.start("a")
+
+
+believes_its_partner = pytest.mark.xfail(strict=True, reason="journal/testing/review-of-the-switch.md")
+
+
+@believes_its_partner
+def test_the_liar_of_a_pair_cannot_make_the_other_skip_slots_of_its_own_that_it_has_not_signed():
+    bench = Bench("ab", "byzantine:1", "eager")
+    bench["a"].broadcast(b"first")
+    bench.run(A_WHILE)
+    own = bench["a"].opening.stream
+    lie = wire.Counts(own.id, False, 5, 5, 5), wire.Mark("a", False, wire.Place(own.order, 5))
+    bench["a"].receive(bench.key("b"), wire.encode(list(lie)))
+    bench.run(A_WHILE)
+    bench["a"].broadcast(b"second")
+    bench.run(A_WHILE)
+    assert [type(event) for event in bench.events["a"]] == [Delivery] * 2
+
+
+@believes_its_partner
+def test_a_member_runs_no_bundle_on_the_word_of_a_partner_that_may_lie():
+    bench = Bench("ab", "byzantine:1", "eager")
+    bench.operator.certify("ab", [bench.fault])
+    bundle = unproven(source("eager") + "\n# another text\n", 2, [bench.fault])
+    bench["b"].reconfigure(bench.operator.chain, bundle)
+    bench.run(A_WHILE)
+    assert bench["a"].epoch == 1
+    bench["a"].reconfigure(bench.operator.chain, bundle)
+    bench.run(A_WHILE)
+    assert bench["a"].epoch == 2
