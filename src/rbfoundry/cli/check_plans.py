@@ -12,6 +12,7 @@ from rbfoundry import api
 from rbfoundry.cli.checking import (
     EXIT_CODES,
     LOCAL_SECONDS,
+    NO_FIT,
     Checked,
     local_checker,
     on_cluster,
@@ -32,8 +33,6 @@ from rbfoundry.language.lint import slips
 from rbfoundry.language.stated_ranks import overridden
 from rbfoundry.language.tariff import Charges, undelayed
 from rbfoundry.proof.prove import PlanVerdict, check_plan, confirm_plan
-
-NO_LONGER_FITS = 2
 
 
 def check_plans(
@@ -80,7 +79,7 @@ def _check_each(
             "file": str(path),
         }
         if isinstance(fit, Misfit):
-            codes.add(NO_LONGER_FITS)
+            codes.add(NO_FIT)
             _print_misfit(
                 fit, subject, fields | {"model": faults_to_json(problem.adversary)["model"]}, as_json
             )

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from functools import partial
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import click
@@ -22,9 +23,11 @@ from rbfoundry.core.verdict import Reason, Verdict
 from rbfoundry.explain.claims import review
 from rbfoundry.explain.story import by_name, story
 from rbfoundry.explain.words import counted, summed_up
+from rbfoundry.language.lint import slips
 from rbfoundry.shard.progress import in_words
 
 EXIT_CODES = {"verified": 0, "failed": 10, "inconclusive": 20}
+NO_FIT = 2
 LOCAL_SECONDS = 600.0
 LOCAL_MIB = 2048
 _COLOURS = {"verified": "green", "failed": "red", "inconclusive": "yellow"}
@@ -76,6 +79,18 @@ def on_cluster(
 def signing(protocol: Protocol) -> dict[str, Any]:
     """The fields that a signed file adds to its verdict. No message carries a signature but the origin's."""
     return {"signed": True, "signatures": 0, "relies_on": RELIES_ON_SIGNATURES} if protocol.signed else {}
+
+
+def noted(subject: str, protocol: Protocol, model: Faults) -> list[str]:
+    """A protocol's likely mistakes, which this prints on standard error."""
+    notes = slips(protocol, model)
+    for note in notes:
+        click.echo(printable(f"note: {subject}: {note}"), err=True)
+    return notes
+
+
+def verdict_fields(verdict: Verdict, protocol: Protocol, path: Path, notes: list[str]) -> dict[str, Any]:
+    return verdict.to_json() | {"file": str(path), "notes": notes} | signing(protocol)
 
 
 class Checked(NamedTuple):
