@@ -84,10 +84,8 @@ def test_the_folder_holds_the_exact_text_and_its_evidence(tmp_path):
 @pytest.mark.parametrize(
     ("arguments", "code"),
     [
-        ([*BRACHA[:-1], "byzantine:2"], 10),
         ([*BRACHA, "--time", "0"], 20),
         ([*BRACHA, "--fault", "byzantine:2"], 2),
-        ([TWO_MODELS, "--n", "9", "--fault", "crash:3", "--fault", "crash:4"], 10),
         ([], 2),
         (BRACHA[:1], 2),
         (BRACHA[:3], 2),
@@ -95,9 +93,63 @@ def test_the_folder_holds_the_exact_text_and_its_evidence(tmp_path):
         ([*BRACHA, "--cluster", "localhost:1"], 2),
     ],
 )
-def test_nothing_is_written_without_a_pass(tmp_path, arguments, code):
+def test_nothing_is_written_without_a_verdict(tmp_path, arguments, code):
     assert export(*arguments, "--out", tmp_path / "evidence").exit_code == code
     assert not list(tmp_path.iterdir())
+
+
+def assert_marked_as_failed(folder):
+    readme = (folder / "README.md").read_text()
+    assert readme.startswith("# FAILED") and "How it goes wrong" in readme
+    assert "verified" not in readme and "proven" not in readme and not (folder / "proof.drat").exists()
+    for name in ("verdict.json", "protocol.json", "counterexample.json"):
+        assert json.loads((folder / name).read_text())["verdict"] == "failed"
+    replay = ["replay", str(folder / "protocol.rbp"), "--trace", str(folder / "counterexample.json")]
+    assert CliRunner().invoke(cli, replay).exit_code == VIOLATED
+
+
+def test_a_failing_protocol_is_exported_as_such(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    result = export(DATA / "protocols/wrong-single-value.rbp", *BRACHA[1:], "--json")
+    printed = json.loads(result.stdout)
+    assert (result.exit_code, printed["verdict"], result.stderr) == (VIOLATED, "failed", "")
+    assert os.listdir() == [printed["folder"]] == [f"failed-{printed['key'][:12]}"]
+    assert_marked_as_failed(tmp_path / printed["folder"])
+
+
+@needs_cadical
+def test_a_folder_with_a_failure_holds_no_pass_and_sat_confirms_it(tmp_path):
+    models = ["--fault", "crash:3", "--fault", "crash:4", "--fault", "crash:5"]
+    result = export(TWO_MODELS, "--n", 9, *models, "--out", tmp_path)
+    assert result.exit_code == VIOLATED and result.stdout.startswith("FAILED")
+    assert (tmp_path / "README.md").read_text().startswith("# FAILED")
+    assert sorted(path.name for path in tmp_path.glob("crash*")) == ["crash4", "crash5"]
+    assert_marked_as_failed(tmp_path / "crash4")
+    assert sat(tmp_path) == VIOLATED
+
+
+def test_failing_plans_are_exported_with_their_names(tmp_path):
+    assert export(*PAIR, "--fault", "byzantine:2", "--out", tmp_path).exit_code == VIOLATED
+    assert_marked_as_failed(tmp_path / "from-a1")
+    assert "The origin, node a1," in (tmp_path / "from-a1/README.md").read_text()
+
+
+@pytest.mark.parametrize("is_spoiled", [False, True])
+def test_a_saved_failure_is_exported_only_if_its_trace_replays(tmp_path, monkeypatch, is_spoiled):
+    model = Model(4, 1)
+    text = canonical(parse(source("wrong-single-value"), model)).text
+    verdict = prove(text, model)
+    if is_spoiled:
+        verdict = replace(verdict, trace=replace(verdict.trace, steps=()))
+    saved = api.SavedVerdict(verdict.build, "worker", verdict.to_json())
+    report = api.KeyReport(verdict.key, 4, model.fault, text, "failed", (saved,))
+    client = SimpleNamespace(show=lambda _: report)
+    monkeypatch.setattr(export_command, "consulted", lambda *_, **__: contextlib.nullcontext(client))
+    assert export(verdict.key, "--out", tmp_path).exit_code == (NO_ANSWER if is_spoiled else VIOLATED)
+    if is_spoiled:
+        assert not contents(tmp_path)
+    else:
+        assert_marked_as_failed(tmp_path)
 
 
 def test_a_proof_that_is_left_out_is_reported(tmp_path, monkeypatch):
@@ -390,12 +442,11 @@ def test_an_answer_gets_a_folder_for_each_origin_and_the_script_reads_the_networ
 @pytest.mark.parametrize(
     ("arguments", "code"),
     [
-        (["--fault", "byzantine:2"], 10),
         (["--fault", "byzantine:1", "--n", "8"], 2),
         (["--fault", "byzantine:1", "--ranks", "a1,a2,a3,a4,b1,b2,b3,b4"], 2),
         (["--fault", "byzantine:1", "--network", networks.FOLDER / "triangle-9.toml"], 2),
     ],
 )
-def test_nothing_is_written_for_plans_without_a_pass(tmp_path, arguments, code):
+def test_nothing_is_written_for_plans_without_a_verdict(tmp_path, arguments, code):
     assert export(*PAIR, *arguments, "--out", tmp_path / "evidence").exit_code == code
     assert not list(tmp_path.iterdir())

@@ -58,9 +58,10 @@ def test_a_failed_plan_is_told_with_the_nodes_names(cluster, tmp_path):  # noqa:
     ranks = "--ranks", "b2,a1,a2,a3,a4,b1,b3,b4"
     failed = cluster.json("check", file, *on("pair-8"), *ranks, code=10)
     assert (failed["price"], failed["origin"]) == (83, "b2")
-    assert "The origin, node b2," in cluster.call("show", failed["key"])
     assert "The origin, node b2," in cluster.call("replay", failed["key"], code=10)
-    cluster.call("export", failed["key"], code=10)
+    cluster.call("export", failed["key"], "--out", tmp_path / "out", code=10)
+    told = cluster.call("show", failed["key"]), (tmp_path / "out/README.md").read_text()
+    assert all("The origin, node b2," in text for text in told) and told[1].startswith("# FAILED")
 
 
 def test_a_plan_is_checked_on_shards(cluster):  # noqa: F811

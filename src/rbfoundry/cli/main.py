@@ -25,7 +25,7 @@ _SECTIONS = {
         "check": "Check protocol files against every run and every placement of faults.",
         "replay": "Replay a counterexample, and tell it as a story.",
         "show": "Show a saved protocol, its verdict and its evidence.",
-        "export": "Write an evidence folder for a verified protocol.",
+        "export": "Write a protocol's evidence, its rules as JSON and conformance traces.",
         "console": "Print a link that opens the web console and signs you in.",
         "login": "Remember your token for a cluster.",
     },

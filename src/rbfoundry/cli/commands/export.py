@@ -1,7 +1,8 @@
-"""`rbfoundry export`: a self-contained evidence folder for a verified protocol."""
+"""`rbfoundry export`: a self-contained evidence folder for a protocol that is verified or has failed."""
 
 import re
 import sys
+from collections.abc import Sequence
 from dataclasses import replace
 from pathlib import Path
 from typing import NoReturn
@@ -9,7 +10,7 @@ from typing import NoReturn
 import click
 import msgspec
 
-from rbfoundry.api import Answer, Found, KeyReport, Request
+from rbfoundry.api import Answer, Found, KeyReport, Request, SavedVerdict
 from rbfoundry.cli.connect import cluster_options, consulted
 from rbfoundry.cli.files import naming, read_fitting_plans, read_protocol
 from rbfoundry.cli.options import (
@@ -28,10 +29,12 @@ from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
 from rbfoundry.core.verdict import Reason, Verdict
 from rbfoundry.explain import claims
+from rbfoundry.explain.story import by_name, story
 from rbfoundry.explain.words import protocol_in_words
 from rbfoundry.language.canonical import KeyTooHard, canonical, key_of
 from rbfoundry.language.parse import parse
 from rbfoundry.language.tariff import charges
+from rbfoundry.proof.portable import portable_files
 from rbfoundry.proof.prove import PlanVerdict, confirm, confirm_plan, prove, prove_plan
 from rbfoundry.recheck.export.claims import RefutedError
 from rbfoundry.recheck.export.folder import Evidence, OnNetwork, evidence_files, write_folder
@@ -56,7 +59,7 @@ _Result = tuple[Verdict, Evidence]
     metavar="ID",
     help="Export this request's winner under all of its fault models, or its plans. A KEY picks among them.",
 )
-@folder_option("--out", help="A new or empty folder.  [default: evidence-KEY]")
+@folder_option("--out", help="A new or empty folder.  [default: evidence-KEY, or failed-KEY]")
 @time_option(
     type=click.FloatRange(min=0),
     default=600.0,
@@ -78,12 +81,13 @@ def command(
     data: Path | None,
     as_json: bool,
 ) -> None:
-    """Write an evidence folder for a verified protocol.
+    """Write a protocol's evidence, its rules as JSON and conformance traces.
 
     Give a FILE with --n and --fault to prove it now, the KEY of a saved one, or --request. With --network in
     place of --n, the FILE is one plan or a saved answer with a plan for each origin. The folder holds the
-    text, the verdict, the assumptions, the claim as CNF with a proof, and Promela and TLA+ models.
-    Nothing is written for a protocol that fails (exit 10) or is not proven (exit 20).
+    text, the verdict, the assumptions, the claim as CNF with a proof, Promela and TLA+ models, and the
+    rules and traces for another implementation. A protocol that fails gets a folder that says so, with its
+    counterexample (exit 10). Nothing is written for one that is undecided (exit 20).
     """
     if out is not None:
         _require_room(out)
@@ -105,7 +109,8 @@ def command(
                 _refuse("inconclusive", why, as_json)
             saved = _saved(client, key, request)
         for _, report, _ in saved:
-            if report.standing != "verified":
+            has_counterexample = report.standing == "failed" and _records_behind(report) and not request
+            if report.standing != "verified" and not has_counterexample:
                 _refuse(report.standing, "so says the ledger; see `rbfoundry show`", as_json)
         results = [
             _plan_evidence(text, ranked, prove_plan(text, ranked, seconds=seconds), report)
@@ -118,12 +123,21 @@ def command(
             f"{what or ''!r}: expected a FILE with --fault and either --n or --network, 8 to 64 hex digits "
             "of a KEY, or --request"
         )
-    for verdict, evidence in sorted(results, key=lambda result: result[0].outcome != "failed"):
+    _export(results, out, seconds, as_json)
+
+
+def _export(results: list[_Result], out: Path | None, seconds: float, as_json: bool) -> None:
+    """If any claim has failed, the folder holds the failures alone, so no part of it looks like a pass."""
+    failures = [result for result in results if result[0].outcome == "failed"]
+    why = ""
+    for verdict, evidence in failures[:1] or results:
         if verdict.outcome != "verified":
-            why = verdict.violation or verdict.detail or verdict.reason
             which = f"from {evidence.plan.ranks[0]}" if evidence.plan else f"under {evidence.fault}"
-            _refuse(verdict.outcome, f"{why}, {which}" if results[1:] else why, as_json)
-    if sys.stderr.isatty():
+            why = (verdict.violation or verdict.detail or verdict.reason) + f", {which}" * (len(results) > 1)
+            if not failures:
+                _refuse(verdict.outcome, why, as_json)
+    results = failures or results
+    if sys.stderr.isatty() and not failures:
         click.echo(f"Seeking a SAT proof, for up to {seconds:g} s for each fault model or plan.", err=True)
     try:
         files = evidence_files([evidence for _, evidence in results], seconds)
@@ -131,24 +145,28 @@ def command(
         _refuse("inconclusive", f"{error}. Do not use this protocol", as_json)
 
     key = results[0][0].key
-    folder = out or Path(f"evidence-{key[:12]}")
+    folder = out or Path(f"{'failed' if failures else 'evidence'}-{key[:12]}")
     _require_room(folder)
     try:
         write_folder(folder, files)
     except OSError as error:
         raise InputError(f"cannot write {str(folder)!r}: {error.strerror}") from error
-    if sum(Path(name).name == "proof.drat" for name in files) < len(results):
+    if not failures and sum(Path(name).name == "proof.drat" for name in files) < len(results):
         click.echo("A SAT proof was left out, as it needs more than --time. The README says more.", err=True)
     if as_json:
-        print_json({"verdict": "verified", "key": key, "folder": str(folder), "files": sorted(files)})
+        outcome = {"verdict": "failed", "detail": why} if failures else {"verdict": "verified"}
+        print_json(outcome | {"key": key, "folder": str(folder), "files": sorted(files)})
     else:
-        click.echo(printable(f"VERIFIED: wrote {len(files)} files to {folder}. Start with its README.md."))
+        opening = f"FAILED: violates {why}. Do not use it. Wrote" if failures else "VERIFIED: wrote"
+        click.echo(printable(f"{opening} {len(files)} files to {folder}. Start with its README.md."))
+    if failures:
+        sys.exit(FAILED)
 
 
 def _refuse(standing: str, why: str, as_json: bool) -> NoReturn:
     if as_json:
         print_json({"verdict": "failed" if standing == "failed" else "inconclusive", "detail": why})
-    click.echo(printable(f"{standing.upper()}: {why}. Only a verified protocol is exported."), err=True)
+    click.echo(printable(f"{standing.upper()}: {why}. Nothing is exported."), err=True)
     sys.exit(FAILED if standing == "failed" else INCONCLUSIVE)
 
 
@@ -184,11 +202,11 @@ def _prove_plans(path: str, problem: Problem, seconds: float, *, has_ranks: bool
 def _plan_evidence(
     text: str, problem: Problem, result: PlanVerdict, report: KeyReport | None = None
 ) -> _Result:
-    words = _in_words(text, problem.adversary)
+    words, portable = _described(text, result.verdict, problem.ranks)
     plan = OnNetwork(problem.network_text, problem.faults, problem.ranks)
     fields = result.verdict.to_json() | result.charges._asdict()
     return result.verdict, Evidence(
-        text, problem.adversary.fault, fields, words, msgspec.to_builtins(report), plan
+        text, problem.adversary.fault, fields, words, portable, msgspec.to_builtins(report), plan
     )
 
 
@@ -223,19 +241,23 @@ def _chosen(request: Request, answer: Answer, key: str) -> Found:
     raise InputError(f"the answer to request {request.id} holds no protocol {key}".rstrip())
 
 
-def _confirm_saved(text: str, report: KeyReport, seconds: float) -> _Result:
-    """The saved pass, once its accounts balance and the re-checker agrees on the text to be exported.
+def _records_behind(report: KeyReport) -> list[SavedVerdict]:
+    return [one for one in report.verdicts if not one.withdrawn and one.result().outcome == report.standing]
 
-    A plan's accounts balance only in its own ranks, so the spelling that was checked is the one exported.
+
+def _confirm_saved(text: str, report: KeyReport, seconds: float) -> _Result:
+    """The saved pass or failure, once its accounts balance or its trace replays, and it is re-checked.
+
+    A trace, and a plan's accounts, hold only for the spelling that was checked, so that one is exported.
     """
-    passes = [one for one in report.verdicts if not one.withdrawn and one.result().outcome == "verified"]
-    if not passes:
+    if not (records := _records_behind(report)):
         raise click.ClickException(f"the ledger calls {report.key} verified but gave no verdict that says so")
-    checked = passes[0].source or report.source
-    if (problem := passes[0].problem) is None:
-        saved = _sound(passes[0].result(), checked, text, report.faults())
+    checked = records[0].source or report.source
+    if (problem := records[0].problem) is None:
+        text = checked if report.standing == "failed" else text
+        saved = _sound(records[0].result(), checked, text, report.faults())
         return _evidence(text, confirm(text, saved, seconds=seconds), report)
-    saved = _sound(passes[0].result(), checked, checked, problem.adversary)
+    saved = _sound(records[0].result(), checked, checked, problem.adversary)
     first = PlanVerdict(
         saved,
         charges(parse(checked, problem.adversary), problem.adversary, problem.network),
@@ -258,12 +280,19 @@ def _sound(saved: Verdict, checked: str, text: str, model: Faults) -> Verdict:
     return saved
 
 
-def _in_words(text: str, faults: Faults) -> dict[str, list[str]]:
-    protocol = parse(text, faults)
-    return {"The protocol in plain words": protocol_in_words(protocol)} | claims.review(protocol, faults)
+def _described(
+    text: str, verdict: Verdict, names: Sequence[str] = ()
+) -> tuple[dict[str, list[str]], dict[str, str]]:
+    """Sentences for people by heading, and files for programs by name."""
+    protocol = parse(text, faults := verdict.faults)
+    words = {"The protocol in plain words": protocol_in_words(protocol)}
+    if verdict.trace and verdict.violation:
+        words["How it goes wrong"] = story(protocol, faults, verdict.trace, verdict.violation, by_name(names))
+    else:
+        words |= claims.review(protocol, faults)
+    return words, portable_files(protocol, verdict, names)
 
 
 def _evidence(text: str, verdict: Verdict, report: KeyReport | None = None) -> _Result:
-    model = verdict.model
-    words = _in_words(text, model)
-    return verdict, Evidence(text, model.fault, verdict.to_json(), words, msgspec.to_builtins(report))
+    fault, saved = verdict.model.fault, msgspec.to_builtins(report)
+    return verdict, Evidence(text, fault, verdict.to_json(), *_described(text, verdict), saved)

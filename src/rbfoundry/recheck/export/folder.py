@@ -27,12 +27,14 @@ class Evidence(NamedTuple):
     """What is known of a protocol under one fault model, or of one plan.
 
     `verdict` is in its JSON form, `words` holds sentences by heading, and `saved` is the ledger's report.
+    `portable` holds the files for other implementations, by name.
     """
 
     text: str
     fault: str
     verdict: Mapping[str, Any]
     words: Mapping[str, Sequence[str]]
+    portable: Mapping[str, str]
     saved: object = None
     plan: OnNetwork | None = None
 
@@ -55,10 +57,13 @@ def _one_claim(evidence: Evidence, seconds: float) -> dict[str, str]:
         files |= {"network.toml": plan.network, "plan.json": _as_json(faults=plan.faults, ranks=plan.ranks)}
     else:
         faults = Faults(model["liars"], model["crashes"], model["uniform"])
-    files |= claim_files(text, n, faults, seconds) | model_files(text, n, faults)
+    is_failed = evidence.verdict["verdict"] == "failed"
+    files |= claim_files(text, n, faults, 0 if is_failed else seconds) | model_files(text, n, faults)
+    files |= evidence.portable
     if evidence.saved:
         files["ledger.json"] = _as_json(report=evidence.saved)
-    files["README.md"] = TEMPLATES.get_template("README.md.j2").render(evidence._asdict(), n=n, files=files)
+    readme = TEMPLATES.get_template("README.md.j2")
+    files["README.md"] = readme.render(evidence._asdict(), n=n, files=files, failed=is_failed)
     return _with_checksums(files)
 
 
@@ -66,7 +71,7 @@ def evidence_files(claims: Sequence[Evidence], seconds: float) -> dict[str, str]
     """The folder's files by relative path. `seconds` bounds each proof.
 
     Several claims get a subfolder each. They are of one text under different models, or of the plans of
-    different origins on one network.
+    different origins on one network. Either all are verified, or all have failed.
     """
     first = claims[0]
     if len(claims) == 1:
@@ -79,6 +84,7 @@ def evidence_files(claims: Sequence[Evidence], seconds: float) -> dict[str, str]
         for one in claims
     )
     fields = {"n": first.verdict["model"]["n"], "of_plans": first.plan, "folders": folders, "shared": shared}
+    fields["failed"] = first.verdict["verdict"] == "failed"
     files = {
         "README.md": TEMPLATES.get_template("README-all.md.j2").render(fields),
         "run-sat.sh": TEMPLATES.get_template("run-all.sh.j2").render(fields),
