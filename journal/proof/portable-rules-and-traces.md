@@ -45,3 +45,13 @@ The counterexample keeps the form that `replay` already reads.
 
 `check --n 4..10 --json` prints the lines that the single sizes would, so no reader needs a second format. A size that the roles do not fit could have been skipped or have stopped the command.
 It gets a row and exit code 2 instead, as a saved plan that no longer fits does: skipping would let exit code 0 seem to cover it, and stopping would hide the sizes that do fit.
+
+## The library of the IEC 104 example
+
+| Library | Licence | |
+|---|---|---|
+| c104 2.2.1 | GPL 3 | It has no wheel for Python 3.14. |
+| **hat-drivers 0.10.10** | Apache 2.0 | It has wheels for 3.11 to 3.14, but needs aiohttp 3.13, and rbfoundry needs 3.14 or later. |
+
+So neither can be in the `dev` extra. The bridge has an environment of its own and speaks the socket's JSON, and the test of the whole bridge runs only where `IEC104_PYTHON` names that environment.
+The code that decides whether a command is carried out needs only the standard library, so it is always tested.
