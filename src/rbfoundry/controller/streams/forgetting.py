@@ -55,6 +55,9 @@ class Forgetting:
         context = self._context
         for epoch in context.trusted:
             end = Place(Order(epoch.number + 1, 0, b""), 0)
+            if epoch.partner_may_lie and lane.name == context.me.name:  # Nor can a liar the running stream.
+                own = (row.place(0) for row in lane.rows.values() if row.stream.mine)
+                end = min(end, max(own, default=NOWHERE))
             self._raise_mark(lane, min(epoch.reach(HONEST, lane.marks, lane.mark), end))
         self._stuck_at = -1
 

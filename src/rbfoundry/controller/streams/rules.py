@@ -339,6 +339,8 @@ class Rules:
         self.archive.review(context.chain)
         self.review_epochs()
         if opening.review(self.signing.has_waiting):
+            for lane in context.lanes[context.me.name] if context.entered.partner_may_lie else ():
+                self.forgetting.echo(lane)
             for link in context.links:
                 self.meetings.tell(link, opening.stream)
         for stream in [*(row.stream for row in self.confirming.pending), *filter(None, [opening.stream])]:
