@@ -40,6 +40,10 @@ One peer's word would not do, since a liar could then have every correct origin'
 
 A removed member had skipped a slot by a mark that lay in a later epoch. The others dropped that mark, and waited for its count for ever. They now take it as the end of its epoch.
 
+Three more came late. A liar that alone claimed to serve an old slot kept a member from skipping it, so such a claim now holds for three attempts. A removed member that lacked its last epoch's protocols
+opened no stream, and so could not vote in an earlier one. And in a pair whose model lets the partner lie, its mark made the other skip slots that it had yet to sign, and crash. That pair now takes
+no mark for its running stream, and no bundle, on the partner's word.
+
 ## The leads
 
 | Lead | Real | Now |

@@ -375,10 +375,6 @@ def test_the_liar_of_a_pair_cannot_stop_the_other_with_the_greatest_numbers(lie)
         bench.start("a")
 
 
-believes_its_partner = pytest.mark.xfail(strict=True, reason="journal/testing/review-of-the-switch.md")
-
-
-@believes_its_partner
 def test_the_liar_of_a_pair_cannot_make_the_other_skip_slots_of_its_own_that_it_has_not_signed():
     bench = Bench("ab", "byzantine:1", "eager")
     bench["a"].broadcast(b"first")
@@ -392,7 +388,6 @@ def test_the_liar_of_a_pair_cannot_make_the_other_skip_slots_of_its_own_that_it_
     assert [type(event) for event in bench.events["a"]] == [Delivery] * 2
 
 
-@believes_its_partner
 def test_a_member_runs_no_bundle_on_the_word_of_a_partner_that_may_lie():
     bench = Bench("ab", "byzantine:1", "eager")
     bench.operator.certify("ab", [bench.fault])

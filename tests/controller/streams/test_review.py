@@ -2,21 +2,26 @@
 
 import gc
 
+from msgspec.structs import replace
+
 from rbfoundry.controller.streams import listing, wire
 from rbfoundry.controller.streams.batches import Batch
 from rbfoundry.controller.streams.state import StreamState
 from testbed.streams import lies
 from testbed.streams.cases.stage import (
     A_WHILE,
+    CRAMPED,
     ECHO,
     INIT,
     READY,
+    SHARE,
     data_of,
     is_confirmed,
     listed_stream,
     set_moods,
 )
 from testbed.streams.designs import BRACHA, mixed
+from testbed.streams.fate import simulate
 from testbed.streams.liar import PIECE_BYTES, payload_of
 from testbed.streams.tap import is_data, is_vote
 from testbed.streams.world import World
@@ -198,3 +203,28 @@ def test_a_removed_members_mark_in_a_later_epoch_makes_only_its_own_epochs_old()
     world["b"].machine.receive(world["c"].key.public, wire.encode([wire.Mark("a", False, later)]))
     lane = world["b"].machine.context.lanes["a"][0]
     assert min(lane.rows) < lane.mark.order < wire.Order(2, 1, b"")
+
+
+def test_a_liar_that_alone_claims_to_serve_an_old_slot_does_not_keep_a_member_from_skipping():
+    """c has had an honest set's offers for it, and the correct members have since deleted it."""
+    world = World.running("liar-4", liars="d", **CRAMPED)
+
+    def hoarding(_, message):
+        return (
+            replace(message, low=0) if type(message) is wire.Counts else None if is_data(message) else message
+        )
+
+    set_moods(world, lies.true, c=hoarding)
+    world.drop(
+        lambda _, receiver, message: receiver == "c" and is_data(message) and type(message) is not wire.Offers
+    )
+    world.send("a", SHARE // 8, wait=4)
+    calls = [world.send("a", SHARE // 8, wait=0.02) for _ in range(24)]
+    world.run(4)
+    world.mend()
+    world.run(120)
+    assert "c" in world.who_has(calls[-1].payload)
+
+
+def test_a_removed_member_that_lacks_its_last_epochs_protocols_votes_in_an_earlier_one():
+    simulate(4016036)

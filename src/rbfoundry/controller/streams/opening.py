@@ -106,6 +106,14 @@ class Opening:
         context, folder, before = self._context, self._context.folder, self.stream
         last = context.chain.last_with(context.me.key).number
         home, is_member = context.epochs[min(last, context.entered.number)], context.entered.number <= last
+        if not is_member:  # It may never get the protocols of its last epoch, and still be needed before.
+            own = [
+                each
+                for each in context.open_epochs()
+                if each.bundle and context.me.key in each.certificate.index
+            ]
+            home = own[-1] if own else home
+            last = home.number
         past = max(self._known_at_start, folder.rival[:2] if folder.rival.epoch <= last else (0, 0))
         self.must_settle = folder.settled <= self._known_at_start and not self._witnesses.awaited()
         is_unknown = folder.known[0] < home.number or (self.must_settle and folder.known <= past)

@@ -233,7 +233,7 @@ class Pulling:
         return stop
 
     def _servers(self, row: Row, slot: int) -> list[Peer]:
-        said = row.said
+        said = {peer: counts for peer, counts in row.said.items() if not peer.liar}
         return [
             peer for peer in said if peer.link and peer.answered and said[peer].low <= slot < said[peer].count
         ]
@@ -257,9 +257,9 @@ class Pulling:
     def _skip_to(self, row: Row, gap: _Gap) -> int:
         context, at, since, now = self._context, row.at, row.stream.epoch, self._context.entered
         in_reach = (peer for peer in context.answered() if peer.link or peer is context.me)
-        if not now.is_quorum(now.mask(in_reach)) or (
-            self.offered(row, at.count) and self._servers(row, at.count)
-        ):
+        servers = self._servers(row, at.count) if self.offered(row, at.count) else []
+        is_served = servers and (gap.failures < _FAILURES_TO_SKIP or context.is_honest(since, servers))
+        if is_served or not now.is_quorum(now.mask(in_reach)):
             return 0
         if at.done == at.count and self._is_split(row):
             return at.count + 1
