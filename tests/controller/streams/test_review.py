@@ -221,7 +221,7 @@ def test_a_liar_that_alone_claims_to_serve_an_old_slot_does_not_keep_a_member_fr
     world.send("a", SHARE // 8, wait=4)
     calls = [world.send("a", SHARE // 8, wait=0.02) for _ in range(24)]
     world.run(4)
-    world.mend()
+    world.network.drop = None  # New connections would make it forget the offers.
     world.run(120)
     assert "c" in world.who_has(calls[-1].payload)
 
