@@ -5,14 +5,17 @@ and the ledger's new first start, and the ports of the scripts of earlier bugs.
 
 ## What it found in the machine
 
-The simulator has no pair under `byzantine:1`, and the old machine's three tests of that group were deleted. `Quorums` treats such a pair as `crash:1`, so the liar alone is an honest set.
+The simulator had no pair under `byzantine:1`, and the old machine's three tests of that group were deleted. `Quorums` treats such a pair as `crash:1`, so the liar alone is an honest set.
 
-| Lie | Result | Test in `tests/controller/streams/test_behaviours.py` |
+| Lie | Result before the mend | Test in `tests/controller/streams/test_behaviours.py` |
 |---|---|---|
 | A count and a mark beyond what the correct member has signed in its own stream | That member reports `missed` for broadcasts that never existed, and its next broadcast stops it with a `RuntimeError`. | `the_liar_of_a_pair_cannot_make_the_other_skip_slots_of_its_own_that_it_has_not_signed` |
 | A bundle of the liar's choice, under a certificate that names none | The correct member runs it. Release 0.7.0 refused. | `a_member_runs_no_bundle_on_the_word_of_a_partner_that_may_lie` |
 
 The ported script `last_round_kills_pair` shows the first on real processes, and so does its control, since any number will do. The second was shown on the real machine in one process. Neither the count nor the mark alone stops the member, so a first test that sent one lie at a time passed.
+
+Both are mended, and the script passes. In 250 random runs of such lies and restarts, nothing then stopped the member and no broadcast was lost. In 123 it still reported `missed` for broadcasts of its own that never existed.
+The mend covers only the running stream. For an earlier one, the member cannot tell a lying partner from a correct one beside its own old image.
 
 ## The simulator's allowances
 
@@ -26,9 +29,9 @@ Most are narrower than they were, or follow from a choice that the manual states
 | `recovering` under `uniform` | Any member whose name had ever had another folder | Only a blank folder, an image or a second copy | 2,700 |
 | An alarm may be slow | Whoever called itself `recovering`, and every member without a bound if one had a small `inline_bytes` | The member must be a fault, and the bound is two seconds. | 2,700 |
 | A newcomer may need `attest` after a closing | The manual states no such wait. | Taken out | 1,800 |
-| Among liars a member behind a longer link may miss a share | Every member, in a third of the seeds | Taken out | 1,800 |
+| Among liars a member behind a longer link may miss a share | Every member, in a third of the seeds | It stays, since seed 306735 of an earlier sweep needed it. | 1,800 did without it |
 
-The seeds were 7000000 to 7000899 and 7001000 to 7002799. So few do not show that the last two are never needed.
+The seeds were 7000000 to 7000899 and 7001000 to 7002799. So few do not show that an allowance is never needed.
 
 One allowance could not go. A removed member's unranked broadcast may be `unconfirmed`, which 6 of 1,800 seeds needed. The four that were read had a member out of reach. The judge does not ask for that, so a written test now demands `confirmed` when all are in reach.
 
