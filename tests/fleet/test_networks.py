@@ -138,7 +138,7 @@ def test_a_group_moves_to_plans_and_back_and_keeps_its_keys():
         bundle, group, keys = load_member(home / "protocol.bundle", home / "group.json", home / "member.keys")
         bundle.check(group.certificate)
         epochs.append((len(bundle.origins), keys.public, len(list(Path("report").glob("plans/*")))))
-    assert epochs == [(0, keys.public, 0), (6, keys.public, 2), (0, keys.public, 0)]
+    assert epochs == [(0, keys.public, 0), (6, keys.public, 3), (0, keys.public, 0)]
 
 
 def test_the_report_has_plans_that_check_accepts_and_the_bytes_of_each_link():

@@ -24,7 +24,7 @@ MAX_BYTES = 65_536
 MAX_FIGURE = 10_000  # for a price and for a delay
 MAX_CIRCUITS = 100
 
-_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
+NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
 # The TOML reader needs memory in the square of a key's parts, which is gigabytes within MAX_BYTES.
 _LONG_KEY = re.compile(r"""(?:\.[ \t]*+(?:[\w-]++|"(?:\\.|[^"\\\n])*+"|'[^'\n]*+')[ \t]*+){100}""")
 _TOO_LONG = f"longer than the limit of {MAX_BYTES:,} bytes"
@@ -222,7 +222,7 @@ def _units(value: Any, place: str, named: dict[str, End]) -> tuple[int, ...]:
 
 
 def _name(value: Any, place: str) -> str:
-    if not isinstance(value, str) or not _NAME.fullmatch(value):
+    if not isinstance(value, str) or not NAME.fullmatch(value):
         raise InputError(
             f"{place}: {_shown(value)} is not a name: expected 1 to 64 ASCII letters, digits, '_', '-' "
             "or '.' in quotes, starting with a letter or digit"

@@ -109,8 +109,8 @@ def delay_limit(cell: str) -> int | None:
 
 def network_file(cell: str) -> str:
     require_result(fold(cell))
-    if not fold(cell).endswith(".toml"):
-        raise Unreadable("is not the name of a network file, which ends in .toml")
+    if not fold(cell).endswith((".toml", ".csv", ".tsv", ".txt")):
+        raise Unreadable("is not the name of a network file, which ends in .toml, or of a .csv file of links")
     return cell.replace("\\", "/")
 
 

@@ -14,6 +14,9 @@ from rbfoundry.fleet.grid import Row, Sheet
 FATES = {
     "controller": "controllers",
     "group row": "group rows",
+    "link": "links",
+    "link to buy": "links to buy",
+    "unused link": "unused links",
     "repeat": "repeats",
     "row not in service": "rows not in service",
     "total": "totals",
@@ -30,7 +33,7 @@ class Unbalanced(RuntimeError):
 
 class Claims:
     def __init__(self, sheets: list[Sheet]) -> None:
-        self._sheets = sheets
+        self.sheets = list(sheets)
         self._claimed: set[Hashable] = set()
         self._cells = self._notes = 0
         self.fates: dict[tuple[Sheet, int], str] = {}
@@ -42,6 +45,12 @@ class Claims:
         self.fates[sheet, row.number] = fate
         self._cells += with_cells * _filled(row.cells)
 
+    def sheet(self, sheet: Sheet, fate: str) -> None:
+        for row in sheet.rows:
+            self.row(sheet, row, fate)
+        for index in range(len(sheet.notes)):
+            self.note(sheet, index)
+
     def column(self, table: Hashable, column: int, cells: Iterable[str]) -> None:
         self._once((table, column))
         self._cells += _filled(tuple(cells))
@@ -52,8 +61,8 @@ class Claims:
 
     def balance(self) -> dict[str, int]:
         """The number of rows for each fate."""
-        rows = [row for sheet in self._sheets for row in sheet.rows]
-        held = len(rows), sum(_filled(row.cells) for row in rows), sum(len(one.notes) for one in self._sheets)
+        rows = [row for sheet in self.sheets for row in sheet.rows]
+        held = len(rows), sum(_filled(row.cells) for row in rows), sum(len(one.notes) for one in self.sheets)
         if held != (claimed := (len(self.fates), self._cells, self._notes)):
             raise Unbalanced(f"the file has {held} rows, cells and notes, but {claimed} were dealt with")
         counts = Counter(self.fates.values())

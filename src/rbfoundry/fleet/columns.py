@@ -41,10 +41,10 @@ def check_columns(table: Table, reading: Reading) -> None:
             sort = {"address": "ip", "port": "describing"}[role] if role else table.sorts.get(column)
             check_unread(table, column, sort or "unknown", reading)
         if role and (role not in ("address", "port") or reading.options.rosters):
-            _check_read(table, column, role, reading)
+            check_read(table, column, role, reading)
 
 
-def _check_read(table: Table, column: int, role: str, reading: Reading) -> None:
+def check_read(table: Table, column: int, role: str, reading: Reading) -> None:
     sheet, title = table.sheet, table.title(column)
     rows = sheet.formulas.get(column, ())
     for entry in (one for one in table.entries if one.row.number in rows) if rows else ():
@@ -75,7 +75,7 @@ def check_unread(table: Table, column: int, sort: str, reading: Reading) -> None
         text = f"The column {quoted(title)} {what} {examples(odd)}."
         answer = reading.ask(key, table.entries[values.index(odd[0])].place(column), text, choices)
     spread = _spread(table, column, sort) if may_divide and "region" not in table.chosen else []
-    for entry in (one for one in spread if one.group not in reading.on_networks):
+    for entry in (one for one in spread if one.group not in reading.sites):
         text = f"The group {quoted(entry.name)} has more than one {quoted(title)}, so it may be two groups."
         answer = reading.ask(key, entry.place(column), text, choices, [entry.group])
         odd.append(entry.row.cell(column))
@@ -122,7 +122,7 @@ def _unconfirmed_codes(table: Table, column: int, sort: str, reading: Reading) -
     if is_ignored or not names_a_place_or_thing(title, sort):
         return set()
     # A size or a network file says which rows count, so those groups need no confirming.
-    settled = {entry.group for entry in table.entries if entry["size"]} | reading.on_networks.keys()
+    settled = {entry.group for entry in table.entries if entry["size"]} | reading.on_networks
     cells: dict[str, dict[str, Entry]] = defaultdict(dict)
     for entry, value in zip(table.entries, table.columns[column], strict=True):
         is_ditto = not value and entry.group in cells  # as under a merged cell
@@ -130,7 +130,7 @@ def _unconfirmed_codes(table: Table, column: int, sort: str, reading: Reading) -
             cells[entry.group].setdefault(fold(value), entry)
     answer = (reading.interview.known("codes", title) or "").lower()
     for group, rows in cells.items():
-        if len(rows) > 1:
+        if len(rows) > 1 and not set(map(site_key, rows)) <= reading.sites.get(group, set()):
             first, *_ = rows.values()
             held = examples([entry.row.cell(column) for entry in rows.values()])
             text = (
@@ -142,9 +142,9 @@ def _unconfirmed_codes(table: Table, column: int, sort: str, reading: Reading) -
 
 
 def _without_sites(odd: list[str], table: Table, column: int, reading: Reading) -> list[str]:
-    """A name is known in the rows of a group whose network file has it as a site."""
+    """A name is known in the rows of a group whose network has it as a site."""
     held = {(entry.group, entry.row.cell(column)) for entry in table.entries} if odd else ()
-    unknown = {cell for group, cell in held if site_key(cell) not in reading.on_networks.get(group, ())}
+    unknown = {cell for group, cell in held if site_key(cell) not in reading.sites.get(group, ())}
     return [cell for cell in odd if cell in unknown]
 
 

@@ -34,6 +34,7 @@ _SORTS = {
 class Headers:
     def __init__(self, wanted: Mapping[str, str], interview: Interview) -> None:
         self._wanted, self._interview = wanted, interview
+        self.has_links = False  # whether the workbook has a sheet of them
 
     def first(self, sheet: Sheet) -> tuple[int, int, Table] | None:
         """Where in `sheet.rows` the first header starts and ends, and its table."""
@@ -53,7 +54,7 @@ class Headers:
         lower = below[0] if below else row
         is_next = lower.number == row.number + 1 and lower.cells != row.cells
         if is_next and not re.search(r"\d|^[-=+ |:]*$", lower.text):  # It may hold units or lower titles.
-            both = self._table(sheet, _joined(row, lower), below[1:])
+            both = self._table(sheet, joined(row, lower), below[1:])
             if both and _continues(row, lower, both, alone):
                 return index + 2, both
         return (index + 1, alone) if alone else None
@@ -88,7 +89,7 @@ class Headers:
                 taken.add(column)
         table.chosen |= table.roles.keys() - {*VALUES, "status"}
         table.sorts = {column: sort for column, sort in sorts.items() if column not in taken}
-        _refine(table, {column: sample(column) for column in table.sorts})
+        _refine(table, {column: sample(column) for column in table.sorts}, self.has_links)
         for role, fitting in _SORTS.items():
             is_by_group = "size" in table.roles or "size" in table.sorts.values()
             if role == "group" and is_by_group:
@@ -121,14 +122,15 @@ def _sort_the_rest(table: Table) -> None:
             table.sorts[column] = "id"
 
 
-def _refine(table: Table, samples: dict[int, list[str]]) -> None:
+def _refine(table: Table, samples: dict[int, list[str]], has_links: bool) -> None:
     """A few titles mean one thing or another according to their cells, or to the other titles."""
     sorts, present = table.sorts, {*table.sorts.values(), *table.roles}
     has_members = not present.isdisjoint((*_SORTS["controller"][:2], "host", "serial", "size"))
     kinds = [cell for column, sort in sorts.items() if sort == "kind" for cell in samples[column]]
     has_networks = "network" in table.roles or any(
         re.search(
-            r"\b(file|toml)\b", " ".join([title_words(table.header.cell(column)), *samples[column]]).lower()
+            r"\b(file|toml|csv)\b",
+            " ".join([title_words(table.header.cell(column)), *samples[column]]).lower(),
         )
         for column, sort in sorts.items()
         if sort == "network"
@@ -144,7 +146,7 @@ def _refine(table: Table, samples: dict[int, list[str]]) -> None:
             sorts[column] = "controller"
         elif sort == "name" and "group" in present and 2 * sum(map(_has_digit, sample)) < len(sample):
             sorts[column] = "site" if has_members else "unknown"  # They may be people's names.
-        elif sort in ("network", "delay") and not has_networks:
+        elif not has_networks and (sort == "network" or (sort == "delay" and not has_links)):
             sorts[column] = (
                 "unknown"  # It may hold subnets, or a limit that no threshold protocol is held to.
             )
@@ -194,7 +196,7 @@ def _continues(upper: Row, lower: Row, both: Table, alone: Table | None) -> bool
     return adds and (group[:1] in ("", "(", "[") or group == upper.cell(both.roles["group"][0]))
 
 
-def _joined(upper: Row, lower: Row) -> Row:
+def joined(upper: Row, lower: Row) -> Row:
     """A header of two rows. An upper title spans the lower ones up to the next."""
     titles, top = [], ""
     for own, low in zip_longest(upper.cells, lower.cells, fillvalue=""):

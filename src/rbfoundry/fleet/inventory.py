@@ -28,14 +28,16 @@ from rbfoundry.fleet.grid import Sheet, fold, quoted
 from rbfoundry.fleet.groups import BETWEEN_NAMES, CONFIRMED, check_confirmed, check_groups, check_names
 from rbfoundry.fleet.headers import Headers
 from rbfoundry.fleet.joins import check_joins, retire_groups
+from rbfoundry.fleet.link_tables import Link
+from rbfoundry.fleet.links import Links, is_a_table
 from rbfoundry.fleet.looks import check_looks
 from rbfoundry.fleet.members import count_members, missing, size_of
-from rbfoundry.fleet.networks import read_problem, sites_in
+from rbfoundry.fleet.networks import read_problem, read_text, sites_in
 from rbfoundry.fleet.outside import Outside
 from rbfoundry.fleet.questions import Interview, Key, Question, key_name
 from rbfoundry.fleet.reading import OUT, Entry, Reading, ReadOptions, Table
 from rbfoundry.fleet.requirements import Asked, Values
-from rbfoundry.fleet.shapes import DOCUMENT, PLACEHOLDER, is_footer, is_label, is_name, unknown_words
+from rbfoundry.fleet.shapes import DOCUMENT, is_footer, is_label, is_name, unknown_words
 from rbfoundry.fleet.sheets import read_sheets
 from rbfoundry.fleet.statuses import read_statuses
 from rbfoundry.fleet.titles import ROLES
@@ -65,10 +67,11 @@ class Group:
     max_steps: int | None = None
     roster: tuple[Member, ...] = ()
     provisional: bool = False  # All its values were read, and its only problem is an open question.
-    network_file: str | None = None  # as the inventory names it
+    network_file: str | None = None  # as the inventory names it, or its sheet of links
     network: Problem | None = None
     max_delay: int | None = None
     signed: bool = False  # It has liars, and its protocol may rely on the origin's signature.
+    links: tuple[Link, ...] = ()  # from a table of links, with their rents and those that could be bought
 
     @property
     def fault(self) -> str | None:
@@ -162,13 +165,18 @@ def read_inventory(path: Path, options: ReadOptions | None = None) -> Inventory:
     headers = Headers(options.columns, interview)
     sheets = read_sheets(path, headers.score)
     reading = Reading(options, interview, Claims(sheets))
-    tables = _read_tables(path, sheets, headers, reading)
+    links = Links(reading)
+    others = links.take(sheets)
+    headers.has_links = bool(links.tables)
+    tables = _read_tables(path, others, headers, reading)
     entries: dict[str, list[Entry]] = defaultdict(list)
     sites = cache(lambda cell: sites_in(path.parent / cell.replace("\\", "/")))
     for entry in (entry for table in tables for entry in table.entries):
         entries[entry.group].append(entry)
-        if entry["network"] and not PLACEHOLDER.fullmatch(fold(entry["network"])):
-            reading.on_networks[entry.group] = sites(entry["network"])
+        if entry["network"] and not is_a_table(entry["network"]):
+            reading.on_networks.add(entry.group)
+            reading.sites[entry.group] = sites(entry["network"])
+    links.assign(entries, path.parent)
     for table in tables:
         table.titles_elsewhere = {cell for one in tables if one is not table for cell in one.header.cells}
         read_statuses(table, set(entries), reading)
@@ -176,7 +184,7 @@ def read_inventory(path: Path, options: ReadOptions | None = None) -> Inventory:
         check_looks(table, reading)
     _count(tables, entries, reading)
     read = {
-        key: _group(its, reading, path.parent)
+        key: _group(its, reading, links, path.parent)
         for key, its in entries.items()
         if any(one.fate != OUT for one in its)
     }
@@ -185,6 +193,7 @@ def read_inventory(path: Path, options: ReadOptions | None = None) -> Inventory:
         raise InputError(f"{path} has no groups under its header in row {tables[0].header.number}{why}")
     for entry in (entry for table in tables for entry in table.entries):
         reading.claims.row(entry.table.sheet, entry.row, entry.fate, with_cells=False)
+    on_links = links.finish()
     questions = list(interview.open.values())
     groups = {key: _with_questions(group, key, questions) for key, group in read.items()}
     left_out = [its[0].name for key, its in entries.items() if key not in read]
@@ -192,19 +201,20 @@ def read_inventory(path: Path, options: ReadOptions | None = None) -> Inventory:
     return Inventory(
         list(groups.values()),
         {role: one.title(one.roles[role][0]) for role in ROLES for one in tables[::-1] if role in one.roles},
-        [name for name in dict.fromkeys(table.sheet.name for table in tables) if name],
-        _notes(tables, left_out, interview.used.items()) + [_UNCONFIRMED] * (not is_confirmed),
+        [name for name in dict.fromkeys(table.sheet.name for table in tables + links.tables) if name],
+        on_links + _notes(tables, left_out, interview.used.items()) + [_UNCONFIRMED] * (not is_confirmed),
         questions,
         reading.claims.balance(),
-        lambda: _lines(sheets, tables, groups, reading.claims),
-        lambda: _excerpt(tables, read, left_out, interview),
+        lambda: _lines(tables, groups, reading.claims),
+        lambda: _excerpt(tables, links, read, left_out, interview),
         is_confirmed,
     )
 
 
 def _read_tables(path: Path, sheets: list[Sheet], headers: Headers, reading: Reading) -> list[Table]:
     """Finds the tables and their rows, and deals with everything around them."""
-    wanted = {fold(name) for name in reading.options.sheets}
+    of_links = {fold(sheet.name) for sheet in reading.claims.sheets if sheet not in sheets}
+    wanted = {fold(name) for name in reading.options.sheets} - of_links
     if absent := wanted - {fold(sheet.name) for sheet in sheets if sheet.name}:
         names = ", ".join(quoted(sheet.name) for sheet in sheets if sheet.name) or "none, being a CSV file"
         raise InputError(f'{path} has no sheet "{min(absent)}"; it has {names}')
@@ -289,7 +299,7 @@ def _count(tables: list[Table], entries: dict[str, list[Entry]], reading: Readin
     check_groups(tables, members, reading)
 
 
-def _group(entries: list[Entry], reading: Reading, folder: Path) -> tuple[Group, bool]:
+def _group(entries: list[Entry], reading: Reading, links: Links, folder: Path) -> tuple[Group, bool]:
     """The group with its problems, and whether all of its values were read."""
     values, problems, unread = Values(entries, reading), list[str](), list[object]()
 
@@ -307,8 +317,11 @@ def _group(entries: list[Entry], reading: Reading, folder: Path) -> tuple[Group,
         return budget
 
     file = settled(lambda: values.agreed("network", cells.network_file))
-    needs_budget, network = not (file or unread), None
     live = [entry for entry in entries if entry.fate != OUT]
+    drawn = None if unread else settled(lambda: links.draw(live, file))
+    if not file or is_a_table(file):
+        file = drawn.source if drawn else None
+    needs_budget, network = not (file or unread), None
     n = settled(lambda: size_of(live, values.agreed("size", cells.controller_count)))
     faults, budget = settled(values.faults) or (), settled(read_budget)
     steps = settled(lambda: values.agreed("steps", cells.step_limit))
@@ -320,10 +333,11 @@ def _group(entries: list[Entry], reading: Reading, folder: Path) -> tuple[Group,
             raise InputError("a group on a network has no limit on steps: limit its delay instead")
         if needs_budget and (delay is not None or re.search("@|cut:", "".join(faults))):
             raise InputError(
-                "a limit on delay, or a fault model with @ or cuts, needs a network file for the group"
+                "a limit on delay, the loss of a site or a cut link needs a network file or a sheet of links"
             )
         if n and faults and file:
-            network = read_problem(folder / file, faults, n, live, reading)
+            path = Path(file) if drawn else folder / file
+            network = read_problem(path, drawn.text if drawn else read_text(path), faults, n, live, reading)
             faults = network.faults
         elif n and faults and needs_budget:
             api.Question(n, faults, 0).require_askable()
@@ -339,7 +353,8 @@ def _group(entries: list[Entry], reading: Reading, folder: Path) -> tuple[Group,
         name, entries[0].place(), n, faults, budget, problem, steps, roster or (), False, file, network, delay
     )
     has_liars = re.search("byzantine:[1-9]", " ".join(faults)) is not None
-    return replace(group, signed=reading.options.signed and has_liars), not (problems or unread)
+    group = replace(group, signed=reading.options.signed and has_liars, links=drawn.links if drawn else ())
+    return group, not (problems or unread)
 
 
 def _with_questions(read: tuple[Group, bool], key: str, questions: list[Question]) -> Group:
@@ -353,7 +368,11 @@ def _with_questions(read: tuple[Group, bool], key: str, questions: list[Question
 
 
 def _excerpt(
-    tables: list[Table], read: dict[str, tuple[Group, bool]], left_out: list[str], interview: Interview
+    tables: list[Table],
+    links: Links,
+    read: dict[str, tuple[Group, bool]],
+    left_out: list[str],
+    interview: Interview,
 ) -> Excerpt:
     questions = [replace(one, text="A question about it is open.") for one in interview.open.values()]
     groups = {key: _with_questions(group, key, questions) for key, group in read.items()}
@@ -364,6 +383,9 @@ def _excerpt(
             public.update(entry.values, [entry.name])
             if group := groups.get(entry.group):
                 rows[group.name].append(f"{entry.place()} ({entry.fate}): {' | '.join(entry.values)}")
+    for key, its in links.rows.items():
+        rows[groups[key].name] += [f"{one.place()} ({one.fate}): {' | '.join(one.values)}" for one in its]
+        public.update(cell for one in its for cell in (*one.values, *one.table.header.cells))
     answers = [
         ((kind, *(text if text in public or kind == "format" else "..." for text in texts)), answer)
         for (kind, *texts), answer in interview.used.items()
@@ -376,18 +398,16 @@ def _notes(tables: list[Table], left_out: list[str], answers: Iterable[tuple[Key
         table.header.cell(column): None
         for table in tables
         for column in table.sorts
-        if table.header.cell(column)
+        if table.header.cell(column) and column != table.site_column
     }
     notes = [f"columns that give no value: {', '.join(map(quoted, unread))}"] * bool(unread)
     notes += [f"groups with no row in service: {', '.join(map(quoted, left_out))}"] * bool(left_out)
     return notes + [f"the mapping file says {key_name(key)} = {quoted(answer)}" for key, answer in answers]
 
 
-def _lines(
-    sheets: list[Sheet], tables: list[Table], groups: dict[str, Group], claims: Claims
-) -> Iterator[Line]:
+def _lines(tables: list[Table], groups: dict[str, Group], claims: Claims) -> Iterator[Line]:
     entries = {(table.sheet, entry.row.number): entry for table in tables for entry in table.entries}
-    for sheet, row in ((one, row) for one in sheets for row in one.rows):
+    for sheet, row in ((one, row) for one in claims.sheets for row in one.rows):
         entry = entries.get((sheet, row.number))
         group = groups.get(entry.group) if entry else None
         yield {

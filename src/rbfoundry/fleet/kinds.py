@@ -34,7 +34,7 @@ _CRASH_WORDS = (
     r"|stop(?:s|ped)?|(?:power|pwr) (?:loss(?:es)?|failures?|cuts?|outages?)|loss of (?:power|supply)"
 )
 _LIAR_WORDS = (
-    r"byzantine|byz|bft|liars?|lying|malicious|compromised?|hacked|hijacked|rogue|arbitrary"
+    r"byzantine|byz|bft|liars?|lies?|lying|malicious|compromised?|hacked|hijacked|rogue|arbitrary"
     r"|tamper(?:ed|ing)|forg(?:ed|ery|eries|ing)|spoof(?:ed|ing)|cyber(?: ?attacks?)?"
 )
 _SYMBOLS = {
@@ -93,10 +93,14 @@ _MODEL_SYNTAX = re.compile(
 _TERM = r"(?:byzantine|crash|outage):\d{1,6}(?:@[a-z0-9_.-]{1,64})?"
 _NETWORK_MODEL = re.compile(rf"(?:{_TERM}|cut:\d{{1,6}})(?:,(?:{_TERM}|cut:\d{{1,6}}))*(?:,uniform)?")
 _SPAN = "(?:fib(?:re|er)|link|circuit|cable)"
-_CUTS = re.compile(  # "1 cut fibre", by itself or after other failures
-    rf"(?:(?P<others>.+?),? (?P<joint>or|and|plus|\+) )?(?:up to )?(?P<count>{_SYMBOLS['9']}) "
-    rf"(?:cut {_SPAN}s?|{_SPAN} cuts?)"
-)
+_SITE = "(?:whole )?(?:substation|site|station)"
+_HOW_MANY = rf"(?:up to |any )?(?P<count>an?|any|{_SYMBOLS['9']})"
+_IN_WORDS = {  # the terms that need a network
+    rf"{_HOW_MANY} (?:cut {_SPAN}s?|{_SPAN} cuts?|{_SPAN}s? (?:is |are )?cut)": "cut:{}",
+    rf"(?:the )?(?:loss|outage) of {_HOW_MANY} {_SITE}s?": "outage:{}@site",
+    rf"{_HOW_MANY} (?:lost {_SITE}s?|{_SITE}s? (?:is |are )?lost|{_SITE} outages?)": "outage:{}@site",
+}
+_JOINT = re.compile(r"(,? (?:or|and|plus|\+) )")
 
 
 @lru_cache(maxsize=4096)
@@ -104,8 +108,8 @@ def failure_kind(cell: str) -> Kind:
     """Reads "crash:3", "Fail-stop", "2 compromised", "3 crashes or 2 liars" and the like."""
     text = fold(cell)
     require_result(text)
-    if len(text) <= _LONGEST and (cuts := _CUTS.fullmatch(text)):
-        return Kind((), models=_with_cuts(cuts))
+    if len(text) <= _LONGEST and any(map(_network_term, (parts := _JOINT.split(text))[::2])):
+        return Kind((), models=_with_nodes(_on_a_network(parts)))
     if "@" in text or re.search(r"(?<!power )(?<!pwr )\bcut ?:", text):
         models = tuple(re.sub(r" ?([:,@]) ?", r"\1", one.replace(";", ",")) for one in text.split(" or "))
         if not all(map(_NETWORK_MODEL.fullmatch, models)):
@@ -126,20 +130,38 @@ def failure_kind(cell: str) -> Kind:
     return Kind(tuple(sorted(counts.items())), both, "u" in symbols)
 
 
-def _with_cuts(cuts: re.Match[str]) -> tuple[str, ...]:
-    """Cuts that are joined with "and" strike along with the other failures, which is the stronger reading."""
-    term, models = f"cut:{fault_count(cuts['count'])}", tuple[str, ...]()
-    if others := cuts["others"]:
-        kind = failure_kind(others)
-        if not kind.models and (not kind.is_counted or MAY_MEAN_A_SITE.search(others)):
-            raise Unreadable("does not say how many controllers or sites fail besides the cut")
-        models = kind.models or fault_models(kind, None)
-    if not others or cuts["joint"] == "or":
-        return _with_nodes((*models, term))
-    if len(models) > 1 or "cut:" in models[0]:
-        raise Unreadable("does not say which failures the cut goes with")
-    faults = models[0].removesuffix(",uniform")
-    return (f"{faults},{term}{models[0].removeprefix(faults)}",)
+def _network_term(text: str) -> str | None:
+    """ "A cut fibre" is cut:1, and "loss of one substation" is outage:1@site."""
+    for words, term in _IN_WORDS.items():
+        if said := re.fullmatch(words, text):
+            return term.format(1 if said["count"] in ("a", "an", "any") else fault_count(said["count"]))
+    return None
+
+
+def _on_a_network(parts: list[str]) -> tuple[str, ...]:
+    """`parts` has phrases and the joints between them. "And" is read as at once, the stronger reading."""
+    phrases, are_apart = [parts[0]], set[bool]()
+    for before, joint, after in zip(parts[::2], parts[1::2], parts[2::2], strict=False):
+        if _network_term(before) or _network_term(after):
+            phrases.append(after)
+            are_apart.add("or" in joint)
+        else:
+            phrases[-1] += joint + after
+    each = [(term,) if (term := _network_term(one)) else _counted_models(one) for one in phrases]
+    models = tuple(model for some in each for model in some)
+    if False not in are_apart:
+        return models
+    terms = ",".join(model.removesuffix(",uniform") for model in models)
+    if True in are_apart or len(models) > len(phrases) or terms.count("cut:") > 1:
+        raise Unreadable("does not say which failures the cut or the lost site goes with")
+    return (terms + ",uniform" * any(model.endswith(",uniform") for model in models),)
+
+
+def _counted_models(text: str) -> tuple[str, ...]:
+    kind = failure_kind(text)
+    if not kind.models and (not kind.is_counted or MAY_MEAN_A_SITE.search(text)):
+        raise Unreadable("does not say how many controllers or sites fail besides the cut or the lost site")
+    return kind.models or fault_models(kind, None)
 
 
 def _with_nodes(models: tuple[str, ...]) -> tuple[str, ...]:

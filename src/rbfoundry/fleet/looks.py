@@ -29,7 +29,7 @@ def check_looks(table: Table, reading: Reading) -> None:
     alike: dict[str, list[Entry]] = defaultdict(list)
     for entry, its in marks.items():
         if entry.fate != OUT and not entry.is_in_question:
-            own = table.naming if entry["controller"] else table.roles["group"][0]
+            own = table.naming if entry["controller"] or entry["from"] else table.roles["group"][0]
             whole = sorted(words for words, columns in its.items() if own in columns or words == "hidden")
             titles = ", ".join(map(table.title, sorted(set().union(*its.values()))))
             alike[", ".join(whole) or f"{', '.join(sorted(its))} under {titles}"].append(entry)

@@ -194,7 +194,7 @@ def _check_repeats(counted: Collection[Entry], marks: dict[Entry, list[Mark]], r
         if len(rows) > 1 and title not in restarting
         for first, *others in [rows.values()]
         for entry in others
-        if not {entry.group, first.group} <= reading.on_networks.keys()
+        if not {entry.group, first.group} <= reading.on_networks
     ]
     text, meaning = (
         "Some controllers may be in two groups",

@@ -17,13 +17,17 @@ from rbfoundry.fleet.shapes import NO_NAME, named_in
 from rbfoundry.fleet.titles import sort_of
 
 
-def read_problem(
-    path: Path, faults: Sequence[str], n: int, entries: list[Entry], reading: Reading
-) -> Problem:
-    """`entries` are the group's rows that are in service. Raises InputError."""
+def read_text(path: Path) -> str:
     if not _is_file(path):
         raise InputError(f"there is no network file {path}")
-    network = parse_network(text := read_network(path))
+    return read_network(path)
+
+
+def read_problem(
+    path: Path, text: str, faults: Sequence[str], n: int, entries: list[Entry], reading: Reading
+) -> Problem:
+    """`entries` are the group's rows that are in service. Raises InputError, which names `path`."""
+    network = parse_network(text)
     listed = [entry for entry in entries if entry.fate == "controller"]
     _check_nodes(path, network, n, listed)
     _check_sites(path, network, listed, reading)
@@ -36,7 +40,7 @@ def read_problem(
 
 
 def sites_in(path: Path) -> frozenset[str]:
-    """The keys of a network file's sites. What is wrong with the file is left for `read_problem` to say."""
+    """The keys of a network file's sites. What is wrong with the file is left for `read_text` to say."""
     try:
         return frozenset(map(site_key, parse_network(read_network(path)).sites if _is_file(path) else ()))
     except InputError:

@@ -22,7 +22,7 @@ from rbfoundry.fleet.shapes import (
     is_label,
     named_in,
 )
-from rbfoundry.fleet.titles import REQUIREMENTS, sort_of
+from rbfoundry.fleet.titles import LINK_TITLES, REQUIREMENTS, sort_of
 
 _IGNORE = {"ignore": "it changes no group"}
 _PICK_LISTS = re.compile(r"(pick ?|drop ?down |validation )?lists?|look ?ups?|validation|drop ?downs?")
@@ -106,6 +106,7 @@ class Outside:
             text = (
                 why or sheet.damage or f"The sheet has no table, and says {quoted(row.text if row else '')}."
             )
+            text += f" A table of links has the columns {LINK_TITLES}." * ("link" in fold(sheet.name))
             choices = {"ignore": "whatever the sheet holds, now or in a later file, changes no group"} | (
                 {"read": "its table is read too"} if why else {}
             )

@@ -52,6 +52,7 @@ class Table:
     is_merged: bool = False  # a CSV file that names each group once, as merged cells are saved
     breaks: list[int] = field(default_factory=list)  # the rows of the headings and totals between its parts
     repeats: list[int] = field(default_factory=list)  # the rows in which its header stands again
+    site_column: int | None = None  # the one that puts its controllers at the ends of links
     _filled: dict[int, list["Entry"]] = field(default_factory=dict)
 
     def title(self, column: int) -> str:
@@ -119,7 +120,7 @@ class Table:
     @cached_property
     def naming(self) -> int:
         """The column that says what a row is."""
-        return (self.roles.get("controller") or self.roles["group"])[0]
+        return (self.roles.get("controller") or self.roles.get("from") or self.roles["group"])[0]
 
 
 def _says_none(cell: str) -> bool:
@@ -189,8 +190,10 @@ class Reading:
         self.holders: dict[str, set[tuple[str, bool]]] = defaultdict(set)
         """For the words of each meaning, the titles over them, and whether each is that of a status."""
         self.ask = interview.ask
-        self.on_networks: dict[str, frozenset[str]] = {}
-        """The sites of each group with a network file. That lists just its controllers, so confirms them."""
+        self.on_networks: set[str] = set()
+        """The groups with a network file. That lists just their controllers, so confirms them."""
+        self.sites: dict[str, frozenset[str]] = {}
+        """For each group on a network, the sites that its file or its links name."""
 
     def find_meanings(self, table: Table) -> None:
         read = {column: role for role, columns in table.roles.items() for column in columns}

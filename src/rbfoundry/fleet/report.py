@@ -99,6 +99,7 @@ def write_report(
     sets = plan_sets(results)
     for name, plans in sets.items():
         write_file(folder / "plans" / f"{name}.json", pretty(plans_json(plans.request)))
+        write_file(folder / "plans" / f"{name}.toml", plans.request.question.network.encode())
     if sets:
         write_file(folder / LINKS, as_csv(link_rows(sets)))
     else:
@@ -127,7 +128,7 @@ def write_report(
         )
     )
     write_file(folder / "report.html", html.encode(errors="replace"))
-    for path in (*folder.glob("protocols/*.rbp"), *folder.glob("plans/*.json")):
+    for path in (*folder.glob("protocols/*.rbp"), *folder.glob("plans/*.json"), *folder.glob("plans/*.toml")):
         if _PROTOCOL_ID.fullmatch(path.stem) and path.stem not in deployments and path.stem not in sets:
             path.unlink()
     return rows

@@ -88,6 +88,8 @@ class Values:
         try:
             if entry.table.sheet.separator == ";" and re.fullmatch(r"\d{2,3},000", cell):
                 raise Unreadable("could have a decimal comma or a thousands comma")
+            if role == "kind" and self._reading.interview.known("value", title, cell):
+                raise Unreadable("has an answer")  # It may be older than a reading of these words.
             return read(cell)
         except Unreadable as error:
             text = f"The value {quoted(cell)} under {quoted(title)} {error}."
@@ -172,9 +174,11 @@ class Values:
             known = "|".join(map(re.escape, sorted(meanings, key=len, reverse=True)))
             text = re.sub(rf"(?<!\w)({known})(?!\w)", lambda words: meanings[words[0]], text)
         kind = failure_kind(text)
-        is_on_network = self._entries[0].group in self._reading.on_networks
+        is_on_network = self._entries[0].group in self._reading.sites
         if is_on_network and not kind.models and MAY_MEAN_A_SITE.search(text):
             raise Unreadable("could mean the loss of a controller or of a whole site")
+        if not is_on_network and "@" not in text and "@" in "".join(kind.models):
+            raise Unreadable("speaks of sites, which needs a sheet of links or a network file")
         return kind
 
 

@@ -118,11 +118,11 @@ def fill(table: Table, rows: list[Row], reading: Reading) -> list[Loose]:
         entry.group = fold(entry.name)
         table.entries.append(entry)
     if table.sheet.separator:
-        _check_widths(table, reading)
+        check_widths(table, reading)
     return loose
 
 
-def _check_widths(table: Table, reading: Reading) -> None:
+def check_widths(table: Table, reading: Reading) -> None:
     """In a row with a field too few or too many, any value may stand in another's column."""
     widths = Counter(len(entry.row.cells) for entry in table.entries if entry.row.cells[1:])
     header = table.header.cells

@@ -60,7 +60,7 @@ _OF_DOCUMENTS = word_set("""
     run date dated time as at on by for from in and end title document doc cover contents annual review issue
     revision rev version status classification confidential internal restricted official sensitive public
     copyright exported generated printed prepared approved checked reviewed issued created updated author
-    owner change description name id ip addresses type select choose enter a
+    owner change description name id ip addresses type select choose enter a link links wan
 """)
 DOCUMENT = (SETTING - {"secondary"}) | OFFICES | _OF_DOCUMENTS
 """Words for a document. Those in `_SUBJECTS` could make a requirement with them, and so do not mix."""

@@ -8,6 +8,7 @@ from rbfoundry.fleet.grid import fold, unstressed
 
 REQUIREMENTS = ("kind", "count", "crashes", "liars", "uniform", "budget", "steps", "network", "delay")
 ROLES = ("group", "controller", "size", *REQUIREMENTS, "status", "region", "address", "port")
+LINK_TITLES = "From, To, Price and Delay (ms)"
 
 IDENTIFIERS = ("serial", "id", "host", "ip", "address")
 """The sorts of column in which each controller has one value of its own."""
@@ -97,7 +98,7 @@ _SORTS = {
         + f"|(max |broadcast )?budget( {_EACH})?"
     ),
     "steps": _made_of("steps?|rounds?", f"budget|{_LIMIT}", may=f"{_EACH}|communication|number|no|of"),
-    "network": re.compile("(group )?(network|topology)( file| toml)?( name| path)?"),
+    "network": re.compile("(group )?(network|topology)( file| toml)?( name| path)?|links? file"),
     "delay": _made_of(
         "delay|latency", f"budget|{_LIMIT}", "ms|msec|milliseconds", may=f"{_EACH}|delivery|in"
     ),
