@@ -179,6 +179,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [Reading inventories by a closed rule](live/inventory-closed-rule.md)
 - [Confirming what an inventory cannot show](live/inventory-confirming.md)
 - [Closing the list of harmless text](live/inventory-harmless-shapes.md)
+- [Networks from a sheet of links](live/inventory-links.md)
 - [Reading an inventory without guessing](live/inventory-reading.md)
 - [Drills side by side, one to a bit](live/live-drills-side-by-side.md)
 - [What a live run costs](live/live-run-cost.md)

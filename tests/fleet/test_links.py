@@ -114,7 +114,8 @@ def test_a_route_may_pass_through_another_groups_site(tmp_path):
         ("West,East,20,10,,,available", '"available" under "Status"'),
         ("West,East,20,10,,,yes", '"yes" under "Status"'),
         ("West,East,20,10,,,", "column G is blank"),
-        (",East,20,10,,,exists", "is not known to be harmless"),
+        (",East,20,10,,,exists", "has only one end"),
+        ("West,East,20,10,,1 234.567,exists", "is not an amount"),
         ("West,East,20,10,,,exists,until March", '"until March"'),
     ],
 )
@@ -180,6 +181,16 @@ def test_a_hidden_link_a_comment_and_an_old_sheet_are_asked_about(tmp_path):
     assert keys(found) == [("links", "comment", "ceased")]
     found = book(tmp_path, *SPANS, name="Old links")
     assert ("sheet", "Old links") in keys(found) and not found.groups[0].network
+
+
+def test_a_row_of_units_and_a_total_change_nothing(tmp_path):
+    found = files(tmp_path, lines(HEADER, ",,$,ms,,€,", *SPANS, "Total,,,,,850,").replace(",", ";"))
+    assert found.groups[0].problem is None and found.groups == files(tmp_path, lines(HEADER, *SPANS)).groups
+
+
+def test_a_misspelt_end_is_the_only_cause_given(tmp_path):
+    found = book(tmp_path, SPANS[0], SPANS[1].replace("East", "Eest"))
+    assert keys(found) == [("links", "link", "Hub to Eest")]
 
 
 def test_a_via_that_may_have_been_merged_is_asked_about(tmp_path):

@@ -19,7 +19,7 @@ from rbfoundry.fleet.outside import Outside
 from rbfoundry.fleet.questions import Interview, Key
 from rbfoundry.fleet.reading import OUT, Entry, Reading, Table
 from rbfoundry.fleet.requirements import Asked, Values
-from rbfoundry.fleet.rows import ROW_CHOICES, Loose, check_widths
+from rbfoundry.fleet.rows import ROW_CHOICES, TALLY, Loose, check_widths
 from rbfoundry.fleet.shapes import IN_SERVICE, NOT_IN_SERVICE, PLACEHOLDER
 from rbfoundry.fleet.titles import LINK_TITLES, sort_of, title_words
 
@@ -30,13 +30,14 @@ _UNITS = {"delay": ("ms", "ms|msec|milliseconds"), "rent": ("monthly", "monthly|
 _TITLES = {
     "from": rf"(from|source)( {_END})?|{_END} ?[a1]|a {_END}",
     "to": rf"(to|destination)( {_END})?|{_END} ?[bz2]|[bz] {_END}",
-    "price": rf"((message|msg) (price|cost)|price|(price|cost) per (message|msg))( ({_CURRENCY}))?",
-    "delay": rf"(one way )?(delay|latency)( (in )?({_UNITS['delay'][1]}))?",
+    "price": rf"((message|msg) (price|cost)|price|(price|cost) per (message|msg))( ({_CURRENCY}|per message))*",
+    "delay": rf"(one way )?(delay|latency)( (in )?({_UNITS['delay'][1]}))*",
     "rent": rf"(monthly (rent(al)?|cost|price|fee)|rent(al)?)( ({_CURRENCY}|per month|per mo|monthly|pcm))*",
     "via": r"(routed? )?(via|through)( sites?| substations?)?",
     "circuits": "(number of |no of )?circuits",
     "status": rf"(link )?(status|state)|{_EXISTS}|(exists or )?(could|can) be bought( \?)?",
 }
+_AMOUNT = re.compile(r"(\d{1,12}|[1-9]\d{0,2}([,.' \u2019])\d{3}(?:\2\d{3}){0,2})(?:[.,](\d\d?|\d{4,20}))?")
 _PLAIN_SORTS = ("numbering", "id", "owner", "person", "grade")
 _STATES = {
     "link": rf"{IN_SERVICE.pattern}|exists?|existing|built|owned|leased|rented",
@@ -122,13 +123,17 @@ def fill(table: Table, header: list[Row], reading: Reading) -> None:
         raise InputError(f"{sheet.place(0)}: {sheet.damage}")
     for row in sheet.rows:
         entry = Entry(table, row, "", "*", "link")
-        is_below = row.number > header[-1].number
+        is_below, ends = row.number > header[-1].number, (entry["from"], entry["to"])
         if any(row.cells == one.cells for one in header):
             reading.claims.row(sheet, row, "header")
         elif is_below and _table(sheet, row, reading.interview):
             raise InputError(f"{sheet.place(row.number)}: give a second table of links a sheet of its own")
-        elif is_below and ((entry["from"] and entry["to"]) or _is_read(row, reading)):
+        elif is_below and (all(ends) or _is_read(row, reading)):
             table.entries.append(entry)
+        elif is_below and (entry["price"] or entry["delay"]) and not TALLY.search(row.text) and any(ends):
+            text = f"The link {quoted(row.text)} has only one end. Write both in every row."
+            answer = reading.ask(("row", row.text), entry.place(), text, {"ignore": "it is no link"})
+            reading.claims.row(sheet, row, "ignored row" if answer else "row in question")
         else:
             loose.append(Loose(sheet, row, table if is_below else None, len(table.entries)))
     outside = Outside([table], reading)
@@ -249,10 +254,9 @@ def _delay(cell: str) -> int:
 
 def _rent(cell: str) -> Decimal:
     text = _bare(cell, " ?(/|per) ?(month|mo)| pcm")
-    amount = re.fullmatch(r"(\d{1,12}|[1-9]\d{0,2}(?:[,.' \u2019]\d{3}){1,3})(?:[.,](\d\d?))?", text)
-    if not amount:
+    if not (amount := _AMOUNT.fullmatch(text)):
         raise Unreadable("is not an amount for a month, such as 1200 or 1,200.50")
-    return Decimal(re.sub(r"\D", "", amount[1])) + Decimal(f"0.{amount[2]}" if amount[2] else 0)
+    return Decimal(re.sub(r"\D", "", amount[1])) + Decimal(f"0.{amount[3]}" if amount[3] else 0)
 
 
 def _via(cell: str) -> tuple[str, ...]:

@@ -100,17 +100,18 @@ class Links:
         self._add(source, found[0])
 
     def assign(self, groups: Mapping[str, list[Entry]], folder: Path) -> None:
-        """Opens the files of links, and tells the rest of the reader which names are known as sites."""
+        """Opens the files of links, and tells the rest of the reader which names are sites.
+
+        `draw` stops at a site that no link names, so nothing else need ask about it.
+        """
         for group, entries in groups.items():
             named = [one["network"] for one in entries if not PLACEHOLDER.fullmatch(fold(one["network"]))]
             files = [cells.network_file(one) for one in named if cells.reads(cells.network_file, one)]
             for source in filter(is_a_table, dict.fromkeys(files)) if named else [_WORKBOOK]:
                 if source and source not in self._tables:
                     self._open(folder / source, source)
-                if source in self._tables:
-                    sites = {site_key(self._site(source, entry)) for entry in entries} - {""}
-                    known = (one for one in sites if len(sites) == 1 or (source, one) in self._at)
-                    self._whole.sites[group] = frozenset(known)
+                if source in self._tables and not self._asking.known("group", entries[0].name):
+                    self._whole.sites[group] = self._sites(source, entries)
 
     def _column(self, source: str, table: Table) -> int | None:
         """Of the columns that may name sites, the one whose cells the links name."""
@@ -133,13 +134,16 @@ class Links:
         column = self._column(source, entry.table)
         return "" if column is None else entry.row.cell(column)
 
+    def _sites(self, source: str, entries: list[Entry]) -> frozenset[str]:
+        return frozenset(site_key(self._site(source, entry)) for entry in entries) - {""}
+
     def draw(self, entries: list[Entry], file: str | None) -> Drawn | None:
         """`entries` are a group's rows in service. Raises Unsettled or Asked."""
         if (source := file or _WORKBOOK) not in self._tables:
             return None
         first, listed = entries[0], [entry for entry in entries if entry.fate == "controller"]
         name = source or " and ".join(table.sheet.place(0) for table in self._tables[source])
-        written = {site_key(self._site(source, entry)) for entry in listed} - {""}
+        written = self._sites(source, listed)
         for site in written:
             self._groups_at[source, site][first.group] = first.name
         self._asking.touching = [first.group]
@@ -150,9 +154,8 @@ class Links:
             choices = {"none": "the group has no network, and each controller has a link to every other"}
             if not self._reading.ask(("group", first.name), first.place(), text, choices):
                 raise Asked
-            self._whole.sites.pop(first.group, None)
             return None
-        self.rows[first.group] = rows
+        self.rows[first.group], self._whole.sites[first.group] = rows, written
         homes = self._homes(source, listed)
         links = self._read(source, first.group, rows)
         linked = {site_key(end) for link in links.values() for end in link.ends}
@@ -178,14 +181,14 @@ class Links:
             homes[entry] = site
         return homes
 
-    def _rows_within(self, source: str, group: str, sites: set[str]) -> list[Entry]:
+    def _rows_within(self, source: str, group: str, sites: frozenset[str]) -> list[Entry]:
         near = dict.fromkeys(entry for site in sorted(sites) for entry in self._at.get((source, site), ()))
         return [one for one in near if one.fate != OUT and _ends(one) <= sites and self._serves(one, group)]
 
     def _serves(self, entry: Entry, group: str) -> bool:
         if "group" not in entry.table.roles:
             return True
-        name = Values([entry], self._reading).agreed("group", str) or ""
+        name = entry["group"] or Values([entry], self._reading).agreed("group", str) or ""
         return fold(self._whole.interview.right_name(name)) == group
 
     def _read(self, source: str, group: str, rows: list[Entry]) -> dict[Entry, Link]:
@@ -196,7 +199,7 @@ class Links:
                 if read_state(entry, self._reading) != OUT:
                     links[entry] = read_link(entry, self._reading)
                     for hop in pairwise(_way(links[entry])) if links[entry].via else ():
-                        found = self._rows_within(source, group, set(hop))
+                        found = self._rows_within(source, group, frozenset(hop))
                         rows += [one for one in found if one not in rows and _ends(one) == set(hop)]
             except Asked:  # The other rows' questions are asked in the same run.
                 waits = True
