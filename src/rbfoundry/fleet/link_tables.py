@@ -30,7 +30,7 @@ _UNITS = {"delay": ("ms", "ms|msec|milliseconds"), "rent": ("monthly", "monthly|
 _TITLES = {
     "from": rf"(from|source)( {_END})?|{_END} ?[a1]|a {_END}",
     "to": rf"(to|destination)( {_END})?|{_END} ?[bz2]|[bz] {_END}",
-    "price": rf"((message|msg) (price|cost)|price|(price|cost) per (message|msg))( ({_CURRENCY}|per message))*",
+    "price": rf"((message|msg) (price|cost)|price|cost per (message|msg))( ({_CURRENCY}|per (message|msg)))*",
     "delay": rf"(one way )?(delay|latency)( (in )?({_UNITS['delay'][1]}))*",
     "rent": rf"(monthly (rent(al)?|cost|price|fee)|rent(al)?)( ({_CURRENCY}|per month|per mo|monthly|pcm))*",
     "via": r"(routed? )?(via|through)( sites?| substations?)?",
