@@ -99,7 +99,7 @@ def write_report(
     sets = plan_sets(results)
     for name, plans in sets.items():
         write_file(folder / "plans" / f"{name}.json", pretty(plans_json(plans.request)))
-        write_file(folder / "plans" / f"{name}.toml", plans.request.question.network.encode())
+        write_file(folder / "plans" / f"{name}.toml", plans.request.question.problem().network_text.encode())
     if sets:
         write_file(folder / LINKS, as_csv(link_rows(sets)))
     else:
