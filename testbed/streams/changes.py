@@ -50,7 +50,11 @@ class Changes:
         gone = [label for label in leaving if random.random() < (0.7 if label in faulty else 0.15)]
         staying = world.correct(roster)
         roster += self._newcomers(new_design.n - len(roster))
-        if staying and self._fits(new_design, roster) and world.allows(down=gone):
+        if (
+            staying
+            and self._fits(new_design, roster)
+            and world.allows(down=gone, forgetful=world.correct(gone))
+        ):
             self.counts["changes"] += 1
             world.change(roster, name, gone=gone, via=self._told(staying))
             world.unrecovered.update(world.correct(gone))

@@ -172,6 +172,8 @@ def _survives(record, payload, events):
     if forced_at < inf or record.is_beyond_the_model(epoch):
         holders = {label for label, _ in events if label in record.newest.roster}
         return record.newest.faults.is_honest(holders)
+    if all(event.at >= record.retired.get(event.run.label, inf) for _, event in events):
+        return False  # Only removed members have it, from after their closing.
     by_faults = (
         event.by_a_fault or record.has_forgotten_since(event.run.label, event.at) for _, event in events
     )
