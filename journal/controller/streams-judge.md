@@ -52,14 +52,14 @@ These are choices of the design, which [the list of limits](../../docs/internals
 | Excuse | The other choice |
 |---|---|
 | Versions may be reversed by a copy that runs beside another, where n ≤ 3f, if a member of that epoch is gone or has lost its folder since | Rank by all members, so that any start beside one crash needs `attest`. |
-| A new member without `--first-start` may need `attest`, if no strong set answers it before a closing | Keep a stream of every name through closings. It would still need a strong set. |
+| A new member without `--first-start` may need `attest` while some open epoch has no strong set | Take its word, and so let an emptied member vote twice. |
 | What only a removed member has delivered binds nobody, if all members knew of its closing by then | None, if nobody is left who can tell it. |
 | A removed member's broadcast may be `unconfirmed` if its stream was not ranked when it was removed | Hold the closing open until the operator attests. |
 | A waiting broadcast may be `refused` if the other lane has overtaken it, and a change, a rival stream or a blank folder may have ended that stream | Give it a new counter, and so let it outrank a later one. |
 | The range of a `missed` may be open to its stream's end. Whatever in it no share has followed is still due. | Wait for the next batch, which may be lost. |
 | A new broadcast may be `replayed` if either process runs beside a copy, or the origin's key lies | Remember several processes of each peer. |
 | Among liars, a new broadcast may be `replayed` if an honest set had it before it first met the reader's process | Believe the origin, so that a liar can have an old command carried out again. |
-| An alarm may take over a second to reach a member that is `recovering`, in a group whose relays may lie, or where a member's `inline_bytes` is below the origin's | The member is a fault, and a relay can cut a connection at any time. For the last, the origin could push every body. |
+| An alarm may take over a second to reach a member that is still a fault, or in a group whose relays may lie. It may take two where a member's `inline_bytes` is below the origin's | The member is a fault, and a relay can cut a connection at any time. For the last, the origin could push every body. |
 
 ## What it found
 

@@ -286,6 +286,7 @@ class Device:
         for key in effects.hang_up:
             if pipe := self.links.get(labels[key]):
                 network.hang_up(pipe)
+                self.reach_at_tick -= {pipe.receiver.label}
                 self.disconnected(pipe.receiver)
         for alarm in effects.alarms:
             self.alarms.append(alarm)

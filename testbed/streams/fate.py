@@ -206,9 +206,10 @@ class Fate:
             if origin in uncovered or ((world.network.lacking or world.network.cuts) and world.liars):
                 return  # A lying relay may cut a connection at any time.
             if any(world[label].limits.inline_bytes < world[origin].limits.inline_bytes for label in members):
-                return  # The origin pushes no body, and that member passes none on.
+                world.run(ALARM_SECONDS)  # The origin pushes no body, and that member passes none on.
             for label in sorted(set(members) - uncovered):
-                is_a_fault = world[label].health().states[label[0]] == "recovering"
+                state = world[label].health().states[label[0]]
+                is_a_fault = label in world.unrecovered and state == "recovering"
                 text = f"{label} lacks {show(alarm.payload)} after {ALARM_SECONDS} s"
                 need(label[0] in world.who_has(alarm.payload) or is_a_fault, "alarms", text)
 

@@ -107,7 +107,7 @@ def _wait(world, repaired, since, meanwhile):
 
 
 def _attest_newcomers(world, devices, healths):
-    """Without --first-start, a new member looks emptied unless a strong set answers before any closing."""
+    """Without --first-start, a new member looks emptied until a strong set has answered."""
     record = world.record
     present = {device.label for device in devices}
     epochs = [terms for terms in record.certificates.values() if terms.number >= world.closed]
@@ -115,13 +115,8 @@ def _attest_newcomers(world, devices, healths):
     for device in devices:
         health = healths[device.label]
         is_new = not (record.has_forgotten(device.name) or device.run.attested)
-        joined = min(
-            terms.number
-            for terms in record.certificates.values()
-            if any(label[0] == device.name for label in terms.roster)
-        )
         is_blank = any("counts as a fault until it is attested" in warning for warning in health.warnings)
-        if is_new and is_blank and (joined < health.closed or not is_strong):
+        if is_new and is_blank and not is_strong:
             device.attest()
 
 

@@ -46,13 +46,13 @@ def _is_saved(record, call):
 
 def _may_give_up(record, call, versions):
     at, label = call.unconfirmed_at, call.run.label
-    if record.is_outranked(call, at, call.given_up_by) or record.forced_at(call.epoch) <= at:
+    if record.is_outranked(call, at, call.given_up_by, digits=None) or record.forced_at(call.epoch) <= at:
         return True
     if label in record.newest.gone and record.removed_at(label) <= at:
         return True
     own = (other for other in record.calls.values() if other.run is call.run and other.epoch == call.epoch)
     ranked_at = min(other.confirmed_at for other in own)  # Until then it may wait for a strong set.
-    if record.has_changed(call.epoch, at) and record.has_rival_folder(call):
+    if record.has_changed(call.epoch, at) and record.has_rival_folder(call, at):
         return True
     if record.removed_at(label) <= min(at, ranked_at):
         return True

@@ -80,7 +80,7 @@ def _may_overtake(record, later, seen, earlier):
     is_own = earlier in later.run.folder.calls or earlier.run is later.run
     if is_own and earlier.run.label not in record.liars:
         is_given_up = earlier.unconfirmed_at <= later.accepted_at and earlier.epoch < later.epoch
-        return is_given_up and record.has_rival_folder(earlier)
+        return is_given_up and record.has_rival_folder(earlier, earlier.unconfirmed_at)
     if earlier.confirmed_at > later.at:
         return True  # A call that has not returned may rank on either side.
     if is_own or _has_learnt_of(record, later, earlier):

@@ -4,7 +4,7 @@ from math import inf
 
 from testbed.streams.judge.events import may_split
 from testbed.streams.judge.missed import is_pushed_out
-from testbed.streams.judge.record import COPY, MISSED, SOUND, need, show
+from testbed.streams.judge.record import COPY, IMAGE, MISSED, SOUND, need, show
 
 
 def judge(record, rest):
@@ -207,12 +207,15 @@ def _stalled_origins(record, epochs, run, present):
         other for other in record.runs if other.label[0] == run.label[0] and other.folder is not run.folder
     ]
     voted = {origin for voter, origin in record.voted if voter in lost}
+    is_old = run.label in record.twins or any(
+        other.start == IMAGE and other.label[0] == run.label[0] for other in record.runs
+    )
     origins = set()
     for terms in epochs:
         gone = {label for label in terms.roster if label not in present or record.has_forgotten(label[0])}
         if terms.faults.has_liars:
             origins |= gone & voted
-        elif terms.faults.uniform and (lost or run.folder.is_blank):
+        elif terms.faults.uniform and (run.folder.is_blank or is_old):
             origins |= gone
     return origins
 

@@ -74,8 +74,10 @@ def _judge_session(session, last):
 def _strangers_had(record, event, met):
     """Among liars, an honest set's first statuses overrule an origin that calls a broadcast new."""
     known = {run.label for run in met}
-    holders = (run for run in record.runs if any(each.id == event.id for each in run.folder.log))
-    strangers = {run.label for run in holders if run.began <= event.at} - known
+    runs = (run for run in record.runs if run.began <= event.at and run.label not in known)
+    strangers = {
+        run.label for run in runs for each in run.folder.log if each.id == event.id and each.at <= event.at
+    }
     return any(
         terms.faults.has_liars and terms.faults.is_honest(strangers | record.liars.keys())
         for terms in record.certificates.values()

@@ -235,11 +235,11 @@ class Record:
         """None if its batch has never left its origin."""
         return self.batches.get((call.id or "")[:64])
 
-    def is_outranked(self, call, by, folder=None):
+    def is_outranked(self, call, by, folder=None, digits=RANK_DIGITS):
         """Whether another folder of its name has shown a stream of at least its rank. Ids break ties."""
         own = self.stream_of(call)
         return any(
-            (other.order[:RANK_DIGITS] >= own.order[:RANK_DIGITS] if own else other.epoch >= call.epoch)
+            (other.order[:digits] >= own.order[:digits] if own else other.epoch >= call.epoch)
             for other in self.streams
             if other.label[0] == call.name and other.at <= by and other != own
             if not (other.run and other.run.folder is (folder or call.run.folder))
@@ -266,12 +266,13 @@ class Record:
         """Whether another folder of the name has run since, which may have drained in its place."""
         return any(other[0] == label[0] and at >= since for other, at in self.forgetting)
 
-    def has_rival_folder(self, call):
+    def has_rival_folder(self, call, by=inf):
         """Whether another folder of its name has run after a change, and so may have drained for it."""
         changed = self.certificates.get(call.epoch + 1)
         return changed is not None and any(
             run.label[0] == call.name and run.folder is not call.run.folder and run.ended >= changed.at
             for run in self.runs
+            if run.began <= by
         )
 
     def removed_at(self, label):
