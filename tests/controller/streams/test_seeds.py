@@ -6,6 +6,7 @@ import pytest
 
 from testbed.streams.designs import WEIGHTS
 from testbed.streams.fate import simulate
+from testbed.streams.judge.record import Violation
 
 
 @pytest.mark.parametrize("first", range(10_000, 10_200, 20))
@@ -17,6 +18,12 @@ def test_every_promise_holds(first):
 @pytest.mark.parametrize("group", WEIGHTS)
 def test_every_promise_holds_in_each_group(group):
     assert simulate(0, group=group)["new starts"] >= 2
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="a pair runs as crash:1, and believes its partner")
+@pytest.mark.parametrize("seed", [6, 9, 31, 42])
+def test_a_lying_partner_does_no_harm(seed):
+    simulate(seed, group="lying-pair")
 
 
 def test_a_seed_tells_the_same_story_twice():
