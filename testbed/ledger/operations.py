@@ -175,12 +175,14 @@ class Operator:
         )
         moving = chance.sample(EVERYONE, QUORUM)
         before, left = [self._machine(index) for index in moving], self._left
+        # What one of them acknowledged from its seat may still be saved, once the other two have it.
+        acknowledged = max(self.folders[index].disk.log.synced for index in moving)
         for index in moving:
             self.send(
                 index, self.new_address(), self.folders[index].copy(chance) if index == moving[0] else None
             )
         sites.run(2), self.start(chance.choice([moving, EVERYONE]))
-        saved = len(sites.promises.saved)
+        saved = max(len(sites.promises.saved), acknowledged)
         for index in moving:
             self.announce(index)
         sites.run(4)

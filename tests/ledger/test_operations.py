@@ -51,6 +51,10 @@ def test_a_copys_log_with_no_command_is_still_compared_by_the_entries_that_it_ha
     assert simulate_operations(4022844)["upgrade beside a copy"] >= 1
 
 
+def test_an_entry_is_saved_on_the_word_of_a_replica_that_has_since_left_its_seat():
+    assert simulate_operations(5026019)["move three at once"] >= 1
+
+
 def test_an_announcement_that_only_a_client_remembers_outranks_no_later_seat():
     client = AddressBook("ledger", [f"home:{index}" for index in range(5)])
     for address in "b:1", "z:1", "z:1":
