@@ -59,6 +59,10 @@ class Claim(Struct, frozen=True):
     place: int | None = None
     gain: float = 1.0
 
+    @property
+    def most_workers(self) -> int:
+        return 1 if self.suspect else FIRST_WORKERS + int(self.used * WORKERS_A_SECOND)
+
     def cost(self, worker: int, staying: bool) -> float:
         """Of its first, second or later worker. A move leaves progress behind, so `staying` costs less."""
         length = min(max(self.used, AGES[0]), SLICE_SECONDS)
@@ -105,12 +109,9 @@ class Shares:
         self.total = self.young = 0
         self._charged: dict[ProblemId, Counter[str]] = {}
         self._engineers: dict[str, _Engineer] = {}
-        self._claiming: set[str] = set()
         self._to_give, self._to_take = KeyedQueue[str](), KeyedQueue[str]()
         self._to_refresh, self._to_sort = KeyedQueue[str](), KeyedQueue[str]()
-        self._spread: set[ProblemId] = set()
-        """The young searches that have several workers."""
-        self._even_share, self._now, self._swaps = 2, 0.0, SWAPS_A_SECOND
+        self._now, self._swaps = 0.0, SWAPS_A_SECOND
 
     def put(self, problem_id: ProblemId, claim: Claim | None) -> None:
         if (earlier := self.claims.get(problem_id)) == claim:
@@ -124,7 +125,6 @@ class Shares:
         self.young += _is_young(claim) - _is_young(earlier)
         if claim is None:
             del self.claims[problem_id], self._charged[problem_id], self.given[problem_id]
-            self._spread.discard(problem_id)
             return
         self.claims[problem_id] = claim
         if earlier is None:
@@ -139,7 +139,7 @@ class Shares:
     def resume(self, problem_id: ProblemId) -> bool:
         """Count a worker that arrives with that search under way, if there is room for it."""
         claim = self.claims.get(problem_id)
-        if claim is None or self.given[problem_id] >= self._most(claim):
+        if claim is None or self.given[problem_id] >= claim.most_workers:
             return False
         self._move(self._engineers[min(claim.engineers)], problem_id, 1)
         return True
@@ -153,12 +153,7 @@ class Shares:
     def balance(self, workers: int, now: float) -> Iterator[None]:
         """Share that many workers, a step at a time. A later call goes on where this one was left."""
         self._swaps = min(self._swaps + (now - self._now) * SWAPS_A_SECOND, SWAPS_A_SECOND)
-        self._now, earlier = now, self._even_share
-        self._even_share = max(2, workers // max(1, min(self.young, len(self._claiming))))
-        if earlier != self._even_share:
-            least = min(earlier, self._even_share)
-            for problem_id in sorted(one for one in self._spread if self.given[one] >= least):
-                self._rank(problem_id)
+        self._now = now
         for name in islice(self._to_refresh.take(now), MOST_REFRESHED):
             self._rank_engineer(engineer := self._engineers[name])
             if engineer.claims or engineer.recent > 1e-3:
@@ -213,18 +208,12 @@ class Shares:
             self.total += workers
             self.changed[problem_id] = None
 
-    def _most(self, claim: Claim) -> int:
-        most = 1 if claim.suspect else FIRST_WORKERS + int(claim.used * WORKERS_A_SECOND)
-        # Each worker starts from the beginning, so a little CPU time is worth more on few of them.
-        return min(most, self._even_share) if _is_young(claim) else most
-
     def _rank(self, problem_id: ProblemId) -> None:
         claim, charged = self.claims[problem_id], self._charged[problem_id]
-        while (excess := self.given[problem_id] - self._most(claim)) > 0:
+        while (excess := self.given[problem_id] - claim.most_workers) > 0:
             name, count = charged.most_common(1)[0]
             self._charge(self._engineers[name], problem_id, -min(excess, count))
         given, shared, place = self.given[problem_id], len(claim.engineers), claim.place or 0
-        (self._spread.add if given > 1 and _is_young(claim) else self._spread.discard)(problem_id)
         one_more = (claim.cost(given + 1, False), -shared, place) if excess else None
         one_less = -claim.cost(given, True), shared, -place
         for name in claim.engineers:
@@ -242,7 +231,6 @@ class Shares:
         of_next, of_last = (1 if has_turn and engineer.workers == count else price for count in (0, 1))
         _file(self._to_give, engineer.name, (had + 1) * of_next if engineer.to_give else None)
         _file(self._to_take, engineer.name, -(had - STAYING) * of_last if engineer.workers else None)
-        (self._claiming.add if engineer.claims else self._claiming.discard)(engineer.name)
 
     def _age(self, engineer: _Engineer) -> None:
         if engineer.recent_at != self._now:
