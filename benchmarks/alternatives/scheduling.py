@@ -32,6 +32,16 @@ DESIGNS = {
     "short-stretch": [("coordinator/policy.py", "TIME_LIMIT + TIME_LIMIT_GROWTH * gap", "TIME_LIMIT")],
     # On a crowded cluster, every size is searched by itself, and none waits for a smaller one's search.
     "no-following": [("coordinator/size_search.py", "if may_follow and", "if False and")],
+    # A search gets any free worker, and one that has a job keeps its search.
+    "no-return": [
+        ("coordinator/staffing.py", "workers.holders.get(problem_id, {})", "{}"),
+        ("coordinator/staffing.py", "islice(burdened, unneeded)", "()"),
+    ],
+    # The scheduler closes a `--first` request, and not the write that saves its proof.
+    "late-first": [
+        ("catalog/requests.py", "BY_A_PROOF = 8", "BY_A_PROOF = 0"),
+        ("coordinator/searches.py", "effort_is_due |= any(", "effort_is_due |= False and any("),
+    ],
     # Every engineer gets the same share, however long their requests have run.
     "equal-shares": [("coordinator/shares.py", "AGE_FACTOR = 3", "AGE_FACTOR = 1")],
     # Each request is a command of its own.

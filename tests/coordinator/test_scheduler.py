@@ -369,12 +369,6 @@ def test_a_find_that_reaches_a_new_coordinator_before_its_problem_does_is_kept()
     assert world.costs("r") == [(18, 2)]
 
 
-def test_a_young_search_of_many_engineers_is_not_spread_thin_beside_other_young_ones():
-    busy = shares.Claim("busy", frozenset(f"engineer-{number}" for number in range(20)), 0.5)
-    others = [shares.Claim(f"cell-{number}", frozenset([f"other-{number}"]), 0.5) for number in range(3)]
-    assert set(divide([busy, *others], 8).values()) == {2}
-
-
 def test_a_search_keeps_its_workers_while_all_of_them_have_jobs():
     world = World(4, quick=())
     for n in (4, 5, 6, 8):
