@@ -183,6 +183,36 @@ def test_a_hidden_link_a_comment_and_an_old_sheet_are_asked_about(tmp_path):
     assert ("sheet", "Old links") in keys(found) and not found.groups[0].network
 
 
+@pytest.mark.parametrize(
+    ("ids", "is_asked"),
+    [
+        (("C1", "C2", "C3"), False),
+        (("C1", "C2", "C1"), True),
+        (("C1", "C2", "West-East"), False),
+        (("West-Hub", "Hub-East", "West-Hub-East"), True),
+    ],
+)
+def test_an_id_that_speaks_against_a_fibre_of_its_own_is_asked_about(tmp_path, ids, is_asked):
+    rows = map(",".join, zip((*SPANS, "West,East,20,10,,,exists"), ids, strict=True))
+    found = book(tmp_path, *rows, header=f"{HEADER},Circuit ID")
+    assert keys(found) == [("links", "ids", "Circuit ID")] * is_asked
+
+
+def test_a_struck_out_column_of_circuits_is_asked_about(tmp_path):
+    def strike(workbook, sheet):
+        sheet.write("H1", "Circuits", workbook.add_format({"font_strikeout": True}))
+
+    def found(**answers):
+        rows = (f"{row},2" for row in SPANS)
+        return book(tmp_path, *rows, header=f"{HEADER},Circuits", decorate=strike, **answers)
+
+    key = "links", "column", "Circuits"
+    assert keys(found()) == [key]
+    for answer, circuits in (("circuits", 2), ("ignore", 1)):
+        (group,) = found(answers={key: answer}).groups
+        assert group.problem is None and {link.circuits for link in group.links} == {circuits}
+
+
 def test_a_row_of_units_and_a_total_change_nothing(tmp_path):
     found = files(tmp_path, lines(HEADER, ",,$,ms,,€,", *SPANS, "Total,,,,,850,").replace(",", ";"))
     assert found.groups[0].problem is None and found.groups == files(tmp_path, lines(HEADER, *SPANS)).groups
@@ -222,6 +252,12 @@ def test_a_table_that_cannot_be_used_is_refused(tmp_path, text, cause):
         ("loss of one substation and 2 crash or 1 lies", None),
         ("partial loss of one substation", None),
         ("loss of substations", None),
+        ("loss of any substation", ("outage:1@site",)),
+        ("loss of any substations", None),
+        ("any links are cut", None),
+        ("1 lies plus 2 crash or loss of one substation", None),
+        ("a cut fibre or 1 crash + 1 liar", None),
+        ("uniform, 2 crash or loss of one substation", ("crash:2,uniform", "outage:1@site,uniform")),
     ],
 )
 def test_failures_of_sites_and_fibres_are_read_in_words(text, models):
@@ -245,3 +281,16 @@ def test_the_example_workbook_says_what_its_csv_files_do():
 def test_a_dry_run_names_the_sheet():
     done = CliRunner().invoke(cli, ["fleet", str(EXAMPLES / "grid.xlsx"), "--dry-run", "--json"])
     assert {group["network"] for group in json.loads(done.stdout)["groups"]} == {'sheet "Links"'}
+
+
+def test_a_dry_run_gives_a_workbook_the_problem_of_its_network_file(tmp_path):
+    def dry_run(name):
+        done = CliRunner().invoke(cli, ["fleet", str(tmp_path / name), "--dry-run", "--json"])
+        (group,) = json.loads(done.stdout)["groups"]
+        return done.exit_code, group | {"place": "", "network": ""}
+
+    book(tmp_path, *SPANS, ROUTE, kind="loss of one substation")
+    files(tmp_path, FILE, "net.toml", kind="outage:1@site")
+    code, group = dry_run("fleet.xlsx")
+    assert (code, group) == dry_run("fleet.csv")
+    assert group["problem"] is None and group["impossible"]  # The route is lost with its hub.

@@ -52,7 +52,7 @@ def check_read(table: Table, column: int, role: str, reading: Reading) -> None:
         choices = {"trust": "the workbook is always calculated before it is saved"}
         reading.ask(("formulas", title), entry.place(column), text, choices, [entry.group])
     is_struck = sheet.looks.get(table.header.number, {}).get(column, Look()).line
-    if (is_struck or column in sheet.hidden_columns) and role in VALUES and role not in table.chosen:
+    if (is_struck or column in sheet.hidden_columns) and role in {*VALUES, "circuits"} - table.chosen:
         text = f"The column {quoted(title)} is {is_struck or 'hidden'}."
         choices = {role: "it is read all the same", "ignore": _IGNORE}
         reading.ask(("column", title), sheet.place(table.header.number, column), text, choices)

@@ -94,7 +94,7 @@ _TERM = r"(?:byzantine|crash|outage):\d{1,6}(?:@[a-z0-9_.-]{1,64})?"
 _NETWORK_MODEL = re.compile(rf"(?:{_TERM}|cut:\d{{1,6}})(?:,(?:{_TERM}|cut:\d{{1,6}}))*(?:,uniform)?")
 _SPAN = "(?:fib(?:re|er)|link|circuit|cable)"
 _SITE = "(?:whole )?(?:substation|site|station)"
-_HOW_MANY = rf"(?:up to |any )?(?P<count>an?|any|{_SYMBOLS['9']})"
+_HOW_MANY = rf"(?:up to |any )?(?P<count>an?|any(?!.*(?:{_SPAN}|{_SITE}|cut|outage)s)|{_SYMBOLS['9']})"
 _IN_WORDS = {  # the terms that need a network
     rf"{_HOW_MANY} (?:cut {_SPAN}s?|{_SPAN} cuts?|{_SPAN}s? (?:is |are )?cut)": "cut:{}",
     rf"(?:the )?(?:loss|outage) of {_HOW_MANY} {_SITE}s?": "outage:{}@site",
@@ -149,12 +149,14 @@ def _on_a_network(parts: list[str]) -> tuple[str, ...]:
             phrases[-1] += joint + after
     each = [(term,) if (term := _network_term(one)) else _counted_models(one) for one in phrases]
     models = tuple(model for some in each for model in some)
-    if False not in are_apart:
-        return models
+    is_uniform = any(model.endswith(",uniform") for model in models)
+    # "A plus B or C" may mean "A plus either B or C".
+    if False not in are_apart and not any(re.search(r"plus|\+", phrase) for phrase in phrases):
+        return tuple(re.sub("(?<=@site)$", ",uniform" * is_uniform, model) for model in models)
     terms = ",".join(model.removesuffix(",uniform") for model in models)
     if True in are_apart or len(models) > len(phrases) or terms.count("cut:") > 1:
         raise Unreadable("does not say which failures the cut or the lost site goes with")
-    return (terms + ",uniform" * any(model.endswith(",uniform") for model in models),)
+    return (terms + ",uniform" * is_uniform,)
 
 
 def _counted_models(text: str) -> tuple[str, ...]:

@@ -15,12 +15,13 @@ from rbfoundry.fleet.columns import check_read, check_unread
 from rbfoundry.fleet.grid import Row, Sheet, fold, quoted
 from rbfoundry.fleet.headers import HEADER_SEARCH_ROWS, joined
 from rbfoundry.fleet.looks import check_looks
+from rbfoundry.fleet.networks import site_key
 from rbfoundry.fleet.outside import Outside
 from rbfoundry.fleet.questions import Interview, Key
 from rbfoundry.fleet.reading import OUT, Entry, Reading, Table
 from rbfoundry.fleet.requirements import Asked, Values
 from rbfoundry.fleet.rows import ROW_CHOICES, TALLY, Loose, check_widths
-from rbfoundry.fleet.shapes import IN_SERVICE, NOT_IN_SERVICE, PLACEHOLDER
+from rbfoundry.fleet.shapes import IN_SERVICE, NO_NAME, NOT_IN_SERVICE, PLACEHOLDER, named_in
 from rbfoundry.fleet.titles import LINK_TITLES, sort_of, title_words
 
 _END = "(end|site|substation|station)"
@@ -149,6 +150,25 @@ def fill(table: Table, header: list[Row], reading: Reading) -> None:
         elif any(values):
             check_unread(table, column, table.sorts.get(column, "unknown"), reading)
     check_looks(table, reading)
+    for column in (one for one, sort in table.sorts.items() if sort == "id"):
+        _check_ids(table, column, reading)
+
+
+def _check_ids(table: Table, column: int, reading: Reading) -> None:
+    """A link with no `via` is taken for a fibre of its own, which its id may contradict."""
+    sites = {site_key(entry[end]) for entry in table.entries for end in ("from", "to")}
+    title, holders = table.title(column), dict[tuple[str, str], set[str]]()
+    for entry in table.entries:
+        name, ends = entry.row.cell(column), {site_key(entry["from"]), site_key(entry["to"])}
+        is_route = cells.reads(_via, entry["via"]) and _via(entry["via"])
+        if is_route or is_retired(entry) or NO_NAME.fullmatch(fold(name)):
+            continue
+        is_shared = holders.setdefault((fold(entry["group"]), fold(name)), ends) != ends
+        if is_shared or named_in(site_key(name), sites) - named_in(" ".join(ends), sites):
+            text = f"{quoted(name)} under {quoted(title)} is another link's too, or names a third site. "
+            text += "If the link is a route, give it a `via`."
+            choices = {"ignore": "each link with no via is a fibre of its own, whatever its id"}
+            reading.ask(("ids", title), entry.place(column), text, choices)
 
 
 def _is_read(row: Row, reading: Reading) -> bool:
