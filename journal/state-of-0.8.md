@@ -1,24 +1,26 @@
 # What 0.8.0 still needs
 
-This page lists unfinished designs, and where each one's remaining steps are. Delete it at the release.
+This page lists what is unfinished, and where the remaining steps are. Delete it at the release. Nothing is half switched.
 
-| Work | State | Remaining steps |
+| Work | State | What remains |
 |---|---|---|
-| The controller's machine with streams | Built beside the old one, with a simulator, a model, the real runtime in the testbed, and a migration. No node runs it | [The machine](controller/streams-machine.md), [the runtime](controller/streams-runtime.md), [the judge](controller/streams-judge.md), [the migration](controller/streams-migration.md), [the review](controller/streams-review.md), which has four open holes. One of them splits a group. `live/` and `chaos/controllers` are not ported. `testbed/networks/bundles.py` imports from `testbed/controller` |
-| The ledger's identity | In use | [Open points](ledger/ledger-identity.md). The large sweep of seeds must be run on the final rules. `ledger move` no longer refuses a fourth move before the first start, which 0.7.0 did. Remembering an incarnation across a restart [lost records and was taken out again](bugs/two-lost-and-a-restart.md) |
-| One request pipeline | In use. Allowances, closing, searchers and referees still differ between sizes and networks | [The plan](requests/one-pipeline.md). Waits and prices were compared only on an overloaded machine |
-| Routes and cut links | In use | [Plans under dense faults are expensive](networks/cut-links.md). A removed member's exits and `link_bytes` ignore cuts. The checker's and the search's speed were not measured again |
-| The origin's signature | Both checkers, keys, theorems and exports | [`search --signed`, the API, `fleet`, bundles and live runs](proof/signed-protocols.md). Live runs do not check signatures yet, so port them to the new machine first |
-| A plan wherever one exists | Not begun | Two hops against two liars, and plain rings under `crash:3 or byzantine:2` |
+| The controllers' rules | In use, and the machine with forks is deleted | [The sweeps](controller/streams-judge.md) have not passed 100,000 seeds on one commit. A pair does not withstand a partner that lies. `controller/` has about 14,500 lines, against a goal of 9,500. Two of 15 runs across sites had a p99 over 150 ms, [for no known reason](controller/streams-speed.md) |
+| The ledger's identity | In use | [The sweep and open points](ledger/ledger-identity.md). A restart beside two lost machines [still stops the ledger](bugs/two-lost-and-a-restart.md) |
+| One request pipeline | In use, at 11,600 lines against a goal of 8,600. Allowances, adapting and the referees' judging still differ between sizes and networks | [The plan](requests/one-pipeline.md), whose next step is to hand out whole groups. A fleet's time and mean price match 0.7.0's, but a burst may be 10% slower |
+| A plan wherever one exists | [Constructions and two theorems](search/construction.md) answer 196 of 200 drawn requests | Some tight limits on delay or sends have a plan and get `none-found`. [Plans under dense faults with cuts are expensive](networks/cut-links.md) |
+| The origin's signature | In use, and the default of `fleet` | The policy was not trained for it, and the learner's library ignores signed protocols |
+| From a spreadsheet to an approved plan | A workbook can have a sheet of links. Rules and traces can be exported | `study`, advice for a group that has no plan, and the approver's page. Rent and links that could be bought are read, and nothing uses them yet. No automated test takes a sheet of links through a search and a rollout |
+| The learned library, and lasting at scale | Not begun | |
+| A smaller source and manual | The fault tests are in `testbed/`, and `controller/` is regrouped | The other packages, and the manual |
 
-## Tests that are weaker than in 0.7.0
+## Tests that are weaker than they should be
 
-- The ledger's simulator first shows two of its planted errors after about 1,200 seeds, where it took under 250. The cause is not known.
+- The whole test of the IEC 104 bridge is skipped unless `IEC104_PYTHON` names a Python that has its library, whose requirements conflict with the product's.
 - `test_a_stop_answers_every_line_truly_for_as_long_as_the_reader_takes_some` no longer stops a node that still has unsigned lines.
-
-These changes to tests and judges have had no second reader: the tests of the scheduler's removed rules and its re-aimed planted bugs; the ledger's restored checks and new excuses in `testbed/ledger`;
-the enrolment in `test_upgrade.py` and `test_old_histories.py`; and the lost status key in `test_survey.py`.
+- [The second reading of the switch](testing/review-of-the-switch.md) names what it did not read, and three behaviours with no test.
+- The deleted test of the scheduler's even share has had no second reader.
 
 ## Testing on one machine
 
-With several sweeps and benchmarks beside it, the whole suite took over twice as long, and its longest fault test passed its limit of 900 s. Two regressions showed only in `tests/chaos`, so run `test_partial_cuts.py` after any change to the scheduler or the ledger.
+With sweeps and benchmarks beside it, the whole suite takes up to twice as long, and its longest fault test can pass its limit of 900 s. Some regressions show only in `tests/chaos`, so run `test_partial_cuts.py`
+after any change to the scheduler or the ledger.

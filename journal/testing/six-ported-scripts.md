@@ -28,11 +28,12 @@ It also holds [the ports of the ledger's scripts](ledger-ported-scripts.md).
 | | `false_totals_fill_disks` | Receivers add up sizes themselves. The liar opens a stream for each share, and shows no marks |
 | | `half_held_branch_splits` | The liar hides a batch from one member and calls it old. A run in which nothing is delivered, or nothing hidden, now gives no verdict, where it passed |
 | | `last_round_kills_pair` | The liar claims the greatest epoch, rank, counts and marks that the wire can carry |
-| After a change, `confirmed` waits for a strong set | `removal_takes_confirmed` | The members are attested before the last line, which only marks the end |
+| After a change, `confirmed` waits for a strong set | `removal_takes_confirmed` | The new member is attested before the last line, which only marks the end |
 | A closing waits for absent members, and health says so | `growth_blocks_new_members`, `model_change_splits_set` | They accept exactly those two warnings while they set the scene |
 | An emptied member is `recovering` until all peers have answered, and one that lacks a batch is `behind` | `equal_histories_stuck`, `rot_forges_delivery`, `ninth_epoch`, `skipped_epoch_splits_set` | Only those members may be in those states while the scene is set |
-| An upgrade needs an archive | `upgrade_then_lost_folder`, `restored_rollout_makes_rival_group` | They make one. The emptied member is started without it |
+| An upgrade needs an archive | `upgrade_then_lost_folder`, `restored_rollout_makes_rival_group` | They make one. The emptied member must report `missed` without it, and get the alarm with it |
 | A rollout in one step signs only for confirmed groups | `fleetlib`, `rerun_undoes_roll_back`, `site_survivor_shown_as_covered` | They pass a mapping file that confirms all groups |
 | Nodes print no warning of a fork | `dead_liar_is_confirmed` | It counts the nodes that logged votes for two batches in one slot of the storm |
 
 With these, 246 of the 250 scripts pass. The three of `scale2` show their bugs, which are open. `backlog_idles_workers` gives no verdict, since its backlog never has 40 jobs queued.
+[A second reader](review-of-the-switch.md) found no verdict loosened. The ports of `half_held_branch_splits` and `false_totals_fill_disks` attack less hard than their originals.
