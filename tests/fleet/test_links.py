@@ -213,6 +213,17 @@ def test_a_struck_out_column_of_circuits_is_asked_about(tmp_path):
         assert group.problem is None and {link.circuits for link in group.links} == {circuits}
 
 
+@pytest.mark.parametrize(
+    "row", ["West,Hub,10,5,-,400,retired", "hub,west,,,,,retired", "East,West,20,10,Hub,,retired"]
+)
+@pytest.mark.parametrize("is_first", [True, False])
+def test_a_link_that_exists_and_is_retired_serves_no_group(tmp_path, row, is_first):
+    rows = (row, *SPANS, ROUTE) if is_first else (*SPANS, ROUTE, row)
+    sites, answers = dict.fromkeys(("Moor", "Weir"), SITES["Moor"]), {("links", "sites", "shared"): "same"}
+    for group in book(tmp_path, *rows, sites=sites, answers=answers).groups:
+        assert not group.network and f"row {2 if is_first else 5} says that it is retired" in group.problem
+
+
 def test_a_row_of_units_and_a_total_change_nothing(tmp_path):
     found = files(tmp_path, lines(HEADER, ",,$,ms,,€,", *SPANS, "Total,,,,,850,").replace(",", ";"))
     assert found.groups[0].problem is None and found.groups == files(tmp_path, lines(HEADER, *SPANS)).groups

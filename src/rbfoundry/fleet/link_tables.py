@@ -191,6 +191,10 @@ def is_retired(entry: Entry) -> bool:
     return entry.fate == OUT or (cells.reads(state, entry["status"]) and state(entry["status"]) == OUT)
 
 
+def read_via(entry: Entry, reading: Reading) -> tuple[str, ...]:
+    return Values([entry], reading).agreed("via", _via) or ()
+
+
 def read_link(entry: Entry, reading: Reading) -> Link:
     values, exists = Values([entry], reading), entry.fate != "link to buy"
 
@@ -201,7 +205,7 @@ def read_link(entry: Entry, reading: Reading) -> Link:
     delay = values.agreed("delay", _delay) if exists or is_given("delay") else None
     circuits = values.agreed("circuits", _circuits) if is_given("circuits") else None
     rent = values.agreed("rent", _rent) if is_given("rent") else None
-    via = values.agreed("via", _via) or ()
+    via = read_via(entry, reading)
     if exists and not (price and delay):
         raise Unsettled(
             f"{entry.place()}: the link has no {'delay' if price else 'price'}; expected {LINK_TITLES}"

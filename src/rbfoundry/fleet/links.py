@@ -20,7 +20,7 @@ from rbfoundry.fleet.addresses import file_name
 from rbfoundry.fleet.cells import Unsettled
 from rbfoundry.fleet.columns import check_read
 from rbfoundry.fleet.grid import Sheet, fold, quoted
-from rbfoundry.fleet.link_tables import AboutLinks, Link, find_table, read_link, read_state
+from rbfoundry.fleet.link_tables import AboutLinks, Link, find_table, read_link, read_state, read_via
 from rbfoundry.fleet.members import names_in
 from rbfoundry.fleet.networks import site_key
 from rbfoundry.fleet.reading import OUT, Doubt, Entry, Reading, ReadOptions, Table
@@ -85,7 +85,7 @@ class Links:
                 where = table.sheet.place(table.header.number, table.roles[role][1])
                 raise InputError(f'{where}: a second column gives the links\' "{role}"; remove or rename one')
         self._tables[source].append(table)
-        for entry in table.entries:
+        for entry in (one for one in table.entries if one.fate != OUT):  # An answer may have skipped some.
             for end in _ends(entry):
                 self._at[source, end].append(entry)
 
@@ -183,7 +183,7 @@ class Links:
 
     def _rows_within(self, source: str, group: str, sites: frozenset[str]) -> list[Entry]:
         near = dict.fromkeys(entry for site in sorted(sites) for entry in self._at.get((source, site), ()))
-        return [one for one in near if one.fate != OUT and _ends(one) <= sites and self._serves(one, group)]
+        return [one for one in near if _ends(one) <= sites and self._serves(one, group)]
 
     def _serves(self, entry: Entry, group: str) -> bool:
         if "group" not in entry.table.roles:
@@ -205,6 +205,14 @@ class Links:
                 waits = True
         if waits:
             raise Asked
+        for old in (one for one in rows if one.fate == OUT):
+            for entry in (one for one, link in links.items() if link.exists and _ends(one) == _ends(old)):
+                way = tuple(map(site_key, (old["from"], *read_via(old, self._reading), old["to"])))
+                if _way(links[entry]) in (way, way[::-1]):
+                    raise Unsettled(
+                        f"{entry.place()} has a link that exists, but {old.place()} says that it is "
+                        "retired: remove the row that is out of date"
+                    )
         return links
 
     def finish(self) -> list[str]:
