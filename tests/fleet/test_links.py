@@ -224,6 +224,19 @@ def test_a_link_that_exists_and_is_retired_serves_no_group(tmp_path, row, is_fir
         assert not group.network and f"row {2 if is_first else 5} says that it is retired" in group.problem
 
 
+@pytest.mark.parametrize(
+    ("sites", "rows"),
+    [
+        (["1.1", "1.1", "1-1", "1-1", "2", "2"], ["1.1,2,10,5,,,exists"]),
+        (["1.1", "1.1", "2", "2"], ["1-1,2,10,5,,,exists"]),
+        (["2", "2", "3", "3"], ["2,1.1,10,5,,,exists", "1-1,3,10,5,,,exists", "2,3,20,10,1.1,,exists"]),
+    ],
+)
+def test_names_that_differ_in_punctuation_are_not_taken_for_one_site(tmp_path, sites, rows):
+    (group,) = book(tmp_path, *rows, sites={"Moor": sites}).groups
+    assert not group.network and all(text in group.problem for text in ('"1.1"', '"1-1"', "one site or two"))
+
+
 def test_a_row_of_units_and_a_total_change_nothing(tmp_path):
     found = files(tmp_path, lines(HEADER, ",,$,ms,,€,", *SPANS, "Total,,,,,850,").replace(",", ";"))
     assert found.groups[0].problem is None and found.groups == files(tmp_path, lines(HEADER, *SPANS)).groups

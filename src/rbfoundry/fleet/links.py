@@ -158,6 +158,7 @@ class Links:
         self.rows[first.group], self._whole.sites[first.group] = rows, written
         homes = self._homes(source, listed)
         links = self._read(source, first.group, rows)
+        _require_one_spelling(homes, links)
         linked = {site_key(end) for link in links.values() for end in link.ends}
         for site, entry in {site: entry for entry, site in reversed(homes.items())}.items():
             if len(written) > 1 and site_key(site) not in linked:
@@ -270,6 +271,19 @@ def _ends(entry: Entry) -> set[str]:
 
 def _way(link: Link) -> tuple[str, ...]:
     return tuple(map(site_key, (link.ends[0], *link.via, link.ends[1])))
+
+
+def _require_one_spelling(homes: Mapping[Entry, str], links: Mapping[Entry, Link]) -> None:
+    """Neither guess is safe: one site would get the other's links, and two would not fail together."""
+    first: dict[str, tuple[Entry, str]] = {}
+    on_links = ((entry, site) for entry, link in links.items() for site in (*link.ends, *link.via))
+    for entry, site in (*homes.items(), *on_links):
+        earlier, spelling = first.setdefault(site_key(site), (entry, site))
+        if fold(spelling) != fold(site):
+            raise Unsettled(
+                f"{quoted(spelling)} in {earlier.place()} and {quoted(site)} in {entry.place()} may be "
+                "one site or two: spell them alike, or make them differ in a letter or a digit"
+            )
 
 
 def _as_name(text: str) -> str:
