@@ -237,6 +237,12 @@ def test_names_that_differ_in_punctuation_are_not_taken_for_one_site(tmp_path, s
     assert not group.network and all(text in group.problem for text in ('"1.1"', '"1-1"', "one site or two"))
 
 
+def test_an_ignored_column_gives_no_sites(tmp_path):
+    answers = {("column", "Substation"): "ignore"}
+    found = book(tmp_path, *SPANS, answers=answers)
+    assert ("links", "group", "Moor") in keys(found) and not found.groups[0].network
+
+
 def test_a_row_of_units_and_a_total_change_nothing(tmp_path):
     found = files(tmp_path, lines(HEADER, ",,$,ms,,€,", *SPANS, "Total,,,,,850,").replace(",", ";"))
     assert found.groups[0].problem is None and found.groups == files(tmp_path, lines(HEADER, *SPANS)).groups

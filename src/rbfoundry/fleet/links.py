@@ -123,7 +123,9 @@ class Links:
         if (source, table) not in self._site_columns:
             rows = table.entries
             titled = [one for one in table.sorts if sort_of(table.header.cell(one)) == "site"]
-            column = max(titled + [one for one in table.locations if fit(one)[0]], key=fit, default=None)
+            fitting = titled + [one for one in table.locations if fit(one)[0]]
+            answers = {one: self._whole.interview.known("column", table.title(one)) or "" for one in fitting}
+            column = max((one for one in fitting if answers[one].lower() != "ignore"), key=fit, default=None)
             self._site_columns[source, table] = column
             if column is not None:
                 table.site_column = column
