@@ -243,6 +243,21 @@ def test_an_ignored_column_gives_no_sites(tmp_path):
     assert ("links", "group", "Moor") in keys(found) and not found.groups[0].network
 
 
+def test_only_a_chosen_sheet_of_links_is_read(tmp_path):
+    def found(*sheets, **options):
+        return read(tmp_path, tmp_path / "fleet.xlsx", sheets=sheets, **options)
+
+    book(tmp_path, *SPANS, sites={"Moor": ["West"] * 4}, **{"Message budget": 100})
+    assert keys(found("Controllers")) == [("sheet", "Links")]
+    left_out = found("Controllers", answers={("sheet", "Links"): "ignore"})
+    assert left_out.groups[0].problem is None and not left_out.groups[0].network
+    with pytest.raises(InputError, match="--sheet"):
+        found("Controllers", answers={("sheet", "Links"): "read"})
+    book(tmp_path, *SPANS, name="Old links")
+    (group,) = found("Controllers", "old links").groups
+    assert group.problem is None and len(group.links) == 2
+
+
 def test_a_row_of_units_and_a_total_change_nothing(tmp_path):
     found = files(tmp_path, lines(HEADER, ",,$,ms,,€,", *SPANS, "Total,,,,,850,").replace(",", ";"))
     assert found.groups[0].problem is None and found.groups == files(tmp_path, lines(HEADER, *SPANS)).groups

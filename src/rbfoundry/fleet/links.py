@@ -31,6 +31,7 @@ from rbfoundry.fleet.titles import LINK_TITLES, sort_of, title_words
 
 _PLAIN_SHEET = re.compile(r"((wan|network|comms?) )?(links|circuits|connections)( list)?|network|sheet\d+")
 _SHEET = {"read": "its links are read", "ignore": "whatever the sheet holds, now or later, changes no group"}
+_LEFT_OUT = {"ignore": "--sheet is meant to leave it out, and no group needs its links"}
 _UNUSED = {"ignore": "no group uses such a link"}
 _WORKBOOK = ""  # the source of a group that names no file
 
@@ -57,14 +58,17 @@ class Links:
 
     def take(self, sheets: list[Sheet]) -> list[Sheet]:
         """Reads a workbook's sheets of links, and returns its other sheets."""
-        others = []
+        others, chosen = [], set(map(fold, self._whole.options.sheets))
         for sheet in sheets:
             if not (found := sheet.name and find_table(sheet, self._asking)):
                 others.append(sheet)
                 continue
             answer = "read"
             is_plain = _PLAIN_SHEET.fullmatch(fold(sheet.name)) and not (sheet.is_hidden or self._tables)
-            if not is_plain or self._whole.interview.known("sheet", sheet.name):
+            if chosen and fold(sheet.name) not in chosen:
+                text = "The sheet has links, which are not read unless --sheet names it too."
+                answer = self._whole.ask(("sheet", sheet.name), sheet.place(0), text, _LEFT_OUT) or ""
+            elif not chosen and (not is_plain or self._whole.interview.known("sheet", sheet.name)):
                 text = "The sheet has links, but is hidden, is not the first, or has an unusual name."
                 answer = self._whole.ask(("sheet", sheet.name), sheet.place(0), text, _SHEET) or ""
             if answer == "read":
