@@ -258,6 +258,16 @@ def test_only_a_chosen_sheet_of_links_is_read(tmp_path):
     assert group.problem is None and len(group.links) == 2
 
 
+@pytest.mark.parametrize("rows", [("Links",), ("Site,Site", "North,East")])
+def test_a_sheet_named_for_links_with_no_table_is_asked_about(tmp_path, rows):
+    def found(**more):
+        fleet = {"sites": {"Moor": ["West"] * 4}, "Message budget": 100}
+        return book(tmp_path, *rows[1:], header=rows[0], **fleet, **more)
+
+    assert keys(found()) == [("sheet", "Links")]
+    assert found(answers={("sheet", "Links"): "ignore"}).groups[0].problem is None
+
+
 def test_a_row_of_units_and_a_total_change_nothing(tmp_path):
     found = files(tmp_path, lines(HEADER, ",,$,ms,,€,", *SPANS, "Total,,,,,850,").replace(",", ";"))
     assert found.groups[0].problem is None and found.groups == files(tmp_path, lines(HEADER, *SPANS)).groups

@@ -97,7 +97,8 @@ class Outside:
     def sheet(self, sheet: Sheet, is_left_out: bool, why: str | None) -> None:
         """For a sheet that is not read. `why` is given if it has a table."""
         is_harmless = self._is_a_choice if _PICK_LISTS.fullmatch(fold(sheet.name)) else None
-        odd = (row for row in sheet.rows if why or not self.is_label(row.text))
+        is_for_links = "link" in fold(sheet.name)  # Sites such as North and East would pass for labels.
+        odd = (row for row in sheet.rows if why or is_for_links or not self.is_label(row.text))
         row = next(
             (row for row in odd if why or not (is_harmless and all(map(is_harmless, row.cells)))), None
         )
@@ -106,7 +107,7 @@ class Outside:
             text = (
                 why or sheet.damage or f"The sheet has no table, and says {quoted(row.text if row else '')}."
             )
-            text += f" A table of links has the columns {LINK_TITLES}." * ("link" in fold(sheet.name))
+            text += f" A table of links has the columns {LINK_TITLES}." * is_for_links
             choices = {"ignore": "whatever the sheet holds, now or in a later file, changes no group"} | (
                 {"read": "its table is read too"} if why else {}
             )
