@@ -5,7 +5,8 @@ import hashlib
 import json
 import shutil
 import socket
-from contextlib import AsyncExitStack, asynccontextmanager
+import weakref
+from contextlib import AsyncExitStack, ExitStack, asynccontextmanager
 from pathlib import Path
 
 import pytest
@@ -60,11 +61,12 @@ class Recorded:
     def sign(self, names=None, **fields):
         last, names = self.group, names or self.group.names
         known = {member.name: member for member in last.members} if last is not self.before else {}
-        with reserved_ports(len(names)) as ports:
-            members = [
-                known.get(name, Member(name, f"127.0.0.1:{port}"))
-                for name, port in zip(names, ports, strict=True)
-            ]
+        ports = (held := ExitStack()).enter_context(reserved_ports(len(names)))
+        weakref.finalize(self, held.close)
+        members = [
+            known.get(name, Member(name, f"127.0.0.1:{port}"))
+            for name, port in zip(names, ports, strict=True)
+        ]
         usual = (
             {"after": last}
             if isinstance(last, Group)
