@@ -45,7 +45,7 @@ def time_command(command: str, folder: Path, what: str, *arguments: object, runs
     click.echo(f"{what}: {', '.join(seconds)} s ({said.partition('.')[0]})")
 
 
-def time_silence(command: str, folder: Path) -> None:
+def time_silence(command: str, folder: Path, signing: str) -> None:
     """On a copy of the example in which each address is a socket of this process that never answers."""
     timed, ledger = partial(time_command, command, folder), ("--data", "ledger")
     allow_many_files()
@@ -55,16 +55,16 @@ def time_silence(command: str, folder: Path) -> None:
             return f"127.0.0.1:{stack.enter_context(socket.create_server(('127.0.0.1', 0))).getsockname()[1]}"
 
         (folder / "silent.csv").write_text(re.sub(r"\d+(\.\d+){3}", silent, EXAMPLE.read_text()))
-        dry_run = "silent.csv", "--rollout", "silent", *ledger, "--dry-run", "--save", "change"
+        dry_run = "silent.csv", "--rollout", "silent", signing, *ledger, "--dry-run", "--save", "change"
         timed("dry run of the copy", *dry_run, runs=1)
         timed("its apply", "apply", "change", *ledger, runs=1)
         timed("dry run of new keys, offline", *dry_run, "--renew", "all", "--offline")
         timed("dry run of new keys, all silent", *dry_run, "--renew", "all")
 
 
-def time_proposals(command: str, folder: Path) -> None:
+def time_proposals(command: str, folder: Path, signing: str) -> None:
     timed = partial(time_command, command, folder)
-    ledger, rollout = ("--data", "ledger"), (EXAMPLE, "--rollout", "proposed")
+    ledger, rollout = ("--data", "ledger"), (EXAMPLE, "--rollout", "proposed", signing)
     for what, orders in (
         ("all groups new", ()),
         ("no change", ()),
@@ -78,14 +78,20 @@ def time_proposals(command: str, folder: Path) -> None:
 
 
 @click.command()
-@click.option("--command", default=str(Path(sys.executable).with_name("rbfoundry")), help="What to time.")
+@click.option(
+    "--command",
+    default=str(Path(sys.executable).with_name("rbfoundry")),
+    help="What to time. It must know --unsigned.",
+)
 @click.option("--groups", default=0, help="Then roll out, and start this many groups from their folders.")
 @click.option("--proposals", is_flag=True, help="Then time dry runs, applies and the dossier.")
-def main(command: str, groups: int, proposals: bool) -> None:
+@click.option("--signed", is_flag=True, help="Let protocols rely on signatures, which those of 0.7.0 cannot.")
+def main(command: str, groups: int, proposals: bool, signed: bool) -> None:
+    signing = "--signed" if signed else "--unsigned"
     with tempfile.TemporaryDirectory() as name:
         folder, started = Path(name), time.monotonic()
         places = ["--data", folder / "ledger", "--out", folder / "report"]
-        done = subprocess.run([command, "fleet", EXAMPLE, "--json", *places], stdout=subprocess.PIPE)
+        done = subprocess.run([command, "fleet", EXAMPLE, "--json", signing, *places], stdout=subprocess.PIPE)
         seconds, answers = time.monotonic() - started, json.loads(done.stdout)["groups"]
         ratios = {}
         for group in answers:
@@ -100,10 +106,10 @@ def main(command: str, groups: int, proposals: bool) -> None:
             if ratio != 1:
                 click.echo(f"{fault}, n={n}: {messages} ({ratio - 1:+.1%})")
         if proposals:
-            time_proposals(command, folder)
-            time_silence(command, folder)
+            time_proposals(command, folder, signing)
+            time_silence(command, folder, signing)
         if groups:
-            changes = fleet(EXAMPLE, folder, "--time", "0", "--offline")[:groups]
+            changes = fleet(EXAMPLE, folder, "--time", "0", "--offline", signing)[:groups]
             deliveries = sum(exchange(change["folder"], folder / "states") for change in changes)
             click.echo(f"{len(changes)} groups started from their folders, and made {deliveries} deliveries")
     confirmed = sum(bool(group["protocol"]) and group["protocol"]["live"] == "confirmed" for group in answers)

@@ -87,7 +87,8 @@ def watch(process: subprocess.Popen) -> Counter[str]:
 def flaw(plan: dict, problem: Problem, max_delay: int | None) -> str | None:
     ranked = problem.ranked(plan["ranks"])
     verdict, charges = prove_plan(plan["source"], ranked)
-    if verdict.outcome != "verified" or floodable(parse(plan["source"], ranked.adversary), ranked.adversary):
+    protocol = parse(plan["source"], ranked.adversary, may_be_signed=problem.signed)
+    if verdict.outcome != "verified" or floodable(protocol, ranked.adversary):
         return f"the plan from {plan['origin']} is not verified, or is floodable"
     stated = plan["key"], plan["price"], plan["delay"], plan["most_sends"]
     if (verdict.key, *charges) != stated or charges.delay > (max_delay or charges.delay):
@@ -102,7 +103,7 @@ def flaws(answer: dict, problem: Problem, max_delay: int | None) -> list[str]:
 
 
 def mean_bound(problem: Problem) -> float:
-    return fmean(floors(origin).price for origin in problem.with_signature().origins())
+    return fmean(floors(origin).price for origin in problem.origins())
 
 
 @click.command(help=__doc__)
@@ -110,17 +111,27 @@ def mean_bound(problem: Problem) -> float:
 @click.option("--workers", type=int, help="Of the cluster, and for the check.  [default: all cores]")
 @click.option("--seed", default=0, show_default=True, help="Another seed has other one-offs.")
 @click.option("--time", "effort", type=float, help="Search for this long, in place of the usual effort.")
+@click.option("--signed", is_flag=True, help="Let plans rely on signatures, which those of 0.7.0 cannot.")
 @click.option("--rollout", is_flag=True, help="Then time a rollout, and a run that must change nothing.")
 @click.option(
     "--cluster", help="A running cluster with an empty ledger. Set RBFOUNDRY_TOKEN and RBFOUNDRY_CA."
 )
 def main(
-    groups: int, workers: int | None, seed: int, effort: float | None, rollout: bool, cluster: str | None
+    groups: int,
+    workers: int | None,
+    seed: int,
+    effort: float | None,
+    signed: bool,
+    rollout: bool,
+    cluster: str | None,
 ) -> None:
     own = ["--data=ledger", *[f"--workers={workers}"] * bool(workers)]
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
-        asked = write_fleet(folder, groups, seed)
+        asked = [
+            (one.with_signature() if signed else one, delay)
+            for one, delay in write_fleet(folder, groups, seed)
+        ]
 
         def fleet(*options: str) -> tuple[dict, float, Counter[str]]:
             command = [
@@ -130,6 +141,7 @@ def main(
                 "fleet",
                 "fleet.csv",
                 "--json",
+                "--signed" if signed else "--unsigned",
                 *([f"--cluster={cluster}"] if cluster else own),
                 *options,
             ]
