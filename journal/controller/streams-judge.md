@@ -53,6 +53,7 @@ These are choices of the design, which [the list of limits](../../docs/internals
 |---|---|
 | Versions may be reversed by a copy that runs beside another, where n ≤ 3f, if a member of that epoch is gone or has lost its folder since | Rank by all members, so that any start beside one crash needs `attest`. |
 | A new member without `--first-start` may need `attest` while some open epoch has no strong set | Take its word, and so let an emptied member vote twice. |
+| Under `uniform` without liars, a delivery binds nobody if an image has replaced its folder, and the origin's folder is absent too | Keep every restarted member `recovering` while a peer has an open slot. |
 | What only a removed member has delivered binds nobody, if all members knew of its closing by then | None, if nobody is left who can tell it. |
 | A removed member's broadcast may be `unconfirmed` if its stream was not ranked when it was removed | Hold the closing open until the operator attests. |
 | A waiting broadcast may be `refused` if the other lane has overtaken it, and a change, a rival stream or a blank folder may have ended that stream | Give it a new counter, and so let it outrank a later one. |

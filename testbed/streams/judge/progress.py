@@ -133,7 +133,8 @@ def _due(record, rest):
     is_uniform = all(terms.faults.uniform for terms in record.certificates.values())
     for folder in record.folders:
         for event in folder.log:
-            counts = folder in folders or (is_uniform and event.run.label not in record.liars)
+            is_binding = is_uniform and event.run.label not in record.liars
+            counts = folder in folders or (is_binding and not _is_undone(record, event, folders))
             if counts and event.kind != MISSED and event.at <= rest.since:
                 had.setdefault(event.payload, []).append((folders.get(folder), event))
     for payload, events in had.items():
@@ -148,6 +149,14 @@ def _due(record, rest):
         if call.confirmed_at <= rest.since and not record.is_beyond_the_model(call.epoch):
             due[call.payload] = call.name, "which was confirmed"
     return due
+
+
+def _is_undone(record, event, folders):
+    """Whether an image has replaced the folder that delivered it, and the origin's folder is lost too."""
+    call, name = record.calls.get(event.payload), event.run.label[0]
+    if not call or call.run.folder in folders or record.certificates[call.epoch or 1].faults.has_liars:
+        return False
+    return any(run.start == IMAGE and run.label[0] == name and run.began >= event.at for run in record.runs)
 
 
 def _is_correct(record, run):
