@@ -9,7 +9,7 @@ each clause. The models are in `testbed/streams/model`, and share no code with t
 | Command | What it does |
 |---|---|
 | `pytest tests/controller/streams/test_model.py` | Searches the 39 quick cases (645,000 states, about 95 CPU seconds), and replays every failing run |
-| `python -m testbed.streams.model long` | Searches the 34 long cases |
+| `python -m testbed.streams.model long` | Searches the 32 long cases (15 million states, about an hour of CPU and up to 3 GB each) |
 | `python -m testbed.streams.model failures` | Finds a new run for each clause whose run in `failures.json` no longer fails |
 
 ## Five models, and what each hides
@@ -97,18 +97,28 @@ compile once for each clause. Runs too deep for a search, such as the 25 steps t
 
 | Long case | States |
 |---|---|
-| Pair, three slots, a lost folder | 186,209 |
+| Pair, three slots, a lost folder | 1,422,097 |
 | Pair, two slots, the origin removed | 295,693 |
-| Pair, a change, an old folder | 56,270 |
+| Pair, a change, an old folder | 352,872 |
+| Pair, two slots, an old folder | 36,779 |
+| Pair, a member replaced, a lost folder | 264,381 |
+| Four, a lost folder | 361,468 |
+| Five, two crashes, a lost folder | 91,491 |
+| Recall among seven, a lost folder | 229,610 |
+| Recall among nine, two liars, a lost folder | 1,287,951 |
+| Streams of three, a lost folder | 127,884 |
+| Three streams of three, an old folder | 77,385 |
+| Streams of four, a lost folder | 71,644 |
+| Streams of five, a lost folder | 27,413 |
+| Streams of six, a liar, an old folder | 1,686,263 |
 | Pair, two changes | 709,568 |
-| Three, two slots, a lost folder | 187,629 |
-| Three, uniform, two slots, a lost folder | 671,961 |
+| Three, two slots, a lost folder | 546,010 |
 | Three, uniform, a member replaced | 95,737 |
-| Three, the origin removed, a lost folder | 358,253 |
+| Three, the origin removed, a peer's folder lost | 2,636,903 |
 | Three, two keys renewed, two slots | 1,010,669 |
 | Three, a forced closing and a change | 355,965 |
 | Four, two keys renewed, a lying origin | 443,919 |
-| Four, an old folder | 27,057 |
+| Four, an old folder | 1,291,825 |
 | Four, a peer renewed, a lying peer | 77,536 |
 | Four, a lying peer's key replaced | 135,013 |
 | Four, a lying origin's key replaced | 102,797 |
@@ -116,6 +126,15 @@ compile once for each clause. Runs too deep for a search, such as the 25 steps t
 | Four, two slots, a lying peer | 88,045 |
 | Four, the origin removed, a lying peer | 159,902 |
 | Four, two changes, a lying origin | 693,649 |
-| Votes of seven, a lost folder | 170,109 |
-| Votes of seven, two liars, a key renewed | 27,266 |
+| Votes of seven, a lost folder | 263,873 |
+| Votes of seven, two liars, a key renewed | 36,314 |
 | Order of seven, two lost folders | 128,554 |
+
+All of them hold. Four cases outgrew the search once `up` was in the model. None failed in the states that were reached, which proves nothing.
+
+| Case | Stopped at | What stands in for it |
+|---|---|---|
+| Three, two slots in the window, a lost folder | 4 million | A window of one slot |
+| Three, the origin removed, any folder lost | 4 million | A staying peer's folder |
+| Three, uniform, two slots, the origin's folder lost | 3 million | One slot. An earlier search of it found that the origin's lost vote could decide a slot, which has a written case. |
+| Five, uniform, a peer's folder lost | 3 million | Three members, and a written case |

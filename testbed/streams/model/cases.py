@@ -91,7 +91,6 @@ LONG = {
     "pair, a member replaced, a lost folder": crash("ab ac", empties=1),
     "four, a lost folder": byzantine("abcd", empties=1),
     "five, two crashes, a lost folder": crash("abcde", 2, empties=1),
-    "five, uniform, a peer's folder lost": crash("abcde", 2, uniform=True, empties=1, at_risk="b"),
     "recall among seven, a lost folder": recall.Scenario(7, 1, 1),
     "recall among nine, two liars, a lost folder": recall.Scenario(9, 2, 1),
     "streams of three, a lost folder": streams("abc", streams=3, loss="empty"),
@@ -101,9 +100,6 @@ LONG = {
     "streams of six, a liar, an old folder": streams("abcdef", 2, 1, is_lying=True, loss="image"),
     "pair, two changes": crash("ab ac cd"),
     "three, two slots, a lost folder": crash("abc", slots=2, empties=1),
-    "three, uniform, two slots, the origin's folder lost": crash(
-        "abc", slots=2, uniform=True, empties=1, at_risk="a"
-    ),
     "three, uniform, a member replaced": crash("abc abd", uniform=True),
     "three, the origin removed, a peer's folder lost": crash("abc bcd", empties=1, at_risk="b"),
     "three, two keys renewed, two slots": crash("abc ABc-ab", moved="AB", slots=2),
