@@ -134,22 +134,36 @@ Wrong guesses of this reading:
 - For `uniform` I first asked only that the member hold the open slots again. The model showed that they must be decided.
 - Several failures were the simulator's. It handed out new files without telling the machine, renewed keys that had never reached a disk, and forgot that a replaced device could still run.
 
-## The last sweeps
+## The sweeps
 
-| Seeds | Failed | Counts |
+A seed costs 0.3 CPU seconds, and its story changes with the machine and the simulator. Each mend of the machine began a new range.
+
+| Machine | First seed | Seeds | Failed | Of those, the machine's |
+|---|---|---|---|---|
+| As it was first written, with the first judge | 20000 and 100000 | 8,000 | 6 | 3: a lying source stayed first, a skipped stream stuck its lane, and a new device hid a name's past |
+| 551d7cc1, with the first judge | 200000 | 6,300 | 15 | At least 2. Most were open ranges of `missed`, or newcomers that needed `attest`. |
+| Before `up` was mended | 310000 | 16,000 | 78 | Over half |
+| Seven versions while it was mended | 330000 | About 47,000 | About 50 | About a third |
+| f4416489 | 1000000 | 29,000 | 8 | 4. A new device that was started with `--first-start` was `up` without a confirmed batch, and an alarm without its body took over a second. |
+| 963fc614 | 2000000 and 3000000 | 30,000 | 7 | 1. Nobody took a removed member's mark, so nobody could skip the slot that it had skipped. |
+| 8971119f | 4000000 | 39,000 | 7 | 2. A liar that claimed to serve a slot held up its skipping for ever, and a new member that was soon removed could not vote. |
+| 0b736189 | 5000000 and 6000000 | 53,000 and 8,000 | 3 | 1, which is open and is described below |
+
+**The 100,000 seeds have not passed on one version of the machine.** The failures that were not the machine's each led to a row of the tables above, or to a
+mend of the simulator. From f4416489 on, each of those passed once the judge was mended.
+
+Two seeds of the last range are strict expected failures in `test_seeds.py`. Neither loses anything.
+
+| Seed | What happens | Whose it is |
 |---|---|---|
-| 20000 to 23999 | 0 | 1,033 CPU seconds. 245,361 deliveries, 65,755 confirmations, 2,906 changes, 2,569 renewed keys, 206 forced closings, 1,991 empty folders, 1,380 images, 602 copies, 1,127 second copies, 1,283 liars and 155 retired ones. |
-| From 100000, stopped after about 4,000 | 6 | Three were the judge's, which demanded what the excuses above now cover, or an exit of a key that knew no living member. Three were the machine's, and are below. |
+| 5048788 | An image delivers its own new broadcast before a confirmed one that a connected peer shows. A renewal has just left no quorum that shows the epoch as open, so no count is believed, and nothing waits. | The machine's. Waiting needs no trust. The list of limits allows the reversal, and the judge does not. |
+| 6006136 | An origin goes back to a copy with a slot under way, and stays blank because a peer is dead. The slot waits until `attest`, which health asks for. | The judge's, which demands `accepted` of an origin that is still a fault. |
 
-**The 100,000 seeds have not been run.** They take about seven CPU hours. Three holes in 8,000 seeds say that they will find more.
+One earlier failure is only worded away. A member that had run beside a copy of itself was `up`, and then abstained after its key was renewed, because a peer handed it the
+copy's vote. The promises now say that it must be restarted first. The machine could instead take dated votes on every connection.
 
-| Seed | Hole | State |
-|---|---|---|
-| 100404 | A liar that answered at once with the wrong body stayed a member's first source, once the correct ones had been slow | Fixed |
-| 102422 | A member had skipped the start of a stream whose rest was lost with the origin's folder. It waited for the rest, and the lane was stuck. | Fixed |
-| 102530 | Under `crash:2` of three, an emptied origin takes a new device in a gone key's seat for a quorum that knows its past. Its next ordinary command overtakes a confirmed one. Versions still give the order. | Open, as the strict expected failure `an_empty_folder_does_not_learn_its_past_from_a_new_device_in_an_old_seat` |
-
-No sweep has run since those fixes. `OPEN` in `tests/controller/streams/test_cases.py` lists the cases that the machine still fails.
+**A pair whose partner lies fails 70 of 600 seeds** (`--group lying-pair`), so the sweeps leave it out. A pair runs as `crash:1`. A liar's counts can then keep the
+other member from delivering its own broadcast, or make it report `missed`. Some of those failures may ask more than any pair can give. Four seeds are strict expected failures.
 
 ## Not simulated
 

@@ -26,6 +26,12 @@ def test_a_lying_partner_does_no_harm(seed):
     simulate(seed, group="lying-pair")
 
 
+@pytest.mark.xfail(strict=True, raises=Violation, reason="journal/controller/streams-judge.md has both")
+@pytest.mark.parametrize("seed", [5048788, 6006136])
+def test_the_seeds_that_the_last_sweep_failed(seed):
+    simulate(seed)
+
+
 def test_a_seed_tells_the_same_story_twice():
     stories = [], []
     for story in stories:
