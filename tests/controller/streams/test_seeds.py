@@ -26,8 +26,8 @@ def test_a_lying_partner_does_no_harm(seed):
     simulate(seed, group="lying-pair")
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="journal/controller/streams-judge.md has both")
-@pytest.mark.parametrize("seed", [5048788, 6006136])
+@pytest.mark.xfail(strict=True, raises=Violation, reason="journal/controller/streams-judge.md has each")
+@pytest.mark.parametrize("seed", [5048788, 5052349, 6006136])
 def test_the_seeds_that_the_last_sweep_failed(seed):
     simulate(seed)
 
