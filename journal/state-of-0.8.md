@@ -4,8 +4,8 @@ This page lists what is unfinished, and where the remaining steps are. Delete it
 
 | Work | State | What remains |
 |---|---|---|
-| The controllers' rules | In use, and the machine with forks is deleted | [The sweeps](controller/streams-judge.md) have not passed 100,000 seeds on one commit. A pair does not withstand a partner that lies. `controller/` has about 14,500 lines, against a goal of 9,500. Two of 15 runs across sites had a p99 over 150 ms, [for no known reason](controller/streams-speed.md) |
-| The ledger's identity | In use | [The sweep and open points](ledger/ledger-identity.md). A restart beside two lost machines [still stops the ledger](bugs/two-lost-and-a-restart.md) |
+| The controllers' rules | In use, and the machine with forks is deleted | [The sweeps](controller/streams-judge.md) have not passed 100,000 seeds on one commit, and still find a hole in every 10,000 to 30,000. One is open. A pair does not withstand a partner that lies. `controller/` has about 14,500 lines, against a goal of 9,500. Two of 15 runs across sites had a p99 over 150 ms, [for no known reason](controller/streams-speed.md) |
+| The ledger's identity | In use | [Open points](ledger/ledger-identity.md). A restart beside two lost machines [still stops the ledger](bugs/two-lost-and-a-restart.md) |
 | One request pipeline | In use, at 11,600 lines against a goal of 8,600. Allowances, adapting and the referees' judging still differ between sizes and networks | [The plan](requests/one-pipeline.md), whose next step is to hand out whole groups. A fleet's time and mean price match 0.7.0's, but a burst may be 10% slower |
 | A plan wherever one exists | [Constructions and two theorems](search/construction.md) answer 196 of 200 drawn requests | Some tight limits on delay or sends have a plan and get `none-found`. [Plans under dense faults with cuts are expensive](networks/cut-links.md) |
 | The origin's signature | In use, and the default of `fleet` | The policy was not trained for it, and the learner's library ignores signed protocols |

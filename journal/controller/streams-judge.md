@@ -147,17 +147,17 @@ A seed costs 0.3 CPU seconds, and its story changes with the machine and the sim
 | f4416489 | 1000000 | 29,000 | 8 | 4. A new device that was started with `--first-start` was `up` without a confirmed batch, and an alarm without its body took over a second. |
 | 963fc614 | 2000000 and 3000000 | 30,000 | 7 | 1. Nobody took a removed member's mark, so nobody could skip the slot that it had skipped. |
 | 8971119f | 4000000 | 39,000 | 7 | 2. A liar that claimed to serve a slot held up its skipping for ever, and a new member that was soon removed could not vote. |
-| 0b736189 | 5000000 and 6000000 | 53,000 and 8,000 | 4 | 2, which are open and are described below |
+| 0b736189 | 5000000 and 6000000 | 53,000 and 8,000 | 4 | 2, which are described below. One is mended |
 
 **The 100,000 seeds have not passed on one version of the machine.** The failures that were not the machine's each led to a row of the tables above, or to a
 mend of the simulator. From f4416489 on, each of those passed once the judge was mended.
 
-Three seeds of the last range are strict expected failures in `test_seeds.py`.
+Three seeds of the last range are in `test_seeds.py`. The second is mended, and the others are strict expected failures.
 
 | Seed | What happens | Whose it is |
 |---|---|---|
 | 5048788 | An image delivers its own new broadcast before a confirmed one that a connected peer shows. A renewal has just left no quorum that shows the epoch as open, so no count is believed, and nothing waits. | The machine's. Waiting needs no trust. The list of limits allows the reversal, and the judge does not. |
-| 5052349 | After a change to a pair, a member never gets its partner's broadcasts. It asks a removed liar of the open earlier epoch for the bodies, again and again. | The machine's. `Pulling._ask` keeps its last source if the entered epoch has no liars, even after a failure. With `not gap.failures` added there, the seed passes. |
+| 5052349 | After a change to a pair, a member never gets its partner's broadcasts. It asks a removed liar of the open earlier epoch for the bodies, again and again. | The machine's. `Pulling._ask` kept its last source if the entered epoch had no liars, even after a failure. |
 | 6006136 | An origin goes back to a copy with a slot under way, and stays blank because a peer is dead. The slot waits until `attest`, which health asks for. | The judge's, which demands `accepted` of an origin that is still a fault. |
 
 One earlier failure is only worded away. A member that had run beside a copy of itself was `up`, and then abstained after its key was renewed, because a peer handed it the

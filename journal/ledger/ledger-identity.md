@@ -121,7 +121,8 @@ a copy that went on in its original's run, and a copy from before format 8. It n
 
 One more seed failed because the simulated client had yet to hear of two moves when the other three replicas stopped. Such a client has no present address, which is a limit. That step now requires that the client has heard of them.
 
-The sweep of 100,000 seeds on the final rules is `operations 3000000 100000`. Its result is not recorded yet.
+On the final rules, `operations 5000000 100000` passed 99,998 seeds at once. The other two, 5026019 and 5040945, pass since the judge was corrected. It had taken any entry that was saved after three replicas had moved for a breach,
+but the first was saved on an acknowledgement that a replica had given from its seat, before its move. A second reader accepted the change, and noted that it also forgives an entry that a mover had synced and not yet acknowledged.
 
 ## Open
 

@@ -27,9 +27,13 @@ def test_a_lying_partner_does_no_harm(seed):
 
 
 @pytest.mark.xfail(strict=True, raises=Violation, reason="journal/controller/streams-judge.md has each")
-@pytest.mark.parametrize("seed", [5048788, 5052349, 6006136])
+@pytest.mark.parametrize("seed", [5048788, 6006136])
 def test_the_seeds_that_the_last_sweep_failed(seed):
     simulate(seed)
+
+
+def test_a_removed_liar_that_serves_nothing_is_not_asked_for_ever():
+    assert simulate(5052349)["changes"]
 
 
 def test_a_seed_tells_the_same_story_twice():

@@ -194,8 +194,9 @@ class Pulling:
         stop = next((slot for slot in range(bodies + 1, stop) if self._has_large(row, slot)), stop)
         ahead = self._servers(row, at.count)
         sources = self._servers(row, bodies) or self._voters(row, bodies) or ahead
-        if gap.asked in sources and self._turns[gap.asked] <= context.now and not context.entered.has_liars:
-            sources = [gap.asked]  # It has served well, and its link's window has grown.
+        has_served = gap.asked in sources and not gap.failures and self._turns[gap.asked] <= context.now
+        if has_served and gap.asked and not context.entered.has_liars:
+            sources = [gap.asked]  # Its link's window has grown.
         gap.asked_at, gap.asked_from = context.now, (at.count, at.held)
         gap.asked = gap.source = min(sources, key=lambda peer: self._turns.get(peer, -math.inf), default=None)
         if gap.source is None:
