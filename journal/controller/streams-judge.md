@@ -160,6 +160,15 @@ Three seeds of the last range are in `test_seeds.py`. The second is mended, and 
 | 5052349 | After a change to a pair, a member never gets its partner's broadcasts. It asks a removed liar of the open earlier epoch for the bodies, again and again. | The machine's. `Pulling._ask` kept its last source if the entered epoch had no liars, even after a failure. |
 | 6006136 | An origin goes back to a copy with a slot under way, and stays blank because a peer is dead. The slot waits until `attest`, which health asks for. | The judge's, which demands `accepted` of an origin that is still a fault. |
 
+On 7839876b, a sweep from 7000000 was stopped after about 98,000 seeds. Five failed. Nobody has traced them or told the machine's from the judge's, and they have no test yet.
+
+| Seeds | What the judge says |
+|---|---|
+| 7042497 | A broadcast is `unconfirmed` for no reason |
+| 7045749, 7090311 | A new broadcast comes as `replayed` |
+| 7065826 | A member stays `recovering` |
+| 7072408 | Broadcasts of two folders come in the wrong order |
+
 One earlier failure is only worded away. A member that had run beside a copy of itself was `up`, and then abstained after its key was renewed, because a peer handed it the
 copy's vote. The promises now say that it must be restarted first. The machine could instead take dated votes on every connection.
 

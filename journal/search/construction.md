@@ -84,6 +84,8 @@ after 3 s, in place of 880 and 838. They now wait for 600 steps, by which time t
 All 149 requests without a limit on delay were answered. Unsigned, no first plan took over 6.7 CPU seconds, and no proof over 6.1. The four misses have limits of 1 to 1.9 times their bounds.
 With 150 seconds, three still got nothing. The fourth, number 10173, got a candidate that was not proved within minutes, so it may have a plan.
 
+Draws 20000 to 20199, on 7839876b, gave 135 found, 61 impossible and 4 neither. With 150 seconds three still got nothing. The fourth, 20003, has no limit on delay, and gave no verdict within eight minutes.
+
 Networks in which every node has just six links are the hardest for "three crash, or two lie". A cube of eight sites of two gets its first candidate after 12 s, and such a proof has taken over a minute.
 The circulant graphs of 13 and 16 nodes that were tried get nothing, since their circuits pass 512 rules or 100 forwarders. A sweep of 128 signals and 64 sets of senders would probably make the first kind quick.
 
