@@ -8,6 +8,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import Stamp
 from rbfoundry.coordinator import process
 from rbfoundry.net import messages as m
@@ -79,3 +80,11 @@ async def test_a_worker_of_an_earlier_release_is_named_until_it_has_gone(monkeyp
     assert [worker.doing for worker in overview.workers] == ["idle", "old release"]
     world.run(timing.SILENT + 1)
     assert not world.overview().warnings
+
+
+def test_a_new_coordinator_is_told_nothing_of_workers_that_have_come_and_gone():
+    world = World(2)
+    gone = tuple(world.do(c.Join(f"gone-{number}", "life")) for number in range(600))
+    world.do(c.Report(world.scheduler.epoch, gone))
+    changes = world.ask(c.GetChanges(None))
+    assert ([stamp.worker for stamp in changes.leases], changes.cursor.listing) == (["w0", "w1"], None)

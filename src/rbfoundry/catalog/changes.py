@@ -42,6 +42,7 @@ def read(tables: Tables, query: GetChanges) -> Changes:
         ledger=meta.identity,
         lineage=meta.lineage,
         is_reading=meta.is_reading,
+        lease_epoch=meta.lease_epoch,
         staff=tables.staff.get("") or Staff(),
     )
     if not query.leading:
@@ -148,8 +149,7 @@ class _Page:
                     self.add("live", job.key)
                 return job
             case "lease":
-                lease = tables.leases[name]
-                (changes.expired if lease.expired else changes.leases).append(lease.stamp)
+                changes.leases.append(tables.leases[name].stamp)
             case "cancelled":
                 changes.cancelled[name] = tables.cancelled.get(name) is not None
             case "live":

@@ -1,7 +1,8 @@
 """Fencing: which worker may write, and which coordinator may supervise.
 
 Nothing here reads a clock. A lease ends when the active coordinator says so or when its worker joins again,
-and the log's order settles whether a write came before that or after.
+and the log's order settles whether a write came before that or after. Only leases that last are kept, so
+workers that have come and gone cost a new coordinator nothing.
 """
 
 from collections.abc import Iterable, Mapping
@@ -24,7 +25,7 @@ def join(tables: Tables, command: Join) -> Stamp:
 
 def expire(tables: Tables, stamp: Stamp) -> None:
     if tables.leases.get(stamp.worker) == Lease(stamp):
-        tables.leases.put(stamp.worker, Lease(stamp, expired=True))
+        tables.leases.delete(stamp.worker)
 
 
 def note_workers(

@@ -85,6 +85,8 @@ class Scheduler:
         """The workers that are only listed, each with the reason."""
         self._ledger: str | None = None
         self._fenced: dict[str, int] = {}
+        self._listed, self._listed_up_to = set[Stamp](), 0
+        """A lease up to that epoch which the ledger did not list had ended before this coordinator led."""
         self._expired: dict[Stamp, None] = {}
         self._now = self._began = self._pulsed = self._staffed_at = self._pressed_at = now
         self._unspent = 0.0
@@ -115,6 +117,7 @@ class Scheduler:
                 self._note(worker)
         if is_first:
             self.roster.inherit(changes.roster)
+            self._listed_up_to = changes.lease_epoch
         self.backlog.update(changes, now)
         for job_id, job in changes.jobs.items():
             if job is None:
@@ -126,8 +129,7 @@ class Scheduler:
             self.workers[stamp.worker] = WorkerRecord(stamp, now)
             self.workers.watch(self.workers[stamp.worker])
             self._unheard.add(stamp.worker)
-        for stamp in changes.expired:
-            self._fence(stamp)
+        self._listed.update(changes.leases)
         yield from self.searches.update(changes)
         self._began = self._began if was_informed else now
         self.hosting.inherits_until = self._began + timing.LEASE
@@ -140,6 +142,8 @@ class Scheduler:
         if self._ledger not in (None, poll.lead.ledger):  # What it saved would never arrive here.
             self.unused[stamp.worker] = "wrong ledger", WorkerRecord(stamp, now, poll)
             return None, False
+        if self.informed and stamp.epoch <= self._listed_up_to and stamp not in self._listed:
+            self._fence(stamp)
         if stamp.epoch <= self._fenced.get(stamp.worker, 0) or (worker and stamp.epoch < worker.stamp.epoch):
             return None, False
         if worker is None or worker.stamp != stamp:

@@ -45,6 +45,8 @@ def converted(store: Reader) -> Transaction:
         for key, _ in caught_up.scan(prefix):
             rows.delete(key)
     after = Tables(rows)
+    for worker in (worker for worker, lease in before.leases.items() if lease.expired):
+        after.leases.delete(worker)
     after.meta = new.Meta(**_fields(before.meta, without="upgraded"))
     after.counts = after.meta.counts
     # Plans were numbered by the version, and every new entry must have a higher number.

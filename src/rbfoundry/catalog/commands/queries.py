@@ -266,7 +266,8 @@ class Changes(Struct):
     recent: list[FamilyId] = []
     ledger: str = ""
     staff: Staff = Staff()
-    expired: list[Stamp] = []
+    lease_epoch: int = 0
+    """That of the latest lease. One up to it has ended, unless the listing that begins here has it."""
     cancelled: dict[str, bool] = {}
     lineage: str = ""
     is_reading: bool = False

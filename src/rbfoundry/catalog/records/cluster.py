@@ -18,6 +18,7 @@ class Stamp(Record, frozen=True):
 class Lease(Record, frozen=True):
     stamp: Stamp
     expired: bool = False
+    """Only in the rows of earlier formats. An upgrade deletes those."""
 
 
 class Leader(Record, frozen=True):

@@ -178,7 +178,8 @@ def _end_reproof(tables: Tables, job: str | None, evidence: tuple[Evidence, ...]
 def _report(tables: Tables, command: old.Report) -> None:
     leases.renew_lead(tables, command.epoch)
     tables.meta.is_reading = command.is_reading
-    leases.note_workers(tables, command.expired, command.staff, command.roster)
+    old.expire(tables, command.expired)
+    leases.note_workers(tables, (), command.staff, command.roster)
     for problem_id, record in command.searches.items():
         tables.old_searches.put(problem_id, replace(record, format=tables.format))
     served = Requests(tables, proven := Fronts(tables))

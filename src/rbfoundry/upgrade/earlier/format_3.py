@@ -19,6 +19,7 @@ from rbfoundry.upgrade.earlier.rows import (
     Submit,
     Supervise,
     Tables,
+    expire,
 )
 
 
@@ -82,8 +83,7 @@ class Earlier:
             record = requests.load(tables, request_id)
             if record.state == "searching" and (chosen := self._admitted(record.question)):
                 self._run(record.question, chosen[0])
-        for stamp in command.expired:
-            leases.expire(tables, stamp)
+        expire(tables, command.expired)
 
     def _store(self, record: RequestRecord) -> None:
         self._tables.old_requests.put(record.id, record)

@@ -12,6 +12,7 @@ from rbfoundry.catalog.records import (
     CheckJob,
     Evidence,
     Job,
+    Lease,
     OffersJob,
     Order,
     Record,
@@ -276,3 +277,9 @@ class Tables(tables.Tables):
 def enqueue(tables: Tables, job: StoredJob) -> None:
     tables.old_jobs.put(job.id, job)
     tables.touch("job", job.id)
+
+
+def expire(tables: Tables, stamps: tuple[Stamp, ...]) -> None:
+    for stamp in stamps:
+        if tables.leases.get(stamp.worker) == Lease(stamp):
+            tables.leases.put(stamp.worker, Lease(stamp, expired=True))
