@@ -1,12 +1,14 @@
 """A fleet on networks from an empty ledger: its time, its workers' memory, and a check of every answer.
 
 Half of the groups have one of a few common designs, each under its own names. The rest are uneven one-offs.
+Nearly all face liars, unless `--few-liars` is given. Prices are compared with those in `data/fleet-prices`.
 """
 
 import csv
 import json
 import os
 import re
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -19,13 +21,17 @@ from random import Random
 from statistics import fmean, geometric_mean
 
 import click
+import msgspec
 import psutil
 
 from benchmarks.scheduler.accounts import CpuTimes, jobs_in
+from benchmarks.timeline import sampler
+from benchmarks.timeline.table import Asked, Batch, table
+from rbfoundry.cli.connect import connected
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.cost import floodable
 from rbfoundry.language.parse import parse
-from rbfoundry.language.plan_bounds import floors
+from rbfoundry.language.plan_bounds import floors, lowest_price
 from rbfoundry.proof.prove import prove_plan
 from testbed.networks.known import problem_of
 from testbed.networks.realistic import drawn_network
@@ -33,15 +39,30 @@ from testbed.rollout import confirm_groups
 
 COMMON = {"pair-8": 8, "triangle-9": 5, "mesh-12-outage": 3, "ring-15": 2, "dual-hub-16": 1}  # how often
 DELAY_SLACK = 5  # A third of the one-offs limit the delay to this many times the fastest path's.
+WITHOUT_LIARS = ("crash:3", "crash:2", "outage:1@site", "crash:1@site", "crash:1")
+PRICES = Path(__file__).parent / "data" / "fleet-prices"
+"""Each group's mean price under release 0.7.0, by fleet."""
 
 
-def write_fleet(folder: Path, groups: int, seed: int) -> list[tuple[Problem, int | None]]:
+def without_liars(design: Problem, rng: Random) -> Problem:
+    """The network under a drawn fault that no theorem rules out there."""
+    for fault in rng.sample(WITHOUT_LIARS, len(WITHOUT_LIARS)):
+        if all(map(lowest_price, (milder := Problem.on_network(design.network_text, [fault])).origins())):
+            return milder
+    return design
+
+
+def write_fleet(
+    folder: Path, groups: int, seed: int, few_liars: bool = False
+) -> list[tuple[Problem, int | None]]:
     """Returns each group's problem and limit on delay."""
     rng, asked, rows = Random(seed), [], []
     (folder / "networks").mkdir(parents=True)
     for number in range(groups):
         (common,) = rng.choices(list(COMMON), list(COMMON.values()))
         design = drawn_network(10_000 * (seed + 1) + number // 2) if number % 2 else problem_of(common)
+        if few_liars and number // 6 % 3:
+            design = without_liars(design, Random(f"{seed}/{number}"))
         delay = None
         if number % 6 == 1:
             delay = DELAY_SLACK * max(floors(one).slowest.delay for one in design.origins())
@@ -56,6 +77,38 @@ def write_fleet(folder: Path, groups: int, seed: int) -> list[tuple[Problem, int
         titles = "Group", "Controller", "Network file", "Fault model", "Max delay (ms)", "IP address"
         csv.writer(inventory).writerows([titles, *rows])
     return asked
+
+
+def sample(process: subprocess.Popen, folder: Path) -> Counter[str]:
+    """Until it ends. It is lighter than `watch`, and so says nothing of memory."""
+    for _ in sampler.record(psutil.Process(process.pid), folder / "samples.jsonl"):
+        with suppress(subprocess.TimeoutExpired):
+            process.wait(sampler.EVERY_SECONDS)
+            break
+    return Counter()
+
+
+def save_timeline(
+    timeline: Path, began: float, ended: float, groups: int, cluster: str | None, data: Path
+) -> None:
+    if not cluster:
+        shutil.copytree(data / "logs", timeline / "logs")
+    with connected(cluster, None if cluster else data, small=True) as client:
+        requests = client.requests(limit=1000)
+        while len(requests) < groups and (older := client.requests(limit=1000, before=requests[-1].id)):
+            requests += older
+    asked = [Asked.of(one) for one in requests if one.closed and one.submitted > began - 1]
+    (timeline / "batch.json").write_bytes(msgspec.json.encode(Batch(began, ended, asked)))
+
+
+def compared(prices: list[float | None], earlier: list[float | None]) -> str:
+    pairs = list(zip(prices, earlier, strict=False))
+    ratios = sorted(new / old for new, old in pairs if new and old)
+    return (
+        f"Against 0.7.0, {len(ratios)} groups cost {geometric_mean(ratios):.3f} times as much. "
+        f"{sum(ratio > 1.05 for ratio in ratios)} are over 5% dearer, the worst {ratios[-1]:.2f} times. "
+        f"{sum(bool(old and not new) for new, old in pairs)} lost their plans."
+    )
 
 
 def watch(process: subprocess.Popen) -> Counter[str]:
@@ -112,6 +165,10 @@ def mean_bound(problem: Problem) -> float:
 @click.option("--seed", default=0, show_default=True, help="Another seed has other one-offs.")
 @click.option("--time", "effort", type=float, help="Search for this long, in place of the usual effort.")
 @click.option("--signed", is_flag=True, help="Let plans rely on signatures, which those of 0.7.0 cannot.")
+@click.option("--few-liars", is_flag=True, help="Two thirds of the groups face only crashes and outages.")
+@click.option("--release", type=Path, help="The Python of a release without signatures, to run in its place.")
+@click.option("--prices", "prices_file", type=Path, help="Write each group's mean price to this file.")
+@click.option("--timeline", type=Path, help="A new folder, for the records that show where the time went.")
 @click.option("--rollout", is_flag=True, help="Then time a rollout, and a run that must change nothing.")
 @click.option(
     "--cluster", help="A running cluster with an empty ledger. Set RBFOUNDRY_TOKEN and RBFOUNDRY_CA."
@@ -122,6 +179,10 @@ def main(
     seed: int,
     effort: float | None,
     signed: bool,
+    few_liars: bool,
+    release: Path | None,
+    prices_file: Path | None,
+    timeline: Path | None,
     rollout: bool,
     cluster: str | None,
 ) -> None:
@@ -130,28 +191,35 @@ def main(
         folder = Path(name)
         asked = [
             (one.with_signature() if signed else one, delay)
-            for one, delay in write_fleet(folder, groups, seed)
+            for one, delay in write_fleet(folder, groups, seed, few_liars)
         ]
 
         def fleet(*options: str) -> tuple[dict, float, Counter[str]]:
             command = [
-                sys.executable,
+                release.absolute() if release else sys.executable,
                 "-m",
                 "rbfoundry",
                 "fleet",
                 "fleet.csv",
                 "--json",
-                "--signed" if signed else "--unsigned",
+                *["--signed" if signed else "--unsigned"] * (not release),
                 *([f"--cluster={cluster}"] if cluster else own),
                 *options,
             ]
             began = time.monotonic()
             with (folder / "printed").open("w") as output:
-                memory = watch(subprocess.Popen(command, cwd=folder, stdout=output))
-            return json.loads((folder / "printed").read_text()), time.monotonic() - began, memory
+                process = subprocess.Popen(command, cwd=folder, stdout=output)
+                memory = sample(process, timeline) if timeline else watch(process)
+            seconds = time.monotonic() - began
+            return json.loads((folder / "printed").read_text()), seconds, memory
 
+        if timeline:
+            timeline.mkdir(parents=True)
+        began = time.time()
         printed, seconds, peaks = fleet(*[f"--time={effort}"] * bool(effort))
-        click.echo(jobs_in(folder))
+        if timeline:
+            save_timeline(timeline, began, began + seconds, groups, cluster, folder / "ledger")
+        click.echo(table(timeline) if timeline and not cluster else jobs_in(folder))
         confirm_groups(folder / "fleet.csv", folder / "fleet.mapping.toml")
         for _ in range(2 * rollout):
             again, its_seconds, *_ = fleet("--rollout=rollout", "--offline")
@@ -167,18 +235,24 @@ def main(
             raise click.ClickException("; ".join(wrong))
         bounds = list(pool.map(mean_bound, (problem for problem, _ in asked)))
     searches = len({origin.digest for problem, _ in asked for origin in problem.origins()})
+    prices = [round(fmean(p["price"] for p in one["plans"]), 1) if one["plans"] else None for one in answers]
+    if prices_file:
+        prices_file.write_text(json.dumps(prices) + "\n")
+    if (earlier := PRICES / f"{'few' if few_liars else 'many'}-liars-{seed}.json").exists():
+        click.echo(compared(prices, json.loads(earlier.read_text())))
     for first, kind in enumerate(("common designs", "one-offs")):
-        served = [at for at in range(first, groups, 2) if answers[at]["plans"]]
-        price = geometric_mean(fmean(plan["price"] for plan in answers[at]["plans"]) for at in served)
+        served = [at for at in range(first, groups, 2) if prices[at]]
+        price = geometric_mean(prices[at] for at in served)
         over = price / geometric_mean(bounds[at] for at in served)
         click.echo(
             f"Geometric mean price of {len(served)} {kind}: {price:.1f}, {over:.3f} times the lower bound"
         )
     click.echo(
         f"{len(confirmed)} of {groups} groups confirmed in {seconds:.0f} s, by {searches} searches. "
-        f"All {sum(len(one['plans']) for one in answers)} plans were proved again. "
-        f"Peak MiB: {', '.join(f'{size} for {what}' for what, size in sorted(peaks.items()))}."
+        f"All {sum(len(one['plans']) for one in answers)} plans were proved again."
     )
+    if peaks:
+        click.echo(f"Peak MiB: {', '.join(f'{size} for {what}' for what, size in sorted(peaks.items()))}.")
 
 
 if __name__ == "__main__":
