@@ -21,6 +21,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 
 - [Lower bounds, and carrying a protocol to another size](requests/bounds-and-resizing.md)
 - [What a burst of 200 requests cannot do without](requests/burst-roofline.md)
+- [Where a fleet's time goes](requests/where-the-time-goes.md)
 - [What a burst waits for](requests/bursts.md)
 - [What the ledger decides](requests/catalog.md)
 - [A request closes when it is decided](requests/closing-requests.md)
