@@ -6,7 +6,6 @@ Nearly all face liars, unless `--few-liars` is given. Prices are compared with t
 
 import csv
 import json
-import os
 import re
 import shutil
 import subprocess
@@ -16,9 +15,11 @@ import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from random import Random
 from statistics import fmean, geometric_mean
+from typing import NamedTuple
 
 import click
 import msgspec
@@ -39,6 +40,7 @@ from testbed.rollout import confirm_groups
 
 COMMON = {"pair-8": 8, "triangle-9": 5, "mesh-12-outage": 3, "ring-15": 2, "dual-hub-16": 1}  # how often
 DELAY_SLACK = 5  # A third of the one-offs limit the delay to this many times the fastest path's.
+STEPS = "write", "ask", "check"
 WITHOUT_LIARS = ("crash:3", "crash:2", "outage:1@site", "crash:1@site", "crash:1")
 PRICES = Path(__file__).parent / "data" / "fleet-prices"
 """Each group's mean price under release 0.7.0, by fleet."""
@@ -52,50 +54,68 @@ def without_liars(design: Problem, rng: Random) -> Problem:
     return design
 
 
-def write_fleet(
-    folder: Path, groups: int, seed: int, few_liars: bool = False
-) -> list[tuple[Problem, int | None]]:
-    """Returns each group's problem and limit on delay."""
-    rng, asked, rows = Random(seed), [], []
+class Group(msgspec.Struct):
+    network: str
+    faults: tuple[str, ...]
+    max_delay: int | None
+
+    def problem(self, signed: bool = False) -> Problem:
+        problem = Problem.on_network(self.network, self.faults)
+        return problem.with_signature() if signed else problem
+
+
+def group_of(number: int, design: Problem, names: dict[str, str], seed: int, few_liars: bool) -> Group:
+    if few_liars and number // 6 % 3:
+        design = without_liars(design, Random(f"{seed}/{number}"))
+    delay = None
+    if number % 6 == 1:
+        delay = DELAY_SLACK * max(floors(one).slowest.delay for one in design.origins())
+    text = re.sub(r"\b[a-h][1-5]\b", lambda node: names[node[0]], design.network_text)
+    return Group(text, tuple(design.faults), delay)
+
+
+def write_fleet(folder: Path, groups: int, seed: int, few_liars: bool = False) -> list[Group]:
+    rng, designs, names = Random(seed), [], []
+    with ProcessPoolExecutor() as pool:
+        one_offs = pool.map(drawn_network, range(10_000 * (seed + 1), 10_000 * (seed + 1) + groups // 2))
+        common = {name: problem_of(name) for name in COMMON}
+        for number in range(groups):
+            (name,) = rng.choices(list(COMMON), list(COMMON.values()))
+            designs.append(design := next(one_offs) if number % 2 else common[name])
+            names.append(
+                {node: f"c{number:03}{at:02}" for at, node in enumerate(rng.sample(design.ranks, design.n))}
+            )
+        asked = list(
+            pool.map(partial(group_of, seed=seed, few_liars=few_liars), range(groups), designs, names)
+        )
     (folder / "networks").mkdir(parents=True)
-    for number in range(groups):
-        (common,) = rng.choices(list(COMMON), list(COMMON.values()))
-        design = drawn_network(10_000 * (seed + 1) + number // 2) if number % 2 else problem_of(common)
-        if few_liars and number // 6 % 3:
-            design = without_liars(design, Random(f"{seed}/{number}"))
-        delay = None
-        if number % 6 == 1:
-            delay = DELAY_SLACK * max(floors(one).slowest.delay for one in design.origins())
-        names = {node: f"c{number:03}{at:02}" for at, node in enumerate(rng.sample(design.ranks, design.n))}
-        text = re.sub(r"\b[a-h][1-5]\b", lambda node, names=names: names[node[0]], design.network_text)
-        (folder / (file := f"networks/{number}.toml")).write_text(text)
-        asked.append((Problem.on_network(text, design.faults), delay))
-        for at, name in enumerate(sorted(names.values()), 1):
+    rows = [("Group", "Controller", "Network file", "Fault model", "Max delay (ms)", "IP address")]
+    for number, group in enumerate(asked):
+        (folder / (file := f"networks/{number}.toml")).write_text(group.network)
+        for at, name in enumerate(sorted(names[number].values()), 1):
             address = f"10.{number // 250}.{number % 250}.{at}"
-            rows.append((f"Group {number}", name, file, " or ".join(design.faults), delay, address))
+            rows.append((f"Group {number}", name, file, " or ".join(group.faults), group.max_delay, address))
     with (folder / "fleet.csv").open("w", newline="") as inventory:
-        titles = "Group", "Controller", "Network file", "Fault model", "Max delay (ms)", "IP address"
-        csv.writer(inventory).writerows([titles, *rows])
+        csv.writer(inventory).writerows(rows)
+    (folder / "groups.json").write_bytes(msgspec.json.encode(asked))
     return asked
 
 
-def sample(process: subprocess.Popen, folder: Path) -> Counter[str]:
+def sample(process: subprocess.Popen, folder: Path) -> None:
     """Until it ends. It is lighter than `watch`, and so says nothing of memory."""
+    folder.mkdir()
     for _ in sampler.record(psutil.Process(process.pid), folder / "samples.jsonl"):
         with suppress(subprocess.TimeoutExpired):
             process.wait(sampler.EVERY_SECONDS)
             break
-    return Counter()
 
 
-def save_timeline(
-    timeline: Path, began: float, ended: float, groups: int, cluster: str | None, data: Path
-) -> None:
+def save_timeline(timeline: Path, began: float, ended: float, cluster: str | None, data: Path) -> None:
     if not cluster:
         shutil.copytree(data / "logs", timeline / "logs")
     with connected(cluster, None if cluster else data, small=True) as client:
         requests = client.requests(limit=1000)
-        while len(requests) < groups and (older := client.requests(limit=1000, before=requests[-1].id)):
+        while older := client.requests(limit=1000, before=requests[-1].id):
             requests += older
     asked = [Asked.of(one) for one in requests if one.closed and one.submitted > began - 1]
     (timeline / "batch.json").write_bytes(msgspec.json.encode(Batch(began, ended, asked)))
@@ -111,8 +131,8 @@ def compared(prices: list[float | None], earlier: list[float | None]) -> str:
     )
 
 
-def watch(process: subprocess.Popen) -> Counter[str]:
-    """Until it ends. The most MiB of each kind of process. Pages that forked ones share are counted once."""
+def watch(process: subprocess.Popen) -> None:
+    """Prints the most MiB of each kind of process, when it ends. Pages that forks share count once."""
     peaks, times = Counter[str](), CpuTimes()
     while process.poll() is None:
         with suppress(psutil.Error):
@@ -134,7 +154,7 @@ def watch(process: subprocess.Popen) -> Counter[str]:
         with suppress(subprocess.TimeoutExpired):
             process.wait(2)
     click.echo(times)
-    return peaks
+    click.echo(f"Peak MiB: {', '.join(f'{size} for {what}' for what, size in sorted(peaks.items()))}.")
 
 
 def flaw(plan: dict, problem: Problem, max_delay: int | None) -> str | None:
@@ -149,14 +169,60 @@ def flaw(plan: dict, problem: Problem, max_delay: int | None) -> str | None:
     return None
 
 
-def flaws(answer: dict, problem: Problem, max_delay: int | None) -> list[str]:
+class Checked(NamedTuple):
+    flaws: list[str]
+    mean_bound: float
+    searches: set[str]
+
+
+def checked(answer: dict, group: Group, signed: bool) -> Checked:
+    problem = group.problem(signed)
+    flaws = [found for plan in answer["plans"] if (found := flaw(plan, problem, group.max_delay))]
     if answer["plans"] and tuple(plan["ranks"][0] for plan in answer["plans"]) != problem.ranks:
-        return [f"{answer['name']} lacks an origin"]
-    return [found for plan in answer["plans"] if (found := flaw(plan, problem, max_delay))]
+        flaws.append(f"{answer['name']} lacks an origin")
+    origins = problem.origins()
+    return Checked(flaws, fmean(floors(one).price for one in origins), {one.digest for one in origins})
 
 
-def mean_bound(problem: Problem) -> float:
-    return fmean(floors(origin).price for origin in problem.origins())
+def check(folder: Path, signed: bool, workers: int | None, earlier: Path) -> str:
+    """Proves every plan again, and writes each group's mean price to `prices.json`."""
+    answers = json.loads((folder / "answers.json").read_text())["groups"]
+    asked = msgspec.json.decode((folder / "groups.json").read_bytes(), type=list[Group])
+    confirmed = [one for one in answers if one["plans"] and one["plans"][0]["live"] == "confirmed"]
+    for one in (one for one in answers if one not in confirmed):
+        click.echo(f"{one['name']}, {one['fault']}: {one['reason'] or one['plans'][0]['live']}")
+    with ProcessPoolExecutor(workers) as pool:
+        results = list(pool.map(partial(checked, signed=signed), answers, asked))
+    if wrong := [flaw for result in results for flaw in result.flaws]:
+        raise click.ClickException("; ".join(wrong))
+    prices = [round(fmean(p["price"] for p in one["plans"]), 1) if one["plans"] else None for one in answers]
+    (folder / "prices.json").write_text(json.dumps(prices) + "\n")
+    if earlier.exists():
+        click.echo(compared(prices, json.loads(earlier.read_text())))
+    for first, kind in enumerate(("common designs", "one-offs")):
+        served = [at for at in range(first, len(prices), 2) if prices[at]]
+        price = geometric_mean(prices[at] for at in served)
+        over = price / geometric_mean(results[at].mean_bound for at in served)
+        click.echo(
+            f"Geometric mean price of {len(served)} {kind}: {price:.1f}, {over:.3f} times the lower bound"
+        )
+    return (
+        f"{len(confirmed)} of {len(answers)} groups are confirmed, by "
+        f"{len(set().union(*(result.searches for result in results)))} searches. "
+        f"All {sum(len(one['plans']) for one in answers)} plans were proved again."
+    )
+
+
+def ask(folder: Path, command: list[str], output: str, timeline: Path | None = None) -> float:
+    """Returns the command's seconds."""
+    began = time.monotonic()
+    with (folder / output).open("w") as file:
+        process = subprocess.Popen(command, cwd=folder, stdout=file)
+        if timeline:
+            sample(process, timeline)
+        else:
+            watch(process)
+    return time.monotonic() - began
 
 
 @click.command(help=__doc__)
@@ -167,11 +233,19 @@ def mean_bound(problem: Problem) -> float:
 @click.option("--signed", is_flag=True, help="Let plans rely on signatures, which those of 0.7.0 cannot.")
 @click.option("--few-liars", is_flag=True, help="Two thirds of the groups face only crashes and outages.")
 @click.option("--release", type=Path, help="The Python of a release without signatures, to run in its place.")
-@click.option("--prices", "prices_file", type=Path, help="Write each group's mean price to this file.")
-@click.option("--timeline", type=Path, help="A new folder, for the records that show where the time went.")
+@click.option("--timeline", is_flag=True, help="Show where the time went, in place of the peaks of memory.")
 @click.option("--rollout", is_flag=True, help="Then time a rollout, and a run that must change nothing.")
 @click.option(
     "--cluster", help="A running cluster with an empty ledger. Set RBFOUNDRY_TOKEN and RBFOUNDRY_CA."
+)
+@click.option("--folder", type=Path, help="Keep the inventory, the answers and the timeline here.")
+@click.option(
+    "--step",
+    "steps",
+    type=click.Choice(STEPS),
+    multiple=True,
+    default=STEPS,
+    help="Do only these in --folder, so that a large cluster need not wait for the others.",
 )
 def main(
     groups: int,
@@ -181,78 +255,40 @@ def main(
     signed: bool,
     few_liars: bool,
     release: Path | None,
-    prices_file: Path | None,
-    timeline: Path | None,
+    timeline: bool,
     rollout: bool,
     cluster: str | None,
+    folder: Path | None,
+    steps: tuple[str, ...],
 ) -> None:
-    own = ["--data=ledger", *[f"--workers={workers}"] * bool(workers)]
-    with tempfile.TemporaryDirectory() as name:
-        folder = Path(name)
-        asked = [
-            (one.with_signature() if signed else one, delay)
-            for one, delay in write_fleet(folder, groups, seed, few_liars)
-        ]
-
-        def fleet(*options: str) -> tuple[dict, float, Counter[str]]:
-            command = [
-                release.absolute() if release else sys.executable,
-                "-m",
-                "rbfoundry",
-                "fleet",
-                "fleet.csv",
-                "--json",
-                *["--signed" if signed else "--unsigned"] * (not release),
-                *([f"--cluster={cluster}"] if cluster else own),
-                *options,
-            ]
-            began = time.monotonic()
-            with (folder / "printed").open("w") as output:
-                process = subprocess.Popen(command, cwd=folder, stdout=output)
-                memory = sample(process, timeline) if timeline else watch(process)
-            seconds = time.monotonic() - began
-            return json.loads((folder / "printed").read_text()), seconds, memory
-
-        if timeline:
-            timeline.mkdir(parents=True)
-        began = time.time()
-        printed, seconds, peaks = fleet(*[f"--time={effort}"] * bool(effort))
-        if timeline:
-            save_timeline(timeline, began, began + seconds, groups, cluster, folder / "ledger")
-        click.echo(table(timeline) if timeline and not cluster else jobs_in(folder))
-        confirm_groups(folder / "fleet.csv", folder / "fleet.mapping.toml")
-        for _ in range(2 * rollout):
-            again, its_seconds, *_ = fleet("--rollout=rollout", "--offline")
-            click.echo(
-                f"Rollout in {its_seconds:.0f} s: {dict(Counter(one['state'] for one in again['rollout']))}"
-            )
-    answers = printed["groups"]
-    confirmed = [one for one in answers if one["plans"] and one["plans"][0]["live"] == "confirmed"]
-    for one in (one for one in answers if one not in confirmed):
-        click.echo(f"{one['name']}, {one['fault']}: {one['reason'] or one['plans'][0]['live']}")
-    with ProcessPoolExecutor(workers or os.cpu_count()) as pool:
-        if wrong := [one for some in pool.map(flaws, answers, *zip(*asked, strict=True)) for one in some]:
-            raise click.ClickException("; ".join(wrong))
-        bounds = list(pool.map(mean_bound, (problem for problem, _ in asked)))
-    searches = len({origin.digest for problem, _ in asked for origin in problem.origins()})
-    prices = [round(fmean(p["price"] for p in one["plans"]), 1) if one["plans"] else None for one in answers]
-    if prices_file:
-        prices_file.write_text(json.dumps(prices) + "\n")
-    if (earlier := PRICES / f"{'few' if few_liars else 'many'}-liars-{seed}.json").exists():
-        click.echo(compared(prices, json.loads(earlier.read_text())))
-    for first, kind in enumerate(("common designs", "one-offs")):
-        served = [at for at in range(first, groups, 2) if prices[at]]
-        price = geometric_mean(prices[at] for at in served)
-        over = price / geometric_mean(bounds[at] for at in served)
-        click.echo(
-            f"Geometric mean price of {len(served)} {kind}: {price:.1f}, {over:.3f} times the lower bound"
-        )
-    click.echo(
-        f"{len(confirmed)} of {groups} groups confirmed in {seconds:.0f} s, by {searches} searches. "
-        f"All {sum(len(one['plans']) for one in answers)} plans were proved again."
+    where = (
+        [f"--cluster={cluster}"] if cluster else ["--data=ledger", *[f"--workers={workers}"] * bool(workers)]
     )
-    if peaks:
-        click.echo(f"Peak MiB: {', '.join(f'{size} for {what}' for what, size in sorted(peaks.items()))}.")
+    command = [release.absolute() if release else sys.executable, "-m", "rbfoundry", "fleet", "fleet.csv"]
+    command += ["--json", *where, *["--signed" if signed else "--unsigned"] * (not release)]
+    with tempfile.TemporaryDirectory() as temporary:
+        folder = folder or Path(temporary)
+        if "write" in steps:
+            write_fleet(folder, groups, seed, few_liars)
+        if "ask" in steps:
+            records, began = folder / "timeline" if timeline else None, time.time()
+            seconds = ask(folder, [*command, *[f"--time={effort}"] * bool(effort)], "answers.json", records)
+            if records:
+                save_timeline(records, began, began + seconds, cluster, folder / "ledger")
+            if not cluster:
+                click.echo(table(records) if records else jobs_in(folder))
+            click.echo(f"The fleet took {seconds:.1f} s.")
+        if rollout:
+            confirm_groups(folder / "fleet.csv", folder / "fleet.mapping.toml")
+            for _ in range(2):
+                seconds = ask(folder, [*command, "--rollout=rollout", "--offline"], "rollout.json")
+                states = Counter(
+                    one["state"] for one in json.loads((folder / "rollout.json").read_text())["rollout"]
+                )
+                click.echo(f"Rollout in {seconds:.0f} s: {dict(states)}")
+        if "check" in steps:
+            earlier = PRICES / f"{'few' if few_liars else 'many'}-liars-{seed}.json"
+            click.echo(check(folder, signed, workers, earlier))
 
 
 if __name__ == "__main__":

@@ -64,7 +64,7 @@ def recording(file: Path, groups: int, cores: int | None) -> dict[tuple[str, int
     """By problem and limit on delay. It is made if the file does not exist, in 3 CPU-seconds a group."""
     if not file.exists():
         with tempfile.TemporaryDirectory() as folder, ProcessPoolExecutor(cores) as pool:
-            asked = write_fleet(Path(folder), groups, 0)
+            asked = [(one.problem(), one.max_delay) for one in write_fleet(Path(folder), groups, 0)]
             wanted = {
                 k: v for some in pool.map(_searches, *zip(*asked, strict=True)) for k, v in some.items()
             }
