@@ -5,6 +5,7 @@ imports little, because every command loads it, and knows nothing of how a reque
 """
 
 from rbfoundry.api.answers import *  # noqa: F403
+from rbfoundry.api.batches import *  # noqa: F403
 from rbfoundry.api.errors import *  # noqa: F403
 from rbfoundry.api.evidence import *  # noqa: F403
 from rbfoundry.api.learning import *  # noqa: F403

@@ -6,8 +6,9 @@ from msgspec import Struct
 
 from rbfoundry.api.learning import Learning
 
-TaskKind = Literal["request", "check", "audit", "atlas", "live-run", "repeated-proof"]
+TaskKind = Literal["request", "batch", "check", "audit", "atlas", "live-run", "repeated-proof"]
 Activity = Literal[
+    "preparing",
     "searching",
     "proving",
     "resizing",

@@ -10,6 +10,7 @@ from rbfoundry import api
 from rbfoundry.catalog import (
     atlas,
     audits,
+    batches,
     changes,
     check_lists,
     jobs,
@@ -28,7 +29,8 @@ from rbfoundry.catalog.fronts import Fronts
 from rbfoundry.catalog.records import Evidence, RequestRecord, decode, encode
 from rbfoundry.catalog.requests import Requests
 from rbfoundry.catalog.tables import META_KEY, VERSION_KEY, Tables
-from rbfoundry.catalog.verdicts import admission, batches, sequence, standing
+from rbfoundry.catalog.verdicts import admission, sequence, standing
+from rbfoundry.catalog.verdicts.batches import save as save_verdicts
 from rbfoundry.catalog.verdicts.disputes import handed_after, latest_alarms
 from rbfoundry.catalog.verdicts.parcels import Vetted, wrap
 from rbfoundry.core.errors import InputError
@@ -37,7 +39,9 @@ from rbfoundry.ledger.application import Context, Reader, Rejected, Store, Wait
 
 _SUPERVISORS = ("coordinator", "operator")
 _COMMANDS = c.WorkerCommand | c.CoordinatorCommand
-_Write = Vetted | c.Offer | c.SaveOffers | c.SaveLive | c.SaveCheck | c.SaveAudit
+_Write = (
+    Vetted | c.Offer | c.OfferAll | c.SaveOffers | c.SavePrepared | c.SaveLive | c.SaveCheck | c.SaveAudit
+)
 _FromWorker = c.Join | _Write
 _Logged = _FromWorker | c.CoordinatorCommand
 
@@ -49,11 +53,12 @@ class Catalog:
         """Runs before the log. Refuses bad evidence, and wraps a batch with the flaw of each verdict."""
         with rejecting():
             message = decode(command, _COMMANDS)
-            if isinstance(message, c.Offer) and message.plan:
-                admission.require_fit_to_index(message.plan, message.evidence)
-            elif isinstance(message, c.Offer):
-                admission.require_fit_to_offer(message.evidence)
-            elif isinstance(message, c.SaveCheck) and message.evidence is not None:
+            for offer in _offers_in(message):
+                if offer.plan:
+                    admission.require_fit_to_index(offer.plan, offer.evidence)
+                else:
+                    admission.require_fit_to_offer(offer.evidence)
+            if isinstance(message, c.SaveCheck) and message.evidence is not None:
                 admission.require_sound(message.evidence)
             elif isinstance(message, c.SaveVerdicts):
                 flaws = [admission.flaw_in(verdict) for verdict in message.verdicts]
@@ -64,6 +69,8 @@ class Catalog:
         """Whether `vet` belongs in another process. Any plan takes 10 ms, and many placements far more."""
         with suppress(InputError):
             match decode(command, _COMMANDS):
+                case c.OfferAll():
+                    return True
                 case c.Offer(plan=c.PlanListing(problem=problem)):
                     return is_busy or admission.is_costly(problem)
                 case c.SaveCheck(evidence=Evidence(verdict=verdict)) if verdict.plan:
@@ -92,6 +99,8 @@ class Catalog:
                 return Wait([tables.checks.prefix + name.encode()], answer)
             case api.Audit(done=False, id=name):
                 return Wait([tables.audits.prefix + name.encode()], answer)
+        if isinstance(message, c.AwaitBatch) and not result:
+            return Wait([tables.batches.prefix + message.id.encode()], answer)
         if isinstance(message, c.GetChanges) and not (message.families or message.on_networks):
             return Wait([VERSION_KEY], answer) if message.cursor == c.Cursor(tables.meta.version) else answer
         position = tables.counts.verdicts, tables.meta.lineage
@@ -129,6 +138,10 @@ def _apply(tables: Tables, command: _Logged) -> object:
             return views.view(tables, proven, record)
         case c.SubmitAll():
             return _submit_all(tables, command)
+        case c.SubmitBatch():
+            return batches.submit(tables, command)
+        case c.CancelBatch():
+            return batches.cancel(tables, command)
         case c.SubmitCheck():
             return jobs.submit_check(tables, command.job)
         case c.CancelCheck():
@@ -156,11 +169,19 @@ def _write(tables: Tables, command: _Write) -> c.Receipt:
         return c.Receipt(stale=True)
     match command:
         case Vetted():
-            return batches.save(tables, command.stamp.worker, command.parcels)
+            return save_verdicts(tables, command.stamp.worker, command.parcels)
         case c.Offer():
             return _offer(tables, command)
+        case c.OfferAll():
+            each = [_offer(tables, replace(offer, stamp=command.stamp)) for offer in command.offers]
+            proven, is_withdrawn = tuple(one.proven for one in each), any(one.withdrawn for one in each)
+            return c.Receipt(
+                proven=all(proven), version=tables.next_version, withdrawn=is_withdrawn, each=proven
+            )
         case c.SaveOffers():
             requests.save_offers(tables, command)
+        case c.SavePrepared():
+            batches.save_prepared(tables, command)
         case c.SaveLive():
             request_id = runs.save(tables, command)
             if request_id and requests.load(tables, request_id).state == "confirming":
@@ -179,11 +200,15 @@ def _verdicts_in(command: _Write) -> int:
     match command:
         case Vetted():
             return sum(len(parcel.keys) for parcel in command.parcels)
-        case c.Offer():
-            return len(command.evidence)
         case c.SaveCheck():
             return command.evidence is not None
-    return 0
+    return sum(len(offer.evidence) for offer in _offers_in(command))
+
+
+def _offers_in(command: object) -> tuple[c.Offer, ...]:
+    if isinstance(command, c.OfferAll):
+        return command.offers
+    return (command,) if isinstance(command, c.Offer) else ()
 
 
 def _offer(tables: Tables, command: c.Offer) -> c.Receipt:
@@ -194,7 +219,7 @@ def _offer(tables: Tables, command: c.Offer) -> c.Receipt:
     is_settled = proven or command.evidence or (plan and standing.is_ruled_out(tables, plan.key))
     if job and job.startswith("reprove/") and is_settled and not is_withdrawn:
         jobs.dequeue(tables, job)
-    for problem_id in tables.touched("cell"):
+    for problem_id in () if plan else tables.touched("cell"):
         Requests(tables, Fronts(tables)).answer_first(ProblemId(problem_id))
     return c.Receipt(proven=proven, version=tables.next_version, withdrawn=is_withdrawn)
 
@@ -229,6 +254,10 @@ def _answer(tables: Tables, query: c.AnyQuery) -> object:
     match query:
         case c.GetRequest():
             return views.view(tables, Fronts(tables), requests.load(tables, query.id))
+        case c.GetBatch():
+            return batches.read(tables, query)
+        case c.AwaitBatch():
+            return batches.has_news(tables, query.id, query.after)
         case c.ListRequests():
             return views.listed(tables, query)
         case c.GetText():
@@ -241,6 +270,8 @@ def _answer(tables: Tables, query: c.AnyQuery) -> object:
             return proofs.proof_of(tables, query.digest) is not None
         case c.GetStarts():
             return starts.read(tables, query)
+        case c.GetGroup():
+            return starts.group(tables, requests.load(tables, query.request), query.priced)
         case c.FindTask():
             return tasks.find(tables, query)
         case c.GetAtlas():

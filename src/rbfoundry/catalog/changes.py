@@ -11,7 +11,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from rbfoundry.api import OfferedProtocol
-from rbfoundry.catalog import audits, problems, runs
+from rbfoundry.catalog import audits, problems, runs, starts
 from rbfoundry.catalog.commands import Changes, Cursor, GetChanges, ProblemState, Proven
 from rbfoundry.catalog.fronts import Fronts
 from rbfoundry.catalog.records import BACKGROUND_AUDIT, CheckJob, Indexed, LiveJob, Staff, encode
@@ -21,8 +21,6 @@ from rbfoundry.core.problem import FamilyId, Problem, ProblemId, is_on_network
 PAGE_BYTES = 1 << 20
 ITEM_BYTES = 4 << 10
 """Each item counts for at least this much, so that a page is also quick to make."""
-LONGEST_SEED, SEED_BYTES = 32 << 10, 1 << 20
-"""The characters of a plan from which a search may start, and the bytes of all that a coordinator is sent."""
 
 
 def read(tables: Tables, query: GetChanges) -> Changes:
@@ -161,7 +159,7 @@ class _Page:
     def _state(self, problem_id: ProblemId) -> ProblemState:
         fronts, record = self._fronts, problems.load(self._tables, problem_id)
         if is_on_network(problem_id):
-            return ProblemState(record, tuple(self._seeds(fronts.front(problem_id))))
+            return ProblemState(record, tuple(starts.seeds(self._tables, fronts.front(problem_id))))
         problem = Problem.named(problem_id)
         front = self._proven(fronts.front(problem_id), problem)
         is_awaited = next(self._tables.open.values(f"{problem_id}/"), None) is not None
@@ -170,14 +168,6 @@ class _Page:
         others = (entry for entry in fronts.indexed(problem_id) if entry.digest not in shown)
         reserve = tuple(entry for entry in others if not fronts.is_disputed(entry.digest, problem))
         return ProblemState(record, front, reserve, brief)
-
-    def _seeds(self, entries: list[Indexed]) -> Iterator[Proven]:
-        size = 0
-        for entry in entries:
-            text = self._tables.texts[entry.digest]
-            source = text.source if len(text.source) <= LONGEST_SEED and size < SEED_BYTES else ""
-            size += len(source.encode())
-            yield Proven(entry, source, (text.proofs[0].key,))
 
     def _proven(self, entries: list[Indexed], problem: Problem) -> tuple[Proven, ...]:
         proven = []

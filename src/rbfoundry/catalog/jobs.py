@@ -33,21 +33,29 @@ def dequeue(tables: Tables, job_id: str) -> None:
     tables.touch("job", job_id)
 
 
-def take_slot(tables: Tables, engineer: str) -> None:
-    load = tables.load.get(engineer) or 0
-    if load >= api.MAX_OPEN_REQUESTS_EACH:
-        raise api.Overloaded(
-            f"{engineer} has {load:,} open requests, the limit: wait for some, or cancel some"
-        )
-    if tables.counts.open_requests >= api.MAX_OPEN_REQUESTS:
-        raise api.Overloaded(f"the cluster has {api.MAX_OPEN_REQUESTS:,} open requests, the limit: try later")
-    tables.load.put(engineer, load + 1)
-    tables.counts.open_requests += 1
+def require_slots(tables: Tables, engineer: str, count: int) -> None:
+    for whose, held, limit, advice in (
+        (
+            engineer,
+            tables.load.get(engineer) or 0,
+            api.MAX_OPEN_REQUESTS_EACH,
+            "wait for some, or cancel some",
+        ),
+        ("the cluster", tables.counts.open_requests, api.MAX_OPEN_REQUESTS, "try later"),
+    ):
+        if count and held + count > limit:
+            past = "the limit" if held >= limit else f"and {count:,} more would pass the limit of {limit:,}"
+            raise api.Overloaded(f"{whose} has {held:,} open requests, {past}: {advice}")
 
 
-def free_slot(tables: Tables, engineer: str) -> None:
-    tables.load.put(engineer, tables.load[engineer] - 1)
-    tables.counts.open_requests -= 1
+def take_slot(tables: Tables, engineer: str, count: int = 1) -> None:
+    require_slots(tables, engineer, count)
+    free_slot(tables, engineer, -count)
+
+
+def free_slot(tables: Tables, engineer: str, count: int = 1) -> None:
+    tables.load.put(engineer, (tables.load.get(engineer) or 0) - count)
+    tables.counts.open_requests -= count
 
 
 def require_owner(caller: api.Engineer, owner: str, what: str) -> None:

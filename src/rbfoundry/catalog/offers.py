@@ -42,6 +42,7 @@ def save(tables: Tables, command: Offer) -> bool:
         text = replace(text, proofs=tuple(dict.fromkeys([*text.proofs, *new])))
         tables.texts.put(digest, text)
     entry = Indexed(digest, (), len(source.splitlines()), offered=text.offered, grown=command.grown)
+    entry = replace(entry, arrival=command.arrival or 0.0)
     if plan:
         return len(made) == len(evidence) and _index_plan(tables, entry, plan, made)
     if made:
@@ -104,7 +105,8 @@ def _index(tables: Tables, problem_id: ProblemId, entry: Indexed) -> None:
     earlier = tables.fronts.get(name := fronts.name_of(problem_id, entry.digest, entry.order))
     if earlier is None:
         search = tables.searches.get(problem_id)
-        entry = replace(entry, number=tables.meta.revision, arrival=search.effort.seconds if search else 0.0)
+        arrival = entry.arrival or (search.effort.seconds if search else 0.0)
+        entry = replace(entry, number=tables.meta.revision, arrival=arrival)
     elif fronts.stands(tables, problem_id, earlier):
         return
     else:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog.commands import Submit
-from rbfoundry.catalog.records import Order, Origin, Origins, plan_digest
+from rbfoundry.catalog.records import Order, Origin, Origins, Prepared, plan_digest
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.canonical import key_of
@@ -28,8 +28,22 @@ def origins_of(question: api.Question, problem: Problem) -> list[Problem]:
 
 def submission(request_id: str, engineer: str, question: api.Question) -> Submit:
     """Raises InputError."""
+    prepared = _prepared(question)
+    question = replace(question, n=prepared.n, faults=prepared.faults)
+    return Submit(request_id, engineer, question, prepared.impossible, prepared.origins)
+
+
+def prepared_or_refused(question: api.Question) -> Prepared | str:
+    try:
+        question.require_askable()
+        return _prepared(question)
+    except InputError as error:
+        return str(error)
+
+
+def _prepared(question: api.Question) -> Prepared:
     if not question.is_on_network:
-        return Submit(request_id, engineer, question, question.why_impossible())
+        return Prepared(question.n, question.faults, question.why_impossible())
     problem, limits = question.askable_problem(), question.limits
     origins, warnings = origins_of(question, problem), problem.warnings
     installed = _fitting(question, problem, warnings)
@@ -50,12 +64,10 @@ def submission(request_id: str, engineer: str, question: api.Question) -> Submit
     unasked = tuple(
         Origin(one.id, one.identity.ranks, None) for one in problem.origins() if one not in origins
     )
-    question = replace(question, n=problem.n, faults=problem.faults)
     reason, ruled_out = (refusal.reason, refusal.origin) if refusal else (None, None)
-    return Submit(
-        request_id,
-        engineer,
-        question,
+    return Prepared(
+        problem.n,
+        problem.faults,
         reason,
         Origins(
             tuple(each),

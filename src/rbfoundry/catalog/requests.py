@@ -95,6 +95,20 @@ def save_ended(tables: Tables, record: RequestRecord) -> None:
         tables.waiting.delete(name)
     jobs.free_slot(tables, record.engineer)
     tables.touch("request", record.id)
+    if record.batch:
+        tables.batch_open.delete(f"{record.batch}/{record.id}")
+        note_end(tables, record.batch, _index_in_batch(record))
+
+
+def _index_in_batch(record: RequestRecord) -> int:
+    return int(record.id.rpartition(".")[2])
+
+
+def note_end(tables: Tables, batch_id: str, index: int, refusal: str | None = None) -> None:
+    """Put a question next in the order of its batch's answers."""
+    batch = tables.batches[batch_id]
+    tables.batch_ends.put(f"{batch_id}/{place(batch.answered)}", (index, refusal))
+    tables.batches.put(batch_id, replace(batch, answered=batch.answered + 1))
 
 
 def save_offers(tables: Tables, command: SaveOffers) -> None:
@@ -122,7 +136,7 @@ class Requests:
     def __init__(self, tables: Tables, fronts: Fronts) -> None:
         self._tables, self._fronts = tables, fronts
 
-    def submit(self, command: Submit) -> RequestRecord:
+    def submit(self, command: Submit, batch: str = "") -> RequestRecord:
         """If it raises, it has written nothing."""
         tables, question = self._tables, command.question
         api.require_name("the request's id", command.id)
@@ -138,7 +152,7 @@ class Requests:
         origins = command.origins or Origins((Origin(question.problem().id),))
         number, origins = tables.counts.requests + 1, problems.begun(tables, origins)
         record = RequestRecord(
-            command.id, number, command.engineer, question, origins, "searching", tables.now
+            command.id, number, command.engineer, question, origins, "searching", tables.now, batch=batch
         )
         is_known = False
         if command.impossible is not None:
@@ -157,6 +171,10 @@ class Requests:
             tables.numbered.put(name, record.id)
             if not record.closed:
                 tables.waiting.put(name, record.id)
+        if batch and record.closed:
+            note_end(tables, batch, _index_in_batch(record))
+        elif batch:
+            tables.batch_open.put(f"{batch}/{record.id}", record.id)
         if is_known and not record.closed:
             self.decide(record.id)
             return tables.requests[record.id]

@@ -9,8 +9,17 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
 from rbfoundry.catalog import fronts, proofs
-from rbfoundry.catalog.commands import GetStarts, PlanStart, Starts
-from rbfoundry.catalog.records import Bearings, Models, Order, Origins, encode, text_digest
+from rbfoundry.catalog.commands import GetStarts, Group, PlanStart, Proven, Starts
+from rbfoundry.catalog.records import (
+    Bearings,
+    Indexed,
+    Models,
+    Order,
+    Origins,
+    RequestRecord,
+    encode,
+    text_digest,
+)
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.catalog.verdicts.standing import is_ruled_out
 from rbfoundry.core.problem import ProblemId, family_of, is_signed_problem, serving
@@ -18,6 +27,8 @@ from rbfoundry.core.problem import ProblemId, family_of, is_signed_problem, serv
 SHOWN_PLANS = 16
 """Of one origin, that are tried under a new tariff."""
 PAGE_BYTES, PAGE_FAMILIES = 2 << 20, 32
+LONGEST_SEED, SEED_BYTES = 32 << 10, 1 << 20
+"""The characters of a plan from which a search may start, and the bytes of all such plans of a problem."""
 
 _Item = tuple[tuple[str | None, str], PlanStart | tuple[str, Models, bool] | None]
 """The `start` that asks for it, and a plan, a protocol, or nothing at the start of a family."""
@@ -33,6 +44,27 @@ def note_shown(tables: Tables, origins: Origins) -> None:
 
 def _name(problem_id: ProblemId, nodes: Iterable[str], origin: str) -> str:
     return f"{family_of(problem_id)}/{origin}/{text_digest(' '.join(sorted(nodes)))}"
+
+
+def group(tables: Tables, record: RequestRecord, priced: Iterable[ProblemId]) -> Group:
+    proven, alike = fronts.Fronts(tables), record.origins.by_problem()
+    queries = (
+        GetStarts(name, alike[name][0].nodes, tuple(one.name for one in alike[name])) for name in priced
+    )
+    return Group(
+        record,
+        {name: tuple(seeds(tables, proven.front(name))) for name in alike},
+        {query.problem_id: read(tables, query) for query in queries},
+    )
+
+
+def seeds(tables: Tables, entries: list[Indexed]) -> Iterator[Proven]:
+    size = 0
+    for entry in entries:
+        text = tables.texts[entry.digest]
+        source = text.source if len(text.source) <= LONGEST_SEED and size < SEED_BYTES else ""
+        size += len(source.encode())
+        yield Proven(entry, source, (text.proofs[0].key,))
 
 
 def read(tables: Tables, query: GetStarts) -> Starts:
@@ -84,4 +116,5 @@ def _plans(tables: Tables, query: GetStarts, first: str) -> Iterator[_Item]:
         text = tables.texts[digest]
         if not is_ruled_out(tables, key := text.proofs[0].key):
             hinted = bearings[digest], names[digest], orders[digest]
-            yield (None, digest), PlanStart(text.source, key, *hinted, proofs.teaches(tables, digest))
+            marks = proofs.teaches(tables, digest), proofs.proof_of(tables, digest) is not None
+            yield (None, digest), PlanStart(text.source, key, *hinted, *marks)

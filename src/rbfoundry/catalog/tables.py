@@ -9,6 +9,7 @@ from typing import Any, Generic, Literal, TypeVar, cast, get_args
 from rbfoundry import api
 from rbfoundry.catalog.records import (
     AnyJob,
+    BatchRecord,
     Bearings,
     CheckNumber,
     CheckRecord,
@@ -146,6 +147,10 @@ class Tables:
     requests = Declared[RequestRecord]("request")
     open = Declared[str]("open")  # problem/id, or network/id: an open request
     waiting = Declared[str]("waiting")  # as `numbered`, for the open ones
+    batches = Declared[BatchRecord]("batch")
+    batched = Declared[bytes]("batched")  # batch/index: a digest of the question
+    batch_open = Declared[str]("batch-open")  # batch/id: an open request
+    batch_ends = Declared[tuple[int, str | None]]("batch-end")  # batch/position: an index, and any refusal
     load = Declared[int]("load")  # engineer: their open requests and checks
     jobs = Declared[AnyJob]("job")
     checks = Declared[CheckRecord]("check")

@@ -3,6 +3,7 @@
 from typing import NamedTuple, TypeVar
 
 Error = TypeVar("Error", bound=BaseException)
+_KINDS = {"requests": "request", "batches": "batch", "checks": "check", "audits": "audit"}
 
 
 def name_open_work(error: BaseException, kind: str, name: str) -> None:
@@ -29,9 +30,9 @@ class Call(NamedTuple):
 
     def named_in(self, error: Error) -> Error:
         """The error, with a note that names the work that this call submits, if it submits any."""
-        kind, _, name = self.target.partition("?")[0].removeprefix("/api/v1/").partition("s/")
-        if self.submits and kind in ("request", "check", "audit"):
-            name_open_work(error, kind, name)
+        kind, _, name = self.target.partition("?")[0].removeprefix("/api/v1/").partition("/")
+        if self.submits and kind in _KINDS:
+            name_open_work(error, _KINDS[kind], name)
         return error
 
 

@@ -1,7 +1,7 @@
 """One typed method for each call of the HTTP API."""
 
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, nullcontext, suppress
 from typing import TypeVar
 from urllib.parse import urlencode
@@ -17,6 +17,9 @@ from rbfoundry.system import timeouts
 # A frozen coordinator is noticed only after one of these and a grace have passed.
 FIRST_POLL_SECONDS, POLL_SECONDS = 0.05, 0.5
 POLL_SHARE = 0.1  # of the time that a request has waited
+
+PART_BYTES = 256 << 10
+"""Of a batch's questions in one call. Workers start on one part while the next is sent."""
 
 T = TypeVar("T")
 Work = TypeVar("Work", api.Request, api.Check, api.Audit)
@@ -67,6 +70,47 @@ class Client(Session):
                 wait = min(max(POLL_SECONDS, (time.monotonic() - began) * POLL_SHARE), timeouts.LONGEST_POLL)
                 request = self.request(request.id, round(wait, 1))
         return request
+
+    def batch(
+        self, questions: Sequence[api.Question], batch_id: str | None = None
+    ) -> Iterator[api.BatchAnswer]:
+        """Submit the questions, and yield their answers as they come. A later answer for an index counts."""
+        return self.answers(self.submit_batch(questions, batch_id).id)
+
+    def submit_batch(
+        self, questions: Sequence[api.Question], batch_id: str | None = None, first: int = 0
+    ) -> api.Batch:
+        """Returns once all are saved. They are numbered from `first`, so that a batch can be added to."""
+        name = api.require_batch_id(api.new_id() if batch_id is None else batch_id)
+        if len(questions) > api.MAX_OPEN_REQUESTS_EACH:
+            raise api.Overloaded(
+                f"{len(questions):,} questions would pass the limit of {api.MAX_OPEN_REQUESTS_EACH:,} open "
+                "requests: add the rest to the batch as answers come"
+            )
+        for part in _parts(questions, first):
+            with naming("batch", name) if part.first > first else nullcontext():
+                saved = self._call("PUT", f"batches/{name}", api.Batch, part)
+        return saved
+
+    def batch_page(self, batch_id: str, after: str = "", wait: float = 0) -> api.Batch:
+        """The answers after a cursor. It waits up to `wait` seconds, and at most 2, for the first."""
+        api.require_within("wait", wait, 0, api.MAX_WAIT)
+        wait = min(wait, timeouts.LONGEST_POLL)
+        call = Call("GET", f"/api/v1/batches/{_part(batch_id)}?{_query(after=after, wait=wait)}", None, wait)
+        return self._send(call, lambda got: msgspec.json.decode(got.body, type=api.Batch))
+
+    def answers(self, batch_id: str, after: str = "") -> Iterator[api.BatchAnswer]:
+        """A batch's answers as they come, until it is closed. After a dispute they all come again."""
+        while True:
+            with naming("batch", batch_id):
+                page = self.batch_page(batch_id, after, timeouts.LONGEST_POLL)
+            yield from page.answers
+            if page.closed:
+                return
+            after = page.next
+
+    def cancel_batch(self, batch_id: str) -> api.Batch:
+        return self._call("POST", f"batches/{_part(batch_id)}/cancel", api.Batch)
 
     def requests(
         self,
@@ -203,6 +247,17 @@ class Client(Session):
         except api.Unavailable as error:
             call.named_in(error)
             raise
+
+
+def _parts(questions: Sequence[api.Question], first: int) -> Iterator[api.BatchPart]:
+    """At least one, even if it is empty."""
+    start = size = 0
+    for end, question in enumerate(questions):
+        size += (own := len(msgspec.json.encode(question)))
+        if end > start and (size > PART_BYTES or end - start == api.MAX_BATCH_PART):
+            yield api.BatchPart(tuple(questions[start:end]), first + start, len(questions) - end)
+            start, size = end, own
+    yield api.BatchPart(tuple(questions[start:]), first + start)
 
 
 def _query(**given: object) -> str:

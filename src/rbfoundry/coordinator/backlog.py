@@ -235,6 +235,8 @@ class Backlog:
     def _lane_of(self, job: r.AnyJob) -> tuple[Kind, str]:
         if isinstance(job, r.AuditJob):
             return Kind.IDLE_AUDIT if r.is_background(job) else Kind.AUDIT, job.audit
+        if isinstance(job, r.PrepareJob):
+            return Kind.CHECK, job.engineer
         if isinstance(job, r.CheckJob | r.ReproveJob):
             return Kind.CHECK, job.engineer if isinstance(job, r.CheckJob) else ""
         if job.id in self.stored:

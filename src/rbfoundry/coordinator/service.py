@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.commands.queries import PlanPlace
-from rbfoundry.catalog.origins import submission
+from rbfoundry.catalog.origins import prepared_or_refused, submission
 from rbfoundry.catalog.records import TASK_PREFIX, CheckJob
 from rbfoundry.catalog.verdicts.admission import is_costly
 from rbfoundry.catalog.verdicts.disputes import MAX_LISTED
@@ -140,6 +140,34 @@ class Service:
     async def cancel(self, engineer: api.Engineer, request_id: str) -> api.Request:
         return self._with_progress(await self._call(c.Cancel(request_id, engineer)))
 
+    async def submit_batch(self, engineer: api.Engineer, batch_id: str, part: api.BatchPart) -> api.Batch:
+        """Returns once the questions are saved. Workers prepare those on networks. It is idempotent."""
+        part.require_askable()
+        prepared = await asyncio.to_thread(
+            lambda: tuple(None if one.is_on_network else prepared_or_refused(one) for one in part.questions)
+        )
+        return await self._call(c.SubmitBatch(batch_id, engineer.name, part, prepared))
+
+    async def batch(self, batch_id: str, after: str = "", wait: float = 0) -> api.Batch:
+        """Returns the moment that there are answers after the cursor, or after `wait` seconds."""
+        until = time.monotonic() + min(wait, timeouts.LONGEST_WAIT)
+        while (left := until - time.monotonic()) > 0:
+            if await self._call(c.AwaitBatch(batch_id, after), min(left, timeouts.LEDGER_POLL)):
+                break
+            self._require_workers("batch", batch_id)
+        page = await self._call(c.GetBatch(batch_id, after))
+        answers = (
+            replace(one, request=one.request and self._with_progress(one.request)) for one in page.answers
+        )
+        return replace(page, answers=tuple(answers))
+
+    async def cancel_batch(
+        self, engineer: api.Engineer, batch_id: str, only_known: bool = False
+    ) -> api.Batch:
+        while not (batch := await self._call(c.CancelBatch(batch_id, engineer, only_known))).closed:
+            pass
+        return batch
+
     async def atlas(self, after: str | None = None) -> api.Atlas:
         page, searching = await self._call(c.GetAtlas(after)), self._coordinator.overview().searching
         cells = (
@@ -201,7 +229,14 @@ class Service:
         page = await self._call(c.FindTask(name)) if name.startswith(TASK_PREFIX) else c.TaskPage("", None)
         while page.next:
             page = await self._call(c.FindTask(name, page.next))
-        return await self._call(c.CancelTask(name, engineer, page.subject))
+        try:
+            return await self._call(c.CancelTask(name, engineer, page.subject))
+        except api.NotFound:
+            with suppress(api.NotFound):
+                return api.Cancellation(
+                    name, "batch", (await self.cancel_batch(engineer, name, True)).cancelled
+                )
+            raise
 
     async def start_audit(self, engineer: api.Engineer, audit_id: str) -> api.Audit:
         return await self._call(c.StartAudit(audit_id, engineer.name))
@@ -271,12 +306,16 @@ class Service:
             work = await self._call(query, min(left, timeouts.LEDGER_POLL))
             if work.closed or left <= timeouts.LEDGER_POLL or (left := until - time.monotonic()) <= 0:
                 break
-        if wait and not work.closed and self._coordinator.withdrawn and self._coordinator.overview().barred:
+        if wait and not work.closed:
+            self._require_workers(kind, work.id)
+        return work
+
+    def _require_workers(self, kind: str, name: str) -> None:
+        if self._coordinator.withdrawn and self._coordinator.overview().barred:
             raise InputError(
-                f"{kind} {work.id} is saved and stays queued, but every worker runs a "
+                f"{kind} {name} is saved and stays queued, but every worker runs a "
                 "withdrawn build: it will be served once one is upgraded"
             )
-        return work
 
     async def _call(self, message: c.Command[R] | c.Query[R], wait: float = 0) -> R:
         try:

@@ -24,6 +24,7 @@ _ACTIVITIES: dict[type[r.Job], api.Activity] = {
     r.ProveJob: "proving",
     r.ReproveJob: "proving",
     r.OffersJob: "proving",
+    r.PrepareJob: "preparing",
     r.PriceJob: "pricing",
     r.ResizeJob: "resizing",
     r.PolishJob: "shortening",
@@ -116,6 +117,8 @@ class Tasks:
                 return self._of_problem(ProblemId(wanted_by[0]))
             case r.LiveJob() if wanted_by:
                 entry = _on_network(self._searches.requests[wanted_by[0].removeprefix("request/")].record)
+            case r.PrepareJob():
+                entry = _Entry(job.batch, "batch", "its questions on networks", job.engineer)
             case r.OffersJob():
                 entry = _Entry(
                     job.request, "request", "its offered protocols", self._backlog.owners.get(job.id)

@@ -24,7 +24,16 @@ RETRY_SECONDS = 0.2
 HEDGE_SECONDS = 1.0
 """Longer than the coordinator of a small cluster holds any call."""
 
-_SCANS = c.GetAtlas, c.ListRequests, c.ListChecks, c.ListAlarms, c.ListHanded, c.ShowKey, c.PreviewWithdrawal
+_SCANS = (
+    c.GetBatch,
+    c.GetAtlas,
+    c.ListRequests,
+    c.ListChecks,
+    c.ListAlarms,
+    c.ListHanded,
+    c.ShowKey,
+    c.PreviewWithdrawal,
+)
 
 R = TypeVar("R")
 

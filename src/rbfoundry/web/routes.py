@@ -26,6 +26,10 @@ async def _submit_check(call: Call) -> api.Check:
     return await call.service.check(saved.id, wait) if wait else saved
 
 
+async def _submit_batch(call: Call) -> api.Batch:
+    return await call.service.submit_batch(call.engineer, call.name, await body(call.request, api.BatchPart))
+
+
 async def _list(call: Call) -> object:
     query = call.query.listing(call.query.limit)
     if call.request.headers.get("Prefer") != "wait=1":
@@ -44,6 +48,11 @@ _ANSWERS: dict[tuple[str, str], _Answer] = {
     ("PUT", "requests/{name}"): lambda call: _submit(call, call.name),
     ("GET", "requests/{name}"): lambda call: call.service.request(call.name, call.query.wait),
     ("POST", "requests/{name}/cancel"): lambda call: call.service.cancel(call.engineer, call.name),
+    ("PUT", "batches/{name}"): _submit_batch,
+    ("GET", "batches/{name}"): lambda call: call.service.batch(
+        call.name, call.query.after or "", call.query.wait
+    ),
+    ("POST", "batches/{name}/cancel"): lambda call: call.service.cancel_batch(call.engineer, call.name),
     ("GET", "atlas"): lambda call: call.service.atlas(call.query.after),
     ("GET", "keys/{name}"): lambda call: call.service.show(call.name),
     ("GET", "checks"): lambda call: call.service.checks(
@@ -62,12 +71,14 @@ _ANSWERS: dict[tuple[str, str], _Answer] = {
     ("GET", "withdrawals/{name}"): lambda call: call.service.withdraw(call.engineer, call.name, dry_run=True),
     ("PUT", "withdrawals/{name}"): lambda call: call.service.withdraw(call.engineer, call.name, False),
 }
-_WITH_BODY = ("POST", "requests"), ("PUT", "requests/{name}"), ("PUT", "checks/{name}")
-_WAITING = *_WITH_BODY, ("GET", "requests/{name}"), ("GET", "checks/{name}"), ("GET", "audits/{name}")
+_ASKING = ("POST", "requests"), ("PUT", "requests/{name}"), ("PUT", "checks/{name}")
+_WITH_BODY = *_ASKING, ("PUT", "batches/{name}")
+_WAITING = *_ASKING, ("GET", "requests/{name}"), ("GET", "checks/{name}"), ("GET", "audits/{name}")
 _PARAMETERS: dict[tuple[str, str], tuple[str, ...]] = {
     **dict.fromkeys(_WAITING, ("wait",)),
     ("GET", "requests"): ("engineer", "open", "limit", "before", "text", "n", "outcome"),
     ("GET", "checks"): ("engineer", "limit", "before"),
+    ("GET", "batches/{name}"): ("after", "wait"),
     ("GET", "atlas"): ("after",),
     ("GET", "alarms"): ("limit", "before"),
     ("GET", "alarms/{name}"): ("after",),

@@ -26,6 +26,7 @@ from rbfoundry.catalog.records import (
     LiveJob,
     OffersJob,
     PolishJob,
+    PrepareJob,
     PriceJob,
     ProveJob,
     ReproveJob,
@@ -46,7 +47,7 @@ from rbfoundry.ledger.application import FORMAT_VERSION
 from rbfoundry.net.messages import JobOrder, JobReport
 from rbfoundry.proof.prove import judge
 from rbfoundry.recheck import Recheck
-from rbfoundry.worker import offers, plans, rewriting
+from rbfoundry.worker import offers, plans, preparing, rewriting
 from rbfoundry.worker.indexing import index
 from rbfoundry.worker.offload import Offload, Refusal, Unable, setback_of
 from rbfoundry.worker.proving import RECHECK_SECONDS, Prover, is_decided, recheck_within, why_open
@@ -72,6 +73,8 @@ async def do(order: JobOrder, session: Session, prover: Prover, folder: Path) ->
                 await _check(job, order.give_up, session, prover)
             case OffersJob():
                 await offers.examine(job, order.give_up, session, prover)
+            case PrepareJob():
+                await preparing.prepare(job, order.give_up, session, prover.offload)
             case _ if order.give_up:
                 return structs.replace(done, undecided=True, why=order.give_up)
             case ProveJob():

@@ -8,6 +8,7 @@ from rbfoundry.catalog.records import (
     CheckJob,
     Leader,
     Origins,
+    Prepared,
     Record,
     RequestRecord,
     SearchRecord,
@@ -75,6 +76,21 @@ class Cancel(Command[api.Request], frozen=True):
     by: api.Engineer
 
 
+class SubmitBatch(Command[api.Batch], frozen=True):
+    """Each question is `prepared`, or has the reason why it is refused, or None if a worker must tell."""
+
+    id: str
+    engineer: str
+    part: api.BatchPart
+    prepared: tuple[Prepared | str | None, ...]
+
+
+class CancelBatch(Command[api.Batch], frozen=True):
+    id: str
+    by: api.Engineer
+    only_known: bool = False
+
+
 class SubmitCheck(Command[api.Check], frozen=True):
     job: CheckJob
 
@@ -127,6 +143,8 @@ CoordinatorCommand = (
     | Submit
     | SubmitAll
     | Cancel
+    | SubmitBatch
+    | CancelBatch
     | SubmitCheck
     | CancelCheck
     | CancelTask

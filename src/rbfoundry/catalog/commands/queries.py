@@ -28,6 +28,18 @@ class GetRequest(Query[api.Request], frozen=True):
     id: str
 
 
+class GetBatch(Query[api.Batch], frozen=True):
+    id: str
+    after: str = ""
+
+
+class AwaitBatch(Query[bool], frozen=True):
+    """Waits until `GetBatch` has news, and says whether it has. The leader is thus spared the answers."""
+
+    id: str
+    after: str = ""
+
+
 class Listing(Record, frozen=True):
     """If there may be more, `next` is the `before` that asks for them."""
 
@@ -73,6 +85,7 @@ class PlanStart(Record, frozen=True):
     names: list[tuple[str, ...]]
     orders: list[Order]
     teaches: bool
+    is_proven: bool = False
 
 
 class Starts(Record, frozen=True):
@@ -214,6 +227,19 @@ class Proven(Record, frozen=True):
     keys: tuple[str, ...]
 
 
+class Group(Record, frozen=True):
+    """All that a task reads: a request, its problems' fronts, and the first page of some problems' starts."""
+
+    record: RequestRecord
+    fronts: dict[ProblemId, tuple[Proven, ...]]
+    starts: dict[ProblemId, Starts]
+
+
+class GetGroup(Query[Group], frozen=True):
+    request: str
+    priced: tuple[ProblemId, ...] = ()
+
+
 class ProblemState(Record, frozen=True):
     """A problem's search and front. Only a size has the rest.
 
@@ -290,11 +316,14 @@ class GetChanges(Query[Changes], frozen=True):
 
 AnyQuery = (
     GetRequest
+    | GetBatch
+    | AwaitBatch
     | ListRequests
     | GetText
     | WhichTeach
     | IsProven
     | GetStarts
+    | GetGroup
     | FindTask
     | GetAtlas
     | GetCheck

@@ -6,6 +6,7 @@ from rbfoundry.catalog.records import (
     Bearings,
     Evidence,
     Order,
+    Prepared,
     RecheckRecord,
     Record,
     Stamp,
@@ -42,6 +43,8 @@ class Receipt(Record, frozen=True):
     version: int = 0
     withdrawn: bool = False
     """An offer's evidence is from a withdrawn build, and so says nothing."""
+    each: tuple[bool, ...] = ()
+    """Whether each of several offers is proven."""
 
 
 class Write(Command[Receipt], frozen=True):
@@ -83,6 +86,14 @@ class Offer(Write, frozen=True):
     savings: tuple[int, ...] | None = None
     offered: bool = False
     plan: PlanListing | None = None
+    arrival: float | None = None
+    """The seconds for which its problem had been searched, if the ledger has yet to hear of them."""
+
+
+class OfferAll(Write, frozen=True):
+    """A task's plans in one write. If one is unfit, all are refused."""
+
+    offers: tuple[Offer, ...]
 
 
 class SaveOffers(Write, frozen=True):
@@ -90,6 +101,14 @@ class SaveOffers(Write, frozen=True):
 
     request: str
     results: tuple[api.OfferResult, ...]
+
+
+class SavePrepared(Write, frozen=True):
+    """For each question of a `PrepareJob`, its preparation or why it is refused, unless it is `given_up`."""
+
+    job: str
+    results: tuple[Prepared | str, ...]
+    given_up: str = ""
 
 
 class SaveLive(Write, frozen=True):
@@ -128,5 +147,5 @@ class SaveAudit(Write, frozen=True):
     findings: tuple[Finding, ...]
 
 
-AnyWrite = SaveVerdicts | Offer | SaveOffers | SaveLive | SaveCheck | SaveAudit
+AnyWrite = SaveVerdicts | Offer | OfferAll | SaveOffers | SavePrepared | SaveLive | SaveCheck | SaveAudit
 WorkerCommand = Join | AnyWrite

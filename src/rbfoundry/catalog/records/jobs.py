@@ -87,6 +87,14 @@ class OffersJob(Job, frozen=True):
     request: str
 
 
+class PrepareJob(Job, frozen=True):
+    """Make requests of some questions on networks, each of which comes with its index in the batch."""
+
+    batch: str
+    engineer: str
+    questions: tuple[tuple[int, Question], ...]
+
+
 class AuditJob(Job, frozen=True):
     """Audit the verdicts from position `start` up to `end`. The coordinator cuts these; none is stored."""
 
@@ -140,7 +148,7 @@ class PriceJob(Job, frozen=True):
 
 
 ProblemJob = ProveJob | ResizeJob | PolishJob | PriceJob
-AnyJob = LiveJob | CheckJob | ReproveJob | OffersJob | AuditJob | ProblemJob
+AnyJob = LiveJob | CheckJob | ReproveJob | OffersJob | PrepareJob | AuditJob | ProblemJob
 
 
 def may_be_given_up(job: AnyJob) -> bool:
@@ -148,7 +156,7 @@ def may_be_given_up(job: AnyJob) -> bool:
     match job:
         case CheckJob():
             return not job.redone
-        case OffersJob() | ProveJob() | ResizeJob() | PolishJob() | PriceJob():
+        case OffersJob() | PrepareJob() | ProveJob() | ResizeJob() | PolishJob() | PriceJob():
             return True
         case LiveJob() | ReproveJob() | AuditJob():
             return False

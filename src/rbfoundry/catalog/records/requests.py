@@ -69,6 +69,25 @@ class Origins(Record, frozen=True):
         return alike
 
 
+class Prepared(Record, frozen=True):
+    """What is worked out before a question becomes a request. `impossible` is the theorem that answers it.
+
+    On a network, `n` and `faults` are in the spelling that the ledger keeps.
+    """
+
+    n: int
+    faults: tuple[str, ...]
+    impossible: str | None
+    origins: Origins | None = None
+
+
+class BatchRecord(Record, frozen=True):
+    engineer: str
+    size: int = 0
+    answered: int = 0
+    cancelled: bool = False
+
+
 class Aim(Record, frozen=True):
     """How far a problem's search has got under one limit on steps.
 
@@ -143,6 +162,13 @@ class RequestRecord(Record, frozen=True):
     """False if it is older than the index's record of when each text arrived."""
     rigour: Rigour = Rigour.FULL
     """It shows the live runs that have this much, which are those that counted when it closed."""
+    batch: str = ""
+    """The id of the batch that it is part of."""
+
+    @property
+    def bulk(self) -> bool:
+        """Whether it yields to its engineer's other requests."""
+        return bool(self.batch)
 
     @property
     def offers_job(self) -> str | None:

@@ -1,0 +1,175 @@
+"""Batches: questions that are saved as they came, and the order in which their requests ended.
+
+A question on a network takes up to seconds to prepare, so it waits in a stored job until a worker has done
+that. It counts as open from the start, and becomes a request when the job ends.
+"""
+
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from itertools import islice
+
+from msgspec import to_builtins
+from msgspec.structs import replace
+
+from rbfoundry import api
+from rbfoundry.catalog import jobs, requests, views
+from rbfoundry.catalog.commands import Cancel, CancelBatch, GetBatch, SavePrepared, Submit, SubmitBatch
+from rbfoundry.catalog.fronts import Fronts
+from rbfoundry.catalog.records import BatchRecord, Prepared, PrepareJob, encode, text_digest
+from rbfoundry.catalog.tables import Tables, place
+from rbfoundry.core.errors import InputError
+
+QUESTIONS_A_JOB = 4
+CANCELLED_AT_ONCE = 64
+PAGE_ANSWERS, PAGE_BYTES = 64, 1 << 20
+CANCELLED = "the batch was cancelled"
+
+
+def load(tables: Tables, batch_id: str) -> BatchRecord:
+    record = tables.batches.get(batch_id)
+    if record is None:
+        raise api.NotFound(f"there is no batch {batch_id[:80]!r}")
+    return record
+
+
+def submit(tables: Tables, command: SubmitBatch) -> api.Batch:
+    """Questions that the batch has already must be the same, and only the others are added."""
+    name, part = api.require_batch_id(command.id), command.part
+    record = tables.batches.get(name) or BatchRecord(command.engineer)
+    if record.engineer != command.engineer:
+        raise api.Conflict(f"the id {name} already names another engineer's batch")
+    if part.first > record.size:
+        raise api.Conflict(f"batch {name} has {record.size:,} questions, so none can begin at {part.first:,}")
+    new = []
+    for index, (question, prepared) in enumerate(
+        zip(part.questions, command.prepared, strict=True), part.first
+    ):
+        digest = bytes.fromhex(text_digest(encode(to_builtins(question)).hex()))[:16]
+        if index >= record.size:
+            tables.batched.put(f"{name}/{place(index)}", digest)
+            new.append((index, question, prepared))
+        elif tables.batched[f"{name}/{place(index)}"] != digest:
+            raise api.Conflict(f"batch {name} already has a different question at {index:,}")
+    if new and record.cancelled:
+        raise api.Conflict(f"batch {name} was cancelled, and takes no more questions")
+    if new:
+        jobs.require_slots(tables, record.engineer, len(new) + part.more)
+    tables.batches.put(name, replace(record, size=record.size + len(new)))
+    unprepared = [(index, question) for index, question, prepared in new if prepared is None]
+    jobs.take_slot(tables, record.engineer, len(unprepared))
+    _order_preparing(tables, name, record.engineer, unprepared, QUESTIONS_A_JOB)
+    _admit(tables, name, (item for item in new if item[2] is not None))
+    return _summary(tables, name)
+
+
+def _order_preparing(
+    tables: Tables, batch: str, engineer: str, questions: list[tuple[int, api.Question]], each: int
+) -> None:
+    for start in range(0, len(questions), each):
+        some = tuple(questions[start : start + each])
+        jobs.enqueue(
+            tables, PrepareJob(f"prepare/{batch}/{place(some[0][0])}/{len(some)}", batch, engineer, some)
+        )
+
+
+def save_prepared(tables: Tables, command: SavePrepared) -> None:
+    """If a job is given up, its questions are tried one by one, so that only the one at fault is refused."""
+    if not isinstance(job := tables.jobs.get(command.job), PrepareJob):
+        return
+    jobs.dequeue(tables, job.id)
+    if command.given_up and len(job.questions) > 1:
+        return _order_preparing(tables, job.batch, job.engineer, list(job.questions), 1)
+    results = (f"it could not be prepared: {command.given_up}",) if command.given_up else command.results
+    if len(results) != len(job.questions):
+        raise InputError("expected one result for each question")
+    _end_preparing(tables, job, results)
+
+
+def _end_preparing(tables: Tables, job: PrepareJob, results: Iterable[Prepared | str]) -> None:
+    jobs.free_slot(tables, job.engineer, len(job.questions))
+    _admit(
+        tables, job.batch, ((*asked, result) for asked, result in zip(job.questions, results, strict=True))
+    )
+
+
+def _admit(
+    tables: Tables, batch: str, items: Iterable[tuple[int, api.Question, Prepared | str | None]]
+) -> None:
+    engineer, served = tables.batches[batch].engineer, requests.Requests(tables, Fronts.remembered(tables))
+    for index, question, prepared in items:
+        name = api.batched_id(batch, index)
+        with _refusing(tables, batch, index):
+            if not isinstance(prepared, Prepared):
+                raise InputError(prepared)
+            if tables.requests.get(name):
+                raise InputError(f"the id {name} already names a request that is not of this batch")
+            question = replace(question, n=prepared.n, faults=prepared.faults)
+            served.submit(Submit(name, engineer, question, prepared.impossible, prepared.origins), batch)
+
+
+@contextmanager
+def _refusing(tables: Tables, batch: str, index: int) -> Iterator[None]:
+    try:
+        yield
+    except InputError as error:
+        requests.note_end(tables, batch, index, str(error))
+
+
+def cancel(tables: Tables, command: CancelBatch) -> api.Batch:
+    """Ends some of what is open, and is sent until the batch is closed.
+
+    An unknown id becomes an empty batch that is cancelled, since its first part may still be on its way.
+    """
+    name = command.id
+    record = load(tables, name) if command.only_known else tables.batches.get(api.require_batch_id(name))
+    record = record or BatchRecord(command.by.name)
+    jobs.require_owner(command.by, record.engineer, f"batch {name}")
+    if record.size and record.answered == record.size and not record.cancelled:
+        return _summary(tables, name)
+    tables.batches.put(name, replace(record, cancelled=True))
+    unprepared = list(islice(tables.jobs.values(f"prepare/{name}/"), CANCELLED_AT_ONCE))
+    for job in unprepared:
+        if isinstance(job, PrepareJob):
+            jobs.dequeue(tables, job.id)
+            _end_preparing(tables, job, [CANCELLED] * len(job.questions))
+    served = requests.Requests(tables, Fronts.remembered(tables))
+    for request_id in list(islice(tables.batch_open.values(f"{name}/"), CANCELLED_AT_ONCE)):
+        served.cancel(Cancel(request_id, command.by))
+    return _summary(tables, name)
+
+
+def _summary(tables: Tables, name: str) -> api.Batch:
+    record = load(tables, name)
+    is_closed = record.answered == record.size
+    return api.Batch(name, record.engineer, record.size, record.answered, record.cancelled, is_closed)
+
+
+def position(tables: Tables, after: str) -> int:
+    """A cursor holds until something saved is doubted. The answers are then told again from the start."""
+    count, _, lineage = after.partition("-")
+    if after and not (count.isascii() and count.isdigit() and len(count) < 10 and lineage):
+        raise InputError(f"after is {after[:80]!r}: expected the `next` of an earlier page")
+    return int(count) if after and lineage == _lineage(tables) else 0
+
+
+def _lineage(tables: Tables) -> str:
+    return text_digest(tables.meta.lineage)[:12]
+
+
+def has_news(tables: Tables, name: str, after: str) -> bool:
+    record = load(tables, name)
+    return record.answered == record.size or position(tables, after) < record.answered
+
+
+def read(tables: Tables, query: GetBatch) -> api.Batch:
+    batch, start = _summary(tables, query.id), position(tables, query.after)
+    fronts, answers, size = Fronts(tables), list[api.BatchAnswer](), 0
+    ends = tables.batch_ends.values(f"{query.id}/", start=f"{query.id}/{place(start)}")
+    for index, refusal in islice(ends, PAGE_ANSWERS):
+        name = api.batched_id(query.id, index)
+        request = views.view(tables, fronts, tables.requests[name]) if refusal is None else None
+        answers.append(api.BatchAnswer(index, request, refusal))
+        if (size := size + len(encode(answers[-1]))) >= PAGE_BYTES:
+            break
+    end = start + len(answers)
+    return replace(batch, closed=end >= batch.size, answers=tuple(answers), next=f"{end}-{_lineage(tables)}")

@@ -1,0 +1,121 @@
+"""A batch loses no question, answers each once, and can be sent, read and cancelled again at any point."""
+
+import pytest
+
+from rbfoundry import api
+from rbfoundry.catalog import batches
+from rbfoundry.catalog import commands as c
+from rbfoundry.catalog.origins import prepared_or_refused
+from rbfoundry.catalog.records import PrepareJob
+from rbfoundry.ledger.application import Rejected
+from tests.catalog.bench import evidence
+from tests.coordinator.test_networks import FAULTS, PAIR
+
+ADA = api.Engineer("ada")
+OPEN, KNOWN = (api.Question(7, ("byzantine:1",), 200, seconds=seconds) for seconds in (None, 0))
+NETWORK = api.Question(faults=FAULTS, network=PAIR)
+IMPOSSIBLE = api.Question(faults=FAULTS, network=PAIR, budget=1)
+UNREADABLE = api.Question(faults=FAULTS, network="[sites")
+
+
+def submit(bench, *questions, first=0, more=0, engineer="ada"):
+    prepared = tuple(None if one.is_on_network else prepared_or_refused(one) for one in questions)
+    return bench.do(c.SubmitBatch("b", engineer, api.BatchPart(questions, first, more), prepared))
+
+
+def preparing(bench):
+    return [job for job in bench.jobs if isinstance(job, PrepareJob)]
+
+
+def prepare(bench, job):
+    results = tuple(prepared_or_refused(question) for _, question in job.questions)
+    bench.do(c.SavePrepared(bench.stamp, job.id, results))
+
+
+def endings(bench, after=""):
+    page = bench.ask(c.GetBatch("b", after))
+    return [(one.index, one.request.answer.outcome if one.request else "refused") for one in page.answers]
+
+
+def test_answers_come_in_the_order_of_their_ends_and_bad_questions_are_refused_alone(bench):
+    submit(bench, OPEN, UNREADABLE, api.Question(7, ("nonsense",), 9), IMPOSSIBLE, KNOWN, NETWORK)
+    assert endings(bench) == [(2, "refused"), (4, "none-found")]
+    assert bench.counts.open_requests == 4
+    cursor = bench.ask(c.GetBatch("b")).next
+    assert not bench.ask(c.AwaitBatch("b", cursor))
+    (job,) = preparing(bench)
+    prepare(bench, job), prepare(bench, job)
+    assert bench.ask(c.AwaitBatch("b", cursor))
+    assert endings(bench, cursor) == [(1, "refused"), (3, "impossible")]
+    assert bench.counts.open_requests == 2
+    assert bench.request("b.5").question.n == 8
+    assert all(record.bulk for page in bench.pages() for record in page.requests.values())
+    bench.time_up("b.0")
+    assert not bench.ask(c.GetBatch("b")).closed
+    bench.do(c.Cancel("b.5", ADA))
+    assert [index for index, _ in endings(bench)] == [2, 4, 1, 3, 0, 5]
+    assert bench.ask(c.GetBatch("b")).closed and bench.counts.open_requests == 0
+
+
+def test_parts_may_be_sent_again_and_cut_otherwise(bench):
+    submit(bench, OPEN, NETWORK)
+    assert submit(bench, NETWORK, KNOWN, first=1).size == submit(bench, OPEN).size == 3
+    assert bench.counts.open_requests == 2
+    for questions, options in ((KNOWN,), {}), ((OPEN,), {"first": 4}), ((OPEN,), {"engineer": "bob"}):
+        with pytest.raises(Rejected, match="Conflict"):
+            submit(bench, *questions, **options)
+
+
+def test_a_batch_without_room_is_refused_at_its_first_part(bench, monkeypatch):
+    monkeypatch.setattr(api, "MAX_OPEN_REQUESTS_EACH", 3)
+    with pytest.raises(Rejected, match=r"Overloaded.*limit of 3"):
+        submit(bench, OPEN, NETWORK, more=2)
+    with pytest.raises(Rejected, match="NotFound"):
+        bench.ask(c.GetBatch("b"))
+    submit(bench, NETWORK, NETWORK, NETWORK)
+    prepare(bench, *preparing(bench))
+    assert (endings(bench), bench.counts.open_requests) == ([], 3)
+
+
+def test_a_cancel_ends_everything_in_bounded_steps_and_bars_late_parts(bench, monkeypatch):
+    monkeypatch.setattr(batches, "CANCELLED_AT_ONCE", 1)
+    submit(bench, OPEN, OPEN, OPEN, *[NETWORK] * 5)
+    late = preparing(bench)[0]
+    with pytest.raises(Rejected, match="Forbidden"):
+        bench.do(c.CancelBatch("b", api.Engineer("bob")))
+    assert [bench.do(c.CancelBatch("b", ADA)).answered for _ in range(4)] == [5, 7, 8, 8]
+    prepare(bench, late)
+    assert sorted(index for index, _ in endings(bench)) == list(range(8))
+    assert (bench.jobs, bench.counts.open_requests) == ([], 0)
+    with pytest.raises(Rejected, match="was cancelled"):
+        submit(bench, OPEN, first=8)
+
+
+def test_a_cancel_that_overtakes_its_batch_holds(bench):
+    assert bench.do(c.CancelBatch("b", ADA)).closed
+    with pytest.raises(Rejected, match="was cancelled"):
+        submit(bench, OPEN)
+
+
+def test_only_the_question_that_cannot_be_prepared_is_refused(bench):
+    submit(bench, NETWORK, IMPOSSIBLE)
+    for _ in range(2):
+        bench.do(c.SavePrepared(bench.stamp, preparing(bench)[0].id, (), "it crashed"))
+    prepare(bench, *preparing(bench))
+    assert endings(bench) == [(0, "refused"), (1, "impossible")]
+
+
+def test_a_request_that_has_the_id_already_is_not_taken_for_the_answer(bench):
+    bench.do(c.Submit("b.0", "ada", OPEN, None))
+    submit(bench, OPEN)
+    assert endings(bench) == [(0, "refused")]
+
+
+def test_after_a_dispute_the_answers_are_told_again(bench):
+    bench.offer(evidence("bracha"))
+    submit(bench, KNOWN, OPEN)
+    cursor = bench.ask(c.GetBatch("b")).next
+    assert (endings(bench), endings(bench, cursor)) == ([(0, "found")], [])
+    bench.live(evidence("bracha").verdict.key, "violated")
+    assert bench.ask(c.AwaitBatch("b", cursor))
+    assert endings(bench, cursor) == [(0, "none-found")]
