@@ -30,7 +30,8 @@ def fill(bench, requests, checks):
 
 
 @pytest.mark.parametrize("reader", ["new", "behind"])
-def test_a_full_backlog_is_read_in_small_pages(bench, reader):
+def test_a_full_backlog_is_read_in_small_pages(bench, reader, monkeypatch):
+    monkeypatch.setattr(api, "MAX_OPEN_REQUESTS", 10_000)
     cursor = None if reader == "new" else bench.ask(c.GetChanges(None)).cursor
     fill(bench, api.MAX_OPEN_REQUESTS - 140, 140)
     pages = list(bench.pages(cursor))

@@ -253,6 +253,20 @@ def test_the_manuals_examples_run(cluster, tmp_path, manual):
         assert result.returncode == 0, code + result.stdout + result.stderr
 
 
+def test_a_batch_in_several_parts_is_answered_and_can_be_read_again(cluster):
+    pair = 'lan = { price = 1, delay = 1 }\n[sites]\na = ["a1", "a2", "a3", "a4"]\n'
+    questions = [api.Question(faults=("crash:1",), network=text) for text in (pair, "[sites")]
+    questions += [api.Question(4, ("byzantine:2",), 9)] * api.MAX_BATCH_PART
+    answers = {answer.index: answer for answer in cluster.client.batch(questions, "many")}
+    assert sorted(answers) == list(range(len(questions)))
+    assert [plan.proof.live.outcome for plan in answers[0].request.plans] == ["confirmed"] * 4
+    assert answers[1].refusal and answers[257].request.answer.outcome == "impossible"
+    assert {answer.index: answer for answer in cluster.client.batch(questions, "many")} == answers
+    cluster.client.submit_batch([api.Question(10, ("byzantine:2",), 45, seconds=600)], "many", len(questions))
+    assert cluster.json("cancel", "many") == {"id": "many", "kind": "batch", "cancelled": True}
+    assert cluster.client.request("many.258").state == "cancelled"
+
+
 def test_requests_outlive_a_coordinator_that_is_killed_under_load(cluster):
     coordinator = psutil.Process(int((cluster.folder / "data/run/coordinator-1.pid").read_text()))
     assert coordinator.name() == "rbfoundry coordinator-1"

@@ -17,6 +17,7 @@ from rbfoundry.system.processes import usable_cores
 
 MOST_PROCESSES = 7
 """For one engineer. The pool has one more, so nobody can hold them all."""
+MOST_WAITING = 2000
 MOST_KEPT = 256
 """Results, for questions that are asked again."""
 
@@ -42,7 +43,7 @@ class Computing:
         A process takes 0.3 s to start, so until there is one, a lone call that `is_brief` runs on a thread.
         """
         if call not in self._calls:
-            if len(self._calls) - len(self._kept) >= api.MAX_OPEN_REQUESTS_EACH:
+            if len(self._calls) - len(self._kept) >= MOST_WAITING:
                 raise api.Unavailable("the coordinator has too many networks to work on")
             is_here = is_brief and self._pool is None and len(self._calls) == len(self._kept)
             self._calls[call] = asyncio.ensure_future(self._in_turn(compute, engineer, is_here))

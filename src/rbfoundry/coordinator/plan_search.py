@@ -15,11 +15,11 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from rbfoundry.api import Effort, Question
-from rbfoundry.catalog.changes import LONGEST_SEED
 from rbfoundry.catalog.commands import ProblemState
 from rbfoundry.catalog.plan_answers import ranked
 from rbfoundry.catalog.preferences import rank_of
 from rbfoundry.catalog.records import Aim, Costs, Indexed, PriceJob, ProblemJob, ProveJob, aim_of
+from rbfoundry.catalog.starts import LONGEST_SEED
 from rbfoundry.coordinator import policy
 from rbfoundry.coordinator.candidates import ADAPTED, MOST_REJECTED, Candidate, Name
 from rbfoundry.coordinator.phases import Moment, Phase, Request, Waiter

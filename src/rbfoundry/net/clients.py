@@ -26,6 +26,8 @@ HEDGE_SECONDS = 1.0
 
 _SCANS = (
     c.GetBatch,
+    c.GetGroup,
+    c.GetStarts,
     c.GetAtlas,
     c.ListRequests,
     c.ListChecks,

@@ -19,12 +19,14 @@ _CANCELLED: dict[api.TaskKind, str] = {
 @click.command()
 @click.argument("name", metavar="ID")
 @click.option(
-    "--kind", type=click.Choice(["request", "check", "audit"]), help="Which one, if several have this id."
+    "--kind",
+    type=click.Choice(["request", "batch", "check", "audit"]),
+    help="Which one, if several have this id.",
 )
 @consulting(small=True)
 @json_option
 def command(client: Client, name: str, kind: str | None, as_json: bool) -> None:
-    """Cancel a request, a check, an audit or any other task that `status` lists.
+    """Cancel a request, a batch, a check, an audit or any other task that `status` lists.
 
     What has been proven stays saved.
     """
@@ -43,6 +45,9 @@ def command(client: Client, name: str, kind: str | None, as_json: bool) -> None:
 def _cancel(client: Client, name: str, kind: str | None) -> api.Cancellation:
     if kind == "request":
         return api.Cancellation(name, "request", client.cancel(name).state == "cancelled")
+    if kind == "batch":
+        client.batch_page(name)  # A mistyped id must not become a cancelled batch.
+        return api.Cancellation(name, "batch", client.cancel_batch(name).cancelled)
     if kind == "check":
         return api.Cancellation(name, "check", client.cancel_check(name).state == "cancelled")
     return client.cancel_audit(name) if kind else client.cancel_task(name)
