@@ -86,6 +86,7 @@ class Question(Struct, frozen=True, forbid_unknown_fields=True):
     `prefer` chooses the winner among all that is within the limits. By default that is the cheapest.
     The `offered` protocols are proved before the search begins, and those that pass enter the atlas.
     If it is `signed`, the answer may rely on the origin's signature, which every node must then check.
+    With `live` false, plans on a network are proved and saved, but get no live run.
     """
 
     n: int = 0
@@ -104,6 +105,7 @@ class Question(Struct, frozen=True, forbid_unknown_fields=True):
     prefer: Preference | UnsetType = UNSET
     offered: tuple[OfferedProtocol, ...] | UnsetType = UNSET
     signed: bool | UnsetType = UNSET
+    live: bool | UnsetType = UNSET
 
     @property
     def preference(self) -> Preference:
@@ -202,6 +204,8 @@ class Question(Struct, frozen=True, forbid_unknown_fields=True):
             return self._require_search_options()
         if self.origins or self.installed or self.limits[1:] != (None, None):
             raise InputError("origins, installed plans and limits on delay or sends need a network")
+        if self.live is False:
+            raise InputError("only a request on a network can do without its live run")
         for fault in self.faults:
             require_within("the fault model's length", len(fault), 0, MAX_FAULT)
         if refusal := self.refusal:

@@ -78,6 +78,8 @@ def standing(tables: Tables, record: RequestRecord) -> list[Origin]:
 
 def live_jobs(tables: Tables, fronts: Fronts, record: RequestRecord) -> list[LiveJob]:
     """One run, in which every origin that has a plan broadcasts. A repeated answer has the same."""
+    if record.question.live is False:
+        return []
     origins, key_of = standing(tables, record), cache(partial(proofs.key_of_plan, tables))
     texts = tuple(RunText(o.plan.digest, key_of(o.plan.digest), o.ranks) for o in origins if o.plan)
     key, problem = runs.key_of_plans(origins), ranked(record, record.origins.nodes)
