@@ -264,6 +264,8 @@ class Channel:
         self._numbers = itertools.count(1)
         self.distrust = ""
         """What was wrong with the server's certificate at the last attempt to connect, if anything."""
+        self.is_refused = False
+        """Whether the last attempt to connect that has ended found nothing listening."""
 
     async def call(self, request: object, reply_type: type[Reply] | Any, timeout: float) -> Reply:
         """Send a request once and return its reply. Raises Unreachable or Refused."""
@@ -311,12 +313,13 @@ class Channel:
         outbox, problem = self._outbox, "the connection was lost"
         try:
             reader, outbox.writer = await self._connect()
+            self.is_refused = False
             outbox.flush()
             while frame := await _read_frame(reader, _Kind.REPLY, _Kind.REFUSAL):
                 if (call := self._calls.get(frame.number)) and not call.done():
                     call.set_result(frame)
         except Unreachable as error:
-            problem = str(error)
+            problem, self.is_refused = str(error), isinstance(error.__context__, ConnectionRefusedError)
         except (EOFError, OSError, Refused):
             pass
         finally:
