@@ -1,6 +1,6 @@
 # A worker that is replaced within seconds stays on the roster
 
-Status: open, and no fix is possible
+Status: fixed
 
 Found by the testing of the fix for [long-absent workers](check-forgets-long-absent-workers.md).
 
@@ -12,10 +12,16 @@ Found by the testing of the fix for [long-absent workers](check-forgets-long-abs
 
 **Script.** `scripts/places/quick_replacement_swells_roster.py`. It takes thirteen minutes.
 
-**Why it stays.** Between two polls of one worker, a coordinator sees the same whether that worker stopped and was then replaced, or a worker was added and the first then paused. In the second case the cluster has had both,
-and a check that ended without the paused one would be `inconclusive` because of a fault. Counting a late poll as absence would narrow the window and not close it, and was not tried. So the check waits, `status` names the worker, and draining it from another machine ends the wait.
+**Why it stayed at first.** Between two polls of one worker, a coordinator sees the same whether that worker stopped and was then replaced, or a worker was added and the first then paused. In the second case the cluster has had both,
+and a check that ended without the paused one would be `inconclusive` because of a fault. Counting a late poll as absence would narrow the window and not close it, and was not tried. So the check was left to wait.
 
 **What failed.** The choice was put off: a worker that was found absent, and had not polled since a newcomer joined, gave that one its place. The test below then passed. But with a worker added and the first paused before its next poll, the roster had two workers instead of three.
 The coordinator gets the same polls at the same times in both.
 
-**Test.** `test_a_worker_that_is_replaced_before_it_is_missed_is_not_awaited` in `tests/coordinator/test_roster.py` is expected to fail.
+**Fix.** That attempt was right, and the objection to it asked too much. The roster already gives the place of a paused worker to one that joins five seconds later, so it never promised to tell a pause from a loss.
+It now has a rule that a coordinator can apply: the roster grows only if its workers were heard beside the new one. Five seconds after a worker got a new place, it takes that of an absent one which has not polled since it joined.
+If that one had only paused, a check still hopes for it for ten minutes, because the cluster was that large a moment ago, and it gets a new place when it returns.
+
+**Cost.** A worker that goes silent between a new one's first poll and its own next, which is at most two seconds, and stays away for over ten minutes, is not awaited. A takeover within the five seconds leaves both on the roster.
+
+**Tests.** The last three in `tests/coordinator/test_roster.py`. The first of them was an expected failure.

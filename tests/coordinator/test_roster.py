@@ -89,8 +89,21 @@ def test_workers_that_follow_drained_ones_take_no_absent_ones_place(successor):
     assert world.awaited_in_the_end() == 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like one that paused just afterwards")
 def test_a_worker_that_is_replaced_before_it_is_missed_is_not_awaited():
     world = Machines(a=1, b=1)
     world.silent.add("b-1"), world.start("c", 1)
     assert world.awaited_in_the_end() == 2
+
+
+def test_a_worker_that_was_heard_beside_a_new_one_keeps_its_place():
+    world = Machines(a=1, b=1)
+    world.start("c", 1), world.silent.add("b-1")
+    assert world.awaited_in_the_end() == 3
+
+
+def test_a_worker_whose_place_was_given_away_in_a_pause_is_hoped_for_and_gets_another():
+    world = Machines(a=1, b=1)
+    world.silent.add("b-1"), world.start("c", 1), world.run(timing.AWAY / 2)
+    assert (len(world.scheduler.roster), world.scheduler.awaited_hosts) == (2, 3)
+    world.start("b", 1), world.run(timing.LEASE), world.stop("b")
+    assert world.awaited_in_the_end() == 3

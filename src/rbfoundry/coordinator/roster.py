@@ -3,7 +3,8 @@
 A check or a proof that fills its shards waits for that many, however long some have been away. A worker joins
 at its first poll. The operator takes one off by draining it, or by starting its command with fewer workers,
 and its place is then vacant. Only if none is vacant does a new worker take an absent one's place, which keeps
-machines that return under new names from swelling the roster. The ledger holds the places.
+machines that return under new names from swelling the roster. A worker is missed only some seconds after its
+last poll, so one that was not heard beside the new worker counts as absent too. The ledger holds the places.
 """
 
 import re
@@ -44,6 +45,8 @@ class Roster:
         self._unsaved: dict[str, bool | None] = {}
         self._wanted: dict[str, int] = {}
         """By the name of a command's workers, the number past which none of them is on the roster."""
+        self._added_at: dict[str, float] = {}
+        """When each worker joined that got a new place, until those that were silent by then are missed."""
         self._is_known = False
 
     def __len__(self) -> int:
@@ -69,12 +72,15 @@ class Roster:
             self._strike(name)
         elif name not in self._names and name in self._workers.usable:
             if places := self._vacant or self.absent:
-                place = name if name in places else min(places)
-                self._vacant.discard(place)
-                self._names.discard(place)
-                self._unsaved[place] = None
+                self._give_away(name if name in places else min(places))
+            else:
+                self._added_at[name] = self._workers.now
             self._names.add(name)
             self._unsaved[name] = True
+        elif name in self._added_at and self._workers.now > self._added_at[name] + timing.POLL:
+            joined, workers = self._added_at.pop(name), self._workers
+            if unseen := [one for one in self.absent if one in workers and workers[one].heard <= joined]:
+                self._give_away(min(unseen))
 
     def news(self) -> dict[str, bool | None]:
         """Whether each of some names is now on it, or None if another has its place."""
@@ -95,8 +101,15 @@ class Roster:
                 return
         self._wanted[command] = wanted
 
+    def _give_away(self, place: str) -> None:
+        self._vacant.discard(place)
+        self._names.discard(place)
+        self._added_at.pop(place, None)
+        self._unsaved[place] = None
+
     def _strike(self, name: str) -> None:
         if name in self._names:
             self._names.remove(name)
             self._vacant.add(name)
+            self._added_at.pop(name, None)
             self._unsaved[name] = False
