@@ -41,7 +41,11 @@ AT_ONCE = 8
 
 class Accounts:
     def __init__(self, folder: Path, profiled: str) -> None:
-        self.seconds, self.bytes, self.profile = defaultdict[str, float](float), Counter[str](), cProfile.Profile()
+        self.seconds, self.bytes, self.profile = (
+            defaultdict[str, float](float),
+            Counter[str](),
+            cProfile.Profile(),
+        )
         self._profiled, self._catalog = profiled, UpgradingCatalog()
         self._state, self._cursor = State(RocksTable(folder), self._catalog), None
 
@@ -153,7 +157,9 @@ def main(folder: Path, file: Path, groups: int, profile: str) -> None:
     click.echo("| A group's | CPU ms | KB |")
     for stage, seconds in sorted(accounts.seconds.items()):
         if "setup" not in stage and seconds > groups * 1e-5:
-            click.echo(f"| {stage} | {1000 * seconds / groups:.2f} | {accounts.bytes[stage] / groups / 1000:.1f} |")
+            click.echo(
+                f"| {stage} | {1000 * seconds / groups:.2f} | {accounts.bytes[stage] / groups / 1000:.1f} |"
+            )
     if profile:
         pstats.Stats(accounts.profile).sort_stats("cumulative").print_stats(70)
 

@@ -7,7 +7,7 @@ import pytest
 
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.application import Catalog
-from rbfoundry.catalog.records import Bearings, Stamp, encode
+from rbfoundry.catalog.records import Bearings, Stamp, Ties, encode
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.tariff import Charges
 from rbfoundry.replica.intake import Intake
@@ -23,7 +23,7 @@ class Telling(Catalog):
 def test_many_placements_go_to_another_process(fault, elsewhere):
     ring = problem_of("ring-15")
     problem = Problem(ring.n, (fault,), ring.network_text, ring.ranks)
-    plan = "#" * 600, (), Bearings((), (), ()), "key", Charges(1, 1, 1), (), ()
+    plan = "#" * 600, (), Bearings((), (), ()), "key", Charges(1, 1, 1), (), Ties()
     command = encode(c.Offer(Stamp("w", "life", 1), (), plan=c.PlanListing("id", problem, *plan)))
     intake = Intake(Telling())
     try:

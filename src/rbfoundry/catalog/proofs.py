@@ -22,9 +22,8 @@ def save_evidence(tables: Tables, worker: str, evidence: Evidence) -> ProofRecor
     batches.save(tables, worker, wrap([record], [None], compress=False))
     if recheck is None or record.outcome != "verified" or record.build in tables.meta.withdrawn:
         return None
-    if not standing.save_recheck(tables, record, recheck, "disagreement", era):
+    if not (verdict := standing.save_recheck(tables, record, recheck, "disagreement", era)):
         return None
-    verdict = record.result()
     costs = verdict.messages, verdict.steps or 0, verdict.states
     problem = record.plan.problem if record.plan else None
     return ProofRecord(record.key, record.model, *costs, record.build, recheck.build, b"", era, problem)

@@ -184,7 +184,8 @@ class Tables:
         if ties := self.ties.get(key):
             return sorted(keys_in(ties.covering))
         twin = bytes.fromhex(key)
-        return [plan for plan, ties in self.ties.items() if twin in ties.twins and key in keys_in(ties.twins)]
+        rows = ((plan, ties.others + ties.covering) for plan, ties in self.ties.items())
+        return [plan for plan, twins in rows if twin in twins and key in keys_in(twins)]
 
     def touch(self, subject: Subject, name: str = "") -> None:
         """Tell the coordinators that something changed."""

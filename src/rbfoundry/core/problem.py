@@ -12,7 +12,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.network import Network
 from rbfoundry.core.network_file import parse_network
-from rbfoundry.core.shapes import canonical_order
+from rbfoundry.core.shapes import canonical_order, digest_in
 from rbfoundry.core.terms import parse_models
 
 FamilyId = NewType("FamilyId", str)
@@ -143,6 +143,12 @@ class Problem:
         return ProblemId(
             f"{self.family}/{self.n:02}" if self.is_threshold else f"{self.family}/{self.digest}"
         )
+
+    def id_in(self, order: Sequence[int], proof_order: Sequence[int]) -> ProblemId:
+        """Its id, if those ranks are the orders of `identity` and `proof_identity`. It is quicker than `id`."""
+        network, adversary = self._read()
+        family = _ON_NETWORK + digest_in(proof_order, adversary, None) + _SIGNED * self.signed
+        return ProblemId(f"{family}/{digest_in(order, adversary, network.links)}")
 
     @property
     def adversary(self) -> Adversary:

@@ -5,8 +5,9 @@ A vertex is a *part*: nodes of which any two can swap places with no change to a
 
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from hashlib import sha256
+from itertools import chain, compress, count
 from typing import Any
 
 from rbfoundry.core.adversary import Adversary
@@ -48,12 +49,16 @@ class PlacementShape:
 
     def __init__(self, adversary: Adversary, parts: Sequence[int]) -> None:
         self._placements, self._parts, self._cuts = adversary.placements, parts, (0, *adversary.cuts)
+
+    @cached_property
+    def _holding(self) -> list[list[int]]:
         cut_ends = {cut: ends(cut) for cut in self._cuts}
         hit = [(liars, crashers, cut_ends[cut]) for liars, crashers, _, cut in self._placements]
-        self._holding = [
-            [index for index, nodes in enumerate(hit) if nodes[kind] & part & -part]
-            for part in parts
-            for kind in range(3)  # where the part's first node lies, crashes, and is an end of a cut pair
+        kinds = list(zip(*hit, strict=True))  # where a node lies, crashes, and is an end of a cut pair
+        return [
+            list(compress(count(), map((part & -part).__and__, nodes))) if any(nodes) else []
+            for part in self._parts
+            for nodes in kinds
         ]
 
     def signatures(self, colours: Colours) -> list[tuple[tuple[int, ...], ...]]:
@@ -97,7 +102,20 @@ def canonical_order(adversary: Adversary, links: Links | None) -> tuple[tuple[in
     """
     group = _Group(adversary, links or [[None] * adversary.n] * adversary.n)
     labels = canonical_labels(group, ANY_PASSES)
-    return group.order(labels), sha256(repr(group.certificate(labels)).encode()).hexdigest()
+    return group.order(labels), _digest(group.certificate(labels))
+
+
+def digest_in(order: Sequence[int], adversary: Adversary, links: Links | None) -> str:
+    """The digest of `canonical_order`, if this is that order or as good. Otherwise it is no network's digest.
+
+    So a claimed digest can be tested without the search for an order.
+    """
+    rows = [[tuple((links and links[one][other]) or (0, 0)) for other in order] for one in order]
+    return _digest((tuple(chain(*rows)), PlacementShape(adversary, ()).digest(order)))
+
+
+def _digest(certificate: tuple[Any, ...]) -> str:
+    return sha256(repr(certificate).encode()).hexdigest()
 
 
 class _Group:

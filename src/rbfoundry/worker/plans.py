@@ -14,7 +14,7 @@ from rbfoundry.catalog.records import (
     Bearings,
     Order,
     PriceJob,
-    Twin,
+    Ties,
     costs_of,
     in_order,
     text_digest,
@@ -145,19 +145,21 @@ def listing(source: str, ranked: Problem, order: Order = ()) -> tuple[c.PlanList
     return listed, charges_in(second) == charged
 
 
-def _twins(protocol: Protocol, adversary: Adversary) -> tuple[Twin, ...]:
+def _twins(protocol: Protocol, adversary: Adversary) -> Ties:
     try:
         form, n = canonical(protocol), adversary.n
     except KeyTooHard:  # It has no key under any threshold model.
-        return ()
+        return Ties()
 
     def allows(one: tuple[int, ...], other: tuple[int, ...]) -> bool:
         return all(map(ge, one, other))
 
     sizes = {(one.liars.bit_count(), one.crashers.bit_count(), one.uniform) for one in adversary.placements}
     worst = [one for one in sizes if not any(allows(other, one) for other in sizes - {one})]
-    twins = []
+    others, covering = list[str](), list[str]()
     for counts in product(range(n), range(n), (False, True)):
         if counts[0] + counts[1] <= n and any(allowed := [allows(counts, one) for one in worst]):
-            twins.append(Twin(form.key(Model(n, *counts)), all(allowed) and not adversary.cuts_links))
-    return tuple(twins)
+            (covering if all(allowed) and not adversary.cuts_links else others).append(
+                form.key(Model(n, *counts))
+            )
+    return Ties(bytes.fromhex("".join(others)), bytes.fromhex("".join(covering)))

@@ -10,7 +10,7 @@ from rbfoundry.catalog.records import (
     RecheckRecord,
     Record,
     Stamp,
-    Twin,
+    Ties,
     VerdictRecord,
 )
 from rbfoundry.core.problem import Problem, ProblemId
@@ -71,7 +71,7 @@ class PlanListing(Record, frozen=True):
     key: str
     charges: Charges
     builds: tuple[str, ...]
-    twins: tuple[Twin, ...]
+    twins: Ties
 
 
 class Offer(Write, frozen=True):

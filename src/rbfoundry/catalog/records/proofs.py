@@ -150,20 +150,13 @@ def costs_of(charges: Charges) -> Costs:
     return charges.price, charges.delay or 0, charges.most_sends
 
 
-class Twin(Record, frozen=True):
-    """The key of a plan's rules under a threshold model that allows some of its worst placements.
+class Ties(Record, frozen=True):
+    """A plan's twins: the keys of its rules under threshold models, of 32 bytes each, one after the other.
 
-    A model that `covers` the plan allows all of them.
+    The models of `covering` allow all of the plan's worst placements, and those of `others` at least one.
     """
 
-    key: str
-    covers: bool
-
-
-class Ties(Record, frozen=True):
-    """All of a plan's twins in one row. Each field holds keys of 32 bytes, one after the other."""
-
-    twins: bytes = b""
+    others: bytes = b""
     covering: bytes = b""
 
 

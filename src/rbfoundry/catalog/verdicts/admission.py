@@ -7,11 +7,12 @@ are kept for the texts that may reach an engineer. Audits apply them to the rest
 import re
 from collections.abc import Sequence
 from contextlib import suppress
+from functools import lru_cache
 from math import comb, prod
 
 from rbfoundry.api import MAX_MODELS
 from rbfoundry.catalog.commands import PlanListing
-from rbfoundry.catalog.records import Evidence, Placed, VerdictRecord, is_hex
+from rbfoundry.catalog.records import Evidence, Placed, VerdictRecord, in_order, is_hex
 from rbfoundry.core.adversary import Adversary, Kind, Term, parse_models
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.network import MAX_NETWORK_NODES
@@ -27,6 +28,7 @@ MAX_NOTE_BYTES = 4096
 FEW_PLACEMENTS = 2000
 
 _BUILD = re.compile(r"[A-Za-z0-9_.+-]{1,80}")
+_parse = lru_cache(maxsize=1)(parse)  # Several tests in a row read the same text.
 
 
 def is_costly(problem: Problem) -> bool:
@@ -56,7 +58,7 @@ def flaw_in(record: VerdictRecord) -> str | None:
     try:
         _require_placements(record)
         if record.outcome == "verified":
-            return _verdict_in(record).gap(parse(record.source, record.model).classes())
+            return _verdict_in(record).gap(_parse(record.source, record.model).classes())
     except InputError as error:
         return str(error)
     return None
@@ -69,7 +71,7 @@ def flaw_in_depth(record: VerdictRecord, *, saved: bool = True) -> str | None:
     """
     try:
         _require_placements(record)
-        verdict, protocol = _verdict_in(record), parse(record.source, record.model)
+        verdict, protocol = _verdict_in(record), _parse(record.source, record.model)
         if record.plan:
             require_links(protocol, record.plan.problem.network)
         with suppress(*[KeyTooHard] if saved else ()):
@@ -116,16 +118,20 @@ def require_sound(evidence: Evidence) -> None:
 def require_fit_to_index(plan: PlanListing, evidence: Sequence[Evidence]) -> None:
     """The test of a plan for the atlas: its problem, key and costs must be what its listing says."""
     problem = plan.problem
-    if problem.is_threshold or sorted(plan.order) != list(range(problem.n)) or plan.order[0]:
+    orders = plan.order, plan.bearings.by_placements
+    if problem.is_threshold or any(sorted(order) != list(range(problem.n)) or order[0] for order in orders):
         raise InputError("expected a network, and an order of all its nodes that starts with the origin")
-    canonical = problem.ranked(problem.identity.ranks)
-    shape, expected = ((one.network.links, one.adversary.placements) for one in (problem, canonical))
-    if shape != expected or problem.id != plan.problem_id:
+    ranked = in_order(problem, plan.order)
+    if (
+        ranked.id_in(*(sorted(range(problem.n), key=order.__getitem__) for order in orders))
+        != plan.problem_id
+    ):
         raise InputError("the plan's problem has another id, or its nodes are not in canonical order")
-    if len(evidence) > 1 or not all(is_hex(twin.key, 64) for twin in plan.twins):
+    if len(evidence) > 1 or len(plan.twins.others) % 32 or len(plan.twins.covering) % 32:
         raise InputError("expected one piece of evidence at most, and a key for each twin")
-    ranked = problem.ranked([problem.ranks[place] for place in plan.order])
-    protocol = parse(plan.source, ranked.adversary, may_be_signed=problem.signed)
+    protocol = _parse(plan.source, ranked.adversary)
+    if protocol.signed and not problem.signed:
+        raise InputError("the plan is `signed`, and its problem is not")
     if evidence:
         require_sound(evidence[0])
         record = evidence[0].verdict
@@ -150,7 +156,7 @@ def require_fit_to_offer(evidence: Sequence[Evidence]) -> None:
     for piece in evidence:
         require_sound(piece)
     passes = [piece.verdict for piece in evidence if piece.verdict.outcome == "verified"]
-    protocols = [parse(verdict.source, verdict.model) for verdict in passes]
+    protocols = [_parse(verdict.source, verdict.model) for verdict in passes]
     if any(protocol != protocols[0] for protocol in protocols):
         raise InputError("the text means different protocols under its models")
     if any(floodable(protocols[0], verdict.model) for verdict in passes):

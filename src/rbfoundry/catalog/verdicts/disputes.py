@@ -1,11 +1,10 @@
 """Alarms, and disputes: the appended records that take a key out of answers and out of the learner."""
 
-from collections.abc import Sequence
 from itertools import islice
 from typing import Any
 
 from rbfoundry import api
-from rbfoundry.catalog.records import Ties, Twin
+from rbfoundry.catalog.records import Ties
 from rbfoundry.catalog.tables import Tables, keys_in, place
 
 MAX_LISTED = 1000
@@ -55,19 +54,22 @@ def dispute(tables: Tables, key: str, kind: api.AlarmKind, message: str, evidenc
         pass_on(tables, key, other)
 
 
-def tie(tables: Tables, plan: str, twins: Sequence[Twin]) -> None:
+def tie(tables: Tables, plan: str, twins: Ties) -> None:
     """Let any dispute of a twin, past or future, be one of the plan too, and the reverse if it covers it."""
-    earlier = tables.ties.get(plan) or Ties()
-    known, covering = set(keys_in(earlier.twins)), set(keys_in(earlier.covering))
-    new = [twin.key for twin in twins if twin.key not in known]
-    new_covering = [twin.key for twin in twins if twin.covers and twin.key not in covering]
-    if new or new_covering:
-        added = bytes.fromhex("".join(new)), bytes.fromhex("".join(new_covering))
-        tables.ties.put(plan, Ties(earlier.twins + added[0], earlier.covering + added[1]))
-    for twin in new:
-        pass_on(tables, twin, plan)
-    for twin in new_covering:
-        pass_on(tables, plan, twin)
+    if earlier := tables.ties.get(plan):
+        twins = Ties(_besides(twins.others, earlier.others), _besides(twins.covering, earlier.covering))
+    if twins != Ties():
+        earlier = earlier or Ties()
+        tables.ties.put(plan, Ties(earlier.others + twins.others, earlier.covering + twins.covering))
+    if tables.counts.disputes:
+        for twin in keys_in(twins.others + twins.covering):
+            pass_on(tables, twin, plan)
+        for twin in keys_in(twins.covering):
+            pass_on(tables, plan, twin)
+
+
+def _besides(keys: bytes, known: bytes) -> bytes:
+    return b"" if keys == known else bytes.fromhex("".join(sorted({*keys_in(keys)} - {*keys_in(known)})))
 
 
 def note_pass(tables: Tables, key: str) -> None:

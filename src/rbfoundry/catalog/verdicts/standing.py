@@ -21,6 +21,7 @@ from rbfoundry.catalog.verdicts.batches import credit
 from rbfoundry.catalog.verdicts.disputes import dispute, is_disputed
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem
+from rbfoundry.core.verdict import Verdict
 from rbfoundry.proof.agreement import agree, conflict, conflict_on_charges
 
 SHORTEST_PREFIX = 8
@@ -29,33 +30,33 @@ RECHECKED_TEXT_KEPT = 256 << 10
 
 def save_recheck(
     tables: Tables, record: VerdictRecord, recheck: RecheckRecord, kind: api.AlarmKind, era: float
-) -> bool:
-    """Keep the re-check of a pass, and dispute the key if the two differ. True if they agree."""
+) -> Verdict | None:
+    """Keep the re-check of a pass, and dispute the key if the two differ. Returns the pass if they agree."""
     if recheck.key != record.key or recheck.source != record.source:
         raise InputError(f"the re-check of {recheck.key[:64]} is for another text than its verdict")
     if _problem(recheck) != _problem(record):
         raise InputError(f"the re-check of {recheck.key[:64]} is for other placements than its verdict")
     if recheck.build in tables.meta.withdrawn:
-        return False
+        return None
     recheck = replace(recheck, checker=record.build, era=era)
     earlier = tables.rechecks.get(recheck.key) or []
     if _is_news(recheck, earlier):
         tables.rechecks.put(recheck.key, [*earlier, recheck])
         credit(tables, recheck.build, rechecks=1)
     verdict = record.result()
-    message, evidence = (
-        conflict(verdict, recheck),
-        {"checker": verdict.to_json(), "rechecker": asdict(recheck)},
-    )
+    message = conflict(verdict, recheck)
+    if record.plan and recheck.plan and not message:
+        message = conflict_on_charges(record.build, record.plan.charges, recheck, recheck.plan.charges)
+    if not message:
+        return verdict if agree(verdict, recheck) else None
+    evidence = {"checker": verdict.to_json(), "rechecker": asdict(recheck)}
     del evidence["rechecker"]["plan"]
     if record.plan and recheck.plan:
-        ours, theirs = record.plan.charges, recheck.plan.charges
-        message = message or conflict_on_charges(record.build, ours, recheck, theirs)
         evidence["problem"] = to_builtins(record.plan.problem)
-        evidence["checker"]["charges"], evidence["rechecker"]["charges"] = ours, theirs
-    if message:
-        dispute(tables, record.key, kind, message, evidence)
-    return agree(verdict, recheck) and not message
+        evidence["checker"]["charges"] = record.plan.charges
+        evidence["rechecker"]["charges"] = recheck.plan.charges
+    dispute(tables, record.key, kind, message, evidence)
+    return None
 
 
 def _problem(record: VerdictRecord | RecheckRecord) -> Problem | None:

@@ -18,7 +18,6 @@ from rbfoundry.catalog.records import (
     Record,
     Staff,
     Stamp,
-    Twin,
     decode,
 )
 from rbfoundry.catalog.tables import META_KEY, Declared
@@ -43,6 +42,11 @@ class Indexed(Record, frozen=True):
     savings: tuple[int, ...] | None = None
     offered: bool = False
     arrival: float = 0.0
+
+
+class Twin(Record, frozen=True):
+    key: str
+    covers: bool
 
 
 class IndexedPlan(Record, frozen=True):
