@@ -17,6 +17,7 @@ import uvloop
 from rbfoundry.ledger.application import Rejected
 from rbfoundry.ledger.state import Command, Outcome
 from rbfoundry.net import ledger_wire as wire
+from rbfoundry.net.transport import Unreachable
 from rbfoundry.replica import intake as replica_intake
 from rbfoundry.replica.intake import BULK_AT_ONCE, Intake
 from testbed.ledger.rig import WriteOnce
@@ -106,6 +107,31 @@ def test_commands_that_are_costly_in_numbers_go_to_processes_only_when_many_come
         counts = await vetted_here(intake, 3), await vetted_here(intake, 40)
         intake.close()
         assert counts[0] == 3 and counts[1] < 10
+
+    uvloop.run(main())
+
+
+def test_followers_vet_what_the_leader_has_no_process_for_and_may_fail(monkeypatch):
+    monkeypatch.setattr(replica_intake, "usable_cores", lambda: 1)
+    monkeypatch.setattr(replica_intake, "BUSY_URGENT_BYTES", -1)
+
+    async def main():
+        follower = Intake(Weighed())
+
+        async def serve(request, *_):
+            return await follower.vet_for_leader(request)
+
+        channels = Mock(call=serve), Mock(call=AsyncMock(side_effect=Unreachable("it is paused")))
+        intake = Intake(Weighed(), lambda: channels)
+        leader = leading(AsyncMock(side_effect=lambda command: Outcome(command.findings)))
+        payloads = [bytes(1000 + size) for size in range(9)] + [b"bad" * 999] * 3
+        calls = (wire.Submit(b"", 0, 0, payload, False) for payload in payloads)
+        outcomes = await asyncio.gather(*(intake.submit(leader, call, "worker") for call in calls))
+        intake.close(), follower.close()
+        assert [outcome.rejection for outcome in outcomes[9:]] == ["it is bad"] * 3
+        sizes, processes = zip(*(map(int, outcome.answer.split()) for outcome in outcomes[:9]), strict=True)
+        assert sizes == tuple(range(1000, 1009)) and len(set(processes) - {os.getpid()}) == 2
+        assert channels[1].call.called
 
     uvloop.run(main())
 

@@ -145,7 +145,7 @@ class Problem:
         )
 
     def id_in(self, order: Sequence[int], proof_order: Sequence[int]) -> ProblemId:
-        """Its id, if those ranks are the orders of `identity` and `proof_identity`. It is quicker than `id`."""
+        """Its id, if those ranks are the orders of `identity` and `proof_identity`. `id` is slower."""
         network, adversary = self._read()
         family = _ON_NETWORK + digest_in(proof_order, adversary, None) + _SIGNED * self.signed
         return ProblemId(f"{family}/{digest_in(order, adversary, network.links)}")

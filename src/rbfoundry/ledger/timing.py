@@ -39,6 +39,8 @@ SILENT_SECONDS = 4
 """A connection whose peer's machine has acknowledged nothing for this long is closed."""
 VET_SECONDS = 10.0
 """How long the leader waits for one of its vetting processes before it does the work itself."""
+SHARED_VET_SECONDS = 2.0
+"""How long it waits for a follower that vets a command, before it does the work itself."""
 ATTEMPT_SECONDS = 20.0
 """How long a client waits for one replica to save a command or answer a query."""
 READ_SECONDS = 0.01
@@ -74,7 +76,7 @@ _RELATIONS = {
         PATIENCE_TICKS * TICK_SECONDS < DETOUR_SECONDS
     ),
     "a leader is replaced before its connections are closed": GIVE_UP_TICKS * TICK_SECONDS < SILENT_SECONDS,
-    "a client outwaits a vetting process that hangs": VET_SECONDS < ATTEMPT_SECONDS,
+    "a client outwaits a vetting process that hangs": SHARED_VET_SECONDS + VET_SECONDS < ATTEMPT_SECONDS,
     "a snapshot outlasts its borrower's patience": TRANSFER_SECONDS < IDLE_LOAN_SECONDS,
 }
 if _broken := [relation for relation, holds in _RELATIONS.items() if not holds]:

@@ -81,6 +81,13 @@ class Passed(_Wire, frozen=True):
     role: Role
 
 
+class Vet(_Wire, frozen=True):
+    """From a leader that has more commands to vet than processes. Answered with an Outcome."""
+
+    payload: bytes
+    format: int
+
+
 class Attest(_Wire, frozen=True):
     """From an operator. Answered with a ReplicaStatus."""
 
@@ -157,6 +164,7 @@ Request = (
     | Inspect
     | PassOn
     | Passed
+    | Vet
     | Attest
     | Invite
     | ShareMoves

@@ -2,20 +2,26 @@
 
 Bulk takes its turn, a few commands at a time. Every other command passes it, because somebody waits for that
 one. Vetting runs on a thread, so that heartbeats go on. Bulk that comes faster than that goes to processes,
-and so does any command that the application calls costly.
+and so does any command that the application calls costly. When the leader's processes are all busy with
+those, the followers' take the rest. Any of them may lead, so that trusts nobody new.
 """
 
 import asyncio
 import logging
 import time
+from collections import Counter
+from collections.abc import Callable, Sequence
+from contextlib import suppress
 from functools import partial
 
-from rbfoundry.ledger.application import Application, Vetting, Weighing
+from rbfoundry.ledger.application import FORMAT_VERSION, Application, Vetting, Weighing
+from rbfoundry.ledger.disk import REPLICAS
 from rbfoundry.ledger.space import Room
 from rbfoundry.ledger.state import MACHINE_FAILURES, Command, Outcome, vet
-from rbfoundry.ledger.timing import HOLD_SECONDS, VET_SECONDS
+from rbfoundry.ledger.timing import HOLD_SECONDS, SHARED_VET_SECONDS, VET_SECONDS
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Role
+from rbfoundry.net.transport import Channel, Refused, Unreachable
 from rbfoundry.replica.incarnation import Incarnation
 from rbfoundry.replica.threads import off_the_loop
 from rbfoundry.system.pools import Pool, PoolFailed
@@ -37,9 +43,13 @@ _log = logging.getLogger(__name__)
 
 
 class Intake:
-    def __init__(self, application: Application) -> None:
+    def __init__(self, application: Application, followers: Callable[[], Sequence[Channel]] = tuple) -> None:
         self._vetting = application if isinstance(application, Vetting) else None
         self._pool: Pool | None = None
+        self._followers, self._processes = followers, min(usable_cores(), MAX_PROCESSES)
+        self._costly_turn = asyncio.Semaphore(REPLICAS * self._processes)
+        self._costly = Counter[Channel | None]()
+        """How many commands each follower is vetting, and under None this replica."""
         self._bulk_turn = asyncio.Semaphore(BULK_AT_ONCE)
         self._waiting_bytes = {True: 0, False: 0}
 
@@ -91,13 +101,39 @@ class Intake:
             is_heavy = isinstance(vetting, Weighing) and await off_the_loop(
                 partial(vetting.is_costly, command, is_busy)
             )
-        if is_heavy:
-            pool = self._pool = self._pool or Pool(min(usable_cores(), MAX_PROCESSES))
+        if not is_heavy:
+            return await off_the_loop(partial(vet, vetting, command))
+        return await (self._in_a_process(command) if bulk else self._wherever_is_room(command))
+
+    async def vet_for_leader(self, request: wire.Vet) -> Outcome:
+        if request.format != FORMAT_VERSION:
+            raise Refused(f"this replica has format {FORMAT_VERSION}")
+        try:
+            return await self._in_a_process(request.payload)
+        except MACHINE_FAILURES as error:
+            raise Refused(repr(error)) from error
+
+    async def _wherever_is_room(self, command: bytes) -> Outcome:
+        async with self._costly_turn:
+            helper = min((None, *self._followers()), key=lambda one: self._costly[one] // self._processes)
+            self._costly[helper] += 1
             try:
-                async with asyncio.timeout(VET_SECONDS):
-                    return await pool.run(partial(vet, vetting, command))
-            except (PoolFailed, OSError) as error:
-                if pool is self._pool:
-                    _log.warning("a vetting process failed, and all will be replaced: %r", error)
-                    self.close()
+                if helper:
+                    with suppress(Unreachable, Refused):
+                        call = wire.Vet(command, FORMAT_VERSION)
+                        outcome: Outcome = await helper.call(call, Outcome, SHARED_VET_SECONDS)
+                        return outcome
+                return await self._in_a_process(command)
+            finally:
+                self._costly[helper] -= 1
+
+    async def _in_a_process(self, command: bytes) -> Outcome:
+        pool = self._pool = self._pool or Pool(self._processes)
+        try:
+            async with asyncio.timeout(VET_SECONDS):
+                return await pool.run(partial(vet, self._vetting, command))
+        except (PoolFailed, OSError) as error:
+            if pool is self._pool:
+                _log.warning("a vetting process failed, and all will be replaced: %r", error)
+                self.close()
         return await off_the_loop(partial(vet, self._vetting, command))

@@ -32,7 +32,7 @@ from rbfoundry.ledger.memory import Memory
 from rbfoundry.ledger.messages import Append, Status
 from rbfoundry.ledger.storage.folder import last_set_aside, lock, set_aside
 from rbfoundry.ledger.storage.volume import COPY_BYTES, Volume
-from rbfoundry.ledger.timing import PEER_MOVES_RETRY_SECONDS, SILENT_SECONDS
+from rbfoundry.ledger.timing import IN_TOUCH_TICKS, PEER_MOVES_RETRY_SECONDS, SILENT_SECONDS
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.directory import Directory
@@ -69,13 +69,13 @@ class _Replica:
     ) -> None:
         self._number, self._credentials = number, credentials
         self._folder = folder
-        self.intake = Intake(application)
         self._incarnation: Incarnation | None = None
         self._directory = Directory(addresses, credentials, is_local=is_local)
         self._admission = Admission(folder, self._directory, credentials)
         self.has_tried = asyncio.Event()
         """Set once the folder has been opened, or cannot be yet."""
         self.relay = Relay(self._directory, credentials)
+        self.intake = Intake(application, self._followers)
         self.starts = Starts(folder)
         self._ballast = Ballast(folder)
         self._surroundings = self._directory, credentials, application
@@ -314,6 +314,9 @@ class _Replica:
                 return self.handle(request.call, Peer(request.role))
             case wire.Passed():
                 raise Refused(f"a {peer.role} may not speak for another role")
+            case wire.Vet():
+                self._allow(peer, Role.REPLICA)
+                return self.intake.vet_for_leader(request)
             case wire.Attest() | wire.Invite():
                 self._allow(peer, Role.OPERATOR).attest(request)
                 return self._status()
@@ -345,6 +348,12 @@ class _Replica:
                     self._saved_seen = max(self._saved_seen, request.commit)
             incarnation.receive(request)
         return None
+
+    def _followers(self) -> list[Channel]:
+        """Those that this replica hears from, if it leads."""
+        leading = self._incarnation and self._incarnation.machine.leadership
+        heard = leading.in_touch(IN_TOUCH_TICKS) if leading else ()
+        return [self.relay.channels[index] for index in heard if index != self._number - 1]
 
     def disconnected(self, peer: Peer) -> None:
         sender = self._senders.pop(peer, None)
