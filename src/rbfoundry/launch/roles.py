@@ -47,8 +47,8 @@ def preload(role: Role, *, lasting: bool = True) -> None:
 
 
 def live_template(*, lasting: bool = True) -> Child:
-    """It forks the nodes of live runs. Keep it running beside the workers that this process will fork."""
-    program = "from rbfoundry.live import forker; forker.serve_template(sys.argv[1])"
+    """Its runners make the live runs. Keep it running beside the workers that this process will fork."""
+    program = "from rbfoundry.live import runner; runner.serve_template(sys.argv[1])"
     return template.child("live-template", program, 0.0 if lasting else TEMPLATE_DELAY_SECONDS)
 
 

@@ -1,13 +1,11 @@
 """One node of a live run: a real controller, a program that logs its deliveries, and the orders it obeys."""
 
 import asyncio
-import gc
 import math
 import os
 import shutil
 import signal
 import socket
-import traceback
 from collections import defaultdict, deque
 from collections.abc import Callable
 from contextlib import suppress
@@ -18,12 +16,9 @@ from random import Random
 from typing import Literal, cast
 
 import msgspec
-import uvloop
-from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from rbfoundry.controller.certificates.addresses import split_address
-from rbfoundry.controller.channel import Channel, Owner, framed
+from rbfoundry.controller.channel import Channel, Owner
 from rbfoundry.controller.config import Limits, Timing
 from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.events import Delivery, Event, Missed
@@ -36,8 +31,7 @@ from rbfoundry.live import orders
 from rbfoundry.live.drills.wire import MARK, pack
 from rbfoundry.live.liar import Liar
 from rbfoundry.live.machine import DisturbedMachine, SteeredMachine
-from rbfoundry.live.orders import WINDOW, Delivered, Reply, Setup, Status, encode, fingerprint
-from rbfoundry.live.voting import Refused
+from rbfoundry.live.orders import WINDOW, Delivered, Setup, Status, encode, fingerprint
 from rbfoundry.system.durable import write_file
 
 LOG, ERRORS, DATA, OLD_DATA = "log.jsonl", "errors.txt", "data", "old-data"
@@ -47,9 +41,6 @@ _TIMING = Timing(pace=0, lag=0, redial=0.01)
 _LIMITS = Limits(window=WINDOW, silence_seconds=1e9, timing=_TIMING)
 _AWAIT_SECONDS = 0.05
 _POSE_SECONDS = 10  # a dead node's host keeps its port open
-
-_decode_setup = msgspec.msgpack.Decoder(Setup).decode
-_decode_orders = msgspec.msgpack.Decoder(list[orders.Order]).decode
 
 
 class Actor(Controller):
@@ -79,7 +70,7 @@ class Actor(Controller):
             first_start=setup.disk is None,
             listening=listening,
             limits=_LIMITS,
-            on_alarm=lambda text: _complain(f"alarm: {text}\n"),
+            on_alarm=lambda text: complain(f"alarm: {text}\n"),
         )
 
     def _verify(self, key: bytes, purpose: bytes, data: bytes, signature: bytes) -> bool:
@@ -303,65 +294,5 @@ def _copy_durably(source: str, target: str) -> None:
     write_file(Path(target), Path(source).read_bytes())
 
 
-def _complain(text: str) -> None:
+def complain(text: str) -> None:
     os.write(2, text.encode(errors="replace"))
-
-
-async def act(folder: Path, control: socket.socket, listening: socket.socket) -> None:
-    """Read the setup, then obey orders until the host goes away."""
-    reader, writer = await asyncio.open_unix_connection(sock=control)
-    setup = _decode_setup(await orders.read_framed(reader))
-    if setup.disk in ("old", "empty"):
-        shutil.rmtree(folder / DATA, ignore_errors=True)
-    if setup.disk == "old" and (folder / OLD_DATA).exists():
-        (folder / OLD_DATA).rename(folder / DATA)
-    async with Actor(setup, folder, listening) as actor:
-        actor.start_program()
-        writer.write(framed(encode(Reply())))
-        while True:
-            try:
-                for order in _decode_orders(await orders.read_framed(reader)):
-                    await actor.obey(order)
-                reply = Reply(encode(await actor.status()))
-            except Refused as error:
-                reply = Reply(error=str(error))
-            except ConnectionError:
-                os._exit(0)
-            writer.write(framed(encode(reply)))
-
-
-def warm_up() -> None:
-    """Each library sets itself up once, before the nodes are forked."""
-    keys, exchange = Keys.generate("a"), X25519PrivateKey.generate()
-    verify(keys.public, b"", b"", keys.sign(b"", b""))
-    AESGCM(exchange.exchange(exchange.public_key())).encrypt(bytes(12), b"", None)
-    "".encode("idna")
-    split_address("127.0.0.1:1")  # compiles its patterns
-
-
-def be_node(folder: Path, control: int, listening: int) -> None:
-    try:
-        errors = os.open(folder / ERRORS, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
-    except FileNotFoundError:
-        return  # its run was cancelled while it was being started
-    os.dup2(errors, 1)
-    os.dup2(errors, 2)
-    gc.disable()  # the process lives for a few hundred frames
-    try:
-        # The host sees the end only when `control` itself closes, which is after any traceback is written.
-        uvloop.run(act(folder, socket.socket(fileno=os.dup(control)), socket.socket(fileno=listening)))
-    except BaseException as error:
-        with suppress(OSError):
-            _complain(traceback.format_exc())
-        _report_failure(socket.socket(fileno=os.dup(control)), error)
-
-
-def _report_failure(control: socket.socket, error: BaseException) -> None:
-    """The traceback may have met a full disk, and an end with no word would pass for an injected crash."""
-    while isinstance(error, BaseExceptionGroup):
-        error = error.exceptions[0]
-    with suppress(OSError):
-        control.setblocking(True)
-        control.sendall(framed(encode(Reply(error=repr(error), failed=True))))
-        while control.recv(1 << 16):  # until the host has read it, and ends this process
-            pass

@@ -1,9 +1,6 @@
 """The process that forks a host's nodes, and signals them. They end when it does.
 
 A host with threads may not fork. One without gains too, since each fork would slow its next writes to memory.
-
-A fork costs more the larger the process, and a worker is three times the size that a node needs. So the
-workers of a machine get their forkers from one small process, the template. Without it, a run makes its own.
 """
 
 import asyncio
@@ -15,20 +12,12 @@ import threading
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
-from pathlib import Path
 
-import msgspec
-
-from rbfoundry.live.actor import be_node, warm_up
-from rbfoundry.system import template
+from rbfoundry.live.node import be_node, warm_up
 from rbfoundry.system.processes import Child, fork, spawn
 
-_MESSAGE_BYTES = 8192
-
-_START = 0  # in place of a signal's number
-
-_decode_request = msgspec.msgpack.Decoder(tuple[bytes, int]).decode  # a node's folder, and a signal for it
-_PEER = struct.Struct("iII")  # a process, its user and its group
+_REQUEST = struct.Struct("QB")  # a node's number, and a signal for it
+_FORK = 0  # in place of a signal
 
 
 class Forker:
@@ -39,23 +28,28 @@ class Forker:
     """
 
     def __init__(self) -> None:
-        self.ended = False
-        self._wait: Callable[[], object] = lambda: None
-        if line := _call_template():
-            self._line = line
-            return
+        self.ended, self._forked = False, 0
         self._line, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with theirs:
+            descriptor = theirs.fileno()
             if threading.active_count() == 1:  # saves importing everything again: 0.2 s
-                self._wait = partial(os.waitpid, fork(_forker_on(theirs)), 0)
+                pid = fork(Child("live forker", partial(serve, str(descriptor)), [descriptor]))
+                self._wait: Callable[[], object] = partial(os.waitpid, pid, 0)
             else:
-                self._wait = spawn(serve, str(theirs.fileno()), keep=[theirs.fileno()]).wait
+                self._wait = spawn(serve, str(descriptor), keep=[descriptor]).wait
 
-    def start_node(self, folder: Path, control: socket.socket, listening: socket.socket) -> None:
-        self._send(folder, _START, [control.fileno(), listening.fileno()])
+    def fork_node(self, control: socket.socket) -> int:
+        """Returns the number by which to signal the node."""
+        self._forked += 1
+        self.signal(self._forked, _FORK, control.fileno())
+        return self._forked
 
-    def signal(self, folder: Path, number: signal.Signals) -> None:
-        self._send(folder, int(number), [])
+    def signal(self, node: int, number: int, *descriptors: int) -> None:
+        try:
+            socket.send_fds(self._line, [_REQUEST.pack(node, number)], descriptors)
+        except ConnectionError:
+            self._reap()
+            raise ConnectionError("the process that starts nodes has ended") from None
 
     async def close(self) -> None:
         """Returns once it and all its nodes are gone."""
@@ -71,73 +65,30 @@ class Forker:
         self._line.close()
         self._wait()
 
-    def _send(self, folder: Path, number: int, descriptors: list[int]) -> None:
-        try:
-            socket.send_fds(self._line, [msgspec.msgpack.encode((os.fsencode(folder), number))], descriptors)
-        except ConnectionError:
-            self._reap()
-            raise ConnectionError("the process that starts nodes has ended") from None
+
+def yield_to_senders() -> None:
+    """A process that is sent a frame then waits for its turn on a busy core, and finds several to answer."""
+    if os.sched_getscheduler(0) == os.SCHED_OTHER:
+        with suppress(OSError):  # Some sandboxes have one policy only.
+            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
 
 
-def serve_template(name: str) -> None:
-    """Fork a forker for each caller, with the caller's priority. It lasts until the caller hangs up."""
-    signal.signal(signal.SIGCHLD, signal.SIG_IGN)
-    listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
-    listener.bind(f"\0{name}")
-    listener.listen(socket.SOMAXCONN)
-    warm_up()
-    while True:
-        with suppress(OSError), listener.accept()[0] as line:
-            priority = os.getpriority(os.PRIO_PROCESS, _own_peer(line))
-            fork(_forker_on(line, priority - os.nice(0)), outlives_parent=True)
-
-
-def _call_template() -> socket.socket | None:
-    if template.socket_name is None:
-        return None
-    line = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
-    try:
-        line.connect(f"\0{template.socket_name}")
-        _own_peer(line)
-    except OSError:  # It is starting, or has died.
-        line.close()
-        return None
-    return line
-
-
-def _own_peer(line: socket.socket) -> int:
-    """The process at the other end. Any user can reach such a socket, or take its name."""
-    pid, user, _ = _PEER.unpack(line.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _PEER.size))
-    if user != os.geteuid():
-        raise PermissionError(f"process {pid} is another user's")
-    return int(pid)
-
-
-def _forker_on(line: socket.socket, niceness: int = 0) -> Child:
-    return Child("live forker", partial(serve, str(line.fileno()), niceness), [line.fileno()])
-
-
-def serve(descriptor: str, niceness: int = 0) -> None:
-    os.nice(max(niceness, 0))
+def serve(descriptor: str) -> None:
     os.setpgid(0, 0)  # out of the reach of Ctrl-C, so that the run can close in good order
-    # A node that is sent a frame then waits for its turn on a busy core, and finds several frames to answer.
-    with suppress(OSError):  # Some sandboxes have one policy only.
-        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+    yield_to_senders()
     host = socket.socket(fileno=int(descriptor))
     warm_up()
-    nodes: dict[int, bytes] = {}  # folders, by process ids that are not waited for yet, and so not reused
+    nodes: dict[int, int] = {}  # numbers, by process ids that are not waited for yet, and so not reused
     try:
-        while (received := socket.recv_fds(host, _MESSAGE_BYTES, 2))[0]:
-            (folder, number), descriptors = _decode_request(received[0]), received[1]
-            if number == _START:
+        while (received := socket.recv_fds(host, _REQUEST.size, 1))[0]:
+            (node, number), control = _REQUEST.unpack(received[0]), received[1]
+            if number == _FORK:
                 while nodes and (ended := os.waitpid(-1, os.WNOHANG)[0]):
                     del nodes[ended]
-                run = partial(be_node, Path(os.fsdecode(folder)), *descriptors)
-                nodes[fork(Child("live node", run, descriptors))] = folder
-                for one in descriptors:
-                    os.close(one)
+                nodes[fork(Child("live node", partial(be_node, *control), control))] = node
+                os.close(*control)
             else:
-                for pid in (pid for pid in nodes if nodes[pid] == folder):
+                for pid in (pid for pid in nodes if nodes[pid] == node):
                     os.kill(pid, number)
     finally:
         for pid in nodes:

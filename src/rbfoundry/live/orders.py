@@ -1,6 +1,5 @@
 """What a live run tells its hosts and nodes, what they answer, and what nodes write in their logs."""
 
-import asyncio
 import hashlib
 from typing import Annotated, Literal
 
@@ -182,7 +181,7 @@ class Start(_Request):
 class Tell(_Request):
     """Answered with a Status."""
 
-    orders: list[Order]
+    orders: bytes  # a list of them, which only the node reads
 
 
 class Signal(_Request):
@@ -194,7 +193,7 @@ class ReadLog(_Request):
 
 
 class Finish(_Request):
-    pass
+    at_rest: bool  # the node has answered every order, so its process can serve another run
 
 
 Request = Reserve | Start | Tell | Signal | ReadLog | Finish
@@ -271,10 +270,3 @@ def read_log(data: bytes) -> list[Line]:
 
 def fingerprint(payload: bytes) -> str:
     return hashlib.sha256(payload).hexdigest()[:24]
-
-
-async def read_framed(reader: asyncio.StreamReader) -> bytes:
-    try:
-        return await reader.readexactly(int.from_bytes(await reader.readexactly(4)))
-    except asyncio.IncompleteReadError:
-        raise ConnectionResetError("the process has ended") from None

@@ -33,15 +33,17 @@ class Play:
         for _ in range(_TRIES):
             self._stage = Stage(self._subject, self._seed, self._hosts, self._seconds)
             self.script, self.unfinished, spoiled = Script(self._stage, copy(rng)), "", False
+            at_rest = False
             try:
                 async with asyncio.timeout_at(deadline):
                     await part(self.script)
+                at_rest = not self.script.findings
             except TimeoutError:
                 self.unfinished = f"the nodes were not quiet after {self._seconds:g} seconds"
             except (NodeLost, NodeFailed) as error:
                 self.unfinished, spoiled = str(error), isinstance(error, Spoiled)
             finally:
-                self._files = await self._stage.close()
+                self._files = await self._stage.close(at_rest=at_rest)
             self._lost_machine |= self._stage.lost_machine
             for (node, name), data in sorted(self._files.items()):
                 if name == "errors" and b"Traceback" in data:  # it may have had no order to answer since

@@ -140,7 +140,7 @@ class Stage:
 
     async def tell(self, node: int, *given: orders.Order) -> None:
         """An order to die gets no answer. Only the node's log shows whether it was obeyed."""
-        request = orders.Tell(self._run, node, list(given))
+        request = orders.Tell(self._run, node, encode(given))
         if orders.Do("Die") in given:
             with suppress(NodeLost):
                 await self._call(request)
@@ -226,7 +226,7 @@ class Stage:
                 return logs
             await self.settle()
 
-    async def close(self) -> dict[tuple[int, str], bytes]:
+    async def close(self, *, at_rest: bool) -> dict[tuple[int, str], bytes]:
         """End every node. Returns the files that could be fetched, by node and name."""
         files = {}
 
@@ -236,7 +236,7 @@ class Stage:
                     with suppress(NodeLost):
                         for name in ("errors", "log"):
                             files[node, name] = await self._call(orders.ReadLog(self._run, node, name))
-                    await self._call(orders.Finish(self._run, node))
+                    await self._call(orders.Finish(self._run, node, at_rest))
 
         await together(finish(node) for node in self.nodes)
         return files
