@@ -23,7 +23,7 @@ NAIVE = "protocol naive\non broadcast: send M to all\non M from origin: deliver\
 # As on a nearly full disk, a write is cut short with no error, and only the next one fails.
 NEARLY_FULL = """
 import os, resource
-from rbfoundry.live import actor
+from rbfoundry.live import actor, node
 honest = actor.Actor._write_log
 def write_log(self):
     if self._keys.member != {name!r} or not any(type(line).__name__ == "Decided" for line in self._lines):
@@ -34,7 +34,7 @@ def write_log(self):
     finally:
         resource.setrlimit(resource.RLIMIT_FSIZE, (-1, -1))
 actor.Actor._write_log = write_log
-actor._complain = lambda text: None
+actor.complain = node.complain = lambda text: None
 """
 PACED = """
 from dataclasses import replace
@@ -99,7 +99,7 @@ def test_connections_that_are_reset_as_the_logs_are_read_accuse_nobody(tmp_path,
     async def logs(stage):
         if len(stage.alive) == len(stage.nodes):
             for peers in [1, 2, 3], []:
-                await stage._about(orders.Tell(stage._run, 0, [orders.Cut(peers)]))
+                await stage._about(orders.Tell(stage._run, 0, orders.encode([orders.Cut(peers)])))
             await asyncio.sleep(1)
         return await read(stage)
 
@@ -127,3 +127,24 @@ def test_a_node_that_is_lost_as_a_liar_poses_to_it_does_not_use_up_the_run(tmp_p
     monkeypatch.setattr(Script, "_tell", tell)
     result = run_live(source("bracha"), Model(4, 1), folder=tmp_path, proven=True, seconds=40)
     assert result.outcome == "unfinished" and "not quiet" not in result.reason
+
+
+# The order to reorder can come after some votes have arrived, and before their turn.
+REORDERS_LATE = """
+from rbfoundry.live.machine import DisturbedMachine
+honest = DisturbedMachine.tick
+def tick(self):
+    self.reorders = True
+    try:
+        return honest(self)
+    finally:
+        self.reorders = False
+DisturbedMachine.tick = tick
+"""
+
+
+def test_a_vote_that_arrived_before_the_storm_may_overtake_its_header(tmp_path, monkeypatch):
+    plant(monkeypatch, REORDERS_LATE)
+    for seed in range(3):
+        result = run_live(source("imbs-raynal"), Model(6, 1), folder=tmp_path, seed=seed, proven=True)
+        assert result.outcome == "confirmed", result.summary()

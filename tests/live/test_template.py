@@ -1,71 +1,132 @@
-"""Workers get their nodes from a small template process, and do without it when it is gone."""
+"""A machine's runners serve one live run after another, and a worker does without them when they are gone."""
 
+import asyncio
 import os
-import signal
+import socket
 import time
+from contextlib import nullcontext
 
+import msgspec
 import psutil
 import pytest
 
 from rbfoundry.core.model import Model
+from rbfoundry.core.problem import Problem
 from rbfoundry.launch.roles import live_template
-from rbfoundry.live import LocalHost, forker, orders, run_live_async
+from rbfoundry.live import LocalHost, OriginPlan, host, run_live_async
+from rbfoundry.live.runner import Job
+from rbfoundry.system import template
 from rbfoundry.system.processes import fork
 from testbed.known import source
 
 
 @pytest.fixture
-def template(monkeypatch):
-    monkeypatch.setattr("rbfoundry.system.template.socket_name", None)
+def process(monkeypatch):
+    monkeypatch.setattr(template, "socket_name", None)
     process = psutil.Process(fork(live_template()))
-    while (line := forker._call_template()) is None:
-        assert process.status() != psutil.STATUS_ZOMBIE
-        time.sleep(0.05)
-    line.close()
+    with socket.socket(socket.AF_UNIX) as line:
+        while line.connect_ex(f"\0{template.socket_name}"):
+            assert process.status() != psutil.STATUS_ZOMBIE
+            time.sleep(0.05)
     yield process
+    family = process.children(recursive=True) if process.is_running() else []
     process.kill()
     process.wait()
+    assert psutil.wait_procs(family, timeout=30)[1] == []
 
 
-class Watching(LocalHost):
-    """Calls `midway` once the nodes are running."""
+async def ask(folder, name="bracha", fault="byzantine:1", nice=0, started=lambda _: None):
+    """The outcome, or None. `started` is called with the runner."""
 
-    midway = None
+    def watching(pid):
+        started(psutil.Process(pid))
+        return nullcontext()
 
-    async def call(self, request):
-        if self.midway and orders.encode(orders.Do("EndDrills")) in request:
-            midway, self.midway = self.midway, None
-            midway()
-        return await super().call(request)
-
-
-async def run(folder, midway=None):
-    host = Watching(folder / "nodes")
-    host.midway = midway
-    result = await run_live_async(source("bracha"), Model(4, 1), folder=folder, hosts=[host], blind=True)
-    await host.close()
-    assert host.midway is None
-    return result.outcome
+    problem = Problem.of_models((Model.parse(5, fault),))
+    job = Job([OriginPlan((), source(name))], problem, 0, str(folder), 120)
+    answer = await template.ask(msgspec.msgpack.encode(job), nice, watching)
+    return answer and msgspec.msgpack.decode(answer)["outcome"]
 
 
-async def test_nodes_come_from_the_template_and_end_with_their_run(tmp_path, template):
-    started = []
-    assert await run(tmp_path, lambda: started.extend(template.children(recursive=True))) == "confirmed"
-    assert len(started) >= 5
-    assert psutil.wait_procs(started, timeout=30)[1] == []
+def nodes_of(process):
+    family = process.children(recursive=True)
+    return {one for one in family if one.status() != psutil.STATUS_ZOMBIE and "node" in one.cmdline()[0]}
 
 
-async def test_losing_the_template_stops_no_run(tmp_path, template):
-    assert await run(tmp_path / "during", lambda: os.kill(template.pid, signal.SIGKILL)) == "confirmed"
-    assert await run(tmp_path / "after") == "confirmed"
+async def test_the_next_run_has_the_processes_that_were_not_killed(tmp_path, process):
+    assert await ask(tmp_path / "1", "ring", "crash:2") == "confirmed"
+    first = nodes_of(process)
+    assert await ask(tmp_path / "2", "ring", "crash:2") == "confirmed"
+    assert (len(first), len(first & nodes_of(process)), len(process.children())) == (5, 3, 1)
+    assert sorted(path.name for path in tmp_path.glob("*/*") if path.is_dir()) == []
 
 
-def test_another_users_process_is_not_taken_for_the_template(template, monkeypatch):
+async def test_a_run_leaves_nothing_to_the_next_one(tmp_path, process):
+    assert await ask(tmp_path / "1") == "confirmed"
+    files = max(node.num_fds() for node in nodes_of(process))
+    for number, name in enumerate(["wrong-echo-quorum", "bracha", "bracha", "wrong-echo-quorum", "bracha"]):
+        assert await ask(tmp_path / f"later-{number}", name) == (
+            "confirmed" if name == "bracha" else "violated"
+        )
+    assert max(node.num_fds() for node in nodes_of(process)) <= files
+
+
+async def test_a_waiting_process_that_is_lost_is_replaced(tmp_path, process):
+    assert await ask(tmp_path / "1") == "confirmed"
+    for node in nodes_of(process):
+        node.kill()
+    while nodes_of(process):
+        await asyncio.sleep(0.01)
+    assert await ask(tmp_path / "2") == "confirmed"
+
+
+async def test_processes_wait_for_another_run_only_so_long(tmp_path, monkeypatch):
+    monkeypatch.setattr(host, "_IDLE_SECONDS", 0.1)
+    local = LocalHost(tmp_path / "nodes")
+    await run_live_async(source("bracha"), Model(4, 1), folder=tmp_path, hosts=[local], proven=True)
+    async with asyncio.timeout(60):
+        while nodes_of(psutil.Process()):
+            await asyncio.sleep(0.05)
+    assert not local._idle
+    await local.close()
+
+
+async def test_runs_at_one_time_or_of_another_priority_have_runners_of_their_own(tmp_path, process):
+    runners = []
+    runs = (ask(tmp_path / str(number), started=runners.append) for number in range(2))
+    assert await asyncio.gather(*runs) == ["confirmed"] * 2
+    assert await ask(tmp_path / "spare", nice=3, started=runners.append) == "confirmed"
+    assert len(set(runners)) == 3
+    assert {node.nice() for node in nodes_of(runners[2])} == {min(os.nice(0) + 3, 19)}
+
+
+async def test_a_run_that_is_cancelled_ends_with_its_nodes(tmp_path, process):
+    run = asyncio.create_task(ask(tmp_path))
+    while not (nodes := nodes_of(process)):
+        await asyncio.sleep(0.001)
+    run.cancel()
+    assert (await asyncio.to_thread(psutil.wait_procs, nodes, timeout=30))[1] == []
+
+
+async def test_a_lost_runner_gives_no_answer_and_is_replaced(tmp_path, process):
+    assert await ask(tmp_path / "1", started=psutil.Process.kill) is None
+    assert await ask(tmp_path / "2") == "confirmed"
+    psutil.wait_procs([runner for runner in process.children() if not runner.kill()])
+    assert await ask(tmp_path / "3") == "confirmed"
+
+
+async def test_losing_the_template_stops_no_run(tmp_path, process):
+    assert await ask(tmp_path / "during", started=lambda _: process.kill()) == "confirmed"
+    assert await ask(tmp_path / "after") is None
+
+
+async def test_another_users_process_is_not_taken_for_the_template(tmp_path, process, monkeypatch):
     user = os.geteuid()
     monkeypatch.setattr(os, "geteuid", lambda: user + 1)
-    assert forker._call_template() is None
+    assert await ask(tmp_path) is None
+    assert process.children() == []
 
 
-def test_the_template_is_safe_to_fork(template):
-    assert template.num_threads() == 1
-    assert template.net_connections("tcp") == []
+def test_the_template_is_safe_to_fork(process):
+    assert process.num_threads() == 1
+    assert process.net_connections("tcp") == []

@@ -108,21 +108,18 @@ def test_a_child_that_fails_before_it_computes_does_not_count_against_its_job(mo
 def test_a_live_run_that_does_not_finish_is_handed_back_with_its_reason(monkeypatch, tmp_path):
     catalog = Catalog()
     catalog.offer(BRACHA)
-    result = SimpleNamespace(
-        to_json=lambda: {"outcome": "unfinished", "reason": "a node was lost", "seconds": 1}
-    )
-    monkeypatch.setattr("rbfoundry.live.run_live", lambda *_, **__: result)
+    result = {"outcome": "unfinished", "reason": "a node was lost", "seconds": 1}
+    monkeypatch.setattr("rbfoundry.live.runner.Job.run", lambda _: result)
     report = catalog.work(live_job(BRACHA), tmp_path)
     assert (report.setback, "a node was lost" in report.why, catalog.counts.live_runs) == ("unable", True, 0)
 
 
 async def test_a_live_run_that_needs_more_than_the_usual_time_finishes_in_the_end(monkeypatch, tmp_path):
-    def slow(*_, seconds=120, **__):
-        outcome = "confirmed" if seconds > 1000 else "unfinished"
-        report = {"outcome": outcome, "reason": "", "seconds": min(seconds, 1000), "drills": 8000}
-        return SimpleNamespace(to_json=lambda: report)
+    def slow(job):
+        outcome = "confirmed" if job.seconds > 1000 else "unfinished"
+        return {"outcome": outcome, "reason": "", "seconds": min(job.seconds, 1000), "drills": 8000}
 
-    monkeypatch.setattr("rbfoundry.live.run_live", slow)
+    monkeypatch.setattr("rbfoundry.live.runner.Job.run", slow)
     catalog = Catalog()
     catalog.offer(BRACHA)
     session, prover = catalog.session(), proving.Prover("worker", None, None, Offload())

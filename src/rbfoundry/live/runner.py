@@ -57,9 +57,7 @@ def serve_template(name: str) -> None:
 
 def _be_runner(callers: socket.socket) -> None:
     yield_to_senders()
-    with suppress(
-        OSError, EOFError, InputError
-    ):  # The caller then runs the job itself, and reports why it fails.
+    with suppress(OSError, EOFError, InputError):  # The caller then runs the job itself, and sees why.
         uvloop.run(_answer_all(callers))
 
 

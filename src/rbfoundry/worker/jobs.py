@@ -15,7 +15,7 @@ from itertools import accumulate
 from pathlib import Path
 from typing import Any, assert_never
 
-from msgspec import structs
+from msgspec import msgpack, structs
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
@@ -47,7 +47,8 @@ from rbfoundry.ledger.application import FORMAT_VERSION
 from rbfoundry.net.messages import JobOrder, JobReport
 from rbfoundry.proof.prove import judge
 from rbfoundry.recheck import Recheck
-from rbfoundry.worker import offers, plans, preparing, rewriting
+from rbfoundry.system import template
+from rbfoundry.worker import offers, pace, plans, preparing, rewriting
 from rbfoundry.worker.indexing import index
 from rbfoundry.worker.offload import Offload, Refusal, Unable, setback_of
 from rbfoundry.worker.proving import RECHECK_SECONDS, Prover, is_decided, recheck_within, why_open
@@ -57,8 +58,6 @@ AUDIT_SECONDS = 60.0
 """Of CPU time, for each re-check."""
 AUDIT_BYTES = 1 << 20
 """A finding holds its whole text, so one command has those of at most this much text, or of one verdict."""
-SLOWEST_LINK = 5.0
-"""In milliseconds. A live run shortens all delays alike to keep within it, since no proof depends on them."""
 SPARE_NICENESS = 19
 """For what nobody waits for."""
 _log = logging.getLogger(__name__)
@@ -109,7 +108,7 @@ async def do(order: JobOrder, session: Session, prover: Prover, folder: Path) ->
 
 async def _run_live(job: LiveJob, nice: int, session: Session, offload: Offload, folder: Path) -> None:
     # It takes 75 ms to load, and `--first` does without.
-    from rbfoundry.live import OriginPlan, prune_runs, run_live, run_plans
+    from rbfoundry.live import OriginPlan, prune_runs, runner
     from rbfoundry.live.run import DEADLINE_SECONDS
 
     seed, seconds = secrets.randbelow(2**31), DEADLINE_SECONDS * 2 ** session.overruns[job.key]
@@ -118,18 +117,16 @@ async def _run_live(job: LiveJob, nice: int, session: Session, offload: Offload,
     given = [OriginPlan(text.ranks, sources[text.digest]) for text in job.texts]
     if job.problem.is_threshold:
         name, text = "protocol.rbp", given[0].source
-        start = partial(run_live, text, job.problem.thresholds[0])
     else:
-        start = partial(run_plans, given, job.problem, slowest=SLOWEST_LINK)
         name, text = "network.toml", job.problem.network_text
-
-    def run() -> dict[str, Any]:
-        return start(seed=seed, folder=folder, proven=True, seconds=seconds).to_json()
-
+    run = runner.Job(given, job.problem, seed, str(folder.absolute()), seconds)
     try:
         folder.mkdir(parents=True, exist_ok=True)
         (folder / name).write_text(text, encoding="utf-8")  # A full disk shows at once.
-        report = await offload.in_child("live run", run, dict[str, Any], nice)
+        if answer := await template.ask(msgpack.encode(run), nice, pace.current().watching):
+            report = msgpack.decode(answer)
+        else:
+            report = await offload.in_child("live run", run.run, dict[str, Any], nice)
     except BaseException:
         shutil.rmtree(folder, ignore_errors=True)
         raise

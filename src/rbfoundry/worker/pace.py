@@ -54,7 +54,12 @@ class Pace:
 
     @contextlib.contextmanager
     def watching(self, pid: int) -> Iterator[None]:
-        self._children[child := psutil.Process(pid)] = 0.0, time.monotonic()
+        """The process may have computed for other jobs before. Raises OSError if it is gone."""
+        try:
+            before = _cpu_seconds(child := psutil.Process(pid))
+        except psutil.Error as error:
+            raise ProcessLookupError(pid) from error
+        self._children[child], self._ended = (before, time.monotonic()), self._ended - before
         try:
             yield
         finally:
