@@ -134,15 +134,13 @@ class DisturbedMachine(Machine):
             super().on_message(peer, message)
 
     def _on_vote(self, peer: bytes, vote: Vote) -> None:
-        """A vote that names its batch by digest is given the header, so that it may overtake the first."""
         headers, digest = self.voting.headers, vote.batch
         if isinstance(digest, Header):
             header, digest = digest, digest_of(digest)
             if vote.body or digest not in headers:
                 headers[digest] = header, vote.body
         elif digest in headers:
-            header, body = headers[digest]
-            vote = Vote(vote.type, header, vote.tag, body) if self.reorders else vote
+            header = headers[digest][0]
         else:
             return super().on_message(peer, vote)
         if (stream := self.context.streams.get(header.stream)) is None:
@@ -188,8 +186,8 @@ class DisturbedMachine(Machine):
             return False
         held, self._held = self._held, []
         if self.reorders:
-            in_order = held.copy()
-            self._rng.shuffle(held)
+            in_order = [(key, self._with_header(vote)) for key, vote in held]
+            held = self._rng.sample(in_order, len(in_order))
             if held != in_order:
                 self.voting.log_faults("reordering")
         for key, vote in held:
@@ -198,6 +196,13 @@ class DisturbedMachine(Machine):
                 peer.liar = False
                 self.voting.log_faults(REFUSED)
         return super().tick()
+
+    def _with_header(self, vote: Vote) -> Vote:
+        """So that a vote which names its batch by digest may overtake the one that brings the batch."""
+        if isinstance(vote.batch, Header):
+            return vote
+        header, body = self.voting.headers[vote.batch]
+        return Vote(vote.type, header, vote.tag, body)
 
     def effects(self) -> Effects:
         effects = super().effects()
