@@ -160,7 +160,7 @@ def test_each_theorem_is_applied_as_it_is_stated():
             "pair-8",
             "outage:1@site,uniform",
             {},
-            ["from b1, b2, b3 and b4", "N5", "milder faults, outage:1@site"],
+            ["from b1, b2, b3 and b4", "N5", "faults, crash:1,uniform or outage:1@site"],
         ),
         ("pair-8", "crash:4,uniform", {}, ["needs at least 9 nodes", "theorem B"]),
         ("vendors-12", "byzantine:1@vendor", {"budget": 86}, ["below 87", "N3", "a budget of 87 or more"]),

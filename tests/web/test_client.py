@@ -18,7 +18,7 @@ from rbfoundry.client import Client, forget, remember
 from rbfoundry.core.errors import InputError
 from rbfoundry.net import credentials
 from rbfoundry.net.credentials import AUTHORITY_FILE, ensure_credentials
-from rbfoundry.web import routes, server
+from rbfoundry.web import routes, server, studies
 from rbfoundry.web.calls import MAX_BODY_BYTES
 from tests.web.staged import TOKEN, serving
 
@@ -66,7 +66,7 @@ def paused_coordinator():
 def test_every_call_needs_a_token(address, token):
     calls = [
         (route.method, route.path.replace("{name}", "x"))
-        for route in routes.table
+        for route in (*routes.table, *studies.table)
         if route.path not in ("/healthz", "/readyz")
     ]
     for method, path in [*calls, ("GET", "/console/requests")]:

@@ -22,7 +22,7 @@ from rbfoundry.client import Client
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.proof.prove import prove
-from rbfoundry.web import routes
+from rbfoundry.web import routes, studies
 from testbed.known import source
 from tests.web.staged import HOSTILE
 
@@ -288,7 +288,9 @@ def test_requests_outlive_a_coordinator_that_is_killed_under_load(cluster):
 
 def test_every_route_is_documented():
     documented = re.findall(r"^\| `([A-Z]+) (/\S+)`", (ROOT / "docs" / "api.md").read_text(), re.MULTILINE)
-    assert set(documented) == {(route.method, route.path.replace("{name}", "{id}")) for route in routes.table}
+    assert set(documented) == {
+        (route.method, route.path.replace("{name}", "{id}")) for route in (*routes.table, *studies.table)
+    }
 
 
 def test_a_protocol_is_resized_to_a_larger_group_and_shown_in_the_atlas(cluster):

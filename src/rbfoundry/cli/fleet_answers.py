@@ -57,9 +57,11 @@ def answer(
         return solve(client, groups, seconds, seed, progress, installed, prefer, offered)
 
 
-def require_writable(folder: Path, file: Path) -> None:
+def require_writable(
+    folder: Path, file: Path, names: Sequence[str] = ("answers.csv", "answers.xlsx", LINKS)
+) -> None:
     """Refuse now what would otherwise fail, or do harm, after the whole search."""
-    if file.resolve() in ((folder / name).resolve() for name in ("answers.csv", "answers.xlsx", LINKS)):
+    if file.resolve() in ((folder / name).resolve() for name in names):
         raise InputError(f"the report would overwrite {file}: choose another folder with --out")
     try:
         folder.mkdir(parents=True, exist_ok=True)

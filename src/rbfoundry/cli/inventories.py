@@ -1,7 +1,8 @@
 """How the `fleet` commands read an inventory: the options, the questions, and the account of the reading."""
 
+import shlex
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import replace
 from hashlib import sha256
 from pathlib import Path
@@ -26,6 +27,7 @@ from rbfoundry.system.durable import write_file
 Command = TypeVar("Command", bound=Callable[..., Any])
 
 MOST_SHOWN = 12
+_KEPT = ("mapping", "columns", "sheets", "meanings", "both", "inactive", "cluster", "data", "workers")
 
 
 def all_of(*options: Callable[[Any], Any]) -> Callable[[Command], Command]:
@@ -92,6 +94,29 @@ reading_options = all_of(
         help="Whether protocols may rely on the origin's signature, which rbfoundry's controllers check.",
     ),
 )
+
+
+def command_line(name: str) -> str:
+    """Another command that reads the same file alike, and reaches the same ledger."""
+    context = click.get_current_context()
+    words = [str(context.params["file"]), *["--unsigned"] * (not context.params["signed"])]
+    for option in (one for one in context.command.params if one.name in _KEPT):
+        value = context.params[option.name or ""] or ()
+        values = (
+            map("=".join, value.items())
+            if isinstance(value, dict)
+            else value
+            if isinstance(value, tuple)
+            else [value]
+        )
+        words += [word for one in values for word in (option.opts[0], str(one))]
+    return printable(f"rbfoundry {name} {shlex.join(words)}")
+
+
+def point_to_study(unserved: Iterable[Group]) -> None:
+    if count := sum(bool(group.network) for group in unserved):
+        click.echo(f"\nFor the cheapest proven changes that get {counted(count, 'group')} served, run:")
+        click.echo(f"    {command_line('study')}")
 
 
 def digest_of(file: Path) -> str:

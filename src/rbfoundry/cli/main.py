@@ -21,6 +21,7 @@ _SECTIONS = {
     "Find and check protocols": {
         "search": "Find proven protocols within a message budget.",
         "fleet": "Answer every group of a CSV or xlsx inventory, and roll the answers out.",
+        "study": "Compare variants of groups on networks, and find the cheapest changes.",
         "atlas": "Show the best protocols known, and how far each is from its lower bound.",
         "check": "Check protocol files against every run and every placement of faults.",
         "replay": "Replay a counterexample, and tell it as a story.",

@@ -83,7 +83,7 @@ def table(titles: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
 def _aligned(column: Sequence[object]) -> list[str]:
     texts = ["-" if cell is None else printable(str(cell)) for cell in column]
     lengths = [len(text) if text.isascii() else _cell_len(text) for text in texts]
-    width, pad = max(lengths), str.rjust if any(isinstance(cell, int) for cell in column) else str.ljust
+    width, pad = max(lengths), str.rjust if any(isinstance(c, int | float) for c in column) else str.ljust
     return [pad(text, width + len(text) - length) for text, length in zip(texts, lengths, strict=True)]
 
 

@@ -46,7 +46,7 @@ class Computing:
             if len(self._calls) - len(self._kept) >= MOST_WAITING:
                 raise api.Unavailable("the coordinator has too many networks to work on")
             is_here = is_brief and self._pool is None and len(self._calls) == len(self._kept)
-            self._calls[call] = asyncio.ensure_future(self._in_turn(compute, engineer, is_here))
+            self._calls[call] = asyncio.ensure_future(self.in_turn(compute, engineer, is_here))
             self._calls[call].add_done_callback(partial(self._forget, call))
         result: R = await asyncio.shield(self._calls[call])
         return result
@@ -59,7 +59,7 @@ class Computing:
             if len(self._kept) > MOST_KEPT:
                 del self._calls[self._kept.popleft()]
 
-    async def _in_turn(self, compute: Callable[[], R], engineer: str, is_here: bool) -> R:
+    async def in_turn(self, compute: Callable[[], R], engineer: str, is_here: bool = False) -> R:
         """An engineer's further calls wait outside the processes' queue, so another's goes ahead of them."""
         if is_here:
             with suppress(RuntimeError):  # No thread could be started.

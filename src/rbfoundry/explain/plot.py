@@ -160,10 +160,7 @@ def price_plot(
     budget, max_delay, _ = limits or Limits()
     budget = budget if budget and budget <= 3 * dearest else 0
     max_delay = max_delay if max_delay and max_delay <= 3 * slowest else 0
-    tick = _tick(room := max(slowest, max_delay) * 1.08)
-    columns = range((int(room) // tick + 1) * tick + tick // 4 + 1)
-    drawn = Plot(columns, max(dearest, budget))
-    drawn.x_ticks = [(delay, drawn.x(delay)) for delay in columns[::tick]]
+    drawn = _from_zero(max(slowest, max_delay) * 1.08, max(dearest, budget))
     drawn.budget_y = drawn.y(budget) if budget else None
     drawn.max_steps_x = drawn.x(max_delay) if max_delay else None
     drawn.mark(sorted(marks.values()))
@@ -173,16 +170,28 @@ def price_plot(
 def history_plot(gains: Sequence[Gain], seconds: float, budget: int | None) -> Plot:
     """The best cost against the seconds searched. `floor` is the line through them."""
     seconds, highest = max(seconds, gains[-1].seconds), int(max(gain.cost for gain in gains))
-    budget, tick = budget if budget and budget <= 3 * highest else 0, _tick(seconds)
-    columns = range((int(seconds) // tick + 1) * tick + tick // 4 + 1)
-    drawn = Plot(columns, max(highest, budget))
-    drawn.x_ticks = [(second, drawn.x(second)) for second in columns[::tick]]
+    budget = budget if budget and budget <= 3 * highest else 0
+    drawn = _from_zero(seconds, max(highest, budget))
     drawn.budget_y = drawn.y(budget) if budget else None
     for gain, until in zip(gains, [*(later.seconds for later in gains[1:]), seconds], strict=True):
         drawn.floor += [(drawn.x(second), drawn.y(gain.cost)) for second in (gain.seconds, until)]
     return drawn
 
 
+def scatter(marks: Sequence[tuple[Series, str, int, int]]) -> Plot:
+    drawn = _from_zero(max(mark[2] for mark in marks) * 1.08, max(mark[3] for mark in marks))
+    drawn.mark(marks)
+    return drawn
+
+
+def _from_zero(room: float, highest: int) -> Plot:
+    tick = _tick(room)
+    columns = range((int(room) // tick + 1) * tick + tick // 4 + 1)
+    drawn = Plot(columns, highest)
+    drawn.x_ticks = [(column, drawn.x(column)) for column in columns[::tick]]
+    return drawn
+
+
 def _tick(room: float) -> int:
-    tick: int = next(m * 10**e for e in range(10) for m in (1, 2, 5) if 6 * m * 10**e > room)
+    tick: int = next(m * 10**e for e in range(18) for m in (1, 2, 5) if 6 * m * 10**e > room)
     return tick

@@ -7,7 +7,7 @@ that none is passed over. A value that the file does not settle is None. Nothing
 import gc
 import re
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 from functools import cache, cached_property
@@ -29,7 +29,7 @@ from rbfoundry.fleet.groups import BETWEEN_NAMES, CONFIRMED, check_confirmed, ch
 from rbfoundry.fleet.headers import Headers
 from rbfoundry.fleet.joins import check_joins, retire_groups
 from rbfoundry.fleet.link_tables import Link
-from rbfoundry.fleet.links import Links, is_a_table
+from rbfoundry.fleet.links import Drawn, Links, is_a_table
 from rbfoundry.fleet.looks import check_looks
 from rbfoundry.fleet.members import count_members, missing, size_of
 from rbfoundry.fleet.networks import read_problem, read_text, sites_in
@@ -120,6 +120,8 @@ class Inventory:
     understood: Callable[[], Iterator[Line]] = lambda: iter(())  # a line for each row of the file
     excerpt: Callable[[], Excerpt] = lambda: Excerpt([], {}, [])
     is_confirmed: bool = False  # Someone has said which groups are in service.
+    entries: Mapping[str, list[Entry]] = field(default_factory=dict)  # each group's rows, by its folded name
+    drawn: Mapping[str, Drawn] = field(default_factory=dict)  # the same for its links
 
     def touched_by(self, question: Question) -> list[str]:
         return [one.name for one in self.groups if question.touches_all or fold(one.name) in question.groups]
@@ -156,8 +158,8 @@ def _without_collection() -> Iterator[None]:
 
 
 @_without_collection()
-def read_inventory(path: Path, options: ReadOptions | None = None) -> Inventory:
-    """Raises InputError only if the file as a whole cannot be used."""
+def read_inventory(path: Path, options: ReadOptions | None = None, *, alone: bool = False) -> Inventory:
+    """Raises InputError only if the file as a whole cannot be used. If read `alone`, it opens no other."""
     options = options or ReadOptions()
     if unknown := set(options.columns) - set(ROLES):
         raise InputError(f'--column: "{min(unknown)}" is not one of {", ".join(ROLES)}')
@@ -173,6 +175,10 @@ def read_inventory(path: Path, options: ReadOptions | None = None) -> Inventory:
     sites = cache(lambda cell: sites_in(path.parent / cell.replace("\\", "/")))
     for entry in (entry for table in tables for entry in table.entries):
         entries[entry.group].append(entry)
+        if alone and any(map(entry.row.cell, entry.table.roles.get("network", ()))):
+            raise InputError(
+                f"{entry.place()} names another file: expected one workbook with a sheet of links"
+            )
         if entry["network"] and not is_a_table(entry["network"]):
             reading.on_networks.add(entry.group)
             reading.sites[entry.group] = sites(entry["network"])
@@ -208,6 +214,8 @@ def read_inventory(path: Path, options: ReadOptions | None = None) -> Inventory:
         lambda: _lines(tables, groups, reading.claims),
         lambda: _excerpt(tables, links, read, left_out, interview),
         is_confirmed,
+        entries,
+        links.drawn,
     )
 
 
@@ -353,7 +361,9 @@ def _group(entries: list[Entry], reading: Reading, links: Links, folder: Path) -
         name, entries[0].place(), n, faults, budget, problem, steps, roster or (), False, file, network, delay
     )
     has_liars = re.search("byzantine:[1-9]", " ".join(faults)) is not None
-    group = replace(group, signed=reading.options.signed and has_liars, links=drawn.links if drawn else ())
+    group = replace(
+        group, signed=reading.options.signed and has_liars, links=tuple(drawn.links if drawn else ())
+    )
     return group, not (problems or unread)
 
 

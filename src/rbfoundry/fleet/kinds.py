@@ -115,6 +115,14 @@ def failure_kind(cell: str) -> Kind:
         if not all(map(_NETWORK_MODEL.fullmatch, models)):
             raise Unreadable("is not a fault model such as byzantine:1,outage:1@site or crash:1,cut:1")
         return Kind((), models=_with_nodes(models))
+    spelled = tuple(text.split(" or "))  # The grammar knows two terms at most.
+    if (
+        spelled[1:]
+        and text.count(":") > 2
+        and "outage" not in text
+        and all(map(_NETWORK_MODEL.fullmatch, spelled))
+    ):
+        return Kind((), models=spelled)
     symbols, words = _tokens(text)
     if not re.search("[BC]", symbols):
         raise Unreadable("names no failure kind, such as crash or byzantine")

@@ -53,12 +53,12 @@ class Link:
     """A row of the table. One that does not exist could be bought, and may lack its figures."""
 
     ends: tuple[str, str]
-    via: tuple[str, ...]
-    price: int | None
-    delay: int | None
-    circuits: int
-    rent: Decimal | None  # for a month
-    exists: bool
+    via: tuple[str, ...] = ()
+    price: int | None = None
+    delay: int | None = None
+    circuits: int = 1
+    rent: Decimal | None = None  # for a month
+    exists: bool = False
 
 
 class AboutLinks(Interview):

@@ -41,7 +41,7 @@ class Drawn(NamedTuple):
 
     source: str
     text: str
-    links: tuple[Link, ...]
+    links: Mapping[Link, Entry]
 
 
 class Links:
@@ -55,6 +55,7 @@ class Links:
         self._site_columns: dict[tuple[str, Table], int | None] = {}
         self._groups_at: dict[tuple[str, str], dict[str, str]] = defaultdict(dict)  # names by key
         self.rows: dict[str, list[Entry]] = defaultdict(list)  # those that each group uses
+        self.drawn: dict[str, Drawn] = {}  # by group
 
     def take(self, sheets: list[Sheet]) -> list[Sheet]:
         """Reads a workbook's sheets of links, and returns its other sheets."""
@@ -169,7 +170,8 @@ class Links:
         for site, entry in {site: entry for entry, site in reversed(homes.items())}.items():
             if len(written) > 1 and site_key(site) not in linked:
                 raise Unsettled(f"{entry.place()}: no link in {name} joins {quoted(site)} to the group")
-        return _drawn(name, homes, links)
+        self.drawn[first.group] = _drawn(name, homes, links)
+        return self.drawn[first.group]
 
     def _homes(self, source: str, listed: list[Entry]) -> dict[Entry, str]:
         """Each controller's site."""
@@ -323,7 +325,7 @@ def _drawn(source: str, homes: Mapping[Entry, str], read: Mapping[Entry, Link]) 
     for link, other_link in pairwise(used):
         if link.ends == other_link.ends:
             raise Unsettled(f"{rows[link].place()} and {rows[other_link].place()} give one link two rents")
-    return Drawn(source, text, tuple(rows))
+    return Drawn(source, text, rows)
 
 
 def _in_use(sites: Mapping[str, Sequence[str]], links: Sequence[Link]) -> list[Link]:

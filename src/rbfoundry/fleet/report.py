@@ -105,7 +105,7 @@ def write_report(
     else:
         (folder / LINKS).unlink(missing_ok=True)
     write_file(folder / "answers.csv", as_csv(rows))
-    write_file(folder / "answers.xlsx", _xlsx(rows))
+    write_file(folder / "answers.xlsx", as_xlsx(rows))
     html = (
         environment("rbfoundry.fleet")
         .get_template("report.html")
@@ -164,7 +164,7 @@ def as_csv(rows: Sequence[Mapping[str, Cell]]) -> bytes:
     return text.getvalue().encode("utf-8-sig")
 
 
-def _xlsx(rows: list[dict[str, Cell]]) -> bytes:
+def as_xlsx(rows: list[dict[str, Cell]]) -> bytes:
     data = io.BytesIO()
     with Workbook(data, {"in_memory": True}) as workbook:
         sheet, bold = workbook.add_worksheet("Answers"), workbook.add_format({"bold": True})

@@ -68,11 +68,17 @@ def read_workbook(path: Path, data: bytes) -> list[Sheet]:
         raise InputError(f"{path} cannot be read as an .xlsx workbook: {error}") from error
 
 
+def sheet_parts(archive: ZipFile) -> dict[str, str]:
+    """Each worksheet's name in the archive, by its own name."""
+    book = _Workbook(archive)
+    return {one.attrib["name"]: book.names[path] for one, path in book.worksheets()}
+
+
 class _Workbook:
     def __init__(self, archive: ZipFile) -> None:
         self._archive = archive
-        self._names = {_part_name(name): name for name in archive.namelist() if not name.endswith("/")}
-        self._unread = set(self._names)
+        self.names = {_part_name(name): name for name in archive.namelist() if not name.endswith("/")}
+        self._unread = set(self.names)
         main = next(self._related("", "officeDocument"), "xl/workbook.xml")
         self._root, self._main = self._xml(main), main
         self._style_part = next(self._related(main, "styles"), "")
@@ -89,22 +95,26 @@ class _Workbook:
             settings.get("calcMode") == "manual" and settings.get("calcOnSave", "1") not in _TRUE
         )
 
+    def worksheets(self) -> Iterator[tuple[Element, str]]:
+        paths = {key: path for key, kind, path in self._relations(self._main) if kind == "worksheet"}
+        for one in self._root.iterfind("{*}sheets/{*}sheet"):
+            if path := paths.get(next((value for key, value in one.items() if key.endswith("}id")), "")):
+                yield one, path
+
     def sheets(self) -> list[Sheet]:
         """Notes on the workbook as a whole are those of a last sheet, which has no name."""
         values = CalamineWorkbook.from_filelike(self._without_styles())
-        paths = {key: path for key, kind, path in self._relations(self._main) if kind == "worksheet"}
         sheets = []
-        for one in self._root.iterfind("{*}sheets/{*}sheet"):
-            if path := paths.get(next((value for key, value in one.items() if key.endswith("}id")), "")):
-                sheet = Sheet(one.attrib["name"], is_hidden=one.get("state", "visible") != "visible")
-                around = fromstring(_CELLS.sub(b"", self._read(path)))
-                sheet.damage = _past_limits(sheet, *_extent(self._read(path)))
-                if not sheet.damage:
-                    cells = values.get_sheet_by_name(sheet.name, load_merged_cells=True)
-                    self._read_cells(sheet, path, around, cells)
-                sheet.hidden_columns = _hidden_columns(around)
-                sheet.notes += [*self._around_cells(around), *self._attached(path)]
-                sheets.append(sheet)
+        for one, path in self.worksheets():
+            sheet = Sheet(one.attrib["name"], is_hidden=one.get("state", "visible") != "visible")
+            around = fromstring(_CELLS.sub(b"", self._read(path)))
+            sheet.damage = _past_limits(sheet, *_extent(self._read(path)))
+            if not sheet.damage:
+                cells = values.get_sheet_by_name(sheet.name, load_merged_cells=True)
+                self._read_cells(sheet, path, around, cells)
+            sheet.hidden_columns = _hidden_columns(around)
+            sheet.notes += [*self._around_cells(around), *self._attached(path)]
+            sheets.append(sheet)
         about = self._xml(next(self._related("", "core-properties"), ""))
         texts = (about.findtext(f"{{*}}{name}") for name in ("title", "subject", "description"))
         notes = [Note("document property", tidy(text)) for text in texts if text]
@@ -278,7 +288,7 @@ class _Workbook:
         """A copy for the reader of values, which fails on a date or a duration that is out of range."""
         copy = io.BytesIO()
         with ZipFile(copy, "w") as archive:
-            for part, name in self._names.items():
+            for part, name in self.names.items():
                 if part != self._style_part and part.endswith((".xml", ".rels")):
                     archive.writestr(
                         name.replace("\\", "/").lstrip("/"), with_usual_cells(self._archive.read(name))
@@ -291,18 +301,18 @@ class _Workbook:
         return [
             (one.attrib["Id"], one.attrib["Type"].rpartition("/")[2], path)
             for one in self._xml(join(dirname(part), "_rels", f"{basename(part)}.rels"))
-            if (path := _part_name(one.attrib["Target"], dirname(part))) in self._names
+            if (path := _part_name(one.attrib["Target"], dirname(part))) in self.names
         ]
 
     def _related(self, part: str, kind: str) -> Iterator[str]:
         return (path for _, its, path in self._relations(part) if its == kind)
 
     def _xml(self, part: str) -> Element:
-        return fromstring(self._read(part)) if part in self._names else Element("none")
+        return fromstring(self._read(part)) if part in self.names else Element("none")
 
     def _read(self, part: str) -> bytes:
         self._unread.discard(part)
-        return self._archive.read(self._names[part])
+        return self._archive.read(self.names[part])
 
 
 def _extent(xml: bytes) -> tuple[int, int]:

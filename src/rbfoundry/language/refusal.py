@@ -1,19 +1,16 @@
 """Why a request on a network is impossible, by its nodes and links, and a small change that lifts it."""
 
 from collections.abc import Iterator, Sequence
-from contextlib import suppress
 from dataclasses import replace
 from functools import reduce
 from itertools import combinations, islice
 from typing import TYPE_CHECKING, NamedTuple
 
-from rbfoundry.core.adversary import FaultModel, Kind
-from rbfoundry.core.errors import InputError
 from rbfoundry.core.network import Link, Network
 from rbfoundry.core.network_file import parse_network
 from rbfoundry.core.pairs import Pairs, between, listed, touching
 from rbfoundry.core.problem import Problem
-from rbfoundry.core.protocol import ranks
+from rbfoundry.language.milder import strongest
 from rbfoundry.language.obstacles import Cover, Cut, Divide, Split
 from rbfoundry.language.paths import Severed, Slowest
 from rbfoundry.language.plan_bounds import Obstacle, floors, least_delay, obstacle_to, obstacle_within
@@ -72,6 +69,18 @@ def impossible_plans(
             enough = -(-max(each.messages for each in least) // problem.n)
             return _refusal(problem, "N3", why, [f"a limit of {enough} or more on one node's sends"])
     return None
+
+
+def cause_for(problem: Problem, max_delay: int | None) -> str | None:
+    """Why a theorem rules out this origin, if one does. It looks for no change."""
+    if obstacle := obstacle_to(problem.adversary, problem.network, problem.signed):
+        theorem, why = _obstacle_in_words(obstacle, problem)
+    elif max_delay is not None and (hindrance := obstacle_within(problem, max_delay)):
+        theorem, why = _lateness_in_words(hindrance, problem)
+        why = f"a delay of {max_delay} ms is too short, since {why}"
+    else:
+        return None
+    return f"{why} (theorem {theorem})"
 
 
 def _refusal(problem: Problem, theorem: str, why: str, changes: list[str]) -> Refusal:
@@ -238,32 +247,11 @@ def _with_links(network: Network, pairs: Sequence[Pair]) -> Network:
 
 
 def _milder_faults(origins: Sequence[Problem]) -> Iterator[str]:
-    """Fault models that have no obstacle, those with the fewest changes first."""
-    tried = [origins[0].adversary.models]
-    for models in islice(tried, MOST_MILDER_MODELS):
-        faults = tuple(dict.fromkeys(model.fault for model in models))
-        with suppress(InputError):  # Dropping a term may leave some node in no unit.
-            milder = (Problem.on_network(each.network_text, faults, each.ranks) for each in origins)
-            if not any(
-                each.adversary.idle_uniform or obstacle_to(each.adversary, each.network, origins[0].signed)
-                for each in milder
-            ):
-                yield f"milder faults, {' or '.join(faults)}"
-        for index, model in enumerate(models):
-            changed = ((*models[:index], less, *models[index + 1 :]) for less in _one_step_milder(model))
-            tried += [each for each in changed if each not in tried]
+    """The strongest faults that were found to have no obstacle."""
 
+    def passes(faults: tuple[str, ...]) -> bool:
+        milder = (Problem.on_network(each.network_text, faults, each.ranks) for each in origins)
+        return not any(obstacle_to(each.adversary, each.network, origins[0].signed) for each in milder)
 
-def _one_step_milder(model: FaultModel) -> Iterator[FaultModel]:
-    if model.uniform:
-        yield model._replace(uniform=False)
-    for index, term in enumerate(each.on_nodes for each in model.terms):
-        singles = tuple(1 << rank for rank in ranks(term.nodes))
-        is_grouped = any(unit.bit_count() > 1 for unit in term.units)
-        changes = [[term._replace(kind=Kind.OUTAGE)]] * (term.kind is Kind.CRASH and is_grouped)
-        changes += [[term._replace(most=term.most - 1)]] * (term.most > (term.kind is not Kind.CUT))
-        changes += [[term._replace(domain="", units=singles)]] * is_grouped
-        changes += [[term._replace(kind=Kind.CRASH)]] * (term.kind is Kind.BYZANTINE)
-        changes += [[]] * (len(model.terms) > 1)
-        for change in changes:
-            yield model._replace(terms=(*model.terms[:index], *change, *model.terms[index + 1 :]))
+    for faults in strongest(origins[0].network, origins[0].faults, passes, MOST_MILDER_MODELS):
+        yield f"milder faults, {' or '.join(faults)}"

@@ -134,7 +134,7 @@ async def _check(call: Call) -> api.Check:
         return replace(check, progress=check.progress | {"delay": str(why)})
 
 
-def _page(path: str, read: Callable[[Call], Awaitable[T]], render: Callable[[T], str]) -> RouteDef:
+def page(path: str, read: Callable[[Call], Awaitable[T]], render: Callable[[T], str]) -> RouteDef:
     async def handle(request: Request) -> Response:
         shown = await read(call := Call(request))
         async with _rendering.setdefault(call.engineer.name, asyncio.Lock()):
@@ -147,25 +147,25 @@ def _page(path: str, read: Callable[[Call], Awaitable[T]], render: Callable[[T],
 table = [
     get("/", static),
     get("/static/{name}", static),
-    _page("requests", _listing, pages.requests),
-    _page("requests/{name}", _answer, pages.request),
-    _page("ask/{name}", lambda call: call.service.request(call.name), pages.ask_again),
-    _page("network", lambda call: asyncio.sleep(0), pages.ask_plans),
-    _page("atlas", _atlas, pages.atlas),
-    _page("keys/{name}", _key, pages.key),
-    _page("check", _checks, pages.checks),
-    _page("check/{name}", lambda call: call.service.check(call.name), pages.check_again),
-    _page("checks/{name}", _check, pages.check),
-    _page("health", lambda call: call.service.status(), pages.health),
-    _page("learning", lambda call: call.service.status(), pages.learning),
+    page("requests", _listing, pages.requests),
+    page("requests/{name}", _answer, pages.request),
+    page("ask/{name}", lambda call: call.service.request(call.name), pages.ask_again),
+    page("network", lambda call: asyncio.sleep(0), pages.ask_plans),
+    page("atlas", _atlas, pages.atlas),
+    page("keys/{name}", _key, pages.key),
+    page("check", _checks, pages.checks),
+    page("check/{name}", lambda call: call.service.check(call.name), pages.check_again),
+    page("checks/{name}", _check, pages.check),
+    page("health", lambda call: call.service.status(), pages.health),
+    page("learning", lambda call: call.service.status(), pages.learning),
     get("/console/alarm-count", _alarm_count),
-    _page("alarms", lambda call: call.service.alarms(ALARMS_A_PAGE, call.query.before_alarm), pages.alarms),
-    _page(
+    page("alarms", lambda call: call.service.alarms(ALARMS_A_PAGE, call.query.before_alarm), pages.alarms),
+    page(
         "alarms/{name}",
         lambda call: call.service.alarm(alarm_number(call.name), call.query.after),
         pages.alarm,
     ),
-    _page(
+    page(
         "withdrawals/{name}",
         lambda call: call.service.withdraw(call.engineer, call.name, dry_run=True),
         pages.withdrawal,

@@ -113,12 +113,12 @@ def _form(question: api.Question) -> dict[str, object]:
 
 def ask_again(earlier: api.Request) -> str:
     if earlier.question.is_on_network:
-        return _render("ask_plans", earlier=earlier.id, **_plans_form(earlier.question))
-    return _render("ask", earlier=earlier.id, **_form(earlier.question))
+        return render("ask_plans", earlier=earlier.id, **_plans_form(earlier.question))
+    return render("ask", earlier=earlier.id, **_form(earlier.question))
 
 
 def ask_plans(_: None) -> str:
-    return _render("ask_plans", earlier=None, **_plans_form(_FIRST_ON_NETWORK))
+    return render("ask_plans", earlier=None, **_plans_form(_FIRST_ON_NETWORK))
 
 
 def _offered(question: api.Question) -> str:
@@ -140,7 +140,7 @@ def atlas(shown: AtlasPage) -> str:
     """An index of the sets of fault models, or the table and plot of the only one."""
     families = [(title, list(cells)) for title, cells in groupby(shown.cells, lambda cell: cell.title)]
     filters = {name: value for name in ("text", "n") if (value := getattr(shown.asked, name))}
-    return _render(
+    return render(
         "atlas",
         families=families,
         networks=shown.networks,
@@ -159,7 +159,7 @@ def requests(listing: Listing) -> str:
         name: value for name in ("engineer", "text", "n", "outcome") if (value := getattr(asked, name))
     }
     filters |= {"open": "true"} if asked.open else {}
-    return _render(
+    return render(
         "requests", filters=filters, endings=_ENDINGS, **listing._asdict(), **_form(_FIRST_QUESTION)
     )
 
@@ -172,13 +172,13 @@ def request(shown: api.Request | api.Check) -> str:
     winners = shown.answer.protocols[:1] if shown.answer else ()
     awaits_live_run = any(live_result(winner) == "not run" for winner in winners)
     is_proving = bool(shown.unproven and shown.unproven.task)
-    return _render("request", request=shown, unsettled=not shown.closed or awaits_live_run or is_proving)
+    return render("request", request=shown, unsettled=not shown.closed or awaits_live_run or is_proving)
 
 
 def _plans(shown: api.Request) -> str:
     problem = shown.question.problem()
     flowing = [flows(plan.source, problem.ranked(plan.ranks)) for plan in shown.plans]
-    return _render(
+    return render(
         "plans",
         request=shown,
         drawn=[
@@ -213,7 +213,7 @@ def key(shown: KeyPage) -> str:
 
 
 def checks(listing: Checks) -> str:
-    return _render("checks", question=_EXAMPLE, ranks=(), max_nodes=MAX_NODES, **listing._asdict())
+    return render("checks", question=_EXAMPLE, ranks=(), max_nodes=MAX_NODES, **listing._asdict())
 
 
 def check_again(earlier: api.Check) -> str:
@@ -222,7 +222,7 @@ def check_again(earlier: api.Check) -> str:
     nodes = parse_network(question.network).nodes if question.network else ()
     usual = stated_ranks(question.source, nodes) or nodes
     ranks = question.ranks if question.ranks and question.ranks != usual else ()
-    return _render("check", question=question, ranks=ranks, max_nodes=MAX_NODES)
+    return render("check", question=question, ranks=ranks, max_nodes=MAX_NODES)
 
 
 def check(shown: api.Check) -> str:
@@ -256,26 +256,26 @@ def check(shown: api.Check) -> str:
 
 
 def health(status: api.Status) -> str:
-    return _render("health", status=status, silence=SILENCE_SECONDS, recent_minutes=RECENT_SECONDS // 60)
+    return render("health", status=status, silence=SILENCE_SECONDS, recent_minutes=RECENT_SECONDS // 60)
 
 
 def learning(status: api.Status) -> str:
     learned = status.learner and status.learner.learning
-    return _render(
+    return render(
         "learning", learner=status.learner, learning=learned, words=learning_words, silence=SILENCE_SECONDS
     )
 
 
 def alarms(found: list[api.Alarm]) -> str:
-    return _render("alarms", alarms=found, is_list=True)
+    return render("alarms", alarms=found, is_list=True)
 
 
 def alarm(shown: api.Alarm) -> str:
-    return _render("alarms", alarms=[shown], is_list=False)
+    return render("alarms", alarms=[shown], is_list=False)
 
 
 def withdrawal(shown: api.Withdrawal) -> str:
-    return _render("withdrawal", withdrawal=shown)
+    return render("withdrawal", withdrawal=shown)
 
 
 def _protocol_page(
@@ -288,7 +288,7 @@ def _protocol_page(
     **context: object,
 ) -> str:
     is_verified = standing == "verified"
-    return _render(
+    return render(
         "protocol",
         model=model,
         signed=protocol.signed,
@@ -307,7 +307,7 @@ def _protocol_page(
     )
 
 
-def _render(template: str, **context: object) -> str:
+def render(template: str, **context: object) -> str:
     return _templates().get_template(f"{template}.html").render(context)
 
 

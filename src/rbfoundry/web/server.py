@@ -17,7 +17,7 @@ from rbfoundry.coordinator.service import Service
 from rbfoundry.core.errors import InputError
 from rbfoundry.net import http
 from rbfoundry.net.scans import READER
-from rbfoundry.web import console, routes
+from rbfoundry.web import console, routes, studies
 from rbfoundry.web.calls import ENGINEER, MAX_BODY_BYTES, SERVICE, TOKEN, reply, require_unrevoked
 
 _PUBLIC = console.static, routes.healthz, routes.readyz
@@ -53,6 +53,7 @@ async def serving(service: Service, sock: socket.socket, tls: ssl.SSLContext | N
         )
     app = web.Application(middlewares=[_answer], client_max_size=MAX_BODY_BYTES)
     app[SERVICE] = service
+    studies.add_to(app)
     app.add_routes([*routes.table, *console.table])
     async with http.serve(app, sock, tls):
         yield

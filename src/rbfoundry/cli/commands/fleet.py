@@ -145,6 +145,7 @@ def command(
             print_json({"groups": inventories.groups_to_json(groups), **said})
         else:
             inventories.print_groups(inventory, mapping)
+            inventories.point_to_study(group for group in groups if group.impossible)
         return
 
     folder = out or Path(f"{file.stem}-report")
@@ -175,6 +176,7 @@ def command(
             )
         else:
             results = answer(groups, seconds)
+        unserved = [one.group for one in results if one.outcome in ("impossible", "none-found")]
         if writer:
             decision = writer.decide(results, orders)
         said["rollout"] = rollouts.steps_to_json(decision.steps, rollout) if rollout else []
@@ -191,6 +193,7 @@ def command(
                 rollouts.print_notes(
                     (one.group.name, one.why_not) for one in results if not one.group.problem
                 )
+                inventories.point_to_study(unserved)
             return
 
         changes, offers = decision.changes, best_results(result.offers for result in results)
@@ -208,6 +211,7 @@ def command(
             fleet_answers.print_verdict(results, changes, folder)
             inventories.print_reading(inventory, mapping)
             fleet_answers.print_results(results, rows)
+            inventories.point_to_study(unserved)
             print_offers(offers)
             rollouts.print_changes(changes, {result.why_not for result in results})
             if writer:

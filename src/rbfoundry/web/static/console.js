@@ -168,7 +168,7 @@ function draw(html, isNewPage, path) {
 // What was typed into a page's form is kept for this tab, until its engineer signs out or another signs in.
 function saveDraft(form) {
   try {
-    sessionStorage[form.dataset.draft] = JSON.stringify(Object.fromEntries(new FormData(form)));
+    sessionStorage[form.dataset.draft] = JSON.stringify(Object.fromEntries([...new FormData(form)].filter(([, value]) => !(value instanceof File))));
   } catch {
     tell("This text is too long to be kept if you leave the page.");
   }
@@ -180,7 +180,7 @@ function forgetOffers({ cameWithOffers, dataset: { draft } }) {
 }
 
 function restoreDraft(path) {
-  const form = find("[data-form=request], [data-form=plans], [data-form=check]", page);
+  const form = find("[data-form=request], [data-form=plans], [data-form=check], [data-form=study]", page);
   if (!form) return;
   form.dataset.draft = `draft ${path}`;
   form.cameWithOffers ??= JSON.parse(form.elements.offered?.value || "[]").length > 0;
@@ -276,7 +276,7 @@ function faultModels({ faults, liars, crashes, both, uniform }) {
 // A call's id is kept until its fate is known, so sending the same again, even after a reload, makes no second request.
 const unsure = () => JSON.parse(sessionStorage.unsure ?? "[]");
 const forget = (path) => (sessionStorage.unsure = JSON.stringify(unsure().filter((one) => one.path !== path)));
-const noun = (path) => (path.startsWith("checks") ? "check" : "request");
+const noun = (path) => ({ checks: "check", studies: "study" })[path.split("/")[0]] ?? "request";
 
 function tellUnsure() {
   const path = unsure().findLast((one) => !one.isLookedUp)?.path;
@@ -405,6 +405,15 @@ const forms = {
     };
     return create(form, "requests", withSeed(JSON.stringify(question), values.seed));
   },
+  study: async ({ workbook, mapping, network, what_ifs, seconds, signed, ...values }, form) => {
+    if (Boolean(workbook.name) === Boolean(network.trim())) throw new Error("Open either a workbook or a network file.");
+    const group = { name: "The group", network, faults: faultModels(values), max_delay: optional(values.max_delay) };
+    const subject = workbook.name
+      ? { workbook: await base64Of(workbook), mapping: await textOf(mapping), signed: Boolean(signed) }
+      : { groups: [{ ...group, signed: Boolean(signed) }] };
+    const lines = what_ifs.split("\n").filter((line) => line.trim());
+    return create(form, "studies", JSON.stringify({ ...subject, what_ifs: lines, seconds: optional(seconds) }));
+  },
   request: (values, form) => {
     const question = {
       n: Number(values.n),
@@ -444,6 +453,12 @@ async function textOf(file) {
   return new TextDecoder(encoding).decode(bytes);
 }
 
+async function base64Of(file) {
+  if (file.size > MAX_BODY * 0.7) throw new Error("This workbook is too large to send: use `rbfoundry study`.");
+  const bytes = await file.arrayBuffer().catch(() => Promise.reject(new Error("The workbook has changed. Choose it again.")));
+  return btoa(Array.from(new Uint8Array(bytes), (byte) => String.fromCharCode(byte)).join(""));
+}
+
 // The picker is emptied, since a browser says nothing when the file that it holds is chosen again.
 async function readChosen(picker) {
   const files = [...picker.files];
@@ -462,7 +477,7 @@ async function readChosen(picker) {
 }
 
 document.addEventListener("input", async ({ target, target: { form } }) => {
-  if (target.files?.length) await (form.reading = readChosen(target));
+  if (target.files?.length && !target.name) await (form.reading = readChosen(target));
   if (form.dataset.draft) saveDraft(form);
   showRelevant(form);
 });

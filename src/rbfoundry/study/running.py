@@ -1,0 +1,211 @@
+"""Runs a study: every group's variants and its advice at once, and then the table."""
+
+import asyncio
+from collections.abc import Awaitable, Sequence
+from functools import partial
+from typing import Literal, cast
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from rbfoundry import api
+from rbfoundry.core.errors import InputError
+from rbfoundry.core.network_file import parse_network
+from rbfoundry.fleet.grid import fold
+from rbfoundry.fleet.inventory import Inventory
+from rbfoundry.study import pruning
+from rbfoundry.study.advice import Adviser, Changes
+from rbfoundry.study.asking import Asker, all_of
+from rbfoundry.study.batch import Cluster
+from rbfoundry.study.designs import Design, Require, Variant, variant_of
+from rbfoundry.study.what_ifs import USUAL, variants_of
+
+Verdict = Literal["found", "impossible", "none-found", "over-budget", "cancelled", "refused"]
+
+
+class Row(Struct, frozen=True):
+    """One variant's line. `price` is the mean and `delay` the worst of its plans, if every origin has one.
+
+    `served` are the origins that have a plan. `request` holds the proofs, perhaps in another group's names.
+    """
+
+    group: str
+    variant: str
+    verdict: Verdict
+    suggested: bool
+    rent: float | None
+    price: float | None
+    delay: int | None
+    served: tuple[str, ...]
+    note: str
+    request: str | None
+    design: Design
+    plans: tuple[api.Plan, ...]
+
+
+class Progress(Struct):
+    """`variants` grows as advice is found."""
+
+    groups: int = 0
+    groups_done: int = 0
+    variants: int = 0
+    variants_done: int = 0
+    requests: int = 0
+
+    def __str__(self) -> str:
+        return (
+            f"{self.variants_done:,} of {self.variants:,} variants and {self.groups_done:,} of "
+            f"{self.groups:,} groups answered, by {self.requests:,} requests"
+        )
+
+
+def designs_in(
+    inventory: Inventory, signed: bool, names: Sequence[str] = ()
+) -> tuple[list[Design], list[str]]:
+    """Its groups on networks, or those named, and a note on each that is left out or in question."""
+    designs, notes, wanted = [], [], set(map(fold, names))
+    for name in wanted - {fold(group.name) for group in inventory.groups}:
+        raise InputError(f"the inventory has no group {name[:80]!r}")
+    for group in (group for group in inventory.groups if not wanted or fold(group.name) in wanted):
+        if group.problem and not group.provisional:
+            notes.append(f"{group.name} is left out, since it is unreadable: {group.problem}")
+        elif group.network:
+            designs.append(Design.of(group, signed))
+            notes += [f"{group.name} is provisional: {group.problem}"] * group.provisional
+        else:
+            notes.append(f"{group.name} is left out, since it has no sheet of links and no network file")
+    if not designs:
+        raise InputError(f"no group can be studied. {notes[0]}")
+    return designs, notes
+
+
+class Study:
+    """One run, of either kind."""
+
+    def __init__(self, cluster: Cluster, seconds: float | None) -> None:
+        api.require_within("seconds", seconds, 0, api.MAX_SECONDS)
+        self._cluster, self._asker, self._progress = cluster, Asker(cluster, seconds), Progress()
+
+    @property
+    def progress(self) -> Progress:
+        return replace(self._progress, requests=self._asker.batch.size)
+
+    async def run(self, designs: Sequence[Design], what_ifs: Sequence[str] = ()) -> list[Row]:
+        """Without `what_ifs` it buys and drops each link. Bad input raises InputError before any request."""
+        read = (partial(variants_of, design, what_ifs or USUAL) for design in designs)
+        groups = await all_of(map(self._cluster.compute, read))
+        for text in (text for text in what_ifs if not any(text in used for _, used in groups)):
+            raise InputError(f"{text[:120]!r} applies to no group: none has such sites, links or offers")
+        return await self._served(self._table([variants for variants, _ in groups], advises=True))
+
+    async def prove(self, variants: Sequence[Variant]) -> list[Row]:
+        """A row for each of these, with no advice."""
+        return await self._served(self._table([[one] for one in variants], advises=False))
+
+    async def _served(self, work: Awaitable[list[Row]]) -> list[Row]:
+        batch = self._asker.batch
+        tasks = [asyncio.ensure_future(one) for one in (work, batch.send(), batch.read())]
+        try:
+            return cast(list[Row], await next(iter(asyncio.as_completed(tasks))))
+        finally:
+            self._asker.close()
+            for task in tasks:
+                task.cancel()
+
+    async def _table(self, groups: Sequence[list[Variant]], advises: bool) -> list[Row]:
+        """Each group's variants start with the design as it is, and gain those that are suggested."""
+        self._progress.groups, self._progress.variants = len(groups), sum(map(len, groups))
+        advice = await all_of(self._group(variants, advises) for variants in groups)
+        # Groups share shapes, so one's gain may be a cheaper plan for another's variant.
+        while (
+            any(await all_of(map(self._asker.share_plans, groups))) or await self._asker.replace_retracted()
+        ):
+            pass
+        return [row for rows in await all_of(map(self._rows, groups, advice)) for row in rows]
+
+    async def _group(self, variants: list[Variant], advises: bool) -> list[Changes]:
+        *_, advice = await all_of([*map(self._search, variants), self._advice(variants[0], advises)])
+        advice = advice or []
+        new = [changes for changes in advice if not any(set(changes) == set(one.changes) for one in variants)]
+        made = await all_of(self._cluster.compute(partial(variant_of, variants[0].design, c)) for c in new)
+        self._progress.variants += len(made)
+        await all_of(map(self._search, made))
+        variants += made
+        await self._asker.share_plans(variants)
+        self._progress.groups_done += 1
+        return advice
+
+    async def _search(self, variant: Variant) -> None:
+        await self._asker.search(variant)
+        self._progress.variants_done += 1
+
+    async def _advice(self, variant: Variant, advises: bool) -> list[Changes]:
+        if not (await self._asker.judge(variant)).ruled_out:
+            await self._asker.search(variant)
+        verdict, plans = self._verdict(variant)
+        if advises and verdict == "over-budget":
+            return [(Require("budget", max(plan.messages for plan in plans)),)]
+        is_needed = advises and verdict in ("impossible", "none-found")
+        return await Adviser(self._asker, variant.design).suggestions() if is_needed else []
+
+    def _verdict(self, variant: Variant) -> tuple[Verdict, tuple[api.Plan, ...]]:
+        """With its plans, in the order of its network's nodes."""
+        if variant.refused or (outcome := self._asker.outcomes[variant.shape]).refused:
+            return "refused", ()
+        held, budget = outcome.plans_in(variant), variant.design.budget
+        plans = tuple(held[node] for node in parse_network(variant.design.network).nodes if node in held)
+        if outcome.ruled_out:
+            return "impossible", plans
+        if len(plans) < len(variant.nodes):
+            return (
+                "cancelled" if outcome.request and outcome.request.state == "cancelled" else "none-found",
+                plans,
+            )
+        is_within = budget is None or all(plan.messages <= budget for plan in plans)
+        return "found" if is_within else "over-budget", plans
+
+    async def _rows(self, variants: list[Variant], advice: list[Changes]) -> list[Row]:
+        """A variant that makes do with part of a suggestion's changes is suggested in its place."""
+        found = [one for one in variants if self._verdict(one)[0] == "found"]
+        least = [one for one in found if not any(_is_part(other.changes, one.changes) for other in found)]
+        suggested = [
+            one
+            for one in least
+            if one.changes and any(set(one.changes) == set(c) or _is_part(one.changes, c) for c in advice)
+        ]
+        ordered = sorted(variants, key=lambda one: (bool(one.changes), one not in suggested))
+        return [await self._row(one, one in suggested) for one in ordered]
+
+    async def _row(self, variant: Variant, is_suggested: bool) -> Row:
+        (verdict, plans), outcome = self._verdict(variant), await self._asker.judge(variant)
+        is_whole, request, design = verdict in ("found", "over-budget"), outcome.request, variant.design
+        lacking = [node for node in variant.nodes if all(plan.origin != node for plan in plans)]
+        if outcome.ruled_out:
+            origin = outcome.name_in(variant, next(iter(outcome.ruled_out)))
+            note = await self._cluster.compute(partial(pruning.cause, design, origin))
+        elif verdict == "over-budget":
+            note = f"its plans take up to {max(p.messages for p in plans)} messages, over {design.budget}"
+        elif verdict == "none-found":
+            note = f"the search gave no plan from {', '.join(lacking)}, but no theorem rules one out"
+        elif any(one.outcome == "undecided" for one in (request.offers if request else ())):
+            note = "a cheaper plan of another variant was offered, but its proof here did not finish"
+        else:
+            note = outcome.refused
+        return Row(
+            design.name,
+            variant.name,
+            verdict,
+            is_suggested,
+            None if variant.rent is None else float(variant.rent),
+            round(sum(plan.price for plan in plans) / len(plans), 1) if is_whole else None,
+            max(plan.delay for plan in plans) if is_whole else None,
+            tuple(plan.origin for plan in plans),
+            note,
+            request.id if request else None,
+            design,
+            plans,
+        )
+
+
+def _is_part(some: Changes, more: Changes) -> bool:
+    return len(some) < len(more) and all(some.count(one) <= more.count(one) for one in some)

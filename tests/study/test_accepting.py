@@ -1,0 +1,127 @@
+"""An accepted variant gets into the inventory, and nothing else changes."""
+
+import zipfile
+
+import openpyxl
+import pytest
+from xlsxwriter import Workbook
+
+from rbfoundry.core.errors import InputError
+from rbfoundry.fleet.inventory import read_inventory
+from rbfoundry.study.accepting import accept
+from rbfoundry.study.designs import variant_of
+from rbfoundry.study.what_ifs import read_what_if
+from tests.study.workbooks import copied, designs, write_csv
+
+
+def accepting(path, **changes):
+    before = designs(path)
+    variants = [variant_of(before[name], *read_what_if(before[name], text)) for name, text in changes.items()]
+    return accept(path, read_inventory(path), variants, lambda: read_inventory(path))
+
+
+def rows(path, sheet):
+    return list(openpyxl.load_workbook(path)[sheet].values)
+
+
+def files(folder):
+    return {path.name: path.read_bytes() for path in folder.iterdir()}
+
+
+def test_each_kind_of_change_in_a_workbook(tmp_path):
+    original = (path := copied(tmp_path, "region.xlsx")).read_bytes()
+    accepting(
+        path,
+        Forest="buy Linton to Marsh; drop Kirby to Norton",
+        Heath="add a controller at Oakley with address 127.22.6.7; survive byzantine:1,crash:1 or crash:3",
+        Valley="buy Rydal to Thorpe at price 9, 3 ms, 2 circuits, rent 99.5",
+        Ridge="buy Upton to Whitby; within 22 ms",
+        Harbour="within any time; allow 50 messages",
+    )
+    links, inventory = rows(path, "Links"), read_inventory(path)
+    assert ("Linton", "Marsh", 14, 8, "direct", 610, "exists", "-") in links
+    assert ("Kirby", "Norton", 12, 7, "direct", 470, "retired", "-") in links
+    assert links[-1] == ("Rydal", "Thorpe", 9, 3, "direct", 99.5, "exists", 2) and links[0][-1] == "Circuits"
+    added = "Heath", "RTU-607", "Oakley", "byzantine:1,crash:1 or crash:3", 80, "127.22.6.7"
+    assert rows(path, "Controllers")[-1][:6] == added
+    after = designs(path)
+    assert (after["Ridge"].max_delay, after["Harbour"].max_delay, after["Harbour"].budget) == (22, None, 50)
+    assert not inventory.questions and (tmp_path / "region.before-1.xlsx").read_bytes() == original
+    old, new = zipfile.ZipFile(tmp_path / "region.before-1.xlsx"), zipfile.ZipFile(path)
+    assert all(old.read(name) == new.read(name) for name in old.namelist() if "worksheets" not in name)
+
+
+def test_csv_files_keep_their_encoding_and_separator(tmp_path):
+    path = copied(tmp_path, "grid.csv", "links.csv")
+    lines = (tmp_path / "links.csv").read_text().splitlines()
+    write_csv(tmp_path / "links.csv", [line.split(",") for line in lines], "utf-16", ";")
+    accepting(path, Harbour="add controller RTU-199 at Mill Lane", Moor="drop Colne to Denby")
+    accepting(path, Moor="buy Brook to Denby at price 5, 5 ms")
+    assert "Harbour,RTU-199,Mill Lane,1 lies,40,,links.csv" in path.read_text()
+    text = (tmp_path / "links.csv").read_text("utf-16")
+    assert "Colne;Denby;15;8;direct;510;retired" in text and "Brook;Denby;5;5;direct;-;exists" in text
+    assert (tmp_path / "links.before-2.csv").exists()
+
+
+def test_counts_in_columns_of_their_own_give_way(tmp_path):
+    copied(tmp_path, "pair.toml")
+    header = "Group", "Size", "Failure kind", "Count", "Network file"
+    n = len(
+        next(
+            iter(
+                designs(
+                    write_csv(tmp_path / "f.csv", [header, ("Dale", 8, "crash", 2, "pair.toml")])
+                ).values()
+            )
+        ).origins()
+    )
+    accepting(tmp_path / "f.csv", Dale="survive 1 lies or 2 crash; within 50 ms")
+    after = designs(tmp_path / "f.csv")["Dale"]
+    assert (n, after.faults, after.max_delay) == (8, ("byzantine:1", "crash:2"), 50)
+
+
+def test_a_group_gets_a_network_file_of_its_own(tmp_path):
+    path = copied(tmp_path, "fleet.csv", "pair.toml", "spurs.toml", "triangle.toml")
+    name, design = next((name, one) for name, one in designs(path).items() if len(one.sites) == 3)
+    first, second, _ = design.sites
+    accepting(path, **{name: f"buy {first} to {second} at price 3, 2 ms; add a controller at {first}"})
+    after = designs(path)[name]
+    assert {"between": [first, second], "price": 3, "delay": 2} in after.entries
+    assert len(after.sites[first]) == len(design.sites[first]) + 1
+    assert (tmp_path / "triangle.toml").read_text() == design.network
+
+
+def shared(tmp_path, status):
+    with Workbook(path := tmp_path / "shared.xlsx") as book:
+        sheet = book.add_worksheet("Controllers")
+        sheet.write_row(0, 0, ("Group", "Controller", "Substation", "Must survive"))
+        for at, (group, site) in enumerate(zip(["Dale"] * 4 + ["Fell"] * 4, "AABBAACC", strict=True), 1):
+            sheet.write_row(at, 0, (group, f"RTU-{at}", f"Site {site}", "1 crash"))
+        sheet = book.add_worksheet("Links")
+        sheet.write_row(0, 0, ("From", "To", "Price", "Delay (ms)", "Via", "Status"))
+        sheet.write_row(1, 0, ("Site A", "Site B", 10, 5, "direct", "exists"))
+        sheet.write_row(2, 0, ("Site B", "Site C", 10, 5, "direct", "exists"))
+        sheet.write_row(3, 0, ("Site A", "Site C", 20, 10, "Site B"))
+        sheet.write_formula(3, 5, '="exists"', None, "exists") if status else sheet.write(3, 5, "exists")
+    return path
+
+
+@pytest.mark.parametrize(
+    ("formula", "changes", "cause"),
+    [
+        (False, {"Dale": "drop Site A to Site B"}, "Dale would be unreadable"),
+        (False, {"Dale": "buy Site A to Site B at price 5, 5 ms, 2 circuits"}, "it would change Fell too"),
+        (True, {"Fell": "drop Site A to Site C"}, "row 4, column F holds a formula"),
+    ],
+)
+def test_harm_to_another_group_or_a_formula_leaves_every_file_as_it_was(tmp_path, formula, changes, cause):
+    path = shared(tmp_path, formula)
+    before = files(tmp_path)
+    with pytest.raises(InputError, match=cause):
+        accepting(path, **changes)
+    assert files(tmp_path) == before
+
+
+def test_a_new_controller_takes_no_name_from_another_group(tmp_path):
+    accepting(path := shared(tmp_path, False), Dale="add a controller at Site B")
+    assert designs(path)["Dale"].sites["Site-B"] == ["RTU-3", "RTU-4", "RTU-9"]

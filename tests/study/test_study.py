@@ -1,0 +1,197 @@
+"""A study against a cluster that is staged: it searches badly on purpose, and proves what it is offered."""
+
+import asyncio
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from rbfoundry import api
+from rbfoundry.core.errors import InputError
+from rbfoundry.language.offered import UselessError, plans_from
+from rbfoundry.proof.prove import prove_plan
+from rbfoundry.study.running import Study
+from tests.study.test_variants import ring
+from tests.study.workbooks import assert_proven
+
+
+def flooding(problem, copies):
+    """Each node passes the value on to its neighbours. Every further copy is waste."""
+    network = problem.network
+    lines = ["protocol flood", *(f"role r{rank} = 1" for rank in range(1, problem.n))]
+    names = ["origin", *(f"r{rank}" for rank in range(1, problem.n))]
+    for rank, name in enumerate(names):
+        near = " + ".join(names[other] for other in range(problem.n) if network.links[rank][other])
+        when = f"at {name} on M from 1 of all" if rank else "on broadcast"
+        lines += [f"{when}: send {kind} to {near}" for kind in ("M", *(f"W{copy}" for copy in range(copies)))]
+    return "\n".join([*lines, "on M from 1 of all: deliver", ""])
+
+
+class Staged:
+    """`waste` gives a question's number of useless copies, or None if its search finds nothing."""
+
+    def __init__(self, waste):
+        self.waste, self.questions, self.answers, self.atlas, self.is_cancelled = waste, [], [], {}, False
+
+    async def compute(self, work):
+        await asyncio.sleep(0)
+        return work()
+
+    async def submit(self, questions, first):
+        assert first == len(self.questions)
+        for question in questions:
+            self.answers.append(api.BatchAnswer(len(self.questions), self.answer(question)))
+            self.questions.append(question)
+
+    async def page(self, after, wait):
+        answers = tuple(self.answers[int(after or 0) :])
+        return api.Batch("b", "ada", 0, 0, self.is_cancelled, True, answers, str(len(self.answers)))
+
+    def answer(self, question):
+        problem = question.problem()
+        origins = [one for one in problem.origins() if one.ranks[0] in (question.origins or problem.ranks)]
+        held, found = self.atlas.setdefault((question.network, question.faults), []), []
+        if question.seconds != 0 and (waste := self.waste(question)) is not None:
+            found += [(flooding(one, waste), one.ranks) for one in origins]
+        for offer in question.offered or ():
+            try:
+                found += [(way.source, way.ranks) for way in plans_from(offer.source, origins)]
+            except UselessError as error:
+                pytest.fail(f"an offer does not fit: {error}")
+        for source, ranks in found:
+            verdict, (price, delay, sends) = prove_plan(source, problem.ranked(ranks))
+            assert verdict.outcome == "verified"
+            proof = api.Proof("", verdict.key, 0, 0, "", "")
+            held.append(
+                api.Plan(
+                    ranks[0],
+                    ranks,
+                    source,
+                    verdict.key,
+                    price,
+                    delay,
+                    sends,
+                    verdict.messages,
+                    0,
+                    False,
+                    False,
+                    proof,
+                )
+            )
+        fitting = sorted(
+            (p for p in held if p.delay <= (question.max_delay or p.delay)), key=lambda p: -p.price
+        )
+        best = {plan.origin: plan for plan in fitting}
+        unserved = tuple(one.ranks[0] for one in origins if one.ranks[0] not in best)
+        name = str(len(self.questions))
+        return api.Request(name, "ada", question, "done", 0, plans=tuple(best.values()), unserved=unserved)
+
+
+async def study(cluster, designs, *what_ifs):
+    rows = await Study(cluster, None).run(designs, what_ifs)
+    for row in rows:
+        assert_proven(msgspec.json.decode(msgspec.json.encode(row)))
+    return {(row.group, row.variant): row for row in rows}
+
+
+def links_in(question):
+    return question.network.count("between")
+
+
+async def test_richer_variants_get_the_plans_of_poorer_ones():
+    def waste(question):
+        is_poorest = (links_in(question), question.faults, question.max_delay) == (2, ("crash:1",), 20)
+        return 0 if is_poorest else None if question.faults == ("crash:0",) else 2
+
+    design = replace(ring([2, 2, 2], "crash:1"), max_delay=20)
+    asked = "drop s0 to s1", "drop s0 to s1; within any time", "survive crash:0@node", "survive 2 crash"
+    rows = await study(cluster := Staged(waste), [design], *asked)
+    prices = [rows["ring", name].price for name in ("as it is", *asked[:3])]
+    assert prices == [166] * 4 and rows["ring", "survive crash:2"].price == 3 * 246
+    assert all(question.live is False for question in cluster.questions)
+
+
+async def test_a_link_saves_nothing_unless_a_plan_uses_it():
+    class Lucky(Staged):
+        def answer(self, question):
+            if links_in(question) == 3 and not question.offered:
+                without = replace(question, network=design.network, faults=("crash:1",))
+                self.atlas[question.network, question.faults] = list(
+                    Staged(lambda _: 0).answer(without).plans
+                )
+            return super().answer(question)
+
+    design = ring([2, 2, 2], "crash:1", closed=False)
+    rows = await study(Lucky(lambda _: 1), [design], "buy s0 to s2")
+    assert [row.price for row in rows.values()] == [166, 166]
+
+
+async def test_equal_variants_are_asked_once_and_answered_in_their_own_names():
+    one, other = ring([2, 1, 1], "crash:1"), replace(ring([1, 1, 2], "crash:1", prefix="t"), name="twin")
+    rows = await study(cluster := Staged(lambda _: 0), [one, other], "drop each link")
+    assert len([question for question in cluster.questions if not question.offered]) == 2
+    assert rows["twin", "as it is"].served == ("t0n0", "t1n0", "t2n0", "t2n1")
+    assert (
+        rows["twin", "drop t0 to t2"].verdict == "impossible"
+        and "s0" not in rows["twin", "drop t0 to t2"].note
+    )
+    assert {row.request for row in rows.values() if row.verdict == "impossible"} == {None}
+
+
+async def test_a_group_that_the_search_fails_gets_advice_that_was_tried():
+    def waste(question):
+        return (
+            0
+            if ("s1" in question.network and links_in(question) == 6) or question.faults == ("crash:1",)
+            else None
+        )
+
+    rows = await study(Staged(waste), [ring([2, 2, 2, 2], "crash:2")], "as it is")
+    suggested = [row for row in rows.values() if row.suggested]
+    assert rows["ring", "as it is"].verdict == "none-found"
+    assert [(row.variant.count("buy"), row.verdict) for row in suggested] == [(2, "found"), (0, "found")]
+    assert suggested[1].variant == "survive crash:1"
+
+
+async def test_advice_says_which_origins_can_be_served():
+    design = replace(ring([1, 2, 1], "crash:1", closed=False), max_delay=7)
+    rows = await study(Staged(lambda _: 0), [design], "as it is")
+    assert (rows["ring", "as it is"].verdict, rows["ring", "as it is"].served) == (
+        "impossible",
+        ("s1n0", "s1n1"),
+    )
+    assert [name for (_, name), row in rows.items() if row.suggested] == [
+        "buy s0 to s2 at price 10, 5 ms",
+        "within 10 ms",
+    ]
+
+
+async def test_a_budget_that_is_too_small_is_raised():
+    rows = await study(Staged(lambda _: 0), [replace(ring([2, 2, 2], "crash:1"), budget=20)], "as it is")
+    assert [(row.variant, row.verdict) for row in rows.values()] == [
+        ("as it is", "over-budget"),
+        ("allow 30 messages", "found"),
+    ]
+
+
+async def test_a_retracted_plan_does_not_stay_in_the_table():
+    class Disputing(Staged):
+        async def page(self, after, wait):
+            if after == "1" and len(self.answers) == 1:
+                self.atlas.clear()
+                self.answers.append(api.BatchAnswer(0, replace(self.answers[0].request, plans=())))
+            return await super().page(after, wait)
+
+    cluster = Disputing(lambda _: len(cluster.questions))
+    (row,) = (await study(cluster, [ring([2, 2, 2], "crash:1")], "as it is")).values()
+    assert (row.price, row.request) == (2 * 246, "1")
+
+
+async def test_bad_input_asks_nothing_and_a_cancel_ends_the_study():
+    cluster, design = Staged(lambda _: 0), ring([2, 2], "crash:1", closed=False)
+    with pytest.raises(InputError, match="applies to no group"):
+        await study(cluster, [design], "drop s0 to nowhere")
+    assert not cluster.questions
+    cluster.is_cancelled = True
+    with pytest.raises(InputError, match="was cancelled"):
+        await study(cluster, [design])

@@ -1,0 +1,181 @@
+"""What-if questions become the networks that they say, and the theorems choose the cheapest candidates."""
+
+import re
+from itertools import combinations
+
+import pytest
+from msgspec.structs import replace
+
+from rbfoundry.core.errors import InputError
+from rbfoundry.core.network_file import parse_network
+from rbfoundry.fleet.kinds import failure_kind, fault_models
+from rbfoundry.language.milder import covers
+from rbfoundry.language.refusal import impossible_plans
+from rbfoundry.study import pruning
+from rbfoundry.study.designs import Add, Design, changed, variant_of
+from rbfoundry.study.what_ifs import USUAL, read_what_if, variants_of
+from tests.study.workbooks import designs
+
+REGION = designs()
+
+
+def one(group, text):
+    design = REGION[group] if isinstance(group, str) else group
+    (changes,) = read_what_if(design, text)
+    return variant_of(design, changes)
+
+
+def link(variant, node, other):
+    network = parse_network(variant.design.network)
+    return network.links[network.nodes.index(node)][network.nodes.index(other)]
+
+
+def ring(sizes, faults, closed=True, prefix="s"):
+    sites = [f"{prefix}{at}" for at in range(len(sizes))]
+    pairs = zip(sites, sites[1:] + sites[:1] * closed, strict=False)
+    links = ", ".join(f"{{ between = {list(pair)}, price = 10, delay = 5 }}" for pair in pairs)
+    nodes = (f"{site} = {[f'{site}n{at}' for at in range(n)]}" for site, n in zip(sites, sizes, strict=True))
+    text = f"lan = {{ price = 1, delay = 1 }}\nlinks = [{links}]\n[sites]\n" + "\n".join(nodes)
+    return Design("ring", text, tuple(faults.split(" or ")))
+
+
+def test_a_bought_link_replaces_the_route_and_adds_its_rent():
+    bought = one("Weir", "BUY fenwick  to elton")
+    assert (bought.name, bought.rent) == ("buy Elton to Fenwick", 390 + 405 + 1250)
+    assert link(bought, "RTU-301", "RTU-304") == (12, 5)
+    assert not parse_network(bought.design.network).transits
+
+
+def test_a_dropped_span_takes_its_routes_with_it():
+    dropped = one("Weir", "drop Elton to Colne")
+    assert (dropped.rent, link(dropped, "RTU-301", "RTU-304")) == (405, None)
+
+
+def test_a_link_with_no_quote_shows_what_is_assumed_and_has_no_rent():
+    bought = one("Valley", "buy Rydal to Thorpe")
+    assert (bought.name, bought.rent) == ("buy Rydal to Thorpe at price 12, 7 ms", None)
+    assert one("Valley", "buy Rydal to Thorpe at price 9, 3 ms, rent 99.50").rent == 949.5
+
+
+def test_changes_combine_and_every_name_reads_back():
+    both = one("Heath", "add a controller at Penny Cross; survive 1 lies or 3 crash; within 9 ms")
+    assert both.design.sites["Penny-Cross"] == ["RTU-604", "RTU-605", "RTU-606", "RTU-607"]
+    assert (both.design.faults, both.design.max_delay) == (("byzantine:1", "crash:3"), 9)
+    for name, design in REGION.items():
+        asked = [*USUAL, "add a controller at each site; survive a cut fibre; within any time"]
+        goods = [variant_of(design, [item]) for item in pruning.links_to_buy(design)]
+        for variant in (*variants_of(design, asked)[0], *goods):
+            assert one(name, variant.name) == variant
+
+
+def test_a_network_file_keeps_its_exceptions_and_domains():
+    text = ring([2, 2, 2], "crash:1").network.replace("}]", "}, { between = ['s0n0', 's1'], absent = true }]")
+    design = Design(
+        "file", text + "\n[domains]\nvendor = [['s0'], ['s1'], ['s2n0'], ['s2n1']]", ("crash:1@vendor",)
+    )
+    dropped = one(design, "drop s1 to s2")
+    assert [bool(link(dropped, node, "s1n0")) for node in ("s0n0", "s0n1", "s2n0")] == [False, True, False]
+    assert parse_network(dropped.design.network).domains == parse_network(design.network).domains
+    with pytest.raises(InputError, match="never lets s2n2 fail"):
+        pruning.ruled_out(one(design, "add a controller at s2").design)
+
+
+@pytest.mark.parametrize(
+    "text", ["sell A to B", "survive 2", "survive power loss", "within -1 ms", "x" * 1001]
+)
+def test_a_bad_question_is_refused(text):
+    with pytest.raises(InputError):
+        read_what_if(REGION["Weir"], text)
+
+
+def test_a_variant_that_is_no_network_is_refused_by_itself():
+    assert "expected 2 to 16 nodes" in one(ring([8, 8], "crash:1"), "add a controller at s0").refused
+    assert read_what_if(REGION["Weir"], "drop Ashby to Mill Lane") == []
+
+
+def test_a_shape_ignores_names_and_nothing_else():
+    base = ring([3, 2, 1], "crash:1 or cut:1")
+    assert variant_of(base, ()).shape == variant_of(ring([1, 3, 2], "cut:1 or crash:1", prefix="t"), ()).shape
+    texts = "", "within 9 ms", "survive 2 crash", "drop s0 to s1", "drop s1 to s2", "add a controller at s0"
+    texts += "buy s0 to s1 at price 10, 5 ms, 2 circuits", "buy s0 to s1 via s2 at price 10, 5 ms"
+    texts += "buy s0 to s1 at price 11, 5 ms", "buy s0 to s1 at price 10, 6 ms"
+    shapes = [one(base, text).shape for text in texts] + [variant_of(replace(base, signed=True), ()).shape]
+    assert all(shapes) and len(set(shapes)) == len(shapes)
+
+
+def is_ruled_out(design):
+    return impossible_plans(design.origins(), max_delay=design.max_delay) is not None
+
+
+@pytest.mark.parametrize(
+    "design",
+    [
+        REGION["Forest"],
+        REGION["Ridge"],
+        ring([2, 2, 2, 2], "byzantine:1 or cut:1", closed=False),
+        ring([2, 1, 2, 1, 2], "byzantine:1,outage:1@site"),
+        ring([2, 2], "crash:0,cut:1", closed=False),
+    ],
+)
+def test_no_cheaper_set_of_links_passes_the_theorems(design):
+    def cost(items):
+        return sum(item.link.rent is None for item in items), sum(item.link.rent or 0 for item in items)
+
+    goods = pruning.links_to_buy(design)
+    chosen = pruning.cheapest(design, goods, [()])
+    assert chosen and not is_ruled_out(changed(design, chosen))
+    subsets = (some for size in range(len(goods) + 1) for some in combinations(goods, size))
+    assert all(is_ruled_out(changed(design, some)) for some in subsets if cost(some) < cost(chosen))
+    assert pruning.cheapest(design, goods, [(), chosen]) != chosen
+
+
+def test_the_fewest_controllers():
+    design = ring([2, 2], "byzantine:2", closed=False)
+    chosen = pruning.cheapest(design, pruning.controllers_to_add(design), [()])
+    assert len(chosen) == 3 and not is_ruled_out(changed(design, chosen))
+    apart = ring([1, 1, 1], "outage:1@site", closed=False)
+    assert pruning.cheapest(apart, pruning.controllers_to_add(apart), [()]) is None
+    assert pruning.controllers_to_add(ring([8, 7], "crash:1")) == [Add("s0"), Add("s1")]
+
+
+@pytest.mark.parametrize("sizes", [[4, 4], [4, 3], [2, 2, 2], [3, 2, 2, 1]])
+def test_milder_faults_are_the_strongest_and_none_is_redundant(sizes):
+    design = ring(sizes, "byzantine:2 or crash:3 or outage:1@site", closed=len(sizes) > 2)
+    network, found = parse_network(design.network), pruning.strongest_faults(design, [design.faults])
+    assert found and is_ruled_out(design)
+    for faults in found:
+        assert covers(network, design.faults, faults) and not is_ruled_out(replace(design, faults=faults))
+        assert not any(covers(network, other, faults) for other in found if other != faults)
+        assert not any(
+            covers(network, [m for m in faults if m != model], [model]) for model in faults if faults[1:]
+        )
+        kind = failure_kind(" or ".join(faults))
+        assert tuple(sorted(kind.models or fault_models(kind, None))) == faults
+    models = "byzantine:2", "byzantine:1,crash:1", "byzantine:1", "crash:3", "crash:2", "outage:1@site"
+    for faults in (some for size in (1, 2, 3) for some in combinations(models, size)):
+        assert is_ruled_out(replace(design, faults=faults)) or any(
+            covers(network, it, faults) for it in found
+        )
+
+
+def test_a_refusal_suggests_no_model_that_another_covers():
+    design = ring([4, 4], "byzantine:2 or crash:3 or outage:1@site", closed=False)
+    faults = re.search("milder faults, (.*)", impossible_plans(design.origins()).reason)[1].split(" or ")
+    assert not {"crash:3", "crash:2"} <= set(faults) and "byzantine:1,crash:1" in faults
+
+
+@pytest.mark.parametrize(
+    ("strong", "mild", "expected"),
+    [
+        ("byzantine:1", "crash:1", True),
+        ("crash:1", "byzantine:1", False),
+        ("byzantine:1", "crash:1,uniform", False),
+        ("crash:1,uniform", "crash:1", True),
+        ("crash:1@site", "outage:1@site", True),
+        ("outage:1@site", "crash:2", False),
+        ("crash:1,cut:1", "crash:1", True),
+        ("crash:3", "crash:0,cut:1", False),
+    ],
+)
+def test_which_faults_cover_which(strong, mild, expected):
+    assert covers(parse_network(ring([3, 3, 3], "crash:1").network), [strong], [mild]) == expected

@@ -1,0 +1,39 @@
+"""Small inventories, and an independent check of a study's rows."""
+
+import csv
+import shutil
+from pathlib import Path
+
+from rbfoundry.core.problem import Problem
+from rbfoundry.fleet.inventory import read_inventory
+from rbfoundry.proof.prove import prove_plan
+from rbfoundry.study.designs import Design
+
+EXAMPLES = Path(__file__).parents[2] / "examples" / "substations"
+
+
+def copied(folder, *names):
+    return next(iter([Path(shutil.copy(EXAMPLES / name, folder)) for name in names]))
+
+
+def designs(path=EXAMPLES / "region.xlsx", signed=True):
+    return {group.name: Design.of(group, signed) for group in read_inventory(path).groups}
+
+
+def write_csv(path, rows, encoding="utf-8", delimiter=","):
+    with path.open("w", newline="", encoding=encoding) as file:
+        csv.writer(file, delimiter=delimiter).writerows(rows)
+    return path
+
+
+def assert_proven(row):
+    """`row` is as `--json` prints it."""
+    design = row["design"]
+    problem = Problem.on_network(design["network"], design["faults"])
+    for plan in row["plans"]:
+        ranked = (problem.with_signature() if design["signed"] else problem).ranked(plan["ranks"])
+        verdict, charges = prove_plan(plan["source"], ranked)
+        assert (verdict.outcome, *charges[:2]) == ("verified", plan["price"], plan["delay"])
+        assert charges.delay <= (design["max_delay"] or charges.delay)
+    is_whole = row["verdict"] in ("found", "over-budget")
+    assert is_whole == ([plan["ranks"][0] for plan in row["plans"]] == list(problem.ranks))
