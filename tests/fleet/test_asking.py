@@ -1,66 +1,60 @@
-"""Many requests are sent side by side, and each is asked about until it has closed."""
-
-import threading
-from collections import Counter
+"""A fleet's questions go out as one batch, within the cluster's limits, and none is left open unnamed."""
 
 import pytest
 
 from rbfoundry import api
-from rbfoundry.fleet.asking import NETWORKS_AT_ONCE, ask_all
+from rbfoundry.core.errors import InputError
+from rbfoundry.fleet.asking import Asking
+from tests.catalog.bench import evidence
+from tests.coordinator.world import World
+from tests.fleet.simulated import Client
 
-QUESTIONS = [api.Question(8, ("crash:1",), network=f"# {number}") for number in range(3 * NETWORKS_AT_ONCE)]
-
-
-class Cluster:
-    """A request closes at the second look, and no more than `room` may be open."""
-
-    def __init__(self, room, on_submit=lambda: None):
-        self.room, self.on_submit, self.open, self.looks = room, on_submit, {}, Counter()
-        self.lock = threading.Lock()
-
-    def submit(self, question, name):
-        self.on_submit()
-        with self.lock:
-            if len(self.open) >= self.room:
-                raise api.Overloaded("no room")
-            self.open[name] = question
-        return api.Request(name, "e", question, "queued", 0)
-
-    def request(self, name, wait):
-        self.looks[name] += 1
-        if self.looks[name] < 2:
-            return api.Request(name, "e", self.open[name], "queued", 0)
-        return api.Request(name, "e", self.open.pop(name), "done", 0)
-
-
-def asked(cluster):
-    return ask_all(cluster, QUESTIONS, None, lambda left, delay: None, {})
-
-
-def test_networks_are_submitted_side_by_side():
-    together = threading.Barrier(NETWORKS_AT_ONCE, timeout=60)
-    assert asked(Cluster(len(QUESTIONS), together.wait)).keys() == set(QUESTIONS)
+QUESTIONS = [api.Question(7, ("byzantine:1",), 200, label=str(number)) for number in range(40)]
 
 
 @pytest.mark.parametrize("room", [1, 5, 40])
-def test_a_cluster_with_little_room_answers_all_in_the_end(room):
-    ids = asked(cluster := Cluster(room))
-    assert cluster.looks == dict.fromkeys(ids.values(), 2) and len(ids) == len(QUESTIONS)
+def test_a_cluster_with_little_room_answers_all_in_the_end(room, monkeypatch):
+    monkeypatch.setattr(api, "MAX_OPEN_REQUESTS", room)
+    answers = Asking(Client(world := World(2)), QUESTIONS, 0.3).answers()
+    assert [answers[question].request.question.label for question in QUESTIONS] == list(map(str, range(40)))
+    assert {answer.request.state for answer in answers.values()} == {"done"}
+    assert world.counts.requests == len(QUESTIONS)
 
 
-def test_a_cluster_with_no_room_is_not_asked_for_ever():
+def test_a_cluster_with_no_room_is_not_asked_for_ever(monkeypatch):
+    monkeypatch.setattr(api, "MAX_OPEN_REQUESTS", 0)
     with pytest.raises(api.Overloaded):
-        asked(Cluster(0))
+        Asking(Client(World(2)), QUESTIONS, 1).answers()
 
 
-def test_a_refusal_names_every_request_that_was_saved_beside_it():
-    cluster, together = Cluster(len(QUESTIONS)), threading.Barrier(NETWORKS_AT_ONCE, timeout=60)
+def raising(error):
+    def meanwhile():
+        raise error
 
-    def refuse_the_first():
-        if together.wait() == 0:
-            raise api.Forbidden("not that one")
+    return meanwhile
 
-    cluster.on_submit = refuse_the_first
-    with pytest.raises(api.Forbidden) as raised:
-        ask_all(cluster, QUESTIONS[:NETWORKS_AT_ONCE], None, lambda left, delay: None, {})
-    assert {note.split()[1] for note in raised.value.__notes__} == cluster.open.keys()
+
+def test_an_interrupt_cancels_all_and_another_error_names_the_batch():
+    with pytest.raises(KeyboardInterrupt):
+        Asking(Client(world := World(2), raising(KeyboardInterrupt)), QUESTIONS, 99).answers()
+    assert world.counts.open_requests == 0
+    with pytest.raises(api.Unavailable) as raised:
+        Asking(client := Client(world, raising(api.Unavailable)), QUESTIONS, 99).answers()
+    assert world.counts.open_requests == len(QUESTIONS)
+    assert client.cancel_batch(raised.value.__notes__[0].split()[1]).size == len(QUESTIONS)
+    assert world.counts.open_requests == 0
+
+
+def test_what_no_worker_can_serve_is_cancelled_with_the_reason(monkeypatch):
+    monkeypatch.setattr(api, "MAX_OPEN_REQUESTS", 20)
+    answers = Asking(Client(world := World(2), raising(InputError("withdrawn"))), QUESTIONS, 99).answers()
+    assert [(one.request.state, one.refusal) for one in answers.values()] == [("cancelled", "withdrawn")] * 40
+    assert world.counts.open_requests == 0
+
+
+def test_a_dispute_after_an_answer_is_heard_of():
+    (world := World(2)).offer(evidence("bracha"))
+    asking = Asking(Client(world), QUESTIONS[:1], 0)
+    assert asking.answers()[QUESTIONS[0]].request.answer.outcome == "found"
+    world.live(evidence("bracha").verdict.key, "violated")
+    assert asking.answers()[QUESTIONS[0]].request.answer.retracted

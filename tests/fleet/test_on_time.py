@@ -6,40 +6,18 @@ import pytest
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.origins import submission
 from rbfoundry.catalog.records import LiveJob, ProveJob, ResizeJob
 from rbfoundry.core.problem import Problem
-from rbfoundry.fleet.asking import ask_all
+from rbfoundry.fleet.asking import Asking
 from rbfoundry.fleet.inventory import Group
 from rbfoundry.fleet.solve import solve
 from tests.catalog.bench import committee
 from tests.coordinator.test_networks import DEAR, FAULTS, GOOD, PAIR, Networked
 from tests.coordinator.test_outcomes_last import hold
 from tests.coordinator.world import World
+from tests.fleet.simulated import Client
 
 SECONDS = 10
-
-
-class Client:
-    """Time passes while it waits, and `meanwhile` is then called."""
-
-    def __init__(self, world, meanwhile=lambda: None):
-        self.world, self.meanwhile = world, meanwhile
-
-    def submit(self, asked, name):
-        self.world.do(
-            submission(name, "ada", asked) if asked.is_on_network else c.Submit(name, "ada", asked, None)
-        )
-        return self.world.request(name)
-
-    def request(self, name, wait=0):
-        if wait:
-            self.world.run(wait)
-            self.meanwhile()
-        return self.world.request(name)
-
-    def cancel(self, name):
-        return self.world.do(c.Cancel(name, api.Engineer("ada")))
 
 
 def group(n, budget=None):
@@ -92,12 +70,11 @@ def test_nor_is_a_plan_lost_when_its_search_is_cut_short():
         if world.now == 2 * SECONDS:
             world.quick = quick
 
-    quick, cut = (world := Starved()).quick, []
+    quick = (world := Starved()).quick
     world.quick = tuple(kind for kind in quick if kind is not ProveJob)
     question = api.Question(faults=FAULTS, network=PAIR, origins=("a1",))
-    [name] = ask_all(Client(world, meanwhile), [question], SECONDS, lambda *_: None, {}, cut.append).values()
-    request = world.request(name)
-    assert cut == [question]
+    [(request, _, was_cut_short)] = Asking(Client(world, meanwhile), [question], SECONDS).answers().values()
+    assert was_cut_short
     assert [(plan.source, plan.proof.live.outcome) for plan in request.plans] == [(GOOD, "confirmed")]
 
 

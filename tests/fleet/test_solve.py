@@ -21,12 +21,21 @@ def solved(groups, offer, later=lambda request: request):
     """The results, and each request's question. `offer` gives the protocol that a question finds."""
     saved = {}
 
-    def submit(question, request_id):
-        protocol = offer(question)
-        answer = api.Answer("found", (protocol,)) if protocol else api.Answer("none-found")
-        return saved.setdefault(request_id, api.Request(request_id, "e", question, "done", 0, answer=answer))
+    def submit_batch(questions, batch, first):
+        for index, question in enumerate(questions, first):
+            name, protocol = api.batched_id(batch, index), offer(question)
+            answer = api.Answer("found", (protocol,)) if protocol else api.Answer("none-found")
+            saved[name] = api.Request(name, "e", question, "done", 0, answer=answer)
+        return api.Batch(batch, "e", first + len(questions), first + len(questions))
 
-    results = solve(Mock(submit=submit, request=lambda request_id: later(saved[request_id])), groups)
+    def batch_page(batch, *_):
+        own = [
+            api.BatchAnswer(*one) for one in enumerate(r for r in saved.values() if r.id.startswith(batch))
+        ]
+        return api.Batch(batch, "e", len(own), len(own), closed=True, answers=tuple(own))
+
+    client = Mock(submit_batch=submit_batch, batch_page=batch_page, request=lambda name: later(saved[name]))
+    results = solve(client, groups)
     return results, [request.question for request in saved.values()]
 
 

@@ -256,7 +256,7 @@ def test_the_manuals_examples_run(cluster, tmp_path, manual):
 def test_a_batch_in_several_parts_is_answered_and_can_be_read_again(cluster):
     pair = 'lan = { price = 1, delay = 1 }\n[sites]\na = ["a1", "a2", "a3", "a4"]\n'
     questions = [api.Question(faults=("crash:1",), network=text) for text in (pair, "[sites")]
-    questions += [api.Question(4, ("byzantine:2",), 9)] * api.MAX_BATCH_PART
+    questions += [api.Question(4, ("byzantine:2",), 9)] * 256
     answers = {answer.index: answer for answer in cluster.client.batch(questions, "many")}
     assert sorted(answers) == list(range(len(questions)))
     assert [plan.proof.live.outcome for plan in answers[0].request.plans] == ["confirmed"] * 4

@@ -7,7 +7,7 @@ from rbfoundry.api.errors import require_name, require_within
 from rbfoundry.api.questions import MAX_OPEN_REQUESTS_EACH, Question
 
 MAX_BATCH = 100_000
-MAX_BATCH_PART = 256
+MAX_BATCH_PART = 64
 """The questions that one call may add."""
 
 

@@ -1,26 +1,24 @@
-"""Sends many requests to a cluster, and waits until all have closed.
+"""Sends many questions to a cluster as one batch, and waits until all have their answers.
 
 A cluster says `none-found` only after a timed search has had its CPU time, which many hopeless requests on
 few workers get long after their time is up. So such a request is cut short: one with no time to search takes
 its place, and waits for the proofs of whatever has been found.
 """
 
-from collections.abc import Callable, Iterable
-from concurrent.futures import FIRST_COMPLETED, Future, wait
+import time
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
 from itertools import islice
-from threading import Thread
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.client import Client
-from rbfoundry.client.leaving import Asked, cancelling
+from rbfoundry.client.attempts import name_open_work
+from rbfoundry.client.leaving import LEAVING_SECONDS
 from rbfoundry.core.errors import InputError
 
-MOST_OPEN = 512
-"""Requests at a time: enough to fill a large cluster, and far below an engineer's limit."""
-NETWORKS_AT_ONCE = 24
-"""A coordinator computes for a tenth of a second before it saves each, in several processes."""
 AGAIN_SECONDS = 0.001
 """Unlike 0, this waits for the proofs of finds and for the winner's live run."""
 OVERTIME, LEAST_CPU = 1.25, 0.5
@@ -28,40 +26,124 @@ OVERTIME, LEAST_CPU = 1.25, 0.5
 _WAIT_SECONDS, _SWEPT = 0.5, 16
 
 
-def ask_all(
-    client: Client,
-    questions: Iterable[api.Question],
-    seconds: float | None,
-    on_progress: Callable[[list[api.Question], str | None], None],
-    refusals: dict[str, str],
-    on_cut_short: Callable[[api.Question], None] = lambda question: None,
-) -> dict[api.Question, str]:
-    """Returns the id of a closed request for each. `refusals` gains those that it had to cancel, and why."""
-    # Small sizes go first, since their protocols are resized for larger ones. Large networks take longest.
-    ordered = sorted(questions, key=lambda one: one.n if one.is_on_network else -one.n)
-    asked = {api.new_id(): question for question in ordered}
-    unsent = {name: replace(question, seconds=seconds) for name, question in asked.items()}
-    delay = None
+class Answered(NamedTuple):
+    """A closed request. If there is a `refusal`, the cluster could not serve it, and it is cancelled."""
 
-    def cut_short(name: str) -> None:
+    request: api.Request
+    refusal: str | None = None
+    was_cut_short: bool = False
+
+
+class Asking:
+    """`on_progress` is told the questions that are left, and what holds them up."""
+
+    def __init__(
+        self,
+        client: Client,
+        questions: Iterable[api.Question],
+        seconds: float | None,
+        on_progress: Callable[[list[api.Question], str | None], None] = lambda left, delay: None,
+        on_answer: Callable[[api.Question, Answered], None] = lambda question, answered: None,
+    ) -> None:
+        self._client, self._seconds, self._id = client, seconds, api.new_id()
+        self._on_progress, self._on_answer = on_progress, on_answer
+        # Small sizes go first, since larger ones are resized from them. Large networks take longest.
+        self._asked = sorted(questions, key=lambda one: -one.n if one.is_on_network else one.n)
+        self._timed = [replace(question, seconds=seconds) for question in self._asked]
+        self._latest = {question: index for index, question in enumerate(self._asked)}
+        self._open = dict.fromkeys(range(len(self._asked)))
+        self._answers: dict[api.Question, Answered] = {}
+        self._sent, self._after, self._refusal = 0, "", ""
+
+    def answers(self) -> dict[api.Question, Answered]:
+        """Call it again to hear of disputes since. If interrupted, it cancels what is open."""
+        swept_at = 0.0
+        with self._cancelling():
+            while self._asked:
+                self._submit()
+                has_news = self._read()
+                if not (self._open or has_news):
+                    break
+                if self._open and (not has_news or time.monotonic() > swept_at + _WAIT_SECONDS):
+                    self._sweep(has_news)
+                    swept_at = time.monotonic()
+        return self._answers
+
+    @contextmanager
+    def _cancelling(self) -> Iterator[None]:
+        try:
+            yield
+        except KeyboardInterrupt as interrupt:
+            self._client.patience = LEAVING_SECONDS
+            try:
+                self._client.cancel_batch(self._id)
+            except (api.Unavailable, InputError, KeyboardInterrupt):
+                name_open_work(interrupt, "batch", self._id)
+            raise
+        except Exception as error:
+            if self._sent and self._open:
+                name_open_work(error, "batch", self._id)
+            raise
+
+    def _submit(self) -> None:
+        """Send as many as there is room for. Each that ends makes room for another."""
+        count = 0 if self._refusal else min(len(self._timed) - self._sent, api.MAX_OPEN_REQUESTS_EACH)
+        while count:
+            try:
+                some = self._timed[self._sent : self._sent + count]
+                self._sent = self._client.submit_batch(some, self._id, self._sent).size
+                return
+            except api.Overloaded:
+                if not (count := count // 2) and min(self._open) >= self._sent:
+                    raise
+
+    def _read(self) -> bool:
+        """Take in the next page of answers. Returns whether there may be more at once."""
+        try:
+            page = self._client.batch_page(self._id, self._after, _WAIT_SECONDS)
+        except InputError as error:  # No worker can serve it. What the atlas holds must still be told.
+            self._client.cancel_batch(self._id)
+            self._refusal, page = str(error), self._client.batch_page(self._id, self._after)
+        self._after = page.next
+        for answer in page.answers:
+            self._take(answer)
+        if page.cancelled and page.closed:
+            for index in list(self._open):
+                self._take(api.BatchAnswer(index, refusal="the batch was cancelled"))
+        return bool(page.answers) and not page.closed
+
+    def _take(self, answer: api.BatchAnswer) -> None:
+        self._open.pop(answer.index, None)
+        question, timed = self._asked[answer.index], self._timed[answer.index]
+        if self._latest[question] == answer.index:
+            nothing = api.Answer("none-found", reason=answer.refusal)
+            request = answer.request or api.Request("", "", timed, "cancelled", 0, answer=nothing)
+            refusal = (self._refusal or answer.refusal) if request.state == "cancelled" else None
+            self._answers[question] = Answered(request, refusal, timed.seconds != self._seconds)
+            self._on_answer(question, self._answers[question])
+
+    def _sweep(self, has_news: bool) -> None:
+        """Look at a few open requests in turn, to hear of delays and to find those that are overdue."""
+        count = _SWEPT if (self._seconds or 0) > LEAST_CPU else int(not has_news)
+        waiting = []
+        for index in list(islice((index for index in self._open if index < self._sent), count)):
+            self._open[index] = self._open.pop(index)
+            with suppress(api.NotFound):  # It has yet to be prepared.
+                waiting.append(request := self._client.request(api.batched_id(self._id, index)))
+                if _is_overdue(request):
+                    self._cut_short(index)
+        left = dict.fromkeys(self._asked[index] for index in self._open)
+        self._on_progress(list(left), next((request.delay for request in waiting if request.delay), None))
+
+    def _cut_short(self, index: int) -> None:
         """The other request comes first, so that the search and its finds are never left without one."""
-        question, other = replace(asked[name], seconds=AGAIN_SECONDS), api.new_id()
-        _submit(client, left := {other: question}, pending)
-        if not left:
-            client.cancel(name)
-            del pending[name]
-            asked[other] = asked.pop(name)
-            on_cut_short(asked[other])
-
-    with cancelling(client) as pending:
-        while unsent or pending:
-            _submit(client, unsent, pending)
-            on_progress([asked[name] for name in (*unsent, *pending)], delay)
-            waiting = _sweep(client, pending, refusals)
-            delay = next((request.delay for request in waiting if request.delay), None)
-            for request in filter(_is_overdue, waiting):
-                cut_short(request.id)
-    return {question: name for name, question in asked.items()}
+        if self._latest[question := self._asked[index]] == index:
+            self._latest[question], self._open[len(self._asked)] = len(self._asked), None
+            self._asked.append(question)
+            self._timed.append(replace(question, seconds=AGAIN_SECONDS))
+            self._submit()
+        if self._latest[question] < self._sent:
+            self._client.cancel(api.batched_id(self._id, index))
 
 
 def _is_overdue(request: api.Request) -> bool:
@@ -69,75 +151,5 @@ def _is_overdue(request: api.Request) -> bool:
     question, effort, seconds = request.question, request.effort, request.question.seconds or 0
     lacks_answer = bool(request.unserved) if question.is_on_network else not request.front
     was_tried = effort.cpu_seconds >= LEAST_CPU * max(1, len(request.fronts))
-    is_searching = request.state != "confirming" and seconds > LEAST_CPU
+    is_searching = not request.closed and request.state != "confirming" and seconds > LEAST_CPU
     return lacks_answer and was_tried and is_searching and effort.seconds > OVERTIME * seconds
-
-
-def _submit(client: Client, unsent: dict[str, api.Question], pending: dict[str, Asked]) -> None:
-    """Send the last of `unsent`, for as long as there is room."""
-    calls, has_room = dict[Future[api.Request], tuple[str, api.Question]](), True
-    while True:
-        while has_room and unsent and len(pending) < MOST_OPEN and _may_overlap(calls.values()):
-            name, question = unsent.popitem()
-            pending[name] = Asked(question, is_acknowledged=False)
-            calls[_submitting(client, question, name)] = name, question
-        if not calls:
-            return
-        for call in wait(calls, return_when=FIRST_COMPLETED).done:
-            name, question = calls.pop(call)
-            if isinstance(refusal := call.exception(), api.Overloaded):
-                del pending[name]
-                if not pending:  # Otherwise each that ends makes room.
-                    raise refusal
-                unsent[name], has_room = question, False
-            elif refusal:
-                # The command ends, and must name all that the submits beside this one may have saved.
-                for other, (other_name, other_question) in calls.items():
-                    pending[other_name] = Asked(other_question, not _is_refused(other))
-                raise refusal
-            elif call.result().closed:
-                del pending[name]
-            else:
-                pending[name] = Asked(question, is_acknowledged=True)
-
-
-def _is_refused(call: Future[api.Request]) -> bool:
-    error = call.exception()
-    return isinstance(error, InputError) and not getattr(error, "__notes__", ())
-
-
-def _may_overlap(under_way: Iterable[tuple[str, api.Question]]) -> bool:
-    kinds = [question.is_on_network for _, question in under_way]
-    return all(kinds) and len(kinds) < NETWORKS_AT_ONCE
-
-
-def _submitting(client: Client, question: api.Question, name: str) -> Future[api.Request]:
-    """A pool's thread would keep an interrupted command from exiting."""
-
-    def submit() -> None:
-        try:
-            call.set_result(client.submit(question, name))
-        except BaseException as error:
-            call.set_exception(error)
-
-    call = Future[api.Request]()
-    Thread(target=submit, daemon=True).start()
-    return call
-
-
-def _sweep(client: Client, pending: dict[str, Asked], refusals: dict[str, str]) -> list[api.Request]:
-    """Look at requests in turn, until a few have been found open. Returns those."""
-
-    def still_open(name: str, seconds: float) -> api.Request | None:
-        try:
-            request = client.request(name, seconds)
-        except InputError as error:  # No worker can serve it. The other groups still need their news.
-            request, refusals[name] = client.cancel(name), str(error)
-        if request.closed:
-            del pending[name]
-            return None
-        pending[name] = pending.pop(name)
-        return request
-
-    looks = (still_open(name, 0 if index else _WAIT_SECONDS) for index, name in enumerate(list(pending)))
-    return list(islice(filter(None, looks), _SWEPT))

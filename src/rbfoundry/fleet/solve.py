@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.client import Client
-from rbfoundry.fleet.asking import AGAIN_SECONDS, ask_all
+from rbfoundry.fleet.asking import AGAIN_SECONDS, Answered, Asking
 from rbfoundry.fleet.inventory import Group
 from rbfoundry.fleet.results import Result, budget_of
 from rbfoundry.language.resize import large_enough
@@ -44,8 +44,12 @@ def solve(
     installed: Mapping[Group, tuple[api.InstalledPlan, ...]] | None = None,
     prefer: api.Preference = "cheapest",
     offered: tuple[api.OfferedProtocol, ...] = (),
+    on_plans: Callable[[Result], None] = lambda result: None,
 ) -> list[Result]:
-    """A result for each group, in order. If interrupted, it cancels the requests that it left open."""
+    """A result for each group, in order. If interrupted, it cancels the requests that it left open.
+
+    `on_plans` hears of each group on a network as its answer comes. A later answer may take its place.
+    """
     results = {group: Result(group, None) for group in groups}
     plan_seconds, seconds = seconds, DEFAULT_SECONDS if seconds is None else seconds
     designs: dict[api.Question, list[Group]] = {}
@@ -83,52 +87,44 @@ def solve(
     networked = {replace(design, label=_label(some)): some for design, some in designs.items()}
     offering = {one.problem(): replace(one, offered=offered) for one in sized if offered}
     members = sized | networked
-    refusals: dict[str, str] = {}
     unfinished: dict[api.Question, str] = {}
 
     def progress(left: list[api.Question], delay: str | None) -> None:
         on_progress(sum(len(members[replace(question, offered=UNSET)]) for question in left), delay)
 
-    def ask(questions: Iterable[api.Question], seconds: float | None) -> dict[api.Question, str]:
-        return ask_all(
-            client, questions, seconds, progress, refusals, lambda one: unfinished.update({one: _STARVED})
-        )
+    def ask(questions: Iterable[api.Question], seconds: float | None) -> dict[api.Question, Answered]:
+        return Asking(client, questions, seconds, progress).answers()
 
-    offers = {one.problem(): client.request(name).offers for one, name in ask(offering.values(), 0).items()}
-    ids, stale = ask(sized, seconds * _SURVEY), list(sized) if seconds else []
+    def note(question: api.Question, answered: Answered) -> None:
+        offers = offers_of.get(question.problem(), ()) if question in sized else ()
+        why = unfinished.get(question) or _lack_of(answered)
+        for group in members[question]:
+            results[group] = Result(group, answered.request, answered.refusal, offers=offers, unfinished=why)
+            if group.network:
+                on_plans(results[group])
+
+    offers_of = {one.problem(): got.request.offers for one, got in ask(offering.values(), 0).items()}
+    answers, stale = ask(sized, seconds * _SURVEY), list(sized) if seconds else []
     if seconds:
-        surveyed = {question: client.request(request_id) for question, request_id in ids.items()}
-        unfinished.clear()
-        ids |= (
-            searched := ask(
-                (_worth_more_time if prefer != "fastest" else _one_for_each_speed)(surveyed),
-                seconds * (1 - _SURVEY),
-            )
-        )
-        unfinished |= {one: why for one, name in searched.items() if (why := _lack(client.request(name)))}
+        surveyed = {question: _afresh(client, got).request for question, got in answers.items()}
+        hopeful = (_worth_more_time if prefer != "fastest" else _one_for_each_speed)(surveyed)
+        answers |= (searched := ask(hopeful, seconds * (1 - _SURVEY)))
+        unfinished |= {one: why for one, got in searched.items() if (why := _lack_of(got))}
         # The other sizes are searched by way of these.
         kin = {_family(one): why for one, why in unfinished.items()}
         unfinished |= {
             one: why for one in sized if one not in searched and (why := kin.get(_family(one), ""))
         }
-    ids |= ask(networked, plan_seconds)
+    (plans := Asking(client, networked, plan_seconds, progress, note)).answers()
     for _ in range(_MOST_REPEATS):
-        ids |= ask(stale, min(seconds, AGAIN_SECONDS))
+        answers |= ask(stale, min(seconds, AGAIN_SECONDS))
         # Read last, so that nothing is reported that has been disputed or beaten in the meantime.
-        requests = {question: client.request(request_id) for question, request_id in ids.items()}
-        if not (stale := [question for question, request in requests.items() if request.cheaper]):
+        answers = {question: _afresh(client, got) for question, got in answers.items()}
+        if not (stale := [question for question, got in answers.items() if got.request.cheaper]):
             break
-    results |= {
-        group: Result(
-            group,
-            requests[question],
-            refusals.get(ids[question]),
-            offers=offers.get(question.problem(), ()) if question in sized else (),
-            unfinished=unfinished.get(question) or _lack(requests[question]),
-        )
-        for question in members
-        for group in members[question]
-    }
+    for question, answered in answers.items():
+        note(question, answered)
+    requests = {question: got.request for question, got in plans.answers().items()}
     # A search on a network limits no messages. The cheapest plans may fit a budget that these do not.
     if over := [
         g
@@ -139,6 +135,10 @@ def solve(
     ]:
         results |= zip(over, solve(client, over, plan_seconds, seed, on_progress, installed), strict=True)
     return [results[group] for group in groups]
+
+
+def _afresh(client: Client, answered: Answered) -> Answered:
+    return answered._replace(request=client.request(answered.request.id)) if answered.request.id else answered
 
 
 def needs_work(result: Result) -> bool:
@@ -193,6 +193,10 @@ def _worth_more_time(requests: dict[api.Question, api.Request]) -> Iterator[api.
 
 def _family(question: api.Question) -> tuple[frozenset[str], int | None]:
     return frozenset(question.faults), question.max_steps
+
+
+def _lack_of(answered: Answered) -> str:
+    return _STARVED if answered.was_cut_short else _lack(answered.request)
 
 
 def _lack(request: api.Request) -> str:

@@ -1,0 +1,42 @@
+"""A client of the scheduler's simulated cluster."""
+
+from rbfoundry import api
+from rbfoundry.catalog import commands as c
+from rbfoundry.catalog.origins import prepared_or_refused
+from rbfoundry.ledger.application import Rejected
+
+ADA = api.Engineer("ada")
+
+
+class Client:
+    """Time passes while it waits, and `meanwhile` is then called."""
+
+    def __init__(self, world, meanwhile=lambda: None):
+        self.world, self.meanwhile = world, meanwhile
+
+    def _do(self, command):
+        try:
+            return self.world.do(command)
+        except Rejected as error:
+            raise c.error_of(str(error)) from None
+
+    def submit_batch(self, questions, name, first):
+        part = api.BatchPart(tuple(questions), first)
+        return self._do(c.SubmitBatch(name, ADA.name, part, tuple(map(prepared_or_refused, questions))))
+
+    def batch_page(self, name, after, wait=0):
+        if wait and not self.world.ask(c.AwaitBatch(name, after)):
+            self.world.run(wait)
+            self.meanwhile()
+        return self.world.ask(c.GetBatch(name, after))
+
+    def request(self, name):
+        return self.world.request(name)
+
+    def cancel(self, name):
+        return self._do(c.Cancel(name, ADA))
+
+    def cancel_batch(self, name):
+        while not (batch := self._do(c.CancelBatch(name, ADA))).closed:
+            pass
+        return batch
