@@ -18,6 +18,7 @@ from rbfoundry.fleet import epochs
 from rbfoundry.proof.prove import prove_plan
 from testbed.known import source
 from testbed.networks.bundles import CORE_OF_FOUR, SPOKES, THROUGH_THE_CORE
+from tests.fleet.simulated import Batching
 from tests.web.staged import found
 
 WASTE = "at core on INIT from origin: send SPARE to all\n"
@@ -36,8 +37,9 @@ def _plan(text, origin):
     )
 
 
-class Desk:
+class Desk(Batching):
     def __init__(self):
+        super().__init__()
         self.is_improved, self.standing, self.searches, self._requests = False, "verified", [], {}
 
     def submit(self, question, request_id):
@@ -59,7 +61,7 @@ class Desk:
         request = api.Request(request_id, "e", question, "done", 0, answer=answer, plans=tuple(plans))
         return self._requests.setdefault(request_id, request)
 
-    def request(self, request_id):
+    def request(self, request_id, wait=0):
         return self._requests[request_id]
 
     def status(self):

@@ -40,3 +40,28 @@ class Client:
         while not (batch := self._do(c.CancelBatch(name, ADA))).closed:
             pass
         return batch
+
+
+class Batching:
+    """The calls on batches, for a stand-in that has `submit`, `request` and perhaps `cancel`."""
+
+    def __init__(self, **calls):
+        vars(self).update(calls, _sizes={})
+
+    def submit_batch(self, questions, name, first):
+        for index, question in enumerate(questions, first):
+            self.submit(question, api.batched_id(name, index))
+        self._sizes[name] = first + len(questions)
+        return api.Batch(name, "e", self._sizes[name], 0)
+
+    def _ids(self, name):
+        return [api.batched_id(name, index) for index in range(self._sizes[name])]
+
+    def batch_page(self, name, after, wait=0):
+        requests = enumerate(self.request(request_id, wait) for request_id in self._ids(name))
+        answers, size = tuple(api.BatchAnswer(*one) for one in requests if one[1].closed), self._sizes[name]
+        return api.Batch(name, "e", size, len(answers), closed=len(answers) == size, answers=answers)
+
+    def cancel_batch(self, name):
+        for request_id in self._ids(name):
+            self.cancel(request_id)

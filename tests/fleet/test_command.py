@@ -14,6 +14,7 @@ from rbfoundry.cli import fleet_answers
 from rbfoundry.cli.commands import fleet
 from rbfoundry.core.errors import InputError
 from testbed.known import source
+from tests.fleet.simulated import Batching
 from tests.web.staged import found
 
 
@@ -33,7 +34,7 @@ def run(tmp_path, monkeypatch):
 
         def submit(question, request_id):
             waiting = api.Request(request_id, "e", question, "queued", 0, delay=delay)
-            saved[request_id] = [replace(waiting, state="done", answer=answer), waiting]
+            saved[request_id] = [replace(waiting, state="done", answer=answer), waiting, waiting]
             return waiting
 
         def cancel(request_id):
@@ -47,7 +48,9 @@ def run(tmp_path, monkeypatch):
             return saved[request_id].pop() if saved[request_id][1:] else saved[request_id][0]
 
         report = api.KeyReport("", 4, "crash:1", "", "withdrawn" if refusal else "verified", ())
-        client = Mock(submit=submit, request=request, cancel=cancel, show=lambda key: report)
+        client = Batching(
+            submit=submit, request=request, cancel=cancel, show=lambda key: report, status=Mock()
+        )
         client.status().builds = ()
         monkeypatch.setattr(fleet, "connected", lambda *_, **__: nullcontext(client))
         return CliRunner().invoke(fleet.command, ["fleet.csv", "--out", "report", "--offline", *options])
@@ -94,7 +97,7 @@ def test_a_report_keeps_no_protocol_of_an_earlier_one(run, tmp_path):
 
 def test_a_rollout_whose_output_was_lost_is_reported_again(run, tmp_path, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(fleet, "print_json", Mock(side_effect=BrokenPipeError))
+        patch.setattr(fleet_answers, "print_as_json", Mock(side_effect=BrokenPipeError))
         assert run("--rollout", "out", "--json").exit_code
     assert "out/north/epoch-1" in run("--rollout", "out").output
     (row,) = csv.DictReader((tmp_path / "report/answers.csv").read_text().splitlines())

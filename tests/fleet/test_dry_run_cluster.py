@@ -46,7 +46,7 @@ def test_a_search_a_stated_size_and_a_network_each_get_the_full_cluster(desk, cl
 def test_what_the_ledger_lacks_is_left_to_a_full_cluster(desk, clusters, monkeypatch, lacks):
     whole = desk.request
 
-    def request(request_id):
+    def request(request_id, wait=0):
         if (known := whole(request_id)).question.seconds:
             return known
         winner = known.answer.winner

@@ -19,6 +19,7 @@ from rbfoundry.language.tariff import charges
 from testbed.known import source
 from testbed.networks.bundles import CORE_OF_FOUR, SPOKES, THROUGH_THE_CORE
 from tests.fleet.inventories import read
+from tests.fleet.simulated import Batching
 from tests.web.staged import found
 
 NODES = [f"RTU_{number}" for number in range(1, 7)]
@@ -113,7 +114,9 @@ def run(text, *options, extra="", live="confirmed", outcome="found"):
         return saved[request_id]
 
     report = api.KeyReport("", 6, "", "", "verified", ())
-    client = Mock(submit=submit, request=lambda request_id: saved[request_id], show=lambda key: report)
+    client = Batching(
+        submit=submit, request=lambda name, wait=0: saved[name], show=lambda key: report, status=Mock()
+    )
     client.status.return_value.builds = ()
     Path("fleet.csv").write_text(text)
     with pytest.MonkeyPatch.context() as patch:

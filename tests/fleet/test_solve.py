@@ -8,6 +8,7 @@ from rbfoundry import api
 from rbfoundry.fleet.inventory import Group
 from rbfoundry.fleet.solve import ledger_first, solve
 from testbed.known import source
+from tests.fleet.simulated import Batching
 from tests.web.staged import found
 
 RING, FLOODING = (found(source(name), 7, "crash:1") for name in ("ring", "eager"))
@@ -21,21 +22,12 @@ def solved(groups, offer, later=lambda request: request):
     """The results, and each request's question. `offer` gives the protocol that a question finds."""
     saved = {}
 
-    def submit_batch(questions, batch, first):
-        for index, question in enumerate(questions, first):
-            name, protocol = api.batched_id(batch, index), offer(question)
-            answer = api.Answer("found", (protocol,)) if protocol else api.Answer("none-found")
-            saved[name] = api.Request(name, "e", question, "done", 0, answer=answer)
-        return api.Batch(batch, "e", first + len(questions), first + len(questions))
+    def submit(question, request_id):
+        protocol = offer(question)
+        answer = api.Answer("found", (protocol,)) if protocol else api.Answer("none-found")
+        saved[request_id] = api.Request(request_id, "e", question, "done", 0, answer=answer)
 
-    def batch_page(batch, *_):
-        own = [
-            api.BatchAnswer(*one) for one in enumerate(r for r in saved.values() if r.id.startswith(batch))
-        ]
-        return api.Batch(batch, "e", len(own), len(own), closed=True, answers=tuple(own))
-
-    client = Mock(submit_batch=submit_batch, batch_page=batch_page, request=lambda name: later(saved[name]))
-    results = solve(client, groups)
+    results = solve(Batching(submit=submit, request=lambda name, wait=0: later(saved[name])), groups)
     return results, [request.question for request in saved.values()]
 
 

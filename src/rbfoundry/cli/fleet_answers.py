@@ -1,11 +1,13 @@
 """The part of `rbfoundry fleet` that searches: its progress, its report's folder, and its output."""
 
+import json
 import sys
 import tempfile
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import click
+import msgspec
 from msgspec.structs import asdict
 
 from rbfoundry.api import InstalledPlan, OfferedProtocol, Preference
@@ -39,6 +41,7 @@ def answer(
     seed: int | None,
     prefer: Preference,
     offered: tuple[OfferedProtocol, ...],
+    on_plans: Callable[[Result], None],
     client: Client,
     installed: dict[Group, tuple[InstalledPlan, ...]],
     groups: Sequence[Group],
@@ -54,7 +57,7 @@ def answer(
             why = f"; {delay}" if delay else ""
             show(f"waiting for {waiting:,} of {counted(len(groups), 'group')}{why}")
 
-        return solve(client, groups, seconds, seed, progress, installed, prefer, offered)
+        return solve(client, groups, seconds, seed, progress, installed, prefer, offered, on_plans)
 
 
 def require_writable(
@@ -70,8 +73,19 @@ def require_writable(
         raise InputError(f"cannot write in {folder}: {error.strerror}; choose a folder with --out") from error
 
 
-def result_to_json(result: Result) -> dict[str, object]:
-    winner = result.winner
+def print_as_json(results: Sequence[Result], rest: dict[str, object]) -> None:
+    """One line, in ASCII. Plans are nearly all of it, 70 KB a group, so a quicker encoder writes those."""
+    click.echo('{"groups": [', nl=False)
+    for number, result in enumerate(results):
+        plans = msgspec.json.encode([asdict(plan) | {"live": result.live} for plan in result.plans]).decode()
+        plans = plans if plans.isascii() else json.dumps(json.loads(plans))
+        group = json.dumps(msgspec.to_builtins(_without_plans(result))).removesuffix("}")
+        sys.stdout.write(f'{", " if number else ""}{group}, "plans": {plans}}}')
+    click.echo(f"], {json.dumps(msgspec.to_builtins(rest)).removeprefix('{')}")
+
+
+def _without_plans(result: Result) -> dict[str, object]:
+    winner, network = result.winner, result.group.network
     return result.group.to_json() | {
         "outcome": result.outcome,
         "reason": result.why_not,
@@ -82,9 +96,8 @@ def result_to_json(result: Result) -> dict[str, object]:
         "request": (result.request and result.request.id) or None,
         "protocol": asdict(winner) | {"live": result.live} if winner else None,
         "warnings": result.warnings,
-        "assumes": result.group.network.assumption if result.group.network else None,
+        "assumes": network and ((result.request and result.request.assumes) or network.assumption),
         "relies_on": result.relies_on,
-        "plans": [asdict(plan) | {"live": result.live} for plan in result.plans],
     }
 
 

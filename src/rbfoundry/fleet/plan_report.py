@@ -1,20 +1,33 @@
 """The part of a fleet's report that is about groups on networks: their columns, plans and links."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
-from functools import cached_property
-from hashlib import sha256
+from functools import cache, partial
+from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
+from jinja2 import Template
 
 from rbfoundry import api
 from rbfoundry.controller.bundle import OriginPlan
-from rbfoundry.controller.traffic import LinkBytes, Sites, Volume, idle_days_with_cuts, link_bytes
-from rbfoundry.explain.plans import mean_price, worst_delay
-from rbfoundry.fleet.installed import digest_of
+from rbfoundry.controller.certificates.files import pretty
+from rbfoundry.controller.traffic import ALARM_BYTES, idle_days_with_cuts, link_bytes
+from rbfoundry.explain.claims import review_plan
+from rbfoundry.explain.pages import environment
+from rbfoundry.explain.plans import mean_price, plans_json, worst_delay
 from rbfoundry.fleet.results import Result
+from rbfoundry.system.durable import write_file
+from rbfoundry.system.pools import Background
 
 Cell = str | int | float | None
+
+
+class Written(NamedTuple):
+    """What the report shows of some plans whose files are written: a part of its page, and their links."""
+
+    html: str
+    links: list[dict[str, Cell]]
 
 
 @dataclass
@@ -22,24 +35,67 @@ class PlanSet:
     """One network's plans, with the groups that they answer."""
 
     request: api.Request
+    written: Written
     groups: list[str] = field(default_factory=list)
 
-    @cached_property
-    def links(self) -> list[LinkBytes]:
-        plans = [OriginPlan(plan.ranks, plan.source) for plan in self.request.plans]
-        return link_bytes(self.request.question.problem(), plans)
 
-    @cached_property
-    def with_cuts(self) -> dict[Sites, Volume]:
-        return idle_days_with_cuts(self.request.question.problem())
+class PlanFiles:
+    """Writes each group's plans into a report's folder. That takes 20 ms, so it can begin as answers come."""
+
+    def __init__(self, folder: Path, background: Background) -> None:
+        self._folder, self._background = folder / "plans", background
+        self._begun: dict[str, tuple[api.Request, Callable[[], Written]]] = {}
+
+    def begin(self, result: Result) -> None:
+        if result.plans_id not in self._begun and (request := answered(result)):
+            write = partial(_write, self._folder, result.plans_id, request)
+            self._begun[result.plans_id] = request, self._background.start(write)
+
+    def finish(self, results: Sequence[Result]) -> dict[str, PlanSet]:
+        """The files of answers that have since been replaced are left for the caller to remove."""
+        for result in results:
+            self.begin(result)
+        written, sets = {name: wait() for name, (_, wait) in self._begun.items()}, dict[str, PlanSet]()
+        for result in results:
+            name = result.plans_id
+            if name not in sets and (request := answered(result)):
+                is_same = request == self._begun[name][0]
+                sets[name] = PlanSet(
+                    request, written[name] if is_same else _write(self._folder, name, request)
+                )
+            if name:
+                sets[name].groups.append(result.group.name)
+        return sets
 
 
-def plans_id(result: Result) -> str:
-    """The digest by which a rollout names these plans, and then that of the network that prices them."""
-    if not (result.plans and (network := result.group.network)):
-        return ""
-    digests = digest_of(result.plans), sha256(msgspec.json.encode(network)).digest()
-    return "-".join(digest.hex()[:12] for digest in digests)
+def _write(folder: Path, name: str, request: api.Request) -> Written:
+    problem = request.question.problem()
+    write_file(folder / f"{name}.json", pretty(plans_json(request)))
+    write_file(folder / f"{name}.toml", problem.network_text.encode())
+    links = link_bytes(problem, [OriginPlan(plan.ranks, plan.source) for plan in request.plans])
+    review = review_plan(problem.adversary, request.relies_on != "")
+    html = _template().render(
+        request=request, problem=problem, links=links, review=review, ALARM_BYTES=ALARM_BYTES
+    )
+    with_cuts = idle_days_with_cuts(problem)
+    rows: list[dict[str, Cell]] = [
+        {
+            "Site": one,
+            "Other site": other,
+            "Bytes for one alarm": alarm.with_headers,
+            "Bytes for an idle day": idle_day.with_headers,
+            "Alarm without TCP/IP": round(alarm.size),
+            "Idle day without TCP/IP": round(idle_day.size),
+            "Idle day with links cut": with_cuts[one, other].with_headers,
+        }
+        for (one, other), alarm, idle_day in links
+    ]
+    return Written(html, rows)
+
+
+@cache
+def _template() -> Template:
+    return environment("rbfoundry.fleet").get_template("plans.html")
 
 
 def answered(result: Result) -> api.Request | None:
@@ -55,14 +111,6 @@ def answered(result: Result) -> api.Request | None:
     )
 
 
-def plan_sets(results: Sequence[Result]) -> dict[str, PlanSet]:
-    found: dict[str, PlanSet] = {}
-    for result in results:
-        if request := answered(result):
-            found.setdefault(plans_id(result), PlanSet(request)).groups.append(result.group.name)
-    return found
-
-
 def network_cells(result: Result) -> dict[str, Cell]:
     """The columns that a fleet with networks has besides."""
     request = answered(result)
@@ -76,17 +124,8 @@ def network_cells(result: Result) -> dict[str, Cell]:
 
 def link_rows(sets: dict[str, PlanSet]) -> list[dict[str, Cell]]:
     return [
-        {
-            "Group": group,
-            "Site": one,
-            "Other site": other,
-            "Bytes for one alarm": alarm.with_headers,
-            "Bytes for an idle day": idle_day.with_headers,
-            "Alarm without TCP/IP": round(alarm.size),
-            "Idle day without TCP/IP": round(idle_day.size),
-            "Idle day with links cut": plans.with_cuts[one, other].with_headers,
-        }
+        {"Group": group} | row
         for plans in sets.values()
         for group in plans.groups
-        for (one, other), alarm, idle_day in plans.links
+        for row in plans.written.links
     ]

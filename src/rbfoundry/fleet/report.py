@@ -13,18 +13,15 @@ from msgspec.structs import replace
 from xlsxwriter import Workbook
 
 from rbfoundry.api import MAX_BUDGET, Found, Plan, Question
-from rbfoundry.controller.certificates.files import pretty
-from rbfoundry.controller.traffic import ALARM_BYTES
-from rbfoundry.explain.claims import review_plan
 from rbfoundry.explain.pages import environment, stylesheet
-from rbfoundry.explain.plans import plans_json
 from rbfoundry.explain.textbook import Textbook, textbook
 from rbfoundry.fleet.claims import in_words
 from rbfoundry.fleet.inventory import Inventory
-from rbfoundry.fleet.plan_report import Cell, link_rows, network_cells, plan_sets, plans_id
+from rbfoundry.fleet.plan_report import Cell, PlanFiles, link_rows, network_cells
 from rbfoundry.fleet.results import Result
 from rbfoundry.fleet.rollout import Change
 from rbfoundry.system.durable import write_file
+from rbfoundry.system.pools import Background
 
 LINKS = "plans/links.csv"
 
@@ -53,7 +50,7 @@ def row(result: Result) -> dict[str, Cell]:
     group, winner = result.group, result.winner
     question = result.request.question if result.request and not group.network else None
     costs: Sequence[Found | Plan] = [winner] if winner else result.plans
-    file = f"protocols/{protocol_id(winner)}.rbp" if winner else f"plans/{plans_id(result)}.json"
+    file = f"protocols/{protocol_id(winner)}.rbp" if winner else f"plans/{result.plans_id}.json"
     published = _cheapest_published(question) if question else None
     return {
         "Group": group.name,
@@ -81,11 +78,17 @@ def _cheapest_published(question: Question) -> Textbook | None:
 
 
 def write_report(
-    folder: Path, source: str, inventory: Inventory, results: Sequence[Result], changes: Sequence[Change] = ()
+    folder: Path,
+    source: str,
+    inventory: Inventory,
+    results: Sequence[Result],
+    changes: Sequence[Change] = (),
+    plans: PlanFiles | None = None,
 ) -> list[dict[str, Cell]]:
     """Replaces the files of an earlier report in `folder`, each in one step. Returns the table's rows.
 
     `changes` are those of a rollout: one for each result, and then those of unlisted groups.
+    The files of `plans` may have been begun already.
     """
     has_networks = any(result.group.network_file for result in results)
     rows = [row(result) | (network_cells(result) if has_networks else {}) for result in results]
@@ -96,10 +99,7 @@ def write_report(
     deployments = _deployments(results)
     for name, deployment in deployments.items():
         write_file(folder / "protocols" / f"{name}.rbp", deployment.protocol.source.encode())
-    sets = plan_sets(results)
-    for name, plans in sets.items():
-        write_file(folder / "plans" / f"{name}.json", pretty(plans_json(plans.request)))
-        write_file(folder / "plans" / f"{name}.toml", plans.request.question.problem().network_text.encode())
+    sets = (plans or PlanFiles(folder, Background(0))).finish(results)
     if sets:
         write_file(folder / LINKS, as_csv(link_rows(sets)))
     else:
@@ -122,9 +122,6 @@ def write_report(
             protocol_id=protocol_id,
             has_networks=has_networks,
             plan_sets=sets,
-            plans_id=plans_id,
-            review_plan=review_plan,
-            ALARM_BYTES=ALARM_BYTES,
         )
     )
     write_file(folder / "report.html", html.encode(errors="replace"))

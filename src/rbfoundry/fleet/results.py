@@ -2,12 +2,15 @@
 
 from dataclasses import dataclass
 from functools import cached_property
+from hashlib import sha256
 
+import msgspec
 from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.core.caveats import RELIES_ON_SIGNATURES
 from rbfoundry.explain import answers
+from rbfoundry.fleet.installed import digest_of
 from rbfoundry.fleet.inventory import Group
 
 
@@ -48,7 +51,7 @@ class Result:
     def preference(self) -> api.Preference:
         return self.request.question.preference if self.request else "cheapest"
 
-    @property
+    @cached_property
     def plans(self) -> tuple[api.Plan, ...]:
         """One for each origin, or none. A search limits only prices, so the budget is applied here."""
         if self.deployed_plans or not (self.request and self.answer and self.answer.outcome == "found"):
@@ -56,6 +59,14 @@ class Result:
         budget = self.group.budget
         is_within = budget is None or all(plan.messages <= budget for plan in self.request.plans)
         return self.request.plans if is_within else ()
+
+    @cached_property
+    def plans_id(self) -> str:
+        """The digest by which a rollout names these plans, and then that of the network that prices them."""
+        if not (self.plans and (network := self.group.network)):
+            return ""
+        digests = digest_of(self.plans), sha256(msgspec.json.encode(network)).digest()
+        return "-".join(digest.hex()[:12] for digest in digests)
 
     @property
     def proofs(self) -> tuple[api.Proof, ...]:
@@ -67,7 +78,7 @@ class Result:
         """What its protocol or plans need of the controllers, if they are signed."""
         return RELIES_ON_SIGNATURES * any(one and one.signed for one in (self.winner, *self.plans))
 
-    @property
+    @cached_property
     def live(self) -> str:
         return answers.live_result(api.Found("", 0, 0, "", self.proofs))
 

@@ -8,15 +8,18 @@ import asyncio
 import os
 import pickle
 import socket
+import threading
 import traceback
 from collections.abc import Callable
 from contextlib import suppress
-from typing import TypeVar, cast
+from typing import Self, TypeVar, cast
 
-from rbfoundry.system.processes import end_with_parent, spawn
+from rbfoundry.system.processes import end_with_parent, spawn, usable_cores
 
 _SIZE_BYTES = 8
 _REAP_SECONDS = 0.01
+CALLS_A_PROCESS, MOST_FOR_A_COMMAND = 32, 12
+"""A process takes as long to start as that many calls of 15 ms."""
 
 R = TypeVar("R")
 
@@ -68,6 +71,44 @@ class Pool:
                 process.end()
             else:
                 self._idle.append(process)
+
+
+class Background:
+    """A pool for a command with no event loop, which expects so many `calls`. For a few it starts nothing."""
+
+    def __init__(self, calls: int) -> None:
+        size = min(calls // CALLS_A_PROCESS, usable_cores(), MOST_FOR_A_COMMAND)
+        self._pool = Pool(size) if size > 1 else None
+
+    def __enter__(self) -> Self:
+        if self._pool:
+            self._loop = asyncio.new_event_loop()
+            threading.Thread(target=self._loop.run_forever, daemon=True).start()
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        """No process is still at work when this returns."""
+        if self._pool:
+            asyncio.run_coroutine_threadsafe(self._close(self._pool), self._loop).result()
+            self._loop.call_soon_threadsafe(self._loop.stop)
+
+    @staticmethod
+    async def _close(pool: Pool) -> None:
+        pool.close()
+        await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()}, return_exceptions=True)
+
+    def start(self, compute: Callable[[], R]) -> Callable[[], R]:
+        """Returns what waits for the result. That computes it in this process if no other has."""
+        if self._pool is None:
+            return compute
+        call = asyncio.run_coroutine_threadsafe(self._pool.run(compute), self._loop)
+
+        def result() -> R:
+            with suppress(PoolFailed):
+                return call.result()
+            return compute()
+
+        return result
 
 
 class _Process:

@@ -26,12 +26,14 @@ from rbfoundry.fleet.differences import relies_on_signatures
 from rbfoundry.fleet.early_survey import asking_early
 from rbfoundry.fleet.inventory import ReadOptions
 from rbfoundry.fleet.orders import orders_for
+from rbfoundry.fleet.plan_report import PlanFiles
 from rbfoundry.fleet.proposal import Places, propose, require_room
 from rbfoundry.fleet.questions import mapping_path
 from rbfoundry.fleet.report import write_report
 from rbfoundry.fleet.rollout import Decision
 from rbfoundry.fleet.solve import DEFAULT_SECONDS, ledger_first, needs_work
 from rbfoundry.fleet.status.objections import Ask, hear
+from rbfoundry.system.pools import Background
 
 _SUBCOMMANDS = {  # Each is `command` in cli/fleet_NAME.py.
     "apply": "Write the epochs of a saved proposal, or refuse if anything has moved.",
@@ -157,7 +159,9 @@ def command(
             signer = epochs.stand_in(rollout, key_file, public := epochs.expected_key(rollout, key_file))
         elif rollout:
             signer = stack.enter_context(epochs.opened(rollout, key_file))
-        answer = partial(fleet_answers.answer, seed, prefer or "cheapest", offered)
+        networks = 0 if dry_run else sum(bool(group.network) for group in groups)
+        plans = PlanFiles(folder, stack.enter_context(Background(networks)))
+        answer = partial(fleet_answers.answer, seed, prefer or "cheapest", offered, plans.begin)
         is_lookup, known = dry_run and seconds is None, None
         # A cluster's spare workers search in the background. Offers and installed plans need them for proofs.
         small = is_lookup and not (cluster or workers or offered or any(one.network for one in groups))
@@ -202,11 +206,12 @@ def command(
                 rollouts.write_rollout(writer, decision, file, note)
                 results = rollouts.as_deployed(client, writer, results, changes)
             show("writing the report")
-            rows = write_report(folder, printable(file.name), inventory, results, changes)
+            rows = write_report(folder, printable(file.name), inventory, results, changes, plans)
         show("")
         if as_json:
-            answers, report = list(map(fleet_answers.result_to_json, results)), str(folder / "report.html")
-            print_json({"groups": answers, "offers": offers, "report": report, **said})
+            fleet_answers.print_as_json(
+                results, {"offers": offers, "report": str(folder / "report.html"), **said}
+            )
         else:
             fleet_answers.print_verdict(results, changes, folder)
             inventories.print_reading(inventory, mapping)
