@@ -17,8 +17,9 @@ import uvloop
 from rbfoundry.ledger.application import Rejected
 from rbfoundry.ledger.state import Command, Outcome
 from rbfoundry.net import ledger_wire as wire
-from rbfoundry.net.transport import Unreachable
+from rbfoundry.net.transport import Peer, Unreachable
 from rbfoundry.replica import intake as replica_intake
+from rbfoundry.replica import vetters
 from rbfoundry.replica.intake import BULK_AT_ONCE, Intake
 from testbed.ledger.rig import WriteOnce
 
@@ -29,6 +30,7 @@ def leading(save) -> SimpleNamespace:
         has_room=lambda needed: True,
         locate=AsyncMock(return_value=wire.Redirect(0)),
         wait_for_followers=AsyncMock(),
+        failure=Mock(done=lambda: False),
         save=save,
     )
 
@@ -49,7 +51,7 @@ def is_running(pid: int) -> bool:
 @pytest.mark.parametrize(("fault", "turns"), [*((signal.SIGKILL, n) for n in range(5)), (signal.SIGSTOP, 0)])
 def test_processes_take_over_when_bulk_is_heavy_and_may_die_or_hang(monkeypatch, fault, turns):
     """A loss is noticed in several steps. The next commands come after each number of the loop's `turns`."""
-    monkeypatch.setattr(replica_intake, "usable_cores", lambda: 2)
+    monkeypatch.setattr(vetters, "usable_cores", lambda: 3)
     leader = leading(AsyncMock(side_effect=lambda command: Outcome(command.findings)))
 
     async def submit(intake, payload: bytes) -> Outcome:
@@ -77,7 +79,7 @@ def test_processes_take_over_when_bulk_is_heavy_and_may_die_or_hang(monkeypatch,
             await asyncio.sleep(0)
         with monkeypatch.context() as impatient:
             if fault == signal.SIGSTOP:
-                impatient.setattr(replica_intake, "VET_SECONDS", 0.5)
+                impatient.setattr(vetters, "VET_SECONDS", 0.5)
             await vetted_by(intake, heavy)
         second = await vetted_by(intake, heavy) - {os.getpid()}
         assert second and second.isdisjoint(first)
@@ -112,14 +114,14 @@ def test_commands_that_are_costly_in_numbers_go_to_processes_only_when_many_come
 
 
 def test_followers_vet_what_the_leader_has_no_process_for_and_may_fail(monkeypatch):
-    monkeypatch.setattr(replica_intake, "usable_cores", lambda: 1)
+    monkeypatch.setattr(vetters, "usable_cores", lambda: 1)
     monkeypatch.setattr(replica_intake, "BUSY_URGENT_BYTES", -1)
 
     async def main():
         follower = Intake(Weighed())
 
         async def serve(request, *_):
-            return await follower.vet_for_leader(request)
+            return await follower.vetters.for_leader(request)
 
         channels = Mock(call=serve), Mock(call=AsyncMock(side_effect=Unreachable("it is paused")))
         intake = Intake(Weighed(), lambda: channels)
@@ -132,6 +134,55 @@ def test_followers_vet_what_the_leader_has_no_process_for_and_may_fail(monkeypat
         sizes, processes = zip(*(map(int, outcome.answer.split()) for outcome in outcomes[:9]), strict=True)
         assert sizes == tuple(range(1000, 1009)) and len(set(processes) - {os.getpid()}) == 2
         assert channels[1].call.called
+
+    uvloop.run(main())
+
+
+class Slow(Measuring):
+    def vet(self, command: bytes) -> bytes:
+        time.sleep(0.1)
+        return super().vet(command)
+
+    def is_costly(self, command: bytes, is_busy: bool) -> bool:
+        return True
+
+
+def overloaded(monkeypatch, count):
+    """One process, whose backlog takes several times as long as a command may."""
+    monkeypatch.setattr(vetters, "usable_cores", lambda: 1)
+    monkeypatch.setattr(vetters, "VET_SECONDS", 2.0)
+    leader = leading(AsyncMock(side_effect=lambda command: Outcome(command.findings)))
+    return Intake(Slow()), leader, [wire.Submit(b"", number, 0, bytes(999)) for number in range(count)]
+
+
+def test_a_backlog_only_queues_and_a_command_that_is_sent_again_keeps_its_place(monkeypatch):
+    async def main():
+        intake, leader, calls = overloaded(monkeypatch, 50)
+        outcomes = await asyncio.gather(*(intake.submit(leader, call, "worker") for call in calls * 2))
+        intake.close()
+        processes = [int(outcome.answer.split()[1]) for outcome in outcomes]
+        assert os.getpid() not in processes and len(set(processes)) <= 2  # A busy machine may time one out.
+        assert leader.save.call_count == len(calls)
+
+    uvloop.run(main())
+
+
+@pytest.mark.parametrize("lost", ["the lead", "the caller"])
+def test_a_backlog_is_dropped_when_nobody_can_use_it(monkeypatch, lost):
+    async def main():
+        intake, leader, calls = overloaded(monkeypatch, 200)
+        peer = Peer("worker")
+
+        def save(command):
+            leader.machine.leadership, peer.is_connected = (
+                (None, True) if lost == "the lead" else (True, False)
+            )
+            return Outcome()
+
+        leader.save.side_effect = save
+        answers = await asyncio.gather(*(intake.submit(leader, call, "worker", peer) for call in calls))
+        intake.close()
+        assert sum(isinstance(answer, Outcome) for answer in answers) == leader.save.call_count <= 2
 
     uvloop.run(main())
 

@@ -38,7 +38,7 @@ INSPECT_SECONDS = 2.0
 SILENT_SECONDS = 4
 """A connection whose peer's machine has acknowledged nothing for this long is closed."""
 VET_SECONDS = 10.0
-"""How long the leader waits for one of its vetting processes before it does the work itself."""
+"""How long a vetting process may take for one command before it is replaced. The next gets twice as long."""
 SHARED_VET_SECONDS = 2.0
 """How long it waits for a follower that vets a command, before it does the work itself."""
 ATTEMPT_SECONDS = 20.0

@@ -142,6 +142,7 @@ class Peer:
     """The authenticated other end of one incoming connection."""
 
     role: Role
+    is_connected: bool = True
 
 
 class Server:
@@ -205,6 +206,7 @@ class Server:
             pass
         finally:
             outbox.abort()
+            peer.is_connected = False
             # Not before the handlers of its last frames have started.
             asyncio.get_running_loop().call_soon(self._on_disconnect, peer)
 

@@ -292,7 +292,7 @@ class _Replica:
                 raise Refused("the ledger runs a later release than this process: upgrade it")
             case wire.Submit():
                 return (
-                    self.intake.submit(incarnation, request, peer.role)
+                    self.intake.submit(incarnation, request, peer.role, peer)
                     if incarnation
                     else wire.Redirect(None)
                 )
@@ -316,7 +316,7 @@ class _Replica:
                 raise Refused(f"a {peer.role} may not speak for another role")
             case wire.Vet():
                 self._allow(peer, Role.REPLICA)
-                return self.intake.vet_for_leader(request)
+                return self.intake.vetters.for_leader(request)
             case wire.Attest() | wire.Invite():
                 self._allow(peer, Role.OPERATOR).attest(request)
                 return self._status()

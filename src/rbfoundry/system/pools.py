@@ -55,6 +55,9 @@ class Pool:
         self._is_closed = True
         for process in self._busy:
             process.child.kill()
+        self.end_idle()
+
+    def end_idle(self) -> None:
         while self._idle:
             self._idle.pop().end()
 
