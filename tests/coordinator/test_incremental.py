@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.records import Aim, LiveJob, PriceJob, ProveJob
+from rbfoundry.catalog.records import Aim, LiveJob, ProveJob
 from rbfoundry.coordinator import policy
 from rbfoundry.coordinator.backlog import Kind
 from rbfoundry.coordinator.holding import MOST_IN_A_TURN, Holding
@@ -20,6 +20,7 @@ from rbfoundry.coordinator.shares import SWAPS_A_SECOND, Claim, Shares
 from rbfoundry.core.model import Model
 from rbfoundry.net import timing
 from rbfoundry.net.messages import JobReport
+from rbfoundry.worker.pricing import Pricing
 from tests.catalog.bench import committee
 from tests.coordinator.test_closing import EVERYTHING, FAIR, TWO_STEP
 from tests.coordinator.test_networks import DEAR, GOOD, LOCAL, PAIR, SPREAD, Networked, everywhere, price
@@ -87,7 +88,7 @@ def test_searches_that_stand_in_line_cost_no_review_and_no_job():
     assert (
         set(reviewed)
         == set(searched(world))
-        == {job.problem_id for job in world.finished(PriceJob)}
+        == {job.problem_id for job in world.finished(Pricing)}
         == first_two
     )
 
@@ -343,7 +344,7 @@ def test_an_answer_holds_a_plan_whose_proof_is_slow_though_another_proof_has_out
     world.find_plan(GOOD, SPREAD, network)
     world.endless.add(large := f"# large\n{GOOD}")
     world.find_plan(large, LOCAL, network, checked=False)
-    world.quick = (PriceJob, LiveJob)
+    world.quick = (Pricing, LiveJob)
     world.find_plan(GOOD, LOCAL, network, checked=False)
     latest = world.now + policy.PLAN_TIME_LIMIT
     while world.sizes():
@@ -351,7 +352,7 @@ def test_an_answer_holds_a_plan_whose_proof_is_slow_though_another_proof_has_out
         assert world.now <= latest
     world.run(100)
     assert not world.request("r").closed
-    world.quick = (PriceJob, LiveJob, ProveJob)
+    world.quick = (Pricing, LiveJob, ProveJob)
     world.run(3)
     assert world.prices("r") == {"a1": price(GOOD, LOCAL, network)}
 

@@ -10,9 +10,9 @@ from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.origins import submission
 from rbfoundry.catalog.records import (
     LiveJob,
-    PriceJob,
     ProveJob,
     ReproveJob,
+    TaskJob,
     costs_of,
     in_order,
     plan_digest,
@@ -29,9 +29,11 @@ from rbfoundry.ledger.application import Rejected
 from rbfoundry.net import timing
 from rbfoundry.net.messages import Find, JobReport
 from rbfoundry.worker import plans
+from rbfoundry.worker.pricing import Pricing
 from rbfoundry.worker.proving import evidence_of
 from testbed.known import source
 from tests.catalog.bench import committee, proved, rebuilt
+from tests.coordinator.scripted import ScriptedTask
 from tests.coordinator.world import World
 
 PAIR = """lan = { price = 1, delay = 1 }
@@ -68,7 +70,8 @@ class Networked(World):
     def __init__(self, workers=4):
         self.release = {"ledger_format": 7}
         self.proofs, self.build, self.endless = 0, None, set()
-        super().__init__(workers, quick=(ProveJob, LiveJob, PriceJob, ReproveJob))
+        self.under_way, self.kept, self.searchers, self.pricings, self.notes = {}, {}, {}, 0, []
+        super().__init__(workers, quick=(ProveJob, LiveJob, Pricing, ReproveJob))
 
     def search(self, name, network=PAIR, engineer="ada", faults=FAULTS, **fields):
         self.do(submission(name, engineer, api.Question(faults=faults, network=network, **fields)))
@@ -81,6 +84,9 @@ class Networked(World):
         self.finds[ranked.id] = (*self.finds.get(ranked.id, ()), find)
         self.run(0)
 
+    def finds_for(self, problem, cpu_seconds):
+        return self.finds.pop(problem.id, ())
+
     def plan_offer(self, text, listed, job=None):
         piece, listed = None, replace(listed, builds=(self.build,)) if self.build else listed
         if not self.ask(c.IsProven(plan_digest(listed.key, text))):
@@ -89,7 +95,9 @@ class Networked(World):
         return c.Offer(self.stamp, (piece,) if piece else (), job, plan=listed)
 
     def report(self, name, order):
-        job, version, finds = order.job, 0, ()
+        job, receipt = order.job, c.Receipt()
+        if isinstance(job, TaskJob):
+            return self.report_task(name, order)
         if isinstance(job, ProveJob) and job.order and job.source in self.endless:
             return JobReport(
                 order.handed, done=job.local, undecided=job.local, progress={} if job.local else {"shards": 2}
@@ -97,26 +105,27 @@ class Networked(World):
         if not isinstance(job, self.quick) or (job.problem.is_threshold and not isinstance(job, ReproveJob)):
             return super().report(name, order)
         if order not in self.done:
-            if isinstance(job, PriceJob):
-                finds = plans.best_start(job, self.starts(job))
-            elif isinstance(job, LiveJob):
-                version = self.save_run(job).version
+            if isinstance(job, LiveJob):
+                receipt = self.save_run(job)
             elif isinstance(job, ProveJob):
-                version = self.do(
-                    self.plan_offer(job.source, listed(job.source, job.problem, job.order))
-                ).version
+                receipt = self.do(self.plan_offer(job.source, listed(job.source, job.problem, job.order)))
             elif job.problem.is_threshold:
                 self.offer(*(proved(job.source, model) for model in job.problem.models), job=job.id)
             else:
                 self.do(self.plan_offer(job.source, listed(job.source, job.problem, job.order), job.id))
-            self.done[order] = JobReport(order.handed, True, None, version, finds)
+            self.done[order] = JobReport(order.handed, True, None, receipt.version, is_proven=receipt.proven)
         return self.done[order]
 
-    def starts(self, job):
-        pages = [self.ask(query := plans.starts_for(job))]
-        while start := pages[-1].next:
-            pages.append(self.ask(replace(query, start=start)))
-        return pages
+    def report_task(self, name, order):
+        if name in self.setbacks or name in self.stalled | self.frozen:
+            return super().report(name, order)
+        if (own := (self.stamps[name], order.job.id, order.handed)) not in self.under_way:
+            self.under_way[own] = ScriptedTask(self, name, order.job)
+        if (task := self.under_way[own]).turns is None:
+            task.advance(self.computed[name, order.handed])
+        if task.turns is None:
+            return JobReport(order.handed, awaited=True)
+        return self.done.setdefault(order, JobReport(order.handed, True, awaited=True, turns=task.turns))
 
     def save_run(self, job, outcome="confirmed", broken=()):
         run = api.LiveRun(outcome, "w0", "folder", 0.0, {"outcome": outcome, "drills": 1} | self.release)
@@ -331,13 +340,13 @@ def test_the_cheapest_find_of_the_last_moment_is_waited_for():
     world = Networked()
     world.search("r", seconds=2)
     world.find_plan(DEAR)
-    world.quick = (PriceJob,)
+    world.quick = (Pricing,)
     world.run(1.75)
     world.find_plan(GOOD)
     world.run(5)
     assert not world.request("r").closed and not world.sizes()
     assert [task.id for task in world.overview().tasks if task.kind == "request"] == ["r"]
-    world.quick = (PriceJob, ProveJob, LiveJob)
+    world.quick = (Pricing, ProveJob, LiveJob)
     world.run(0)
     assert world.prices("r") == everywhere(price(GOOD))
 

@@ -7,7 +7,6 @@ from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import (
     LiveJob,
-    PriceJob,
     ProveJob,
     ReproveJob,
     ResizeJob,
@@ -15,6 +14,7 @@ from rbfoundry.catalog.records import (
 )
 from rbfoundry.ledger.application import Rejected
 from rbfoundry.net.messages import JobReport
+from rbfoundry.worker.pricing import Pricing
 from tests.catalog.bench import LIAR, committee, proved, rebuilt
 from tests.coordinator.test_networks import DEAR, GOOD, LOCAL, Networked
 from tests.coordinator.test_outcomes_last import hold
@@ -27,7 +27,7 @@ class Upgraded(Networked):
     def __init__(self):
         self.is_late = False
         super().__init__()
-        self.quick, self.build = (PriceJob, ProveJob, ResizeJob, LiveJob), "old"
+        self.quick, self.build = (Pricing, ProveJob, ResizeJob, LiveJob), "old"
 
     def offer(self, *pieces, **options):
         return super().offer(*(rebuilt(one, self.build) for one in pieces), **options)
@@ -78,7 +78,7 @@ def test_it_keeps_a_find_whose_proof_is_saved_before_and_reported_after(on_netwo
 
 
 def test_a_replaced_plan_is_called_unsafe_only_until_it_is_proved_again():
-    (world := with_a_sound_plan()).quick = ProveJob, PriceJob
+    (world := with_a_sound_plan()).quick = ProveJob, Pricing
     world.search("r", seconds=1, origins=("a1",), installed=(api.InstalledPlan(DEAR, LOCAL),))
     world.run(3)
     world.withdraw()

@@ -8,12 +8,13 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.origins import submission
-from rbfoundry.catalog.records import LiveJob, OffersJob, PriceJob, ProveJob, ResizeJob, encode, task_id
+from rbfoundry.catalog.records import LiveJob, OffersJob, ProveJob, ResizeJob, encode, task_id
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
 from rbfoundry.ledger.application import Rejected
 from rbfoundry.net.messages import JobReport
+from rbfoundry.worker.pricing import Pricing
 from tests.catalog.bench import LIAR, committee, proved
 from tests.coordinator.test_networks import (
     DEAR,
@@ -29,7 +30,7 @@ from tests.coordinator.test_networks import (
     price,
 )
 
-BUT_REPEATED_PROOFS = ProveJob, LiveJob, PriceJob
+BUT_REPEATED_PROOFS = ProveJob, LiveJob, Pricing
 
 
 def tariff(price):
@@ -62,7 +63,7 @@ def test_a_plan_that_is_lost_before_its_proof_is_searched_for_again(has_dearer):
     world = Networked()
     if has_dearer:
         hold(world, DEAR)
-    world.quick = (PriceJob,)
+    world.quick = (Pricing,)
     world.search("r", seconds=2, budget=price(GOOD))
     world.find_plan(GOOD)
     world.run(5)
@@ -78,7 +79,7 @@ def test_a_plan_that_is_lost_before_its_proof_is_searched_for_again(has_dearer):
 
 def test_the_search_for_a_lost_plan_ends():
     world = Networked()
-    world.quick = (PriceJob,)
+    world.quick = (Pricing,)
     world.search("r", seconds=2)
     world.find_plan(GOOD)
     world.run(5)
@@ -101,7 +102,7 @@ def test_after_a_restore_a_request_has_what_the_atlas_held_proved_again(held, ne
 
 def test_a_request_whose_plan_fails_its_live_run_gets_its_time_again():
     world = Networked()
-    world.quick = ProveJob, PriceJob
+    world.quick = ProveJob, Pricing
     world.search("r", seconds=2)
     world.find_plan(DEAR)
     world.run(4)
@@ -174,7 +175,7 @@ def test_long_plans_come_in_small_pages():
     for text in (texts := {f"# {number} {chr(0x1F50C) * 250_000}\n{GOOD}" for number in range(6)}):
         hold(world, text, ranks=SPREAD)
     world.search("r", tariff(30), seconds=0)
-    pages = world.starts(world.finished(PriceJob)[0])
+    pages = world.starts(world.finished(Pricing)[0])
     assert max(len(encode(page)) for page in pages) < 4 << 20
     assert sorted(plan.source for page in pages for plan in page.plans) == sorted(texts)
 
@@ -189,19 +190,19 @@ def test_the_next_start_is_tried_if_the_best_gets_no_proof():
     assert "it went wrong" in world.request("r").warnings[0]
 
 
-@pytest.mark.parametrize("kind", [PriceJob, ResizeJob])
+@pytest.mark.parametrize("kind", [Pricing, ResizeJob])
 def test_an_answer_says_that_a_job_was_given_up(kind):
     world = Failing(lambda job: isinstance(job, kind))
     hold(world, GOOD)
     world.offer(proved(committee(7), LIAR))
-    world.search("r", tariff(30), seconds=0) if kind is PriceJob else world.submit("r", n=9, seconds=0)
+    world.search("r", tariff(30), seconds=0) if kind is Pricing else world.submit("r", n=9, seconds=0)
     world.run(5)
     request = world.request("r")
     assert "given up after 2 tries: it went wrong" in request.answer.reason and request.warnings
 
 
 def test_an_answer_whose_pricing_was_given_up_is_not_repeated():
-    world = Failing(lambda job: isinstance(job, PriceJob))
+    world = Failing(lambda job: isinstance(job, Pricing))
     hold(world, GOOD, tariff(30))
     question = world.solved(DEAR).question
     assert world.prices("first") == everywhere(price(DEAR))
@@ -231,7 +232,7 @@ def test_an_offered_plan_is_searched_from_though_its_network_was_searched_before
 
 def test_a_live_run_is_not_cancelled_while_a_later_request_waits_for_it():
     world = Networked()
-    world.quick = ProveJob, PriceJob
+    world.quick = ProveJob, Pricing
     hold(world, GOOD)
     world.search("first", seconds=0)
     world.search("second", seconds=1)
@@ -243,7 +244,7 @@ def test_a_live_run_is_not_cancelled_while_a_later_request_waits_for_it():
 
 def test_the_unproven_find_of_a_cancelled_request_does_not_prolong_a_timed_one():
     world = Networked()
-    world.quick = (PriceJob,)
+    world.quick = (Pricing,)
     world.search("first", seconds=60)
     world.find_plan(GOOD)
     world.run(3)
@@ -256,7 +257,7 @@ def test_the_unproven_find_of_a_cancelled_request_does_not_prolong_a_timed_one()
 
 def test_a_withdrawal_during_the_live_run_of_a_timed_request_costs_it_no_plan():
     world = Networked()
-    world.quick, world.build = (ProveJob, PriceJob), "faulty"
+    world.quick, world.build = (ProveJob, Pricing), "faulty"
     world.search("r", seconds=1)
     world.find_plan(GOOD)
     world.run(3)
@@ -270,7 +271,7 @@ def test_a_withdrawal_during_the_live_run_of_a_timed_request_costs_it_no_plan():
 @pytest.mark.parametrize("prefer", api.PREFERENCES)
 @pytest.mark.parametrize("is_cancelled", [False, True])
 def test_a_plan_that_is_lost_after_a_spent_search_does_not_bar_later_searches(prefer, is_cancelled):
-    (world := Networked()).quick = (PriceJob,)
+    (world := Networked()).quick = (Pricing,)
     world.search("first", prefer=prefer)
     world.find_plan(GOOD, checked=False)
     world.run(LONG)

@@ -8,13 +8,13 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.preferences import beats
-from rbfoundry.catalog.records import CheckJob, LiveJob, PolishJob, ProveJob, ResizeJob
+from rbfoundry.catalog.records import CheckJob, LiveJob, PolishJob, ProveJob, ResizeJob, TaskJob
 from rbfoundry.coordinator.overview import overview
 from rbfoundry.coordinator.scheduler import Scheduler
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.cost import cost
 from rbfoundry.language.parse import parse
-from rbfoundry.net.messages import Find, JobReport, Lead, Orders, Poll, Work
+from rbfoundry.net.messages import Find, JobReport, Lead, Orders, Poll, Work, own_to_tell
 from rbfoundry.worker.rewriting import _polish, _resize
 from tests.catalog.bench import LIAR, Bench, proved
 
@@ -68,11 +68,10 @@ class World(Bench):
         before = self.cursor, len(self.done), dict(self.orders)
         searches = self.scheduler.searches
         while True:
-            families, on_networks = searches.wanted()
-            changes = self.ask(c.GetChanges(self.cursor, families, True, on_networks))
+            changes = self.ask(c.GetChanges(self.cursor, searches.wanted()))
             at_once(self.scheduler.update(changes, self.now))
             self.identity = changes.ledger
-            if (changes.cursor, *searches.wanted()) == (self.cursor, (), ()):
+            if (changes.cursor, searches.wanted()) == (self.cursor, ()):
                 break
             self.cursor = changes.cursor
         for name in sorted(self.stamps.keys() - self.silent, reverse=True):
@@ -102,7 +101,10 @@ class World(Bench):
             stands = name in self.stalled | self.frozen
             self.computed[name, order.handed] += 0 if stands else cpu_seconds
             self.still[name, order.handed] = stands * (self.still[name, order.handed] + cpu_seconds)
-        jobs = {order.job.id: self.report(name, order) for order in orders.jobs}
+        jobs = {
+            order.job.id: replace(self.report(name, order), job=own_to_tell(order.job))
+            for order in orders.jobs
+        }
         address, stalled = f"m{int(name[1:]) // 2}:1", "it is cut off" * (name in self.stalled)
         lead = Lead(self.ledgers.get(name, self.identity), self.epoch)
         return Poll(
@@ -163,7 +165,18 @@ class World(Bench):
 
     def sizes(self):
         """The workers that each group size has."""
-        return Counter(orders.search.problem.n for orders in self.orders.values() if orders.search)
+        sizes = Counter(orders.search.problem.n for orders in self.orders.values() if orders.search)
+        groups = self.scheduler.groups.open
+        return sizes + Counter(
+            groups[job.request].record.question.n for job in self.tasks() if job.request in groups
+        )
+
+    def tasks(self):
+        """Those that search."""
+        jobs = (order.job for orders in self.orders.values() for order in orders.jobs)
+        return [
+            job for job in jobs if isinstance(job, TaskJob) and any(part.cpu_seconds for part in job.parts)
+        ]
 
     def finished(self, kind):
         return [order.job for order in self.done if isinstance(order.job, kind)]

@@ -11,7 +11,8 @@ import pytest
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.records import MOST_STEPS, Aim, PriceJob, ReproveJob
+from rbfoundry.catalog.records import MOST_STEPS, Aim, ReproveJob
+from rbfoundry.worker.pricing import Pricing
 from testbed.upgrade.record_answers import DATA
 from tests.catalog import test_check_lists
 from tests.catalog.bench import LIAR, Bench, committee, proved
@@ -115,7 +116,7 @@ def test_a_request_for_uniform_against_liars_alone_gets_the_refusal_and_no_plans
 @pytest.mark.parametrize("scene", ["plans with few faults", "one storm"])
 def test_plans_with_an_outdated_run_are_run_again_before_a_new_answer_is_confirmed(scene):
     old = upgraded(scene).request("first").plans[0].proof.live
-    quick, (world := upgraded(scene, Networked)).quick = Networked().quick, (PriceJob, ReproveJob)
+    quick, (world := upgraded(scene, Networked)).quick = Networked().quick, (Pricing, ReproveJob)
     world.search("r")
     world.search("lookup", seconds=0)
     world.run(10)

@@ -397,7 +397,7 @@ def test_a_resizing_that_failed_is_not_taken_as_tried(
     )
     prover = proving.Prover("worker", Shards(), Shards(), Offload())
     session = AsyncMock(**{"query.side_effect": lambda query: [True] * len(query.digests)})
-    assert asyncio.run(jobs.do(order, session, prover, tmp_path)).setback == setback
+    assert asyncio.run(jobs.do(order, session, prover, tmp_path, {})).setback == setback
     assert any(record.exc_info for record in caplog.records) == (setback == "crashed")
 
 

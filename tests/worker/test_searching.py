@@ -52,7 +52,7 @@ def session_on(ledger):
 def do(ledger, job, give_up=""):
     async def run():
         prover = Prover("worker", None, None, Offload())
-        return await jobs.do(JobOrder(job, 1, give_up, awaited=True), session_on(ledger), prover, None)
+        return await jobs.do(JobOrder(job, 1, give_up, awaited=True), session_on(ledger), prover, None, {})
 
     return asyncio.run(run())
 

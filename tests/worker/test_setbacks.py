@@ -45,7 +45,7 @@ class Catalog(Bench):
 
     def work(self, job, folder=None):
         prover = proving.Prover("worker", None, None, Offload())
-        return asyncio.run(jobs.do(JobOrder(job, 1, awaited=True), self.session(), prover, folder))
+        return asyncio.run(jobs.do(JobOrder(job, 1, awaited=True), self.session(), prover, folder, {}))
 
 
 def shift(catalog, coordinator=None, epoch=1):
@@ -124,7 +124,7 @@ async def test_a_live_run_that_needs_more_than_the_usual_time_finishes_in_the_en
     catalog.offer(BRACHA)
     session, prover = catalog.session(), proving.Prover("worker", None, None, Offload())
     order = JobOrder(live_job(BRACHA), 1)
-    setbacks = [(await jobs.do(order, session, prover, tmp_path)).setback for _ in range(5)]
+    setbacks = [(await jobs.do(order, session, prover, tmp_path, {})).setback for _ in range(5)]
     assert (setbacks, catalog.counts.live_runs) == ([*["unable"] * 4, None], 1)
 
 

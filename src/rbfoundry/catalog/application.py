@@ -101,7 +101,7 @@ class Catalog:
                 return Wait([tables.audits.prefix + name.encode()], answer)
         if isinstance(message, c.AwaitBatch) and not result:
             return Wait([tables.batches.prefix + message.id.encode()], answer)
-        if isinstance(message, c.GetChanges) and not (message.families or message.on_networks):
+        if isinstance(message, c.GetChanges) and not message.families:
             return Wait([VERSION_KEY], answer) if message.cursor == c.Cursor(tables.meta.version) else answer
         position = tables.counts.verdicts, tables.meta.lineage
         if isinstance(message, c.ReadVerdicts) and (message.start, message.lineage) == position:

@@ -11,7 +11,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from rbfoundry.api import OfferedProtocol
-from rbfoundry.catalog import audits, problems, runs, starts
+from rbfoundry.catalog import audits, problems, runs
 from rbfoundry.catalog.commands import Changes, Cursor, GetChanges, ProblemState, Proven
 from rbfoundry.catalog.fronts import Fronts
 from rbfoundry.catalog.records import BACKGROUND_AUDIT, CheckJob, Indexed, LiveJob, Staff, encode
@@ -56,9 +56,6 @@ def read(tables: Tables, query: GetChanges) -> Changes:
     for family in query.families:
         if page.size < PAGE_BYTES // 2:
             page.add_family(family)
-    for problem_id in query.on_networks:
-        if page.size < PAGE_BYTES // 2:
-            page.add("cell", problem_id)
     for position, subject, name in _listing(tables, cursor) if cursor.listing else _log(tables, cursor):
         if page.size >= PAGE_BYTES:
             changes.cursor = position
@@ -115,7 +112,8 @@ class _Page:
                 self._changes.families.append(family)
 
     def add(self, subject: str, name: str) -> None:
-        if (subject, name) not in self._added:
+        """Only workers read the plans of a problem on a network."""
+        if (subject, name) not in self._added and not (subject == "cell" and is_on_network(ProblemId(name))):
             self._added.add((subject, name))
             self.size += max(ITEM_BYTES, len(encode(self._describe(subject, name))))
 
@@ -130,6 +128,9 @@ class _Page:
                     changes.requests[name] = replace(record, question=bare, offers=record.offers[:1])
                 if not (record.closed or record.question.is_on_network):
                     self._add_if_new(record.question.problem().family)
+                if record.state == "searching" and record.question.is_on_network:
+                    for problem_id in record.origins.by_problem():
+                        changes.searches[problem_id] = problems.load(tables, problem_id)
                 if record.origins.run and not record.closed:
                     self.add("job", record.origins.run)
                 if record.offers_job:
@@ -158,8 +159,6 @@ class _Page:
 
     def _state(self, problem_id: ProblemId) -> ProblemState:
         fronts, record = self._fronts, problems.load(self._tables, problem_id)
-        if is_on_network(problem_id):
-            return ProblemState(record, tuple(starts.seeds(self._tables, fronts.front(problem_id))))
         problem = Problem.named(problem_id)
         front = self._proven(fronts.front(problem_id), problem)
         is_awaited = next(self._tables.open.values(f"{problem_id}/"), None) is not None

@@ -57,6 +57,12 @@ def chosen(question: Question, entries: list[Indexed], origin: Origin) -> Indexe
     return installed if 100 * best > (100 - WORTH_A_CHANGE) * own else winner
 
 
+def is_optimal(question: Question, costs: Costs, alike: list[Origin]) -> bool:
+    """Whether no plan could do better. Sites are no part of a problem, so alike origins' bounds differ."""
+    is_fast = question.prefer != "fastest" or costs[1] <= max(origin.least_delay for origin in alike)
+    return is_fast and costs[0] <= max(origin.lower_bound or 0 for origin in alike)
+
+
 @lru_cache(maxsize=4096)
 def bounds(problem: Problem) -> list[tuple[int, int]]:
     """The best front that the theorems allow, as (messages, steps), cheapest first."""

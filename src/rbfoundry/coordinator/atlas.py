@@ -6,11 +6,11 @@ from collections.abc import Container, Iterable, Iterator
 from rbfoundry.catalog.commands import Changes
 from rbfoundry.catalog.problems import RECENT_FAMILIES
 from rbfoundry.coordinator import policy
+from rbfoundry.coordinator.family import Family
 from rbfoundry.coordinator.phases import Moment
 from rbfoundry.coordinator.queues import KeyedQueue
 from rbfoundry.coordinator.search import Search
-from rbfoundry.coordinator.size_search import Family, SizeSearch
-from rbfoundry.core.problem import FamilyId, Problem, is_on_network
+from rbfoundry.core.problem import FamilyId, Problem
 
 MOST_IMPROVED = 16
 """Problems that idle workers search at a time."""
@@ -21,12 +21,12 @@ class Atlas:
         self.families: dict[FamilyId, Family] = {}
         self.unloaded: dict[FamilyId, None] = {}
         self._generation = 0
-        self._recent: dict[FamilyId, list[SizeSearch]] = {}
+        self._recent: dict[FamilyId, list[Search]] = {}
         """The latest last, each with the problems that its last survey found worth improving."""
         self._cancelled: set[str] = set()
         """The ids of background work that is not to be done."""
         self._surveys = KeyedQueue[FamilyId]()
-        self._improving: list[SizeSearch] | None = None
+        self._improving: list[Search] | None = None
 
     def update(self, changes: Changes, is_doubted: bool) -> None:
         """Once something `is_doubted`, any protocol may have gone."""
@@ -42,12 +42,10 @@ class Atlas:
         for name in self._recent if changes.cancelled else ():
             self.survey_soon(name)
 
-    def learn(self, changes: Changes) -> Iterator[Iterable[SizeSearch]]:
+    def learn(self, changes: Changes) -> Iterator[Iterable[Search]]:
         """Yields, step by step, the searches for which there is news."""
         changed = dict.fromkeys(changes.families)
         for problem_id, state in changes.problems.items():
-            if is_on_network(problem_id):
-                continue
             family = self.families.get((problem := Problem.named(problem_id)).family)
             if family and (family.is_loaded or family.name in changed):
                 search, changed[family.name] = family.search(problem), None
@@ -62,7 +60,7 @@ class Atlas:
             self.survey_soon(family.name)
             yield family.searches.values()
 
-    def search(self, problem: Problem) -> SizeSearch:
+    def search(self, problem: Problem) -> Search:
         return self._family(problem.family).search(problem)
 
     def _family(self, name: FamilyId) -> Family:
@@ -79,10 +77,9 @@ class Atlas:
             self._forget(oldest, active)
 
     def note_over(self, search: Search, active: Container[str]) -> None:
-        if isinstance(search, SizeSearch):
-            search.depths.clear()
-            if search.family.name not in self._recent:
-                self._forget(search.family.name, active)
+        search.depths.clear()
+        if search.family.name not in self._recent:
+            self._forget(search.family.name, active)
 
     def _forget(self, name: FamilyId, active: Container[str]) -> None:
         if not any(search.id in active for search in self.families[name].searches.values()):
@@ -93,7 +90,7 @@ class Atlas:
         if name in self._recent:
             self._surveys.put(name, -math.inf)
 
-    def survey(self, now: float, moment: Moment) -> Iterator[list[SizeSearch]]:
+    def survey(self, now: float, moment: Moment) -> Iterator[list[Search]]:
         """Nobody waits, so resize protocols for other sizes. Yields each family's searches that have jobs."""
         for name in self._surveys.take(now):
             if name in self._recent and (family := self.families[name]).is_loaded:
@@ -106,7 +103,7 @@ class Atlas:
                     search.resize_unasked()
                 yield [one for one in searches if one.resizing or one.spare_jobs(moment)]
 
-    def improving(self) -> list[SizeSearch]:
+    def improving(self) -> list[Search]:
         """The open problems that idle workers should search."""
         if self._improving is None:
             searches = [search for own in self._recent.values() for search in own]
@@ -115,7 +112,7 @@ class Atlas:
         return self._improving
 
 
-def _is_awake(search: SizeSearch, now: float) -> bool:
+def _is_awake(search: Search, now: float) -> bool:
     """Ends a round of idle search that has brought nothing."""
     if (barren := search.barren_seconds) >= search.round_end:
         rest = policy.FIRST_REST * (barren / policy.FIRST_ROUND) ** 2

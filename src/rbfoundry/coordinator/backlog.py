@@ -12,6 +12,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from enum import Enum, auto
 from itertools import count
+from operator import itemgetter
 from typing import NamedTuple
 
 from rbfoundry.api import Audit
@@ -24,6 +25,8 @@ AUDIT_RANGE = 64
 
 class Kind(Enum):
     AWAITED = auto()
+    TASK = auto()
+    """Only a task that was lost waits here, since the others are cut for the workers that take them."""
     CHECK = auto()
     """Also the proofs to redo, which are in nobody's name."""
     AUDIT = auto()
@@ -37,12 +40,13 @@ class Kind(Enum):
 class Want(NamedTuple):
     """A job that a search or a request needs. It takes its `owner`'s turn, unless nobody waits for it.
 
-    Jobs that are `closing` a request go first in their lane.
+    Jobs that are `closing` a request go first in their lane. The `bulk` ones of batches have another.
     """
 
     job: r.AnyJob
     owner: str | None = None
     closing: bool = False
+    bulk: bool = False
 
 
 @dataclass(slots=True, eq=False)
@@ -196,7 +200,9 @@ class Backlog:
         """Put a job where it now belongs."""
         wants, entry = list(self._wants.get(job_id, {}).values()), self._entries.get(job_id)
         job = wants[0].job if wants else self.stored.get(job_id)
-        owner = next((want.owner for want in wants if want.owner is not None), None)
+        owners = [(want.bulk, want.owner) for want in wants if want.owner is not None]
+        owners += [(True, job.engineer)] if isinstance(job, r.PrepareJob) else []
+        is_bulk, owner = min(owners, key=itemgetter(0), default=(False, None))
         was_awaited = self.owners.pop(job_id, None) is not None
         if not wants:
             self._wants.pop(job_id, None)
@@ -216,7 +222,8 @@ class Backlog:
         if isinstance(job, r.LiveJob):
             self.runs[job_id] = None
         if entry.is_running or job_id not in self._resting.ranks:
-            kind, name = self._lane_of(job) if owner is None else (Kind.AWAITED, owner)
+            awaited = Kind.TASK if isinstance(job, r.TaskJob) else Kind.AWAITED
+            kind, name = self._lane_of(job) if owner is None else (awaited, owner + "/batches" * is_bulk)
             same = left if left and (left.kind, left.name) == (kind, name) else self._lanes[kind].get(name)
             lane = entry.lane = self._lanes[kind][name] = same or Lane(kind, name)
             if entry.is_running:
@@ -235,8 +242,6 @@ class Backlog:
     def _lane_of(self, job: r.AnyJob) -> tuple[Kind, str]:
         if isinstance(job, r.AuditJob):
             return Kind.IDLE_AUDIT if r.is_background(job) else Kind.AUDIT, job.audit
-        if isinstance(job, r.PrepareJob):
-            return Kind.CHECK, job.engineer
         if isinstance(job, r.CheckJob | r.ReproveJob):
             return Kind.CHECK, job.engineer if isinstance(job, r.CheckJob) else ""
         if job.id in self.stored:

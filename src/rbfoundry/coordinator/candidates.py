@@ -10,7 +10,7 @@ from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 from rbfoundry.catalog.preferences import beats, is_beaten
-from rbfoundry.catalog.records import Indexed, Order, ProveJob, text_digest
+from rbfoundry.catalog.records import Indexed, ProveJob, text_digest
 from rbfoundry.net.messages import Find
 
 MOST_CANDIDATES = MOST_REJECTED = 64
@@ -25,9 +25,6 @@ BRIEFER = 1.5
 ADAPTED = -math.inf
 """The time of finding of a text that was made from one in the atlas."""
 
-Name = tuple[str, Order]
-"""The digest of a text, and a plan's ranks."""
-
 
 @dataclass(slots=True, eq=False)
 class Candidate:
@@ -38,8 +35,6 @@ class Candidate:
     note: bytes | None
     found_at: float
     """A request that has an answer waits only for what was found before its search ended."""
-    pinned: bool = False
-    """It is proved whatever beats it."""
     owed: bool = False
     large: bool = False
     """Its proof has outgrown one worker. It may then take days, and still decide nothing."""
@@ -53,20 +48,19 @@ class Candidate:
     @classmethod
     def of(cls, find: Find, found_at: float) -> "Candidate":
         lines = len(find.source.splitlines())
-        entry = Indexed(text_digest(find.source), find.costs, lines, find.order, grown=find.grown)
+        entry = Indexed(text_digest(find.source), find.costs, lines, grown=find.grown)
         return cls(entry, find.source, find.checked, find.note, found_at)
 
     @property
-    def name(self) -> Name:
-        return self.entry.digest, self.entry.order
+    def name(self) -> str:
+        return self.entry.digest
 
     def is_beaten_by(self, other: Indexed) -> bool:
         own = self.entry
         is_briefer = (
             own.lines < other.lines if own.costs == other.costs else own.lines * BRIEFER <= other.lines
         )
-        is_kept = self.pinned or (is_briefer and self.checked and not own.order)
-        return beats(other.costs, own.costs) and not is_kept
+        return beats(other.costs, own.costs) and not (is_briefer and self.checked)
 
     def may_overtake(self, better: "Candidate") -> bool:
         """Whether its proof could well end first. Finds of one cost are mostly one protocol, reworded."""
@@ -77,8 +71,8 @@ class Candidates:
     """`rejected` names those whose proofs failed."""
 
     def __init__(self) -> None:
-        self.rejected: deque[Name] = deque(maxlen=MOST_REJECTED)
-        self._all: dict[Name, Candidate] = {}
+        self.rejected: deque[str] = deque(maxlen=MOST_REJECTED)
+        self._all: dict[str, Candidate] = {}
 
     def __iter__(self) -> Iterator[Candidate]:
         return iter(self._all.values())
@@ -89,7 +83,7 @@ class Candidates:
     def add(self, new: Candidate, front: Sequence[Indexed]) -> bool:
         """Returns whether it is news. A text from the atlas gives way only to what is proven."""
         if known := self._all.get(new.name):
-            known.found_at, known.pinned = min(known.found_at, new.found_at), known.pinned or new.pinned
+            known.found_at = min(known.found_at, new.found_at)
             return False
         sure = [*front, *(other.entry for other in self if other.checked and new.found_at != ADAPTED)]
         if new.name in self.rejected or any(map(new.is_beaten_by, sure)):

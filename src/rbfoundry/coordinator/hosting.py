@@ -9,9 +9,10 @@ or reach a new coordinator later than its shards do. Meanwhile its search is the
 
 import math
 
-from rbfoundry.catalog.records import AnyJob
+from rbfoundry.catalog.records import AnyJob, problem_of_proof
 from rbfoundry.coordinator.backlog import Backlog
-from rbfoundry.coordinator.search import Search, problem_of_proof
+from rbfoundry.coordinator.networks.origins import OriginSearch
+from rbfoundry.coordinator.search import Search
 from rbfoundry.coordinator.searches import Searches
 from rbfoundry.coordinator.workers import WorkerRecord, Workers
 from rbfoundry.core.problem import Problem, is_on_network
@@ -22,11 +23,11 @@ class Hosting:
         self._workers, self._backlog, self._searches = workers, backlog, searches
         self._kept: set[str] = set()
         """The jobs whose shards a worker has been allowed to keep."""
-        self._inherited: dict[str, Search | None] = {}
+        self._inherited: dict[str, Search | OriginSearch | None] = {}
         """While this coordinator is new, the search that may bring each job back. None once that has."""
         self.inherits_until = math.inf
 
-    def owner(self, job_id: str) -> AnyJob | Search | None:
+    def owner(self, job_id: str) -> AnyJob | Search | OriginSearch | None:
         if known := self._backlog.get(job_id) or self.proving(job_id):
             return known
         if (search := self._inherited.get(job_id)) is None:
@@ -68,10 +69,10 @@ class Hosting:
             if worker.orders.drop_shard == subject:
                 self._workers.changed(worker)
 
-    def _search_of(self, job_id: str) -> Search | None:
+    def _search_of(self, job_id: str) -> Search | OriginSearch | None:
         if not job_id.startswith("prove/"):
             return None
         if is_on_network(problem_id := problem_of_proof(job_id)):
-            return self._searches.active.get(problem_id)
+            return self._searches.groups.searches.get(problem_id)
         self._searches.stir(search := self._searches.atlas.search(Problem.named(problem_id)))
         return search

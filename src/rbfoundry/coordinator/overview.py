@@ -9,14 +9,14 @@ from itertools import islice
 from typing import Any
 
 from rbfoundry.api import WorkerStatus
-from rbfoundry.catalog.records import AuditJob, is_background
+from rbfoundry.catalog.records import AuditJob, TaskJob, is_background
 from rbfoundry.coordinator.phases import Phase
 from rbfoundry.coordinator.scheduler import Scheduler, Unused
 from rbfoundry.coordinator.search import SUSPECT_LOSSES, Search
 from rbfoundry.coordinator.slices import Steps
 from rbfoundry.coordinator.tasks import Tasks
 from rbfoundry.coordinator.workers import WorkerRecord
-from rbfoundry.core.problem import ProblemId, is_on_network
+from rbfoundry.core.problem import ProblemId
 from rbfoundry.net import timing
 from rbfoundry.net.messages import Overview
 
@@ -56,12 +56,12 @@ def overview(scheduler: Scheduler, now: float) -> Steps[Overview]:
     warnings += _worker_warnings(scheduler, present, now)
     warnings += [f"{_named(job)} is held up: {why}" for job, why in islice(delays.items(), MOST_WARNINGS)]
     warnings += [
-        f"{search.losses} workers in a row died searching {_subject(search)}, so it gets only one"
+        f"{search.losses} workers in a row died searching {search.id}, so it gets only one"
         for search in staffed.values()
         if search.losses >= SUSPECT_LOSSES and not search.error
     ]
     failing = {
-        search.id: f"the search of {_subject(search)} has failed with {search.error}"
+        search.id: f"the search of {search.id} has failed with {search.error}"
         for search in searches.active.values()
         if now < search.failed_at + timing.LEASE
     }
@@ -71,13 +71,14 @@ def overview(scheduler: Scheduler, now: float) -> Steps[Overview]:
     shown = yield from tasks.listed()
     audits = (job.id for job in tasks.jobs.values() if isinstance(job, AuditJob) and not is_background(job))
     asked, improved = {*backlog.stored, *backlog.owners, *audits}, len(staffed.keys() - searches.needed)
+    on_networks = sum(len(line.owed) + line.turns for line in searches.groups.lines.values())
     return Overview(
         searching=staff,
         confirming=frozenset(closing[:MOST_SHOWN]),
         running=running,
         workers=tuple(listed),
-        searches=len(searches.needed) + improved,
-        jobs=len(asked | tasks.jobs.keys()),
+        searches=len(searches.needed) + on_networks + improved,
+        jobs=sum(not name.startswith("task/") for name in asked | tasks.jobs.keys()),
         barred=0 < barred == len(present),
         warnings=tuple(warnings),
         delays=dict(islice((held_up | delays).items(), MOST_SHOWN)),
@@ -101,23 +102,22 @@ def _of_requests(
         for source in backlog.sources(job_id)
     }
     for request in filter(None, map(scheduler.searches.requests.get, list(scheduler.searches.requests))):
-        own, is_closing = scheduler.searches.of(request), request.phase > Phase.SEARCHING
-        name = (
-            f"request/{request.record.id}" if request.record.question.is_on_network or not own else own[0].id
-        )
-        if request.record.question.is_on_network and (workers := sum(search.workers for search in own)):
+        search, group = scheduler.searches.of(request), scheduler.groups.open.get(request.record.id)
+        name = search.id if search else f"request/{request.record.id}"
+        if group and (
+            workers := sum(any(part.cpu_seconds for part in job.parts) for job in group.tasks.values())
+        ):
             staff[name] = workers
-        if is_closing:
+        if request.phase > Phase.SEARCHING and not (
+            group and any(not one.is_priced for one in group.stakes.values())
+        ):
             closing.append(request.record.id)
-            for entry in filter(None, (search.long_proof() for search in own)):
-                what = (
-                    f"a plan at a price of {entry.cost:,}"
-                    if entry.order
-                    else f"a find of {entry.cost:,} messages"
-                )
-                held_up[name] = f"{what} is being proved, which takes long"
-        for source in by_source.keys() & {name, *(search.id for search in own)} if by_source else ():
-            held_up[name] = by_source[source]
+            if search and (entry := search.long_proof()):
+                held_up[name] = f"a find of {entry.cost:,} messages is being proved, which takes long"
+            elif group and (proof := scheduler.groups.long_proof(group)):
+                held_up[name] = f"a plan at a price of {proof.costs[0]:,} is being proved, which takes long"
+        if name in by_source:
+            held_up[name] = by_source[name]
         if not scheduler.workers.fit:
             held_up[name] = _NO_WORKER
         yield
@@ -159,16 +159,19 @@ def _named(job_id: str) -> str:
     kind, _, rest = job_id.partition("/")
     if not rest:
         return f"check {job_id}"
+    if kind == "task":
+        return f"the search for request {rest.rpartition('/')[0]}"
     return f"the live run of {rest[:12]}" if kind == "live" else f"the job {job_id[:80]}"
-
-
-def _subject(search: Search) -> str:
-    return search.title if is_on_network(search.id) else search.id
 
 
 def _doing(worker: WorkerRecord, search: Search | None, is_host: bool) -> str:
     tasks = [f"search {search.title}"] if search else []
-    tasks += [type(order.job).__name__.removesuffix("Job").lower() for order in worker.jobs.values()]
+    for job in (order.job for order in worker.jobs.values()):
+        tasks.append(
+            "search on a network"
+            if isinstance(job, TaskJob)
+            else type(job).__name__.removesuffix("Job").lower()
+        )
     tasks += ["shard"] if is_host else []
     if worker.is_draining:
         return ", ".join([*tasks, "draining"]) if tasks else "drained"

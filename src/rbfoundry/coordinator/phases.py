@@ -1,17 +1,16 @@
 """An open request as the scheduler holds it. Pure.
 
-A request waits for one search for each distinct problem among its origins, and has a phase in each. Its own
-phase is the earliest of those.
+A request for a size waits in the search of that size, and one on a network has tasks cut from it.
 """
 
 import math
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from enum import IntEnum, auto
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 from rbfoundry.api import Effort, Question
-from rbfoundry.catalog.records import AnyJob, LiveJob, Origin, RequestRecord
+from rbfoundry.catalog.records import AnyJob, LiveJob, RequestRecord
 from rbfoundry.coordinator import policy
 from rbfoundry.coordinator.candidates import Candidate
 from rbfoundry.core.problem import ProblemId
@@ -22,7 +21,7 @@ class Phase(IntEnum):
     """The ledger has yet to say what it holds for the problem, or offered protocols are being proved."""
     SEARCHING = auto()
     PROVING = auto()
-    """Its search is over. It waits for proofs, and for what other sizes or tariffs have to offer."""
+    """Its search is over. It waits for proofs, and for what other sizes have to offer."""
     CONFIRMING = auto()
     """It waits only for the live run of its answer."""
     READY = auto()
@@ -47,39 +46,35 @@ class Moment(NamedTuple):
         return policy.ROOMY_WORKERS * (self.problems - 1) < self.workers
 
 
+class Searched(Protocol):
+    phase: Phase
+
+
 @dataclass(slots=True, eq=False)
 class Request:
-    """An open request. It waits for its searches, or for one stored job that it must `run`.
+    """An open request. It waits for its search, or for one stored job that it must `run`.
 
     That job proves the protocols that it offers, or runs its plans once the ledger has fixed them.
     """
 
     record: RequestRecord
-    inherited: bool
-    """It was open before this coordinator led."""
-    joined_at: float
-    waiters: dict[ProblemId, "Waiter"] = field(default_factory=dict)
+    search: Searched | None = None
     run: AnyJob | None = None
 
     @property
     def phase(self) -> Phase:
-        if self.record.offers_job:
-            return Phase.LOADING
-        phases = (waiter.phase for waiter in self.waiters.values())
-        return min(phases, default=Phase.CONFIRMING if self.run else Phase.READY)
+        if self.search:
+            return self.search.phase
+        return Phase.LOADING if self.record.offers_job else Phase.CONFIRMING if self.run else Phase.READY
 
 
 @dataclass(slots=True, eq=False)
 class Waiter:
-    """A request's part in one search."""
+    """A request's part in the search of its size."""
 
     record: RequestRecord
-    origins: list[Origin]
-    """Those of the request that have this problem."""
     began: Effort
     """The problem's effort when its own search began."""
-    inherited: bool
-    joined_at: float
     searched: bool
     """It has needed some search, or may have under an earlier coordinator."""
     phase: Phase = Phase.LOADING
@@ -94,8 +89,7 @@ class Waiter:
     lead: ProblemId | None = None
     """On a crowded cluster, a smaller size that is searched in this problem's place."""
     review: int = 0
-    reviewed_at: float = -math.inf
-    """The number and the time of the last review that looked at it."""
+    """The number of the last review that looked at it."""
 
     @property
     def question(self) -> Question:

@@ -6,14 +6,16 @@ stays, since it may hold hours of work that only wait for the ledger, and the la
 
 import heapq
 import math
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from itertools import chain, count, islice
 
-from rbfoundry.catalog.records import AnyJob, ProblemJob, is_background, may_be_given_up
+from rbfoundry.catalog.records import AnyJob, ProblemJob, TaskJob, is_background, may_be_given_up
 from rbfoundry.coordinator import policy
 from rbfoundry.coordinator.backlog import Backlog, Kind, Lane
+from rbfoundry.coordinator.networks.groups import Groups, Line, Urgency
 from rbfoundry.coordinator.retries import Retries
 from rbfoundry.coordinator.workers import SLOW_JOB_SECONDS, Load, WorkerRecord, Workers
+from rbfoundry.core.problem import ProblemId
 from rbfoundry.net import timing
 from rbfoundry.net.messages import JobOrder, JobReport
 
@@ -21,6 +23,8 @@ MOST_JOBS = 4
 """On one worker. One that a request waits for may exceed that twofold if it is its engineer's only one."""
 OTHER_PLACES = MOST_JOBS - 1
 """On one worker, for checks, audits and the like, however many jobs requests wait for there."""
+MOST_TASKS = 2
+"""On one worker. The second is there only until the first has ended, when an engineer is owed the worker."""
 APART_SECONDS = 30.0
 """Jobs that may be killing workers are kept apart, until one has computed for this long."""
 MOST_COMPARED = 256
@@ -71,7 +75,11 @@ class Placing:
     def adopt(self, worker: WorkerRecord) -> None:
         """A worker that arrives after a takeover or a lost connection keeps the jobs that nobody else has."""
         for job_id, report in worker.poll.jobs.items() if worker.poll else ():
-            if (job := self._backlog.get(job_id)) and not (job_id in self.holders or report.done):
+            if (
+                (job := self._backlog.get(job_id))
+                and job_id not in self.holders
+                and (report.job or not report.done)
+            ):
                 self._give(worker, JobOrder(job, report.handed, awaited=report.awaited))
 
     def host_died(self, job_id: str, host: WorkerRecord, machine: str) -> None:
@@ -160,6 +168,36 @@ class Placing:
         if self._workers.count(lambda load: not load.reserved):
             yield from self._serve(self._backlog.lanes(Kind.AWAITED), places)
 
+    def place_tasks(self, groups: Groups, given: Mapping[ProblemId, int]) -> Iterator[None]:
+        """A line runs as many tasks as it is `given` workers, and more on workers that have nothing else."""
+        workers = self._workers
+
+        def lightest(load: Load) -> tuple[object, ...]:
+            return load.tasks, load.seniority, load
+
+        def is_spare(load: Load) -> bool:
+            return not (load.tasks or load.seniority or load.lent)
+
+        def suits(line: Line) -> Callable[[Load], bool]:
+            if line.urgency is not Urgency.SPARE and line.tasks < given[line.name]:
+                return lambda load: load.tasks < MOST_TASKS
+            return is_spare if line.urgency is Urgency.OWED else lambda load: load.is_idle
+
+        lost = self._backlog.lanes(Kind.TASK)
+        yield from self._serve(lost, lambda _: workers.having(lambda load: load.tasks < MOST_TASKS, lightest))
+        lines = list(groups.lines.values())
+        while lines := [line for line in lines if line.queue]:
+            line = min(lines, key=lambda one: (one.urgency is Urgency.SPARE, one.tasks - given[one.name]))
+            if (worker := next(workers.having(suits(line), lightest), None)) is None:
+                lines.remove(line)
+                continue
+            width = max(given[line.name], line.tasks + workers.count(is_spare), 1)
+            if job := groups.cut(line, width, worker.familiar):
+                worker.familiar = tuple(part.problem_id for part in job.parts)
+                self._give(worker, JobOrder(job, next(self._numbers), awaited=True))
+                self._backlog.start(job.id)
+            yield
+
     def place_others(self, searching: bool, calm: bool) -> Iterator[None]:
         """The first job of a lane goes beside whatever a worker holds. Only the others need an idle one."""
         backlog, workers = self._backlog, len(self._workers.usable)
@@ -246,7 +284,11 @@ class Placing:
             self._backlog.rest(job.id, now + REST_SECONDS)
             return
         worker, is_awaited = self._workers[name], lane.kind is Kind.AWAITED
-        is_urgent = is_awaited or (lane.kind is Kind.RUN and self._waited(job.id) >= policy.OVERDUE)
+        is_urgent = (
+            is_awaited
+            or isinstance(job, TaskJob)
+            or (lane.kind is Kind.RUN and self._waited(job.id) >= policy.OVERDUE)
+        )
         worker.job_at = now if is_awaited else worker.job_at
         self._give(worker, JobOrder(job, next(self._numbers), fault, is_urgent))
         self._backlog.start(job.id)

@@ -41,27 +41,21 @@ FAR = 0.15
 """A budget this far below is out of reach even of a search that still gains, unless that is young."""
 
 # The search of an origin on a network
-PLAN_TIME_LIMIT, STALLED_CPU, PLAN_NODES = 5.25, 60.0, 9
-"""How long a request on a network is searched, and the least CPU time after which one origin's search may end
-early. With fewer nodes, both go by their square."""
-STALLED = 4
-"""It ends early only once it has had this many times the CPU time of its last gain."""
-PLAN_CPU, MOST_PLAN_CPU, PLAN_CPU_NODES = 32.0, 8.0, 14
-"""The factor in the CPU time that an origin's search is owed, and the most that one group earns it.
-With fewer nodes, both go by their square."""
-MOST_GROUPS = 20
-"""A search is owed at most what this many groups could earn. A lone request gets as much on 32 cores."""
-MOST_OVERTIME = 2
-"""If its workers have less than a core each, the time limit grows by at most this factor."""
+TURN, FIRST_TURN = 3.0, 0.5
+"""The most CPU time for which a task searches one origin. The turns of a `--time` grow from the first."""
+MOST_PLAN_CPU = 20.0
+"""A search that has a plan and still gains ends after this much, times the seeds that it is owed."""
+MOST_SEEDS = 8
+"""The workers that begin a search together, each with its own seed."""
+SEEDS_A_SECOND = 2
+"""A search that goes on may have so many more workers for each CPU-second that it has had."""
 
 # Proofs
 HEAD_START = 0.5
 """With workers to spare, the best protocol so far is proved and run this long before its search ends."""
-SAVE, SAVE_CPU, PLAN_SAVE_CPU, BACKLOG_SAVE_CPU = 1.0, 1.0, 4.0, 10.0
-"""The time and the CPU time between two proofs of a search's best finds, while nobody needs them yet. A
-plan's proof costs more. Under a backlog, most default searches have only their last finds proved."""
-FLUSH = 0.4
-"""Workers hold back a plan while they may yet improve it. They hand it over this soon after a search ends."""
+SAVE, SAVE_CPU, BACKLOG_SAVE_CPU = 1.0, 1.0, 10.0
+"""The time and the CPU time between two proofs of a size's best finds, while nobody needs them yet. Under a
+backlog, most default searches have only their last finds proved."""
 LONG_PROOF = 10.0
 """A request that has waited for one proof for this long says so."""
 
@@ -126,23 +120,19 @@ def _is_gaining(aim: Aim) -> bool:
     return aim.gained_at > aim.cpu_seconds / 2
 
 
-def for_better_plan(
-    aim: Aim, nodes: int, groups: float, gap: float, waited: float, cores: float = 1.0
-) -> Allowance:
-    """For a request that has `waited`. Its time runs from its arrival, but its CPU time is owed in any case.
+def seeds_for(worth: float) -> int:
+    """How many searches an origin is owed that serves so many groups."""
+    return min(max(1, math.isqrt(round(worth))), MOST_SEEDS)
 
-    The search's origins make up so many `groups`, or such a part of one, and a `gap` of the plan's price is
-    above the lower bound. Both say what a cheaper plan could save. Each worker has had so many `cores`.
-    """
-    size = min(1, nodes / PLAN_NODES) ** 2
-    time_limit = max(TIME_LIMIT, PLAN_TIME_LIMIT * size) / min(max(cores / WHOLE_CORE, 1 / MOST_OVERTIME), 1)
-    is_stalled = aim.cpu_seconds >= max(STALLED * aim.gained_at, STALLED_CPU * size * min(groups, 1))
-    seconds = 0.0 if is_stalled or waited >= time_limit else time_limit
-    most = MOST_PLAN_CPU * min(max(1, groups), MOST_GROUPS)
-    owed = min(max(PLAN_CPU * math.sqrt(groups) * gap, TIME_LIMIT_CPU), most)
-    return Allowance(
-        max(seconds, (aim.found_at or 0.0) + TIME_LIMIT), owed * min(1, nodes / PLAN_CPU_NODES) ** 2
-    )
+
+def most_turns(aim: Aim) -> int:
+    """At a time. Hundreds of first turns would only each save a plan that another beats."""
+    return MOST_SEEDS + int(SEEDS_A_SECOND * aim.cpu_seconds)
+
+
+def for_better_plan(aim: Aim, worth: float) -> Allowance:
+    """The most, for an origin that serves so many groups. Nearly all stop gaining sooner, and so end."""
+    return Allowance((aim.found_at or 0.0) + TIME_LIMIT, MOST_PLAN_CPU * seeds_for(worth))
 
 
 def for_first_plan(lacking: int, workers: int) -> Allowance:

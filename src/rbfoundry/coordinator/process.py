@@ -176,10 +176,10 @@ class Coordinator:
 
     async def _next_page(self, cursor: Cursor | None, unread: Changes | None = None) -> tuple[Changes, float]:
         """Also returns when it was asked for."""
-        asked, coming = time.monotonic(), {*unread.families, *unread.problems} if unread else ()
+        asked, coming = time.monotonic(), set(unread.families) if unread else ()
         fresh = asked - self.read_at < REVOCATION_SECONDS / 2 and not self._due.is_set()
-        families, on_networks = self.scheduler.searches.wanted(coming) if self.scheduler else ((), ())
-        query = GetChanges(cursor, families, self.scheduler is not None, on_networks)
+        families = self.scheduler.searches.wanted(coming) if self.scheduler else ()
+        query = GetChanges(cursor, families, self.scheduler is not None)
         return await self.catalog.query(query, wait=self._succession.look_seconds if fresh else 0.0), asked
 
     async def _take_lead(self) -> None:

@@ -13,12 +13,13 @@ from msgspec.structs import replace
 from rbfoundry.api import Effort, Question
 from rbfoundry.catalog.preferences import is_beaten
 from rbfoundry.catalog.problems import current
-from rbfoundry.catalog.records import Aim, Costs, Indexed, SearchRecord
+from rbfoundry.catalog.records import Aim, Costs, Indexed, ProveJob, ResizeJob, SearchRecord, TaskJob
 from rbfoundry.coordinator import policy
 from rbfoundry.net import timing
 
 MOST_GIVEN_UP = 3
 """Of the jobs that ended without a result, an answer tells of so many."""
+MOST_AIMS = 64
 
 
 class Progress:
@@ -36,7 +37,7 @@ class Progress:
         if generation != self.record.generation:
             self.record, self._gained = current(self.record, generation), {}
 
-    def spend(self, effort: Effort, names: Iterable[int], most_aims: int) -> None:
+    def spend(self, effort: Effort, names: Iterable[int], most_aims: int = MOST_AIMS) -> None:
         """It counts for the aims with these names. Only so many of the latest aims are kept."""
         aims = dict(self.record.aims)
         for name in names:
@@ -66,6 +67,17 @@ class Progress:
     def note_given_up(self, note: str) -> None:
         if note not in self.record.given_up:
             self.change(given_up=(*self.record.given_up, note)[-MOST_GIVEN_UP:])
+
+    def note_unfinished(self, job: ProveJob | ResizeJob | TaskJob, why: str) -> None:
+        if isinstance(job, TaskJob):
+            what = "the pricing of the atlas's plans" if job.parts[0].prices else "the search of an origin"
+        else:
+            what = (
+                "the proof of a find"
+                if isinstance(job, ProveJob)
+                else "the resizing of the atlas's protocols"
+            )
+        self.note_given_up(f"{what} did not finish: {why or 'it was too large'}")
 
     def note_unproven(self, finds: Iterable[Costs], proven: Collection[Indexed]) -> None:
         """The `finds` are those that await their proofs now."""

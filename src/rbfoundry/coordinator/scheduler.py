@@ -36,6 +36,7 @@ from rbfoundry.catalog.records import (
     ProveJob,
     Staff,
     Stamp,
+    TaskJob,
 )
 from rbfoundry.coordinator import policy
 from rbfoundry.coordinator.backlog import Backlog, Kind
@@ -51,7 +52,7 @@ from rbfoundry.coordinator.slices import Limit, Steps
 from rbfoundry.coordinator.staffing import Staffing
 from rbfoundry.coordinator.workers import WorkerRecord, Workers
 from rbfoundry.net import timing
-from rbfoundry.net.messages import BorrowHosts, JobReport, Lead, Orders, Poll
+from rbfoundry.net.messages import BorrowHosts, JobReport, Lead, Orders, Poll, own_to_tell
 
 LARGE_SHARD_BYTES = 64 << 20
 """A smaller one cannot be what ran its worker out of memory."""
@@ -69,7 +70,8 @@ class Scheduler:
         self.epoch, self._number = epoch, epoch << _SERIAL_BITS
         self.backlog, self._shares = Backlog(), Shares()
         self.workers = Workers(self.backlog.owners, now)
-        self.searches = Searches(self.backlog, self._shares)
+        self.searches = Searches(self.backlog, self._shares, epoch)
+        self.groups = self.searches.groups
         self._staffing = Staffing(self.workers, self.searches, self._shares, self._number)
         self.placing = Placing(
             self.workers, self.backlog, self._number, lambda: self._staffing.least_missed(self._searchers())
@@ -214,9 +216,12 @@ class Scheduler:
         if isinstance(job, ProblemJob) and self.searches.is_outdated(report):
             self.placing.take(worker, job_id)
             return True
-        if isinstance(job, ProblemJob):
+        if on_network := own_to_tell(job):
+            self.groups.reported(on_network, report, len(self.workers.usable))
+            worker.checked += sum(turn.effort.checked for turn in report.turns)
+        elif isinstance(job, ProblemJob):
             self.searches.reported(job, report)
-        if report.done and isinstance(job, ProblemJob | AuditJob):
+        if report.done and isinstance(job, ProblemJob | AuditJob | TaskJob):
             if self.backlog.is_open(job):
                 self.backlog.finish(job_id)
             self.placing.take(worker, job_id)
@@ -238,7 +243,7 @@ class Scheduler:
         """Reserve hosts for a sharded check, and return their addresses."""
         job, usable = self.backlog.get(ask.job), list(self.workers.usable.values())
         engineer = job.engineer if isinstance(job, CheckJob) else self.backlog.owners.get(ask.job, "")
-        self.reservations.review(bool(self.searches.needed), self.workers.lendable, now)
+        self.reservations.review(self.searches.is_searching, self.workers.lendable, now)
         spare = isinstance(job, ProveJob) and ask.job not in self.backlog.owners
         self.hosting.allow(ask.subject)
         hosts = self.reservations.lend(ask, engineer, usable, now, spare)
@@ -273,6 +278,7 @@ class Scheduler:
         searches, workers, placing = self.searches, self.workers, self.placing
         # Without plans or workers nothing is found, and without the ledger nothing saved.
         searches.clock += self._unspent if self._planned and self._is_saving and workers.ready else 0.0
+        self.groups.clock = searches.clock
         self._unspent, self._planned, self.is_behind = 0.0, False, False
 
         def some(steps: Iterable[T]) -> Iterator[T]:
@@ -289,7 +295,9 @@ class Scheduler:
         for problem_id in chain(*with_news, some(searches.due())):
             searches.review(problem_id, moment)
             self._staffing.advise(problem_id)
-        searching = bool(searches.needed)
+        for _ in range(MAIN_SLICES):
+            deque(some(self.groups.reviews()), 0)
+        searching = searches.is_searching
         visits = (some(workers.to_visit.take(now)) for _ in range(MAIN_SLICES if is_adopting else 1))
         for name in chain(*visits):
             self._visit(workers[name])
@@ -305,12 +313,18 @@ class Scheduler:
         for search in chain.from_iterable(some(searches.atlas.survey(now, moment))) if may_improve else ():
             searches.stir(search)
         searches.improve(searches.atlas.improving() if may_improve and not searching else ())
+        was_behind, self.is_behind = self.is_behind, False
         deque(some(self._shares.balance(self._searchers(), now)), 0)
         self._staffing.follow_shares()
+        # How a group is divided depends on its line's whole share, and on the tasks that workers bring along.
+        if not (self.is_behind or (is_adopting and now < self._began + 2 * timing.LATE)):
+            for _ in range(MAIN_SLICES):
+                deque(some(placing.place_tasks(self.groups, self._shares.given)), 0)
+        self.is_behind |= was_behind
 
         ordered = filter(None, map(workers.get, chain(*(some(workers.to_order.take()) for _ in range(2)))))
         reordered = [worker for worker in ordered if self._reorder(worker)]
-        self._planned, self.is_behind = True, self.is_behind or searches.has_news
+        self._planned, self.is_behind = True, self.is_behind or searches.has_news or self.groups.has_news
         return reordered
 
     def hold(self, worker: WorkerRecord) -> float:
@@ -352,7 +366,7 @@ class Scheduler:
     def _searchers(self) -> int:
         """A worker with a job or a shard searches too, if that is needed to keep half of them searching."""
         free = self.workers.count(lambda load: load.is_free)
-        if not self.searches.needed:
+        if not self.searches.is_searching:
             return free
         return max(free, (self.workers.ready + (not self.placing.puts_search_off())) // 2)
 
@@ -402,13 +416,16 @@ class Scheduler:
             if self._is_early(worker):
                 self.workers.to_visit.put(worker.name, self._now + 2 * timing.LOOK)
                 return
+            for report in worker.poll.jobs.values() if worker.poll else ():
+                if report.job:
+                    self.groups.adopt(report.job)
             self.placing.adopt(worker)
         worker.is_seen = worker.poll is not None
         if worker.lent_to and not self.reservations.may_host(worker, worker.lent_to):
             worker.lent_to = None
         self.workers.changed(worker)
         for job_id in list(worker.jobs):
-            self.placing.review(job_id, bool(self.searches.needed), self._is_saving)
+            self.placing.review(job_id, self.searches.is_searching, self._is_saving)
         self._staffing.review(worker)
         self.workers.watch(worker)
 
@@ -429,7 +446,7 @@ class Scheduler:
             for name, (why, worker) in self.unused.items()
             if now < worker.heard + (timing.AWAY if why == "silent" else timing.SILENT)
         }
-        self.reservations.review(bool(self.searches.needed), self.workers.lendable, now)
+        self.reservations.review(self.searches.is_searching, self.workers.lendable, now)
         for job_id in self.reservations.closed_jobs():
             if not self.hosting.proving(job_id):
                 self.reservations.end(job_id)

@@ -10,25 +10,24 @@ from collections import Counter
 from collections.abc import Container, Iterable, Iterator
 from itertools import islice
 
-from msgspec.structs import replace
-
 from rbfoundry.catalog.commands import Changes
 from rbfoundry.catalog.records import ProblemJob, RequestRecord, ResizeJob, SearchRecord
 from rbfoundry.catalog.runs import live_job_id
 from rbfoundry.coordinator.atlas import Atlas
 from rbfoundry.coordinator.backlog import Backlog, Want
+from rbfoundry.coordinator.networks.groups import Groups
 from rbfoundry.coordinator.phases import Moment, Phase, Request
-from rbfoundry.coordinator.plan_search import PlanSearch
+from rbfoundry.coordinator.progress import Progress
 from rbfoundry.coordinator.queues import KeyedQueue
 from rbfoundry.coordinator.search import MOST_REVIEWED, SUSPECT_LOSSES, Search
 from rbfoundry.coordinator.shares import Claim, Shares
 from rbfoundry.coordinator.slices import Steps
-from rbfoundry.core.problem import FamilyId, Problem, ProblemId, is_on_network
+from rbfoundry.core.problem import FamilyId, Problem, ProblemId
 from rbfoundry.net import timing
 from rbfoundry.net.messages import JobReport, SearchOrder, Work
 
 MOST_REPORTED = 128
-"""Problems in one command, each counted once for every request that it is to close."""
+"""Problems in one command, and requests that it is to close."""
 MOST_WANTED = 120
 SHORTEST_PAUSE, REVIEWS_A_SECOND, PAUSE_SHARE = 0.025, 1000, 1 / 8
 """Without news, searches are reviewed at this rate in all. One that has lately had news pauses for no more
@@ -38,8 +37,9 @@ IDLE_CPU = 1e3
 
 
 class Searches:
-    def __init__(self, backlog: Backlog, shares: Shares) -> None:
+    def __init__(self, backlog: Backlog, shares: Shares, epoch: int) -> None:
         self.now = self.clock = 0.0
+        self.groups = Groups(backlog, shares, epoch)
         self.atlas = Atlas()
         self.requests: dict[str, Request] = {}
         self.active: dict[ProblemId, Search] = {}
@@ -54,8 +54,7 @@ class Searches:
         self._attempts: dict[str, int] = {}
         self._awaited: set[ProblemId] = set()
         self._improving: list[ProblemId] = []
-        self._unloaded: dict[ProblemId, None] = {}
-        self._unsaved: dict[ProblemId, Search] = {}
+        self._unsaved: dict[ProblemId, Progress] = self.groups.unsaved
         self._confirming: dict[str, set[str]] = {}
         """By the id of a stored job, the requests that wait for it."""
         self._load: Counter[str] = Counter()
@@ -79,11 +78,9 @@ class Searches:
         self.generation = changes.generation
         if is_doubted:
             self._doubted_at = self._version
+            self.groups.doubt(self.generation)
         self.atlas.update(changes, is_doubted)
         for search in self.active.values() if is_doubted or changes.cancelled else ():
-            if is_doubted and isinstance(search, PlanSearch):
-                search.doubt(self.generation)
-                self._unloaded[search.id] = None
             if is_doubted or not search.waiters:
                 self.stir(search)
         inherited, self._is_listing = changes.fresh or self._is_listing, changes.cursor.listing is not None
@@ -91,18 +88,11 @@ class Searches:
             if record.id in self.requests and record != self.requests[record.id].record:
                 self._leave(record.id)
             if not (record.closed or record.id in self.requests):
-                self._join(Request(record, inherited, self.clock))
+                self._join(Request(record), changes, inherited)
             yield
         for searches in self.atlas.learn(changes):
             self._stir_active(search.id for search in searches)
             yield
-        for problem_id, state in changes.problems.items():
-            if isinstance(known := self.active.get(problem_id), PlanSearch):
-                ended = self._unsaved.get(problem_id)  # An earlier search of it is ahead of the ledger.
-                latest = replace(state, record=ended.record) if ended else state
-                known.learn(latest, self.generation, not known.is_known)
-                self._unloaded.pop(problem_id, None)
-                self.stir(known)
         for key, attempt in changes.attempts.items():
             if self._attempts.get(key, 1) != attempt:
                 self._attempts[key] = attempt
@@ -111,26 +101,27 @@ class Searches:
             for request_id in sorted(self._confirming[job_id]):
                 self._await_run(self.requests[request_id], job_id)
 
-    def _join(self, request: Request) -> None:
+    def _join(self, request: Request, changes: Changes, inherited: bool) -> None:
         record = request.record
         self.requests[record.id] = request
         if run := _run_of(record):
             self._confirming.setdefault(run, set()).add(record.id)
             self._await_run(request, run)
-            return
-        for problem_id in record.origins.by_problem():
-            search = self._search(problem_id)
+        elif record.question.is_on_network:
+            request.search = self.groups.join(record, changes.searches, inherited)
+        else:
+            search = self._search(record.origins.each[0].problem_id)
             search.settle(self.clock)
-            search.join(request)
-            self._awaited.add(problem_id)
+            request.search = search.join(record, inherited)
+            self._awaited.add(search.id)
             self.stir(search)
-        if not record.question.is_on_network:
-            self.atlas.note_asked(record.question.problem().family, self.active)
+            self.atlas.note_asked(search.problem.family, self.active)
 
     def _await_run(self, request: Request, job_id: str) -> None:
         request.run, record = self._backlog.stored.get(job_id), request.record
         self._backlog.want(
-            f"request/{record.id}", [Want(request.run, record.engineer, True)] if request.run else ()
+            f"request/{record.id}",
+            [Want(request.run, record.engineer, True, record.bulk)] if request.run else (),
         )
         if request.run is None and not record.offers_job:
             self._ready.put(record.id, self.now)
@@ -143,7 +134,9 @@ class Searches:
             self._confirming[run].remove(request_id)
             if not self._confirming[run]:
                 del self._confirming[run]
-        for search in self.of(request):
+        elif request_id in self.groups.open:
+            self.groups.leave(request_id)
+        elif search := self.of(request):
             search.settle(self.clock)
             search.leave(request_id)
             self.stir(search)
@@ -152,11 +145,7 @@ class Searches:
 
     def _search(self, problem_id: ProblemId) -> Search:
         if problem_id not in self.active:
-            if is_on_network(problem_id):
-                self._unloaded[problem_id] = None
-                self.active[problem_id] = PlanSearch(problem_id, self.active)
-            else:
-                self.active[problem_id] = self.atlas.search(Problem.named(problem_id))
+            self.active[problem_id] = self.atlas.search(Problem.named(problem_id))
         return self.active[problem_id]
 
     def stir(self, search: Search) -> None:
@@ -182,8 +171,6 @@ class Searches:
         It says nothing twice, so its finds are kept even before the ledger has told of their problem.
         """
         search = self._search(problem_id)
-        if problem_id in self._unloaded:
-            self._unloaded[problem_id] = self._unloaded.pop(problem_id)
         if is_news := search.heard(worker, work, self.clock):
             self.stir(search)
             self.effort_is_due |= any(waiter.record.question.first for waiter in search.searching())
@@ -227,6 +214,11 @@ class Searches:
     # Reviews
 
     @property
+    def is_searching(self) -> bool:
+        """Whether any request needs workers to search."""
+        return bool(self.needed) or self.groups.is_searching
+
+    @property
     def has_news(self) -> bool:
         return bool(self._stirred) or (bool(self._timers) and self._timers.lowest <= self.now)
 
@@ -237,7 +229,9 @@ class Searches:
         return self._timers.take(self.now)
 
     def moment(self, workers: int) -> Moment:
-        return Moment(self.clock, self._version, self._attempts, workers, len(self._awaited))
+        return Moment(
+            self.clock, self._version, self._attempts, workers, len(self._awaited) + len(self.groups.searches)
+        )
 
     def review(self, problem_id: ProblemId, moment: Moment) -> None:
         search = self.active[problem_id]
@@ -249,15 +243,13 @@ class Searches:
         self._claim(search)
         self._stir_active(other.id for other in search.affected())
         for request_id, waiter in search.waiters.items():
-            is_new = waiter.phase is Phase.READY and request_id not in self._ready.ranks
-            if is_new and self.requests[request_id].phase is Phase.READY:
+            if waiter.phase is Phase.READY and request_id not in self._ready.ranks:
                 self._ready.put(request_id, self.now)
         if search.progress.is_unsaved:
-            self._unsaved[problem_id] = search
+            self._unsaved[problem_id] = search.progress
         self._timers.discard(problem_id)
         if search.is_over and not wants and problem_id not in self._improving:
             del self.active[problem_id]
-            self._unloaded.pop(problem_id, None)
             self._stirred.discard(problem_id)
             self.atlas.note_over(search, self.active)
         elif search.is_timed:
@@ -289,36 +281,46 @@ class Searches:
 
     # What comes out
 
-    def of(self, request: Request) -> list[Search]:
-        return [self.active[problem_id] for problem_id in request.waiters]
+    def of(self, request: Request) -> Search | None:
+        """The search of its size."""
+        return self.active.get(request.record.origins.each[0].problem_id) if request.search else None
 
-    def wanted(self, coming: Container[str] = ()) -> tuple[tuple[FamilyId, ...], tuple[ProblemId, ...]]:
-        """The families, and the problems on networks, to ask the ledger about. The latest go first."""
-        families = (one for one in reversed(self.atlas.unloaded) if one not in coming)
-        problems = (one for one in reversed(self._unloaded) if one not in coming)
-        return tuple(islice(families, MOST_WANTED)), tuple(islice(problems, MOST_WANTED))
+    def wanted(self, coming: Container[str] = ()) -> tuple[FamilyId, ...]:
+        """The families to ask the ledger about. The latest go first."""
+        return tuple(islice((one for one in reversed(self.atlas.unloaded) if one not in coming), MOST_WANTED))
 
     def order(self, problem_id: ProblemId) -> SearchOrder | None:
         return self.active[problem_id].order(self.now) if problem_id in self.active else None
 
     def has_ready(self, now: float) -> bool:
+        for request_id in self.groups.ready.keys() - self._ready.ranks.keys():
+            self._ready.put(request_id, now)
+        self.groups.ready.clear()
         while self._ready and self.requests[self._ready.first].phase is not Phase.READY:
             self._ready.discard(self._ready.first)
         return bool(self._ready) and self._ready.lowest <= now
 
     def news(self, now: float) -> tuple[dict[ProblemId, SearchRecord], list[str]]:
         """The records to save, and the requests to close."""
-        chosen, decided, self.effort_is_due = list[Search](), list[str](), False
+        chosen, decided, self.effort_is_due = dict[ProblemId, None](), list[str](), False
         while len(chosen) < MOST_REPORTED > len(decided) and self.has_ready(now):
             decided.append(request_id := self._ready.first)
-            chosen += self.of(self.requests[request_id])
+            request = self.requests[request_id]
+            if search := self.of(request):
+                search.settle(self.clock)
+                self._unsaved[search.id] = search.progress
+            chosen |= {
+                one.problem_id: None for one in request.record.origins.each if one.problem_id in self._unsaved
+            }
             self._ready.put(request_id, now + timing.PULSE)
-        chosen[:0] = islice(self._unsaved.values(), max(0, MOST_REPORTED - len(chosen)))
-        for search in chosen:
-            search.settle(self.clock)
-            search.progress.is_unsaved = False
-            self._unsaved.pop(search.id, None)
-        return {search.id: search.record for search in chosen}, decided
+        chosen |= dict.fromkeys(islice(self._unsaved, max(0, MOST_REPORTED - len(chosen))))
+        records = {}
+        for problem_id in chosen:
+            if search := self.active.get(problem_id):
+                search.settle(self.clock)
+            progress = self._unsaved.pop(problem_id)
+            records[problem_id], progress.is_unsaved = progress.record, False
+        return records, decided
 
 
 def _run_of(record: RequestRecord) -> str | None:

@@ -38,39 +38,29 @@ MOST_REFRESHED = 256
 SWAPS_A_SECOND = 300.0
 """The most workers that leave one search for another. Each costs the coordinator a millisecond."""
 TURN_SECONDS = 10.0
-"""The CPU time for which a search that stands in line keeps its first worker, before it goes to the back.
-
-An engineer who has had no worker for this long has the full weight for one, for as long again."""
-LINE_SECONDS = 0.25
-"""The least CPU time that such a search counts as having had, for its engineer's weight."""
+"""An engineer who has had no worker for this long has the full weight for one, for as long again."""
 
 
 class Claim(Struct, frozen=True):
     """A problem that wants workers, with the CPU time it has `used`. It is `suspect` while they die.
 
-    Searches that need seconds each would only slow each other by taking short turns. They have a `place` in
-    line, and get one worker each in that order. Further workers go by the `gain` to be expected, at most 1.
+    A line of requests on networks claims them under its name, and says the `most` that it has tasks for.
     """
 
     problem_id: ProblemId
     engineers: frozenset[str]
     used: float
     suspect: bool = False
-    place: int | None = None
-    gain: float = 1.0
+    most: int | None = None
 
     @property
     def most_workers(self) -> int:
-        return 1 if self.suspect else FIRST_WORKERS + int(self.used * WORKERS_A_SECOND)
+        return self.most or (1 if self.suspect else FIRST_WORKERS + int(self.used * WORKERS_A_SECOND))
 
     def cost(self, worker: int, staying: bool) -> float:
         """Of its first, second or later worker. A move leaves progress behind, so `staying` costs less."""
         length = min(max(self.used, AGES[0]), SLICE_SECONDS)
-        if self.place is None:
-            return self.used + length * (worker - staying / 2)
-        if worker == 1:
-            return TURN_SECONDS * (1 + self.used // TURN_SECONDS) - staying
-        return TURN_SECONDS + (self.used + SLICE_SECONDS * (worker - 0.9 * staying)) / self.gain
+        return self.used + length * (worker - staying / 2)
 
 
 @dataclass(slots=True)
@@ -133,7 +123,7 @@ class Shares:
             if name not in self._engineers:
                 self._engineers[name] = _Engineer(name, self._now)
                 self._to_refresh.put(name, self._now)
-            self._engineers[name].claims.put(problem_id, max(claim.used, LINE_SECONDS * bool(claim.place)))
+            self._engineers[name].claims.put(problem_id, claim.used)
         self._rank(problem_id)
 
     def resume(self, problem_id: ProblemId) -> bool:
@@ -213,9 +203,9 @@ class Shares:
         while (excess := self.given[problem_id] - claim.most_workers) > 0:
             name, count = charged.most_common(1)[0]
             self._charge(self._engineers[name], problem_id, -min(excess, count))
-        given, shared, place = self.given[problem_id], len(claim.engineers), claim.place or 0
-        one_more = (claim.cost(given + 1, False), -shared, place) if excess else None
-        one_less = -claim.cost(given, True), shared, -place
+        given, shared = self.given[problem_id], len(claim.engineers)
+        one_more = (claim.cost(given + 1, False), -shared) if excess else None
+        one_less = -claim.cost(given, True), shared
         for name in claim.engineers:
             engineer = self._engineers[name]
             _file(engineer.to_give, problem_id, one_more)

@@ -47,13 +47,20 @@ class Staffing:
     def follow_shares(self) -> None:
         """A worker stays where it is, or returns to a search that it has in memory."""
         workers, changed = self._workers, self._shares.changed
+        for line in [
+            name for name in changed if name in self._searches.groups.lines or name not in self._shares.claims
+        ]:
+            if line not in self._staff and line not in self._searches.active:
+                del changed[line]
         for problem_id in list(changed):
             if (surplus := -self._lack(problem_id)) > 0:
                 newest = reversed(self._staff[problem_id].values())
                 for worker in sorted(newest, key=lambda one: (one.seniority, one.is_free))[:surplus]:
                     self.release(worker)
         unneeded = max(0, workers.count(_is_idle) - sum(map(self._lack, changed)))
-        burdened = workers.having(lambda load: load.seniority is Seniority.JUNIOR and not load.is_free)
+        burdened = workers.having(
+            lambda load: load.seniority is Seniority.JUNIOR and (load.tasks or not load.is_free)
+        )
         for worker in list(islice(burdened, unneeded)):
             self.release(worker)
         for problem_id in list(changed):
@@ -122,4 +129,4 @@ class Staffing:
 
 
 def _is_idle(load: Load) -> bool:
-    return load.is_free and not load.seniority
+    return load.is_idle

@@ -12,10 +12,10 @@ from rbfoundry import api
 from rbfoundry.catalog import records as r
 from rbfoundry.coordinator.backlog import Backlog
 from rbfoundry.coordinator.hosting import Hosting
+from rbfoundry.coordinator.networks.origins import OriginSearch
 from rbfoundry.coordinator.reservations import Reservations
 from rbfoundry.coordinator.search import Search
 from rbfoundry.coordinator.searches import Searches
-from rbfoundry.coordinator.size_search import SizeSearch
 from rbfoundry.coordinator.slices import Steps
 from rbfoundry.coordinator.workers import WorkerRecord
 from rbfoundry.core.problem import Problem, ProblemId
@@ -25,7 +25,7 @@ _ACTIVITIES: dict[type[r.Job], api.Activity] = {
     r.ReproveJob: "proving",
     r.OffersJob: "proving",
     r.PrepareJob: "preparing",
-    r.PriceJob: "pricing",
+    r.TaskJob: "searching",
     r.ResizeJob: "resizing",
     r.PolishJob: "shortening",
     r.LiveJob: "running live",
@@ -67,18 +67,21 @@ class Tasks:
         for job_id, order in worker.jobs.items():
             job = self.jobs[job_id] = order.job
             entry = self._of_job(job)
-            entry.workers[_ACTIVITIES[type(job)]].add(worker.name)
+            only_prices = isinstance(job, r.TaskJob) and not any(part.cpu_seconds for part in job.parts)
+            entry.workers["pricing" if only_prices else _ACTIVITIES[type(job)]].add(worker.name)
             if progress := worker.report(job_id).progress:
                 self._progress[job_id] = {"id": entry.id, **progress}
-            if isinstance(job, r.ProveJob) and isinstance(
-                own := self._searches.active.get(job.problem_id), SizeSearch
-            ):
+            if isinstance(job, r.ProveJob) and (own := self._searches.active.get(job.problem_id)):
                 self.proving[own.id] = r.task_id(own.subject)
         for owner in self.hosted_by(worker):
-            entry = self._of_problem(owner.id, owner) if isinstance(owner, Search) else self._of_job(owner)
+            entry = (
+                self._of_problem(owner.id, owner)
+                if isinstance(owner, Search | OriginSearch)
+                else self._of_job(owner)
+            )
             entry.workers["holding shards"].add(worker.name)
 
-    def hosted_by(self, worker: WorkerRecord) -> list[r.AnyJob | Search]:
+    def hosted_by(self, worker: WorkerRecord) -> list[r.AnyJob | Search | OriginSearch]:
         """The owners of the shard that it holds, and of the one for which it is reserved."""
         jobs = filter(None, {worker.shard_job, self._reservations.job_served_by(worker)})
         return [owner for owner in map(self._hosting.owner, jobs) if owner is not None]
@@ -115,7 +118,7 @@ class Tasks:
                 entry = _Entry(job.audit, "audit", "the ledger", self._backlog.auditor(job.audit))
             case r.LiveJob() if wanted_by and job.problem.is_threshold:
                 return self._of_problem(ProblemId(wanted_by[0]))
-            case r.LiveJob() if wanted_by:
+            case r.LiveJob() | r.TaskJob() if wanted_by:
                 entry = _on_network(self._searches.requests[wanted_by[0].removeprefix("request/")].record)
             case r.PrepareJob():
                 entry = _Entry(job.batch, "batch", "its questions on networks", job.engineer)
@@ -129,27 +132,29 @@ class Tasks:
             case r.ReproveJob():
                 origin = f", from {job.problem.ranks[0]}" if job.problem.ranks else ""
                 entry = self._background(job.id, _in_words(job.problem) + origin)
+            case r.TaskJob():
+                return _Entry("", "request", "")
             case _:
                 return self._of_problem(job.problem_id)
         return self._entries.setdefault((entry.kind, entry.id), entry)
 
-    def _of_problem(self, problem_id: ProblemId, inactive: Search | None = None) -> _Entry:
+    def _of_problem(self, problem_id: ProblemId, inactive: Search | OriginSearch | None = None) -> _Entry:
         """All its requests share its work, which is listed under the eldest.
 
         Work whose search has just ended is stopped by the next plan, and is listed under no task.
         """
         if problem_id not in self._by_problem:
-            search = self._searches.active.get(problem_id, inactive)
-            eldest = next((waiter.record for waiter in search.waiters.values()), None) if search else None
-            if isinstance(search, SizeSearch):
+            groups = self._searches.groups
+            search = self._searches.active.get(problem_id) or groups.searches.get(problem_id) or inactive
+            if isinstance(search, Search):
                 about = _in_words(search.problem)
                 resized = f"{' or '.join(search.problem.faults)}, at the sizes that nobody has had searched"
                 entry = self._background(search.subject, about if search.subject == problem_id else resized)
-                if eldest:
+                if eldest := next((waiter.record for waiter in search.waiters.values()), None):
                     shared = f", for {len(search.waiters):,} requests" * (len(search.waiters) > 1)
                     entry = _Entry(eldest.id, "request", about + shared, eldest.engineer)
-            elif eldest:
-                entry = _on_network(eldest)
+            elif search and search.stakes:
+                entry = _on_network(groups.open[next(iter(search.stakes))].record)
             else:
                 return _Entry("", "request", "")
             self._by_problem[problem_id] = self._entries.setdefault((entry.kind, entry.id), entry)

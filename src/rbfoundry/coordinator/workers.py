@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from enum import IntEnum
 from typing import Any, NamedTuple
 
-from rbfoundry.catalog.records import ProblemJob, Stamp
+from rbfoundry.catalog.records import ProblemJob, Stamp, TaskJob
 from rbfoundry.coordinator.queues import KeyedQueue
 from rbfoundry.core.problem import ProblemId
 from rbfoundry.net import timing
@@ -28,8 +28,10 @@ class Load(NamedTuple):
     """All that decides whether a ready worker gets more work. The lightest load sorts first."""
 
     jobs: int
+    """Its tasks are not among them: like a search, a task lets other jobs start beside it."""
     lent: bool
     seniority: Seniority
+    tasks: int = 0
     reserved: bool = False
     """It has just been given a job that a request waits for."""
     computing: int = 0
@@ -42,6 +44,10 @@ class Load(NamedTuple):
     @property
     def is_free(self) -> bool:
         return not (self.jobs or self.lent)
+
+    @property
+    def is_idle(self) -> bool:
+        return self.is_free and not (self.seniority or self.tasks)
 
 
 @dataclass(slots=True, eq=False)
@@ -67,6 +73,8 @@ class WorkerRecord:
     """When it was given that search."""
     seniority: Seniority = Seniority.NO_SEARCH
     jobs: dict[str, JobOrder] = field(default_factory=dict)
+    familiar: tuple[ProblemId, ...] = ()
+    """The problems of its last task, whose searches it may still have in memory."""
     job_at: float = -math.inf
     """When it was last given one that a request waits for."""
     lost_with: tuple[str, tuple[str, ...]] | None = None
@@ -203,19 +211,17 @@ class Workers(dict[str, WorkerRecord]):
             self.to_visit.put(worker.name, max(due, math.nextafter(self.now, math.inf)))
 
     def _load(self, worker: WorkerRecord) -> Load:
-        if not worker.jobs:
-            return Load(0, worker.lent_to is not None, worker.seniority)
-        computing = [
-            order.job for name, order in worker.jobs.items() if worker.report(name).phase != "sharded"
-        ]
+        jobs = {name: order for name, order in worker.jobs.items() if not isinstance(order.job, TaskJob)}
+        load = Load(len(jobs), worker.lent_to is not None, worker.seniority, len(worker.jobs) - len(jobs))
+        if not jobs:
+            return load
+        computing = [order.job for name, order in jobs.items() if worker.report(name).phase != "sharded"]
         return Load(
-            len(worker.jobs),
-            worker.lent_to is not None,
-            worker.seniority,
-            self.now < worker.job_at + SLOW_JOB_SECONDS and any(one.awaited for one in worker.jobs.values()),
+            *load[:4],
+            self.now < worker.job_at + SLOW_JOB_SECONDS and any(order.awaited for order in jobs.values()),
             len(computing),
             sum(not (job.id in self._awaited or isinstance(job, ProblemJob)) for job in computing),
-            any(name not in self._awaited for name in worker.jobs),
+            any(name not in self._awaited for name in jobs),
         )
 
     def _file(self, worker: WorkerRecord, load: Load | None) -> None:

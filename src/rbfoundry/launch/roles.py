@@ -34,7 +34,7 @@ _MODULES = {
     Role.COORDINATOR: ["rbfoundry.web.server"],
     Role.WORKER: ["rbfoundry.worker.process"],
 }
-_WORKERS_LATER_MODULES = ["rbfoundry.live", "rbfoundry.search.plans.searcher"]
+_WORKERS_LATER_MODULES = ["rbfoundry.live", "rbfoundry.search.plans.solving"]
 
 
 def preload(role: Role, *, lasting: bool = True) -> None:

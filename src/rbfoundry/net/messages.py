@@ -5,7 +5,7 @@ from typing import Any, Literal, NamedTuple
 from msgspec import Struct
 
 from rbfoundry.api import Effort, LearnerStatus, Task, WorkerStatus
-from rbfoundry.catalog.records import AnyJob, Costs, Order, Stamp
+from rbfoundry.catalog.records import AnyJob, Costs, Indexed, Order, ProveJob, Stamp, TaskJob
 from rbfoundry.core.problem import Problem, ProblemId
 from rbfoundry.net.ledger_wire import ShareMoves
 
@@ -44,11 +44,10 @@ class Find(Struct, array_like=True, frozen=True):
 
 
 class Seed(NamedTuple):
-    """A text to start from: a protocol for `n` nodes, or a plan in this `order`."""
+    """A text to start from: a protocol for `n` nodes."""
 
     source: str
     n: int
-    order: Order = ()
 
 
 class Advice(Struct, array_like=True, frozen=True):
@@ -67,7 +66,6 @@ class Advice(Struct, array_like=True, frozen=True):
 class SearchOrder(Struct, array_like=True, frozen=True):
     """`stream` differs for each of a problem's workers, so that no two draw alike.
 
-    `problem_id` is given, since on a network working it out would hold up a worker's loop.
     Each but the first `has_rival`, and so takes part in the trial of the policy (search/policy/guard.py).
     """
 
@@ -92,12 +90,25 @@ class JobOrder(Struct, array_like=True, frozen=True):
     awaited: bool = False
 
 
+class Turn(Struct, array_like=True, frozen=True):
+    """What came of one part of a task. `best` is the problem's best proven plan for the request.
+
+    Its search `is_cut` unless it ended by itself. The `unproven` plans would be better, or are installed.
+    """
+
+    problem_id: ProblemId
+    effort: Effort
+    best: Indexed | None
+    is_cut: bool = False
+    unproven: tuple[Find, ...] = ()
+
+
 class JobReport(Struct, array_like=True, frozen=True):
     """How the try that was called `handed` stands. One that is handed back has a `setback` and a `why`.
 
     A proof ends with the `version` of the catalog that holds it, and is `undecided` if it met a limit. So
     is any job that was given up, and it says `why`.
-    A pricing or polish ends with `finds`, and a resizing with those whose proofs need shards.
+    A task ends with `turns`, a polish with `finds`, and a resizing with those whose proofs need shards.
     Until then, it has `computed` for so many seconds, and has stood
     `still` for so many. A check that is on shards, or waits for them, has their `progress`. One on the worker
     itself has its `states`, and says when it is `rechecking`.
@@ -116,6 +127,10 @@ class JobReport(Struct, array_like=True, frozen=True):
     progress: dict[str, Any] = {}
     states: int | None = None
     rechecking: bool = False
+    turns: tuple[Turn, ...] = ()
+    is_proven: bool = False
+    job: TaskJob | ProveJob | None = None
+    """The work for a request on a network, which a new coordinator can learn of only from its worker."""
 
     @property
     def phase(self) -> Phase:
@@ -125,6 +140,11 @@ class JobReport(Struct, array_like=True, frozen=True):
         """What an engineer sees of a running check."""
         own = {"phase": self.phase, "states": self.states or 0, "seconds": round(self.computed, 1)}
         return own | self.progress if self.progress or self.states is not None else {}
+
+
+def own_to_tell(job: AnyJob) -> TaskJob | ProveJob | None:
+    """What a report says as its `job`."""
+    return job if isinstance(job, TaskJob) or (isinstance(job, ProveJob) and job.order) else None
 
 
 class Orders(Struct, array_like=True, frozen=True):

@@ -1,4 +1,4 @@
-"""A worker's jobs: proofs, resizing, polish, live runs, engineers' checks and audits.
+"""A worker's jobs: tasks, proofs, resizing, polish, live runs, engineers' checks and audits.
 
 Each saves its result, or is handed back so that another worker may try. A result is never made of a failure
 to work: only the coordinator gives a job up (coordinator/retries.py).
@@ -27,10 +27,10 @@ from rbfoundry.catalog.records import (
     OffersJob,
     PolishJob,
     PrepareJob,
-    PriceJob,
     ProveJob,
     ReproveJob,
     ResizeJob,
+    TaskJob,
     VerdictRecord,
     is_background,
     pack_body,
@@ -48,11 +48,12 @@ from rbfoundry.net.messages import JobOrder, JobReport
 from rbfoundry.proof.prove import judge
 from rbfoundry.recheck import Recheck
 from rbfoundry.system import template
-from rbfoundry.worker import offers, pace, plans, preparing, rewriting
+from rbfoundry.worker import offers, pace, preparing, rewriting
 from rbfoundry.worker.indexing import index
 from rbfoundry.worker.offload import Offload, Refusal, Unable, setback_of
 from rbfoundry.worker.proving import RECHECK_SECONDS, Prover, is_decided, recheck_within, why_open
 from rbfoundry.worker.session import LeaseOver, Session
+from rbfoundry.worker.tasks import Kept, Task
 
 AUDIT_SECONDS = 60.0
 """Of CPU time, for each re-check."""
@@ -63,7 +64,7 @@ SPARE_NICENESS = 19
 _log = logging.getLogger(__name__)
 
 
-async def do(order: JobOrder, session: Session, prover: Prover, folder: Path) -> JobReport:
+async def do(order: JobOrder, session: Session, prover: Prover, folder: Path, kept: Kept) -> JobReport:
     job, done = order.job, JobReport(order.handed, done=True)
     nice = 0 if order.awaited else SPARE_NICENESS
     try:
@@ -78,9 +79,12 @@ async def do(order: JobOrder, session: Session, prover: Prover, folder: Path) ->
                 return structs.replace(done, undecided=True, why=order.give_up)
             case ProveJob():
                 saved = await index(job, nice, session, prover)
-                return structs.replace(done, version=saved.receipt.version, undecided=not saved.is_decided)
-            case PriceJob():
-                return structs.replace(done, finds=await plans.price(job, nice, session, prover))
+                version, is_proven = saved.receipt.version, saved.receipt.proven
+                return structs.replace(
+                    done, version=version, undecided=not saved.is_decided, is_proven=is_proven
+                )
+            case TaskJob():
+                return structs.replace(done, turns=await Task(job, session, prover.offload, kept).run())
             case ResizeJob():
                 version, too_large = await rewriting.resize(job, nice, session, prover)
                 return structs.replace(done, version=version, finds=too_large)

@@ -17,6 +17,7 @@ from rbfoundry.net.messages import Setback
 from rbfoundry.system.processes import Child, fork
 from rbfoundry.worker import pace
 
+PRESSED_SECONDS = 0.1
 R = TypeVar("R")
 _OWN_SIGNALS = {signal.SIGSEGV, signal.SIGABRT, signal.SIGFPE, signal.SIGILL, signal.SIGTRAP}
 _log = logging.getLogger(__name__)
@@ -63,13 +64,20 @@ class Offload:
         self._threads: dict[asyncio.Future[Any], float] = {}
         self._turn = asyncio.Lock()
         self._executor = ThreadPoolExecutor(1)
+        self._pressed_at = -math.inf
+
+    @property
+    def is_pressed(self) -> bool:
+        """Whether work that does not yield has just used its thread."""
+        return time.monotonic() < self._pressed_at + PRESSED_SECONDS
 
     @property
     def busy_since(self) -> float:
         """When the oldest work that its thread has was asked for. Everything else waits for that."""
         return min(self._threads.values(), default=math.inf)
 
-    async def on_thread(self, compute: Callable[[], R]) -> R:
+    async def on_thread(self, compute: Callable[[], R], yields: bool = False) -> R:
+        self._pressed_at = self._pressed_at if yields else time.monotonic()
         async with self._turn:
             running = asyncio.get_running_loop().run_in_executor(self._executor, compute)
             self._threads[running] = time.monotonic()

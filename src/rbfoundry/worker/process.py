@@ -28,7 +28,7 @@ from rbfoundry.net import timing
 from rbfoundry.net.clients import CatalogClient, CoordinatorClient
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout
-from rbfoundry.net.messages import JobOrder, JobReport, Lead, Orders, Policy, Poll, Polled
+from rbfoundry.net.messages import JobOrder, JobReport, Lead, Orders, Policy, Poll, Polled, own_to_tell
 from rbfoundry.net.telemetry import READY, READY_MEANS, Sample
 from rbfoundry.net.transport import Unreachable
 from rbfoundry.system.tasks import beside
@@ -39,6 +39,7 @@ from rbfoundry.worker.proving import Prover
 from rbfoundry.worker.searching import WorkerSearch
 from rbfoundry.worker.session import LeaseOver, Session
 from rbfoundry.worker.shards.host import ShardHost
+from rbfoundry.worker.tasks import Kept
 
 DRAIN_FILE = "drain"
 """While its folder holds a file of this name, a worker takes no more work."""
@@ -135,14 +136,13 @@ class _Job(NamedTuple):
 
     def report(self) -> JobReport:
         computed, still = self.pace.read()
-        if self.task.done():
-            return replace(self.task.result(), handed=self.order.handed, still=still)
-        handed, awaited = self.order.handed, self.order.awaited
-        report = JobReport(
-            handed, awaited=awaited, computed=computed, still=still, progress=self.pace.progress
-        )
+        report = self.task.result() if self.task.done() else JobReport(0, computed=computed)
+        report = replace(report, handed=self.order.handed, awaited=self.order.awaited, still=still)
+        report = replace(report, job=own_to_tell(self.order.job))
+        if report.done:
+            return report
         states, rechecking = self.pace.gauge.read() if self.pace.gauge else (None, False)
-        return replace(report, states=states, rechecking=rechecking)
+        return replace(report, progress=self.pace.progress, states=states, rechecking=rechecking)
 
 
 class _Shift:
@@ -171,6 +171,7 @@ class _Shift:
         self._searches: dict[ProblemId, WorkerSearch] = {}
         self._errors: dict[ProblemId, str] = {}
         self._jobs: dict[str, _Job] = {}
+        self._kept: Kept = {}
         self._failed_at, self._answered_at = -math.inf, time.monotonic()
         self._news = asyncio.Event()
 
@@ -330,7 +331,7 @@ class _Shift:
         pace.adopt(its_pace)
         began, ending = time.monotonic(), "was stopped"
         try:
-            report = await jobs.do(order, self._session, self._prover, self._folder)
+            report = await jobs.do(order, self._session, self._prover, self._folder, self._kept)
             ending = "was handed back" if report.setback else "is done"
         finally:
             _log.info(

@@ -140,6 +140,16 @@ def _require_memory(verdict: Verdict) -> None:
         raise Unable(verdict.detail)
 
 
+def local_evidence(source: str, on: Problem, note: bytes | None) -> Evidence:
+    """Of a plan, in the main thread of a child process. It is undecided if it needs shards."""
+    protocol = parse(source, on.adversary)
+    verdict = check(protocol, on.adversary, max_states=LOCAL_STATES, seconds=None, max_bytes=LOCAL_BYTES)
+    _require_memory(verdict)
+    if verdict.reason is Reason.ERROR:
+        raise ChildFailed(verdict.detail)
+    return evidence_of(source, verdict, note, RECHECK_SECONDS, on)
+
+
 async def _unless_refuted(
     sharded: Awaitable[Verdict], lookout: Awaitable[Evidence | None]
 ) -> Verdict | Evidence:

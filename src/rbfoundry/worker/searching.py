@@ -1,4 +1,4 @@
-"""One problem's search on one worker: runs the searcher in slices, saves its verdicts and reports its finds.
+"""One size's search on one worker: runs the searcher in slices, saves its verdicts and reports its finds.
 
 Slices run on a thread, so the worker's loop stays free for heartbeats and new orders. It proves nothing: the
 coordinator has each find proved once, if it is still the best when somebody needs it.
@@ -9,25 +9,16 @@ import hashlib
 import secrets
 import time
 from collections.abc import Callable
-from typing import TYPE_CHECKING
 
 from rbfoundry.api import Effort
 from rbfoundry.catalog.preferences import beats
-from rbfoundry.catalog.records import VerdictRecord, costs_of, in_order, text_digest
-from rbfoundry.core.problem import Problem
-from rbfoundry.net import timing
+from rbfoundry.catalog.records import VerdictRecord, text_digest
 from rbfoundry.net.messages import Advice, Find, Policy, SearchOrder, Work
 from rbfoundry.search.goal import Found, Goal
 from rbfoundry.search.searcher import Searcher
 from rbfoundry.worker.offload import Offload
 from rbfoundry.worker.session import Session
 from rbfoundry.worker.training import Trainee
-
-if TYPE_CHECKING:
-    from rbfoundry.search.plans.searcher import PlanSearcher
-
-    AnySearcher = Searcher | PlanSearcher
-
 
 SLICE_SECONDS = 0.025
 """Of CPU time."""
@@ -42,9 +33,9 @@ class WorkerSearch:
     ) -> None:
         self.id = order.id
         self._problem, self._seed = order.problem, _seed(order)
-        self._proofs_each = len(order.problem.faults) if order.problem.is_threshold else 1
+        self._proofs_each = len(order.problem.faults)
         self._session, self._offload, self._on_news = session, offload, on_news
-        self._searcher: AnySearcher | None = None
+        self._searcher: Searcher | None = None
         self._trainee = Trainee(order, self._seed, session)
         self._told = self._heeded = Advice(), Policy()
         self._effort, self._last_failure = Effort(), ""
@@ -87,18 +78,13 @@ class WorkerSearch:
         self._unheard = list(self._finds)
 
     async def run(self) -> None:
-        """A request waits until its search has had so much CPU time, so time that it leaves unused counts."""
         while not self._ended:
             await self._session.await_room()
             self._stirred.clear()
-            is_busy = self._running or self._holds_back
-            if is_busy:
+            if self._running or self._holds_back:
                 self._gather(*await self._offload.on_thread(self._slice))
-            if not is_busy or self._is_settled():
-                has_core, since = self._running, time.monotonic()
+            else:
                 await self._stirred.wait()
-                if has_core:
-                    self._effort += Effort(0, min(time.monotonic() - since, timing.LONGEST_HOLD))
 
     def _slice(self) -> tuple[Effort, list[Find], list[VerdictRecord]]:
         """The searcher holds back a find for a moment, in case it can improve it, so a pause flushes it."""
@@ -116,34 +102,27 @@ class WorkerSearch:
             finds += [self._find(one, checked=True) for one in harvest.found]
             finds += [self._find(one, checked=False) for one in harvest.oversized]
             records += self._trainee.records(harvest)
-            if self._is_settled():
-                break
         self._reject(finds)  # The coordinator will not hear of these again, so they must bar no other.
         passes = self._proofs_each * sum(find.checked for find in finds)
         return Effort(0, time.thread_time() - began, proposed, len(records) + passes, passes), finds, records
 
-    def _advised(self) -> "AnySearcher":
+    def _advised(self) -> Searcher:
         """The searcher, once it has heard all that this worker was told."""
         (advice, policy), (earlier, old_policy) = self._told, self._heeded
         self._heeded = self._told
         if (searcher := self._searcher) is None:
-            searcher = self._searcher = _searcher_for(self._problem, self._seed, policy.weights)
-        elif isinstance(searcher, Searcher) and policy.weights not in (b"", old_policy.weights):
+            goal = Goal(self._problem.n, self._problem.thresholds, signed=self._problem.signed)
+            searcher = self._searcher = Searcher(goal, self._seed, policy.weights or None)
+        elif policy.weights not in (b"", old_policy.weights):
             searcher.set_weights(policy.weights)
         if advice is not earlier:
-            _tell(searcher, self._problem, advice, earlier)
+            _tell(searcher, advice, earlier)
             if advice.rejected != earlier.rejected:
                 self._reject(self._finds)
         return searcher
 
     def _find(self, found: Found, *, checked: bool) -> Find:
-        costs = costs_of(found.charges) if found.charges else (found.messages, found.steps)
-        order = tuple(map(self._problem.ranks.index, found.ranks))
-        return Find(found.source, costs, checked, False, order, self._trainee.finder)
-
-    def _is_settled(self) -> bool:
-        """Whether nothing is left to find, until it is told something new. A size's search is never so."""
-        return not self._problem.is_threshold and self._searcher is not None and self._searcher.settled
+        return Find(found.source, (found.messages, found.steps), checked, note=self._trainee.finder)
 
     def _reject(self, finds: list[Find]) -> None:
         for find in finds:
@@ -178,15 +157,7 @@ def _replaces(later: Find, find: Find) -> bool:
     return later.checked >= find.checked and beats(later.costs, find.costs)
 
 
-def _searcher_for(problem: Problem, seed: int, weights: bytes) -> "AnySearcher":
-    if problem.is_threshold:
-        return Searcher(Goal(problem.n, problem.thresholds, signed=problem.signed), seed, weights or None)
-    from rbfoundry.search.plans.searcher import PlanSearcher  # A threshold request is spared its 15 ms.
-
-    return PlanSearcher(problem, seed)
-
-
-def _tell(searcher: "AnySearcher", problem: Problem, advice: Advice, earlier: Advice) -> None:
+def _tell(searcher: Searcher, advice: Advice, earlier: Advice) -> None:
     """Pass on what is new in the advice."""
     if advice.targets != earlier.targets:
         searcher.aim(advice.targets)
@@ -195,10 +166,7 @@ def _tell(searcher: "AnySearcher", problem: Problem, advice: Advice, earlier: Ad
     for costs in set(earlier.bars).difference(advice.bars):
         searcher.lower_bar(costs)
     for seed in (seed for seed in advice.seeds if seed not in earlier.seeds):
-        if isinstance(searcher, Searcher):
-            searcher.add_seed(seed.source, seed.n)
-        else:
-            searcher.add_seed(seed.source, in_order(problem, seed.order).ranks)
+        searcher.add_seed(seed.source, seed.n)
 
 
 def _seed(order: SearchOrder) -> int:

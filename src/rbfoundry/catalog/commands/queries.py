@@ -241,7 +241,7 @@ class GetGroup(Query[Group], frozen=True):
 
 
 class ProblemState(Record, frozen=True):
-    """A problem's search and front. Only a size has the rest.
+    """A size's search and front.
 
     `reserve` are its other undisputed texts, which are beaten or await new proofs.
     While a request is open, `brief` are those of them that are the simplest within some limits.
@@ -287,6 +287,8 @@ class Changes(Struct):
     audits: dict[str, api.Audit] = {}
     leases: list[Stamp] = []
     problems: dict[ProblemId, ProblemState] = {}
+    searches: dict[ProblemId, SearchRecord] = {}
+    """Of the problems of the page's requests on networks."""
     attempts: dict[str, int] = {}
     families: list[FamilyId] = []
     recent: list[FamilyId] = []
@@ -304,14 +306,13 @@ class Changes(Struct):
 class GetChanges(Query[Changes], frozen=True):
     """Waits while nothing has changed. Without a cursor, it starts afresh.
 
-    It also asks for whole `families`, and for some problems `on_networks`. A standby is not `leading`. It
-    gets no items, and only what concerns the whole cluster.
+    It also asks for whole `families`. A standby is not `leading`. It gets no items, and only what concerns
+    the whole cluster.
     """
 
     cursor: Cursor | None
     families: tuple[FamilyId, ...] = ()
     leading: bool = True
-    on_networks: tuple[ProblemId, ...] = ()
 
 
 AnyQuery = (

@@ -76,9 +76,18 @@ class ReproveJob(Proving, frozen=True):
 
 
 class ProveJob(Proving, frozen=True, kw_only=True):
-    """Prove a candidate of a search. None is stored."""
+    """Prove a candidate of a search. None is stored. A plan has the `costs` that its finder gave it."""
 
     problem_id: ProblemId
+    costs: Costs = ()
+
+
+def proof_id(problem_id: ProblemId, source: str, order: Order = ()) -> str:
+    return f"prove/{problem_id}/{text_digest(f'{text_digest(source)}{order}')[:32]}"
+
+
+def problem_of_proof(job_id: str) -> ProblemId:
+    return ProblemId(job_id.removeprefix("prove/").rpartition("/")[0])
 
 
 class OffersJob(Job, frozen=True):
@@ -132,23 +141,39 @@ class PolishJob(Job, frozen=True):
         return self.problem.id
 
 
-class PriceJob(Job, frozen=True):
-    """Find the best plan for a question, of those that the atlas has for other tariffs or thresholds.
+class Part(Record, frozen=True):
+    """What a task does for one problem. If it `prices`, it first tries what the atlas holds.
 
-    `problem` has its nodes in canonical order. A threshold protocol is tried in each of the `rotations`.
-    The `question` comes without its texts, and has only the origins of this problem. `rejected` are the
-    digests of texts that were chosen before, and got no proof.
+    It then searches for at most `cpu_seconds`, and if it `persists`, for all of them. The problem serves
+    `worth` groups for each of its seeds, and has been `searched` for so many seconds. No two parts have the
+    same `stream`.
     """
 
     problem_id: ProblemId
-    problem: Problem
-    question: Question
-    rotations: tuple[Order, ...]
-    rejected: tuple[str, ...] = ()
+    prices: bool
+    cpu_seconds: float
+    persists: bool = False
+    worth: float = 1.0
+    stream: int = 0
+    searched: float = 0.0
 
 
-ProblemJob = ProveJob | ResizeJob | PolishJob | PriceJob
-AnyJob = LiveJob | CheckJob | ReproveJob | OffersJob | PrepareJob | AuditJob | ProblemJob
+class TaskJob(Job, frozen=True):
+    """Find, prove and save plans for some origins of a request, searching for at most `seconds`.
+
+    None is stored. It was cut in that `epoch` and `generation`. A batch's task `yields` to other work.
+    """
+
+    request: str
+    epoch: int
+    generation: int
+    parts: tuple[Part, ...]
+    seconds: float
+    yields: bool
+
+
+ProblemJob = ProveJob | ResizeJob | PolishJob
+AnyJob = LiveJob | CheckJob | ReproveJob | OffersJob | PrepareJob | AuditJob | TaskJob | ProblemJob
 
 
 def may_be_given_up(job: AnyJob) -> bool:
@@ -156,7 +181,7 @@ def may_be_given_up(job: AnyJob) -> bool:
     match job:
         case CheckJob():
             return not job.redone
-        case OffersJob() | PrepareJob() | ProveJob() | ResizeJob() | PolishJob() | PriceJob():
+        case OffersJob() | PrepareJob() | ProveJob() | ResizeJob() | PolishJob() | TaskJob():
             return True
         case LiveJob() | ReproveJob() | AuditJob():
             return False

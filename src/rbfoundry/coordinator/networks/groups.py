@@ -1,0 +1,433 @@
+"""The open requests on networks, and the tasks that are cut from them. Pure; knows no worker.
+
+A task is cut only when a worker is there to take it. While there is more work than workers, it is a whole
+group. Otherwise it is a few of the group's origins, and workers that are still idle then search the same
+origins with other seeds. An origin that one request is having searched is left out of the others' tasks.
+
+Each engineer has one line of requests, and one more for their batches. A line claims workers as a size's
+search does (shares.py), and runs as many tasks as it is given.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Collection, Iterator
+from dataclasses import dataclass, field
+from enum import IntEnum
+
+from msgspec.structs import replace
+
+from rbfoundry.catalog.plan_answers import ranked
+from rbfoundry.catalog.records import Part, ProveJob, RequestRecord, SearchRecord, TaskJob, in_order, proof_id
+from rbfoundry.coordinator import policy
+from rbfoundry.coordinator.backlog import Backlog, Want
+from rbfoundry.coordinator.networks.origins import Goal, Need, OriginSearch, Stake
+from rbfoundry.coordinator.phases import Phase
+from rbfoundry.coordinator.progress import Progress
+from rbfoundry.coordinator.queues import KeyedQueue
+from rbfoundry.coordinator.shares import Claim, Shares
+from rbfoundry.core.problem import ProblemId
+from rbfoundry.net.messages import Find, JobReport, Turn
+
+TOGETHER_SECONDS = 0.1
+"""Idle workers join a round only this soon after it began, since the request waits for the last of them."""
+TICK_SECONDS = 0.5
+"""How often the clock of a `--time` is saved."""
+LINE_CPU, BATCH_CPU = 0.25, 32.0
+"""What each request in a line, and a line of batches as a whole, count as having had beside their tasks."""
+PLACE_CPU = 10.0
+"""A request that is no part of a batch goes to the back of its line each time that it has had this much."""
+
+
+class Urgency(IntEnum):
+    OWED = 0
+    """Nobody does this part of a request yet."""
+    OPEN = 1
+    """It is being searched, for a time or for a first plan, and more workers would help."""
+    SPARE = 2
+    """Another seed might find a cheaper plan, which is worth a worker that would be idle."""
+
+
+@dataclass(slots=True, eq=False)
+class Line:
+    name: ProblemId
+    engineer: str
+    is_bulk: bool
+    queue: KeyedQueue[str] = field(default_factory=KeyedQueue)
+    """The requests from which a task can be cut."""
+    owed: Counter[ProblemId] = field(default_factory=Counter)
+    """Their problems that need a turn."""
+    groups: int = 0
+    room: int = 0
+    tasks: int = 0
+    turns: int = 0
+    used: float = 0.0
+
+    @property
+    def urgency(self) -> Urgency:
+        urgency: Urgency = self.queue.lowest[0]
+        return urgency
+
+
+@dataclass(slots=True, eq=False)
+class Group:
+    """An open request on a network."""
+
+    record: RequestRecord
+    line: Line
+    stakes: dict[ProblemId, Stake] = field(default_factory=dict)
+    tasks: dict[str, TaskJob] = field(default_factory=dict)
+    phase: Phase = Phase.SEARCHING
+    needs: dict[ProblemId, tuple[Urgency, Need | None]] = field(default_factory=dict)
+    """What can be cut now. A problem that needs no search is only priced."""
+    owed: list[ProblemId] = field(default_factory=list)
+    room: int = 0
+    used: float = 0.0
+    is_split: bool = False
+    """A task of it was given up, so each of the next does one thing, and only the one at fault is lost."""
+
+
+class Groups:
+    def __init__(self, backlog: Backlog, shares: Shares, epoch: int) -> None:
+        self.clock, self.generation = 0.0, 0
+        self.open: dict[str, Group] = {}
+        self.searches: dict[ProblemId, OriginSearch] = {}
+        self.lines: dict[ProblemId, Line] = {}
+        self.unsaved: dict[ProblemId, Progress] = {}
+        self.ready: dict[str, None] = {}
+        """The requests that have come to need nothing more, for the caller to take."""
+        self._backlog, self._shares, self._epoch = backlog, shares, epoch
+        self._due = KeyedQueue[str]()
+        self._adopted: set[str] = set()
+        self._cut = 0
+
+    # What goes in
+
+    def join(self, record: RequestRecord, saved: dict[ProblemId, SearchRecord], inherited: bool) -> Group:
+        """`saved` has the ledger's record of each of its problems."""
+        name = ProblemId(f"{'batches' if record.bulk else 'requests'}/{record.engineer}")
+        line = self.lines.get(name) or self.lines.setdefault(name, Line(name, record.engineer, record.bulk))
+        group = self.open[record.id] = Group(record, line)
+        line.groups += 1
+        goal = Goal.of(record.question)
+        for problem_id, origins in record.origins.by_problem().items():
+            if (search := self.searches.get(problem_id)) is None:
+                ended = self.unsaved.get(problem_id)  # An earlier search of it is ahead of the ledger.
+                known = ended.record if ended else saved[problem_id]
+                progress = Progress(known if inherited else replace(known, given_up=()))
+                progress.begin_generation(self.generation)
+                progress.is_unsaved = ended is not None or progress.record != known
+                search = self.searches[problem_id] = OriginSearch(problem_id, progress, self.clock)
+            search.settle(self.clock)
+            began = origins[0].began if inherited else search.record.effort
+            share = len(origins) / len(record.origins.each)
+            stake = Stake(record.question, goal, origins, share, began, inherited)
+            group.stakes[problem_id] = search.stakes[record.id] = stake
+            search.worth += share
+        self._stir(record.id)
+        return group
+
+    def leave(self, request_id: str) -> None:
+        group = self.open[request_id]
+        for job in list(group.tasks.values()):
+            self._end(group, job, {})
+        self._file(group, {})
+        del self.open[request_id]
+        self._backlog.want(f"request/{request_id}", ())
+        self._due.discard(request_id)
+        self.ready.pop(request_id, None)
+        for problem_id, stake in group.stakes.items():
+            search = self.searches[problem_id]
+            search.settle(self.clock)
+            search.worth -= stake.share
+            search.timed -= stake.goal.is_timed and stake.has_begun
+            del search.stakes[request_id]
+            if not search.stakes:
+                del self.searches[problem_id]
+        group.line.groups -= 1
+        group.line.used -= group.used
+        self._claim(group.line)
+
+    def doubt(self, generation: int) -> None:
+        self.generation = generation
+        for search in self.searches.values():
+            search.doubt(generation)
+        for group in self.open.values():
+            group.phase = Phase.SEARCHING
+            self._stir(group.record.id)
+
+    def adopt(self, job: TaskJob | ProveJob) -> None:
+        """Take over a job that an earlier coordinator handed out."""
+        if job.id in self._adopted or self._backlog.get(job.id):
+            return
+        if isinstance(job, ProveJob) and (search := self.searches.get(job.problem_id)):
+            search.add_proof(job)
+            groups = [self.open[request_id] for request_id in search.stakes]
+        elif isinstance(job, TaskJob) and job.epoch != self._epoch and job.request in self.open:
+            groups = [self.open[job.request]]
+            self._begin(groups[0], job)
+        else:
+            return
+        self._adopted.add(job.id)
+        for group in groups:
+            self._review(group)
+
+    def reported(self, job: TaskJob | ProveJob, report: JobReport, workers: int) -> None:
+        """A job has advanced, or is done. The cluster has so many `workers`."""
+        if isinstance(job, ProveJob):
+            if (search := self.searches.get(job.problem_id)) and (proof := search.proofs.get(job.id)):
+                was_large = proof.large
+                search.reported(job, report)
+                if report.done or proof.large != was_large:
+                    self._stir(*search.stakes)
+        elif report.done and (group := self.open.get(job.request)) and job.id in group.tasks:
+            turns = {turn.problem_id: turn for turn in report.turns}
+            for turn in turns.values():
+                self._hear(group, job, turn)
+            if report.undecided:
+                self._give_up(group, job, report.why)
+            self._end(group, job, turns if job.generation == self.generation else {})
+            self._note_hopeless(group, workers)
+            self._stir(job.request)
+
+    def _hear(self, group: Group, job: TaskJob, turn: Turn) -> None:
+        search, stake = self.searches[turn.problem_id], group.stakes[turn.problem_id]
+        aims = [stake.goal.aim] if turn.effort.cpu_seconds and job.generation == self.generation else []
+        search.progress.spend(turn.effort, aims)
+        group.used += turn.effort.cpu_seconds
+        group.line.used += turn.effort.cpu_seconds
+        if job.generation == self.generation:
+            search.note_best(stake, turn.best)
+        for find in turn.unproven:
+            search.add_proof(self._proof_of(group, search, find))
+        if turn.unproven:
+            self._stir(*search.stakes)
+
+    def _proof_of(self, group: Group, search: OriginSearch, find: Find) -> ProveJob:
+        """A find takes shards only while it may be its request's only plan."""
+        stake = group.stakes[search.id]
+        return ProveJob(
+            proof_id(search.id, find.source, find.order),
+            find.source,
+            in_order(ranked(group.record, stake.origins[0].nodes), find.order),
+            find.order,
+            local=bool(find.costs) and search.is_met(stake),
+            note=find.note,
+            problem_id=search.id,
+            costs=find.costs,
+        )
+
+    def _give_up(self, group: Group, job: TaskJob, why: str) -> None:
+        part, *others = job.parts
+        if others or (part.prices and part.cpu_seconds):
+            group.is_split = True
+            return
+        stake = group.stakes[part.problem_id]
+        stake.is_priced |= part.prices
+        stake.is_abandoned |= not part.prices
+        self.searches[part.problem_id].progress.note_unfinished(job, why)
+
+    def _note_hopeless(self, group: Group, workers: int) -> None:
+        lacking = [(self.searches[name], stake) for name, stake in group.stakes.items()]
+        lacking = [(search, stake) for search, stake in lacking if not search.is_met(stake)]
+        for search, stake in () if group.record.question.seconds is not None else lacking:
+            if not (
+                (aim := search.aim(stake)).spent or policy.for_first_plan(len(lacking), workers).left(aim)
+            ):
+                search.progress.save_aim(stake.goal.aim, replace(aim, spent=True))
+                self._stir(*search.stakes)
+
+    def _begin(self, group: Group, job: TaskJob) -> None:
+        group.tasks[job.id] = job
+        group.line.tasks += 1
+        for part in job.parts:
+            search, stake = self.searches[part.problem_id], group.stakes[part.problem_id]
+            stake.is_pricing |= part.prices
+            if part.cpu_seconds:
+                search.settle(self.clock)
+                search.begin_turn(stake, self.clock)
+                group.line.turns += 1
+
+    def _end(self, group: Group, job: TaskJob, turns: dict[ProblemId, Turn]) -> None:
+        del group.tasks[job.id]
+        group.line.tasks -= 1
+        for part in job.parts:
+            search, stake = self.searches[part.problem_id], group.stakes[part.problem_id]
+            if part.prices:
+                stake.is_pricing, stake.is_priced = False, stake.is_priced or search.id in turns
+            if part.cpu_seconds:
+                search.settle(self.clock)
+                was_ripe = search.aim(stake).ripe
+                search.end_turn(stake, turns.get(search.id))
+                group.line.turns -= 1
+                its_round = search.rounds.get(stake.goal)
+                if (
+                    not (its_round and its_round.running)
+                    or search.aim(stake).ripe != was_ripe
+                    or search.is_content(stake)
+                ):
+                    self._stir(*search.stakes)
+
+    def _stir(self, *request_ids: str) -> None:
+        for request_id in request_ids:
+            self._due.advance(request_id, self.clock)
+
+    # Reviews
+
+    @property
+    def has_news(self) -> bool:
+        return bool(self._due) and self._due.lowest <= self.clock
+
+    def reviews(self) -> Iterator[None]:
+        """Each step brings one request up to date."""
+        for request_id in self._due.take(self.clock):
+            self._review(self.open[request_id])
+            yield
+
+    def _review(self, group: Group) -> None:
+        record, needs, to_price = group.record, dict[ProblemId, tuple[Urgency, Need | None]](), []
+        proofs, is_searching, is_waiting, wait = list[ProveJob](), False, False, math.inf
+        for problem_id, stake in group.stakes.items():
+            search = self.searches[problem_id]
+            search.settle(self.clock)
+            proofs += [proof.job for proof in search.awaited(stake)] if search.proofs else ()
+            need, is_unpriced = search.need(stake), not (stake.is_priced or stake.is_pricing)
+            is_searching |= need is not None or (stake.turns > 0 and not search.is_content(stake))
+            if need and group.is_split and not stake.is_priced:
+                need = None
+            if need is None:
+                to_price += [problem_id] * is_unpriced
+            elif (urgency := self._urgency(search, stake, need)) is not None:
+                needs[problem_id] = urgency, need
+            is_waiting |= need is not None and not stake.turns
+            if need and stake.has_begun and stake.goal.is_timed:
+                wait = min(wait, TICK_SECONDS, need.seconds or TICK_SECONDS)
+        # Pricing goes with a search, or waits for the other requests' searches, so that it takes one task.
+        if not is_waiting or any(urgency is Urgency.OWED for urgency, _ in needs.values()):
+            needs |= dict.fromkeys(to_price, (Urgency.OWED, None))
+        self._file(group, needs)
+        self._claim(group.line)
+        jobs: list[TaskJob | ProveJob] = [*group.tasks.values(), *proofs]
+        self._backlog.want(
+            f"request/{record.id}", (Want(job, record.engineer, bulk=record.bulk) for job in jobs)
+        )
+        is_priced = all(stake.is_priced for stake in group.stakes.values())
+        group.phase = (
+            Phase.SEARCHING if is_searching else Phase.READY if is_priced and not proofs else Phase.PROVING
+        )
+        if group.phase is Phase.READY:
+            self.ready[record.id] = None
+        if wait < math.inf:
+            self._due.advance(record.id, max(self.clock + wait, math.nextafter(self.clock, math.inf)))
+        for search in map(self.searches.__getitem__, group.stakes):
+            if search.proofs or search.record.unproven:
+                search.note_unproven(self._backlog.owners)
+            if search.progress.is_unsaved:
+                self.unsaved[search.id] = search.progress
+
+    def _urgency(self, search: OriginSearch, stake: Stake, need: Need) -> Urgency | None:
+        """None if another turn would not help now."""
+        its_round = search.rounds.get(stake.goal)
+        if its_round is None or not its_round.running or search.lacks_seeds(stake):
+            return Urgency.OWED
+        if stake.goal.is_timed and not stake.has_begun:
+            return Urgency.OWED
+        if need.is_open:
+            return Urgency.OPEN if its_round.running < policy.most_turns(search.aim(stake)) else None
+        is_young = self.clock <= its_round.began_at + TOGETHER_SECONDS and need.seconds == math.inf
+        return Urgency.SPARE if is_young and stake.turns and its_round.started < policy.MOST_SEEDS else None
+
+    def _file(self, group: Group, needs: dict[ProblemId, tuple[Urgency, Need | None]]) -> None:
+        """Put the request where it now belongs in its line."""
+        line, record = group.line, group.record
+        for problem_id in group.owed:
+            line.owed[problem_id] -= 1
+            if not line.owed[problem_id]:
+                del line.owed[problem_id]
+        line.room -= group.room
+        group.needs, group.owed, group.room = needs, [], 0
+        for problem_id, (urgency, need) in needs.items():
+            search = self.searches[problem_id]
+            group.owed += [problem_id] * (need is not None and urgency is Urgency.OWED)
+            if need and need.is_open:
+                its_round = search.rounds.get(group.stakes[problem_id].goal)
+                most = policy.most_turns(search.aim(group.stakes[problem_id]))
+                group.room += max(1, most - (its_round.running if its_round else 0))
+            else:
+                group.room += urgency is Urgency.OWED and (need is not None or not group.room)
+        line.owed.update(group.owed)
+        line.room += group.room
+        if not needs:
+            return line.queue.discard(record.id)
+        urgency = min(urgency for urgency, _ in needs.values())
+        if urgency is not Urgency.OWED:
+            had = float(len(group.tasks))
+        elif record.question.seconds:
+            had = group.used
+        else:
+            had = 0.0 if record.bulk else group.used // PLACE_CPU
+        line.queue.put(record.id, (urgency, had, record.number))
+
+    def _claim(self, line: Line) -> None:
+        most, claim = line.tasks + line.room, None
+        if most:
+            used = max(line.used, 0.0) + LINE_CPU * (line.groups - 1) + BATCH_CPU * line.is_bulk
+            claim = Claim(line.name, frozenset([line.engineer]), used, most=most)
+        self._shares.put(line.name, claim)
+        if not line.groups:
+            del self.lines[line.name]
+
+    # What comes out
+
+    @property
+    def is_searching(self) -> bool:
+        return any(line.tasks or line.queue for line in self.lines.values())
+
+    def cut(self, line: Line, workers: int, familiar: Collection[ProblemId]) -> TaskJob | None:
+        """The next task of a line that has so many `workers`, for one that has just searched the `familiar`.
+
+        None if the line's first request has turned out to need none, or none as urgently.
+        """
+        group, urgency = self.open[line.queue.first], line.urgency
+        self._review(group)
+        wanted = [(name, need) for name, (its_own, need) in group.needs.items() if its_own <= urgency]
+        searched = sorted(
+            ((name, need) for name, need in wanted if need),
+            key=lambda one: (group.stakes[one[0]].turns, one[0] not in familiar, self._had(group, one[0])),
+        )
+        most = math.ceil((len(line.owed) + line.turns) / workers) if urgency is Urgency.OWED else 1
+        chosen = [*searched[: max(1, most)], *((name, need) for name, need in wanted if need is None)]
+        if not chosen:
+            return None
+        self._cut += 1
+        parts = tuple(self._part(group, name, need) for name, need in chosen[: 1 if group.is_split else None])
+        seconds = min((need.seconds for _, need in chosen if need and need.seconds), default=math.inf)
+        record, name = group.record, f"task/{group.record.id}/{self._epoch}.{self._cut}"
+        job = TaskJob(name, record.id, self._epoch, self.generation, parts, seconds, record.bulk)
+        self._begin(group, job)
+        self._review(group)
+        return job
+
+    def _had(self, group: Group, problem_id: ProblemId) -> float:
+        return (
+            self.searches[problem_id].record.effort.cpu_seconds - group.stakes[problem_id].began.cpu_seconds
+        )
+
+    def _part(self, group: Group, problem_id: ProblemId, need: Need | None) -> Part:
+        search, stake = self.searches[problem_id], group.stakes[problem_id]
+        return Part(
+            problem_id,
+            prices=not (stake.is_priced or stake.is_pricing),
+            cpu_seconds=need.cpu_seconds if need else 0.0,
+            persists=need is not None and need.seconds < math.inf,
+            worth=max(stake.share, search.worth / policy.seeds_for(search.worth)),
+            stream=search.streams,
+            searched=search.record.effort.seconds,
+        )
+
+    def long_proof(self, group: Group) -> ProveJob | None:
+        """A proof that keeps the request waiting for longer than is usual."""
+        proofs = (proof for name in group.stakes for proof in self.searches[name].proofs.values())
+        slow = (proof.job for proof in proofs if proof.computed > policy.LONG_PROOF and proof.job.costs)
+        return next(
+            (job for job in slow if f"request/{group.record.id}" in self._backlog.sources(job.id)), None
+        )

@@ -1,0 +1,268 @@
+"""The search of one origin on a network, which all requests with that problem share. Pure.
+
+Workers search it in turns. A turn starts from the best plan in the ledger, and saves its own best before it
+is reported. So effort that is counted has never left a plan behind, and a lost turn is simply taken again.
+The exception is a plan that is too large to prove within a task, which gets a job of its own.
+"""
+
+import math
+from collections.abc import Container
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from rbfoundry.api import Effort, Question
+from rbfoundry.catalog.preferences import is_optimal, rank_of
+from rbfoundry.catalog.records import Aim, Indexed, Origin, ProveJob, SearchRecord, aim_of
+from rbfoundry.coordinator import policy
+from rbfoundry.coordinator.progress import Progress
+from rbfoundry.core.problem import ProblemId
+from rbfoundry.net.messages import JobReport, Turn
+
+MOST_PROOFS = 6
+"""Of one problem's large plans, at a time."""
+
+
+class Goal(NamedTuple):
+    """Requests with one goal share their turns."""
+
+    aim: int
+    budget: int | None
+    first: bool
+    is_timed: bool
+
+    @classmethod
+    def of(cls, question: Question) -> "Goal":
+        return cls(aim_of(question), question.budget, question.first, question.seconds is not None)
+
+
+@dataclass(slots=True, eq=False)
+class Stake:
+    """A request's part in one search. `share` is the part of its origins that have this problem."""
+
+    question: Question
+    goal: Goal
+    origins: list[Origin]
+    share: float
+    began: Effort
+    """The problem's effort when the request's own search began."""
+    inherited: bool
+    is_priced: bool = False
+    """Whether a task has tried what the atlas holds. Until then, the best plan may be unknown."""
+    is_pricing: bool = False
+    is_abandoned: bool = False
+    has_begun: bool = False
+    turns: int = 0
+    """How many of the request's tasks search it now."""
+
+
+@dataclass(slots=True)
+class Round:
+    """The turns for one goal that overlap. `leader` is the best one's rank, and whether it was cut short."""
+
+    began_at: float
+    started: int = 0
+    running: int = 0
+    leader: tuple[tuple[float, ...], bool] = ((math.inf,), True)
+
+
+@dataclass(slots=True)
+class Proof:
+    """Of a plan that no task could prove. It is `large` once it has outgrown a worker."""
+
+    job: ProveJob
+    large: bool = False
+    computed: float = 0.0
+
+
+class Need(NamedTuple):
+    """The limits of a request's next turn. More workers would help if it `is_open`."""
+
+    cpu_seconds: float
+    seconds: float = math.inf
+    is_open: bool = False
+
+
+@dataclass(slots=True, eq=False)
+class OriginSearch:
+    id: ProblemId
+    progress: Progress
+    settled_at: float
+    stakes: dict[str, Stake] = field(default_factory=dict)
+    """By request."""
+    worth: float = 0.0
+    """The groups that its origins add up to."""
+    best: dict[int, Indexed] = field(default_factory=dict)
+    """By aim, as the latest turns have told."""
+    rounds: dict[Goal, Round] = field(default_factory=dict)
+    proofs: dict[str, Proof] = field(default_factory=dict)
+    proved: set[str] = field(default_factory=set)
+    """The proofs that have ended, so that none is ordered twice."""
+    timed: int = 0
+    """The requests with a `--time` that have had a worker. Their clock runs on while they wait for one."""
+    streams: int = 0
+
+    @property
+    def record(self) -> SearchRecord:
+        return self.progress.record
+
+    @property
+    def is_wanted(self) -> bool:
+        return bool(self.stakes)
+
+    # What goes in
+
+    def settle(self, clock: float) -> None:
+        """Count the time since this was last called. That must be done before any turn begins or ends."""
+        aims = {goal.aim for goal, its_round in self.rounds.items() if its_round.running}
+        if (aims or self.timed) and clock > self.settled_at:
+            self.progress.spend(Effort(clock - self.settled_at), aims)
+        self.settled_at = clock
+
+    def doubt(self, generation: int) -> None:
+        """Any of its plans may have gone."""
+        self.progress.begin_generation(generation)
+        self.progress.is_unsaved = True
+        self.best.clear()
+        self.proved.clear()
+        for its_round in self.rounds.values():
+            its_round.leader = Round(0.0).leader
+        for stake in self.stakes.values():
+            stake.is_priced = stake.is_abandoned = False
+
+    def begin_turn(self, stake: Stake, clock: float) -> None:
+        its_round = self.rounds.setdefault(stake.goal, Round(clock))
+        its_round.started += 1
+        its_round.running += 1
+        stake.turns += 1
+        self.streams += 1
+        self.timed += stake.goal.is_timed and not stake.has_begun
+        stake.has_begun = True
+
+    def end_turn(self, stake: Stake, turn: Turn | None) -> None:
+        """A turn is None if it was dropped, or its plans may since have gone."""
+        its_round = self.rounds[goal := stake.goal]
+        its_round.running -= 1
+        stake.turns -= 1
+        if turn and turn.best:
+            its_round.leader = min(its_round.leader, (rank_of(stake.question, turn.best.costs), turn.is_cut))
+        aim, is_default = self.aim(stake), not (goal.first or goal.is_timed)
+        is_last = not (its_round.running or self.lacks_seeds(stake))
+        if is_last:
+            del self.rounds[goal]
+        if is_default and self.is_met(stake):
+            has_stopped = is_last and not its_round.leader[1]
+            if has_stopped or not policy.for_better_plan(aim, self.worth).left(aim):
+                self.progress.save_aim(goal.aim, replace(aim, ripe=True))
+
+    def note_best(self, stake: Stake, entry: Indexed | None) -> None:
+        name, question = stake.goal.aim, stake.question
+        entries = [one for one in (self.best.get(name), entry) if one and question.in_time(*one.costs[1:])]
+        if entries:
+            best = self.best[name] = min(entries, key=lambda one: rank_of(question, one.costs))
+            if name in self.record.aims:
+                self.progress.save_aim(name, self.progress.aim(name, best, best.cost))
+
+    def add_proof(self, job: ProveJob) -> None:
+        """The costliest gives way, and a large one before any other. An installed plan has no costs yet."""
+        if job.id not in self.proved:
+            self.proofs.setdefault(job.id, Proof(job))
+        if len(found := [proof for proof in self.proofs.values() if proof.job.costs]) > MOST_PROOFS:
+            del self.proofs[max(found, key=lambda proof: (proof.large, proof.job.costs)).job.id]
+
+    def reported(self, job: ProveJob, report: JobReport) -> None:
+        """A local proof that outgrows its worker is ordered again, and may then take shards."""
+        if (proof := self.proofs.get(job.id)) is None:
+            return
+        proof.computed = max(proof.computed, report.computed)
+        proof.large |= report.phase == "sharded"
+        if report.undecided and job.local and not report.why:
+            proof.job, proof.large = replace(job, local=False), True
+        elif report.done:
+            del self.proofs[job.id]
+            self.proved.add(job.id)
+            if report.undecided:
+                self.progress.note_unfinished(job, report.why)
+            for stake in self.stakes.values() if report.is_proven and job.costs else ():
+                self.note_best(stake, Indexed("", job.costs, 0, job.order))
+
+    # What comes out
+
+    def aim(self, stake: Stake) -> Aim:
+        return self.record.aims.get(stake.goal.aim) or Aim()
+
+    def is_met(self, stake: Stake) -> bool:
+        best = self.best.get(stake.goal.aim)
+        return best is not None and stake.question.admits(*best.costs)
+
+    def is_content(self, stake: Stake) -> bool:
+        """Whether no search could do more for the request."""
+        question = stake.question
+        return self.is_met(stake) and (
+            question.first or is_optimal(question, self.best[stake.goal.aim].costs, stake.origins)
+        )
+
+    def lacks_seeds(self, stake: Stake) -> bool:
+        """Whether its round is owed more turns, because many groups would gain by a cheaper plan."""
+        its_round, goal = self.rounds[stake.goal], stake.goal
+        is_settled = goal.first or goal.is_timed or self.aim(stake).ripe or self.is_content(stake)
+        return not is_settled and its_round.started < policy.seeds_for(self.worth)
+
+    def need(self, stake: Stake) -> Need | None:
+        """The stopping rule. None once the request has had its search."""
+        question, is_met = stake.question, self.is_met(stake)
+        if question.seconds == 0 or stake.is_abandoned or self.is_content(stake):
+            return None
+        # A new request's `--time` is all its own, so it has lost nothing with an earlier search's finds.
+        may_have_lost = self.progress.lost and (question.seconds is None or stake.inherited)
+        seconds = self._left_for_lost(stake, is_met) if may_have_lost else 0.0
+        if question.seconds:
+            allowance, spent = policy.as_asked(question.seconds, is_met), self.record.effort - stake.began
+            seconds = max(seconds, allowance.seconds - spent.seconds)
+            if seconds > 0:
+                turn = min(seconds, max(policy.FIRST_TURN, spent.seconds), policy.TURN)
+                return Need(policy.TURN, turn, seconds >= policy.FIRST_TURN / 2)
+            lack = allowance.cpu_seconds - spent.cpu_seconds
+            return (
+                Need(min(max(lack, policy.TIMED_CPU), policy.TURN), 0.0, lack > policy.TURN)
+                if lack > 0
+                else None
+            )
+        if seconds > 0:
+            return Need(policy.TURN, min(seconds, policy.TURN))
+        aim = self.aim(stake)
+        if aim.spent or (aim.ripe and (is_met or not stake.is_priced)):
+            return None
+        return Need(policy.TURN, is_open=not is_met and aim.cpu_seconds >= policy.TURN)
+
+    def _left_for_lost(self, stake: Stake, is_met: bool) -> float:
+        known = [
+            *self.best.values(),
+            *(Indexed("", p.job.costs, 0) for p in self.proofs.values() if p.job.costs),
+        ]
+        longest = max(policy.LONG_TIME_LIMIT if is_met else policy.PATIENCE, stake.question.seconds or 0)
+        self.progress.forget_lost(known, longest)
+        return self.progress.left_for_lost(stake.question, is_met)
+
+    def awaited(self, stake: Stake) -> list[Proof]:
+        """A request with a plan waits for no proof that needs shards, and its answer then says so."""
+        question, best, is_met = stake.question, self.best.get(stake.goal.aim), self.is_met(stake)
+        awaited = []
+        for proof in self.proofs.values():
+            if not (costs := proof.job.costs):
+                awaited += [proof] * any(origin.installed for origin in stake.origins)
+            elif not question.in_time(*costs[1:]) or (
+                best and rank_of(question, best.costs) <= rank_of(question, costs)
+            ):
+                continue
+            elif not (is_met and (proof.large or question.first)):
+                awaited.append(proof)
+            elif proof.large:
+                self.progress.note_given_up("the proof of a find was too large for one worker")
+        return awaited
+
+    def note_unproven(self, jobs: Container[str]) -> None:
+        """The proofs among these `jobs` are awaited, so a new coordinator must look for their plans again."""
+        finds = (proof.job.costs for name, proof in self.proofs.items() if name in jobs and proof.job.costs)
+        self.progress.note_unproven(finds, self.best.values())

@@ -1,0 +1,320 @@
+"""A task: some origins of one request on a network, from the ledger's best plans to better, proven ones.
+
+It reads the ledger once, prices what the atlas holds, searches each origin until that stops gaining or has
+had its turn, proves the best plans in one child process, and saves them in one write. The coordinator hears
+only of the end. So a task that is lost has left nothing half done, and another worker does it again.
+"""
+
+import asyncio
+import logging
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from functools import partial
+
+from msgspec.structs import replace
+
+from rbfoundry.api import Effort
+from rbfoundry.catalog import commands as c
+from rbfoundry.catalog.plan_answers import ranked
+from rbfoundry.catalog.preferences import is_optimal, rank_of
+from rbfoundry.catalog.records import (
+    Evidence,
+    Indexed,
+    Order,
+    Origin,
+    Part,
+    TaskJob,
+    costs_of,
+    in_order,
+    plan_digest,
+)
+from rbfoundry.core.problem import Problem, ProblemId
+from rbfoundry.net.messages import Find, Turn
+from rbfoundry.worker.offload import Offload, Unable
+from rbfoundry.worker.plans import listing
+from rbfoundry.worker.pricing import Pricing, best_start
+from rbfoundry.worker.proving import is_decided, local_evidence
+from rbfoundry.worker.session import Session
+from rbfoundry.worker.turns import SLICE_SECONDS, OriginSearcher, Slice, Start
+
+MOST_KEPT = 16
+"""The searches that were cut short, which a worker holds in memory."""
+MOST_UNPROVEN = 4
+YIELDING = 3
+"""A batch's task rests for so many slices after each of its own, while other work wants the thread."""
+
+Kept = dict[tuple[str, ProblemId, int, bool], OriginSearcher]
+"""By request, problem, generation and whether it persists. The latest comes last."""
+Proved = tuple[c.PlanListing, tuple[Evidence, ...]]
+_log = logging.getLogger(__name__)
+
+
+@dataclass(slots=True, eq=False)
+class _Candidate:
+    """`digest` names its proof, if the ledger may have one. It is proved whatever beats it if `pinned`."""
+
+    find: Find
+    digest: str = ""
+    arrival: float = 0.0
+    pinned: bool = False
+    is_priced: bool = False
+
+
+@dataclass(slots=True, eq=False)
+class _Origin:
+    """The alike origins of one part. `front` has the proven plans, with those that this task has saved."""
+
+    part: Part
+    alike: list[Origin]
+    problem: Problem
+    front: list[c.Proven]
+    pages: list[c.Starts] = field(default_factory=list)
+    candidates: list[_Candidate] = field(default_factory=list)
+    rejected: list[str] = field(default_factory=list)
+    unproven: list[Find] = field(default_factory=list)
+    effort: Effort = field(default_factory=Effort)
+    searcher: OriginSearcher | None = None
+    """While it has not ended by itself."""
+
+
+class Task:
+    def __init__(self, job: TaskJob, session: Session, offload: Offload, kept: Kept) -> None:
+        self._job, self._session, self._offload, self._kept = job, session, offload, kept
+        self._began, self._stages = self._now(), dict[str, float]()
+
+    async def run(self) -> tuple[Turn, ...]:
+        job = self._job
+        with self._stage("wait"):
+            priced = tuple(part.problem_id for part in job.parts if part.prices)
+            self._group = await self._session.query(c.GetGroup(job.request, priced))
+            self._question, self._alike = self._group.record.question, self._group.record.origins.by_problem()
+            self._origins = {part.problem_id: await self._read(part) for part in job.parts}
+        origins = list(self._origins.values())
+        await self._price(origins)
+        searched = [origin for origin in origins if origin.part.cpu_seconds]
+        with self._stage("search"):
+            for done, origin in enumerate(searched):
+                left = self._began + job.seconds - self._now()
+                await self._search(origin, self._now() + left / (len(searched) - done))
+        while chosen := [(origin, one) for origin in origins for one in self._to_prove(origin)]:
+            await self._price(await self._save(chosen))
+        for origin in origins:
+            self._keep(origin)
+        _log.info("a task is done", extra={"job": job.id, "stages": self._stages})
+        return tuple(map(self._turn, origins))
+
+    def _now(self) -> float:
+        return time.monotonic()
+
+    @contextmanager
+    def _stage(self, name: str) -> Iterator[None]:
+        began = self._now()
+        yield
+        self._stages[name] = round(self._stages.get(name, 0.0) + self._now() - began, 3)
+
+    # What is known
+
+    async def _read(self, part: Part) -> _Origin:
+        alike, group = self._alike[name := part.problem_id], self._group
+        origin = _Origin(part, alike, ranked(group.record, alike[0].nodes), list(group.fronts[name]))
+        if not part.prices:
+            return origin
+        origin.pages.append(group.starts[name])
+        while start := origin.pages[-1].next:
+            query = c.GetStarts(name, alike[0].nodes, tuple(one.name for one in alike), start)
+            origin.pages.append(await self._session.query(query))
+        sources = {plan.ranks[0]: plan.source for plan in self._question.installed or ()}
+        held = {(proven.entry.digest, proven.entry.order) for proven in origin.front}
+        installed = {one.installed: sources[one.name] for one in alike if one.installed}
+        for (digest, order), source in installed.items():
+            if (digest, order) not in held:
+                find = Find(source, (), True, order=order, note=None)
+                origin.candidates.append(_Candidate(find, digest, pinned=True))
+        return origin
+
+    def _best(self, front: list[c.Proven] | tuple[c.Proven, ...]) -> c.Proven | None:
+        fitting = (proven for proven in front if self._question.in_time(*proven.entry.costs[1:]))
+        return min(fitting, key=lambda proven: rank_of(self._question, proven.entry.costs), default=None)
+
+    def _hopeful(self, origin: _Origin) -> list[_Candidate]:
+        """The candidates that would improve the answer, best first, even if they are over the budget."""
+        question, best = self._question, self._best(origin.front)
+        hopeful = (
+            candidate
+            for candidate in origin.candidates
+            if (costs := candidate.find.costs)
+            and question.in_time(*costs[1:])
+            and not (best and rank_of(question, best.entry.costs) <= rank_of(question, costs))
+        )
+        return sorted(hopeful, key=lambda one: (rank_of(question, one.find.costs), not one.find.checked))
+
+    def _leading(self, problem_id: ProblemId) -> Find | None:
+        """The best plan that is known for any of the request's problems, proven or not."""
+        origin = self._origins.get(problem_id)
+        if origin and (hopeful := self._hopeful(origin)):
+            return hopeful[0].find
+        best = self._best(origin.front if origin else self._group.fronts[problem_id])
+        return Find(best.source, best.entry.costs, True, order=best.entry.order) if best else None
+
+    # Pricing
+
+    async def _price(self, origins: list[_Origin]) -> None:
+        origins = [one for one in origins if any(page.plans or page.protocols for page in one.pages)]
+        if not origins:
+            return
+        pricings = list(map(self._pricing, origins))
+        with self._stage("price"):
+            kind = list[tuple[Find, str] | None]
+            starts = await self._offload.in_child("pricing", lambda: list(map(best_start, pricings)), kind)
+        for origin, start in zip(origins, starts, strict=True):
+            if start:
+                find, key = start
+                is_pinned = self._question.prefer == "simplest"
+                origin.candidates.append(
+                    _Candidate(find, plan_digest(key, find.source), 0.0, is_pinned, True)
+                )
+
+    def _pricing(self, origin: _Origin) -> Pricing:
+        question, nodes = self._question, self._group.record.origins.nodes
+        rotations = tuple(
+            tuple(map(one.nodes.index, nodes[(at := nodes.index(one.name)) :] + nodes[:at]))
+            for one in origin.alike
+        )
+        entries = (proven.entry for proven in origin.front if question.in_time(*proven.entry.costs[1:]))
+        bar = min((rank_of(question, entry.costs, entry.lines) for entry in entries), default=None)
+        return Pricing(origin.problem, question, rotations, origin.pages, bar, origin.rejected)
+
+    # Searching
+
+    async def _search(self, origin: _Origin, until: float) -> None:
+        """Until it stops by itself, has had its CPU time, or the clock says so, but for at least a slice."""
+        part = origin.part
+        searcher = origin.searcher = self._searcher(origin)
+        while not self._is_content(origin, searcher):
+            if origin.effort.cpu_seconds >= part.cpu_seconds or (
+                origin.effort.cpu_seconds and self._now() >= until
+            ):
+                return
+            effort, finds, has_stopped = await self._slice(searcher)
+            origin.effort += effort
+            arrival = part.searched + self._now() - self._began
+            origin.candidates += (_Candidate(find, arrival=arrival) for find in finds)
+            self._session.tally.update(proposed=effort.proposed, checked=effort.checked)
+            if has_stopped and not part.persists and searcher.best and self._question.admits(*searcher.best):
+                break
+            if has_stopped:
+                searcher.restart()
+        origin.searcher = None
+
+    def _searcher(self, origin: _Origin) -> OriginSearcher:
+        question, leading = self._question, self._leading(origin.part.problem_id)
+        searcher = self._kept.pop(self._name_of(origin), None)
+        if searcher and (leading is None or searcher.best == leading.costs):
+            return searcher
+        least_delay = max(one.least_delay for one in origin.alike)
+        searcher = OriginSearcher(origin.problem, question, least_delay, origin.part)
+        searcher.starts = list(dict.fromkeys(self._starts(origin)))
+        if leading:
+            searcher.note(leading.costs)
+        return searcher
+
+    def _starts(self, origin: _Origin) -> Iterator[Start]:
+        """Its own best plan, its installed one, and the best of each other origin."""
+        own, nodes = origin.part.problem_id, origin.problem.ranks
+        for name in sorted(self._alike, key=lambda name: name != own):
+            if (find := self._leading(name)) and find.source:
+                yield find.source, tuple(self._alike[name][0].nodes[place] for place in find.order)
+            for plan in self._question.installed or () if name == own else ():
+                if plan.ranks[0] == nodes[0] and sorted(plan.ranks) == sorted(nodes):
+                    yield plan.source, plan.ranks
+
+    def _is_content(self, origin: _Origin, searcher: OriginSearcher) -> bool:
+        """An unchecked plan may yet fail, so a search that only has such a one goes on in its next turn."""
+        question, best = self._question, searcher.best
+        if best is None or not question.admits(*best):
+            return False
+        is_sure = (leading := self._leading(origin.part.problem_id)) is not None and leading.checked
+        return (is_sure or origin.effort.cpu_seconds > 0) and (
+            question.first or is_optimal(question, best, origin.alike)
+        )
+
+    async def _slice(self, searcher: OriginSearcher) -> Slice:
+        if self._job.yields and self._offload.is_pressed:
+            await asyncio.sleep(YIELDING * SLICE_SECONDS)
+        return await self._offload.on_thread(searcher.slice, self._job.yields)
+
+    def _name_of(self, origin: _Origin) -> tuple[str, ProblemId, int, bool]:
+        return self._job.request, origin.part.problem_id, self._job.generation, origin.part.persists
+
+    def _keep(self, origin: _Origin) -> None:
+        if origin.searcher and not origin.rejected:
+            self._kept[self._name_of(origin)] = origin.searcher
+        for name in list(self._kept)[:-MOST_KEPT]:
+            del self._kept[name]
+
+    # Proving and saving
+
+    def _to_prove(self, origin: _Origin) -> list[_Candidate]:
+        """A plan that the search could not check may take days to prove, so it is left to the coordinator."""
+        best = [candidate for candidate in self._hopeful(origin) if candidate.find.checked][:1]
+        return list(
+            dict.fromkeys([*(candidate for candidate in origin.candidates if candidate.pinned), *best])
+        )
+
+    async def _save(self, chosen: list[tuple[_Origin, _Candidate]]) -> list[_Origin]:
+        """Returns the origins whose priced plan got no proof, and so has hidden the next best."""
+        session, to_price = self._session, []
+        with self._stage("prove"):
+            plans = [
+                (origin.problem, one.find, bool(one.digest and await session.query(c.IsProven(one.digest))))
+                for origin, one in chosen
+            ]
+            proved = await self._offload.in_child("proof", partial(prove_all, plans), list[Proved])
+        offers = tuple(
+            c.Offer(session.stamp, evidence, plan=plan, arrival=candidate.arrival or None)
+            for (_, candidate), (plan, evidence) in zip(chosen, proved, strict=True)
+        )
+        with self._stage("save"):
+            receipt = await session.write(c.OfferAll(session.stamp, offers))
+        if receipt.withdrawn:
+            raise Unable("this worker's build has been withdrawn")
+        for (origin, candidate), (plan, evidence), is_proven in zip(
+            chosen, proved, receipt.each, strict=True
+        ):
+            if not (is_proven or evidence) and candidate.digest:  # Its proof has gone since it was asked for.
+                candidate.digest = ""
+                continue
+            origin.candidates.remove(candidate)
+            if is_proven:
+                origin.front.append(_proven(plan, candidate.find.order))
+                continue
+            origin.rejected.append(plan.source)
+            origin.unproven += [candidate.find] * (not all(map(is_decided, evidence)))
+            to_price += [origin] * candidate.is_priced
+        return to_price
+
+    def _turn(self, origin: _Origin) -> Turn:
+        best, unchecked = self._best(origin.front), self._hopeful(origin)[:MOST_UNPROVEN]
+        unproven = (*origin.unproven, *(candidate.find for candidate in unchecked))
+        entry = replace(best.entry, digest="", builds=()) if best else None
+        return Turn(origin.part.problem_id, origin.effort, entry, origin.searcher is not None, unproven)
+
+
+def prove_all(plans: list[tuple[Problem, Find, bool]]) -> list[Proved]:
+    """Each comes with whether the ledger has its proof, in which case both checkers only price it."""
+    proved: list[Proved] = []
+    for problem, find, has_proof in plans:
+        plan, is_agreed = listing(find.source, own := in_order(problem, find.order), find.order)
+        proved.append(
+            (plan, () if has_proof and is_agreed else (local_evidence(find.source, own, find.note),))
+        )
+    return proved
+
+
+def _proven(plan: c.PlanListing, order: Order) -> c.Proven:
+    entry = Indexed(
+        plan_digest(plan.key, plan.source), costs_of(plan.charges), len(plan.source.splitlines()), order
+    )
+    return c.Proven(entry, plan.source, (plan.key,))
