@@ -12,7 +12,7 @@ from rbfoundry.language.tariff import Charges, charges
 from rbfoundry.live.liar import Liar
 from rbfoundry.system import template
 from rbfoundry.system.processes import Child
-from rbfoundry.worker.plans import best_start
+from rbfoundry.worker.pricing import best_start
 
 Defect = Literal["faulty build", "failing pricing", "dying liar"]
 FAULTY_BUILDS = "check-faulty", "recheck-faulty"

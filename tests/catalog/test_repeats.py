@@ -33,7 +33,7 @@ def with_the_best_protocol_disputed_meanwhile():
     world.offer(proved(GOOD, model))
     world.offer(proved(DEAR, model))
     world.search("first")
-    world.run(0.2)
+    world.search("lookup", seconds=0)
     assert world.request("first").plans[0].price == price(GOOD)
     for at in 0, 2:
         world.do(c.SaveAudit(world.stamp, "background", at, at + 1, (c.Finding(at, flaw="wrong"),)))

@@ -159,9 +159,9 @@ AFTER_SETBACKS = {
         "lost their plans",
     ),
     "hiding a failed pricing": Bug(
-        "coordinator/search.py",
-        "isinstance(job, PolishJob) or (",
-        "isinstance(job, PolishJob | PriceJob) or (",
+        "coordinator/networks/groups.py",
+        "self.searches[part.problem_id].progress.note_unfinished(job, why)",
+        "pass",
         "kill",
         17,
         "does not say that their pricing failed",

@@ -1,10 +1,11 @@
-"""The worker's own task, run on a world's catalog and clock. Only its search and its checkers are scripted."""
+"""The worker's own task, run on a world's catalog and clock. Its search and its checkers are scripted."""
 
 import types
 from collections import Counter
 
 from rbfoundry import api
 from rbfoundry.catalog.records import ProveJob, in_order
+from rbfoundry.worker.offload import ChildFailed
 from rbfoundry.worker.plans import listing
 from rbfoundry.worker.pricing import Pricing
 from rbfoundry.worker.tasks import Task
@@ -36,16 +37,21 @@ class ScriptedTask(Task):
         except StopIteration as end:
             self.turns = end.value
 
+    async def _read(self, part):
+        origin = await super()._read(part)
+        self.world.starts += origin.pages
+        return origin
+
     def _now(self):
         return self.world.now
 
     async def _slice(self, searcher):
         world, problem = self.world, searcher._problem
-        world.searchers[self.worker] = searcher
+        world.searchers[self._job.request, problem.ranks[0]] = searcher
         while not (self._cpu_seconds or world.finds.get(problem.id)):
             await _later()
         spent, self._cpu_seconds = self._cpu_seconds or 1e-6, 0.0
-        finds = list(world.finds_for(problem, spent))
+        finds = list(world.finds_for(searcher))
         for find in (
             find for find in finds if world.request(self._job.request).question.in_time(*find.costs[1:])
         ):
@@ -55,7 +61,7 @@ class ScriptedTask(Task):
 
     @property
     def stamp(self):
-        return self.world.stamp
+        return self.world.stamps[self.worker]
 
     async def query(self, query):
         return self.world.ask(query)
@@ -67,11 +73,13 @@ class ScriptedTask(Task):
         world = self.world
         while (Pricing if name == "pricing" else ProveJob) not in world.quick:
             await _later()
+        if world.crashes(name, compute):
+            raise ChildFailed("it went wrong")
         if name == "pricing":
-            world.pricings += 1
+            world.priced.append(self._job.request)
             return compute()
         (plans,) = compute.args
-        world.notes += [find.note for _, find, _ in plans]
+        world.chosen += [find for _, find, _ in plans]
         listed = (
             listing(find.source, in_order(problem, find.order), find.order)[0] for problem, find, _ in plans
         )

@@ -6,8 +6,9 @@ from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.origins import submission
 from rbfoundry.catalog.records import encode
-from rbfoundry.coordinator.plan_search import PlanSearch
+from rbfoundry.coordinator.search import Search
 from rbfoundry.coordinator.succession import Succession
+from tests.coordinator.test_closing import EVERYTHING, FAIR
 from tests.coordinator.test_networks import FAULTS, GOOD, PAIR, Networked, everywhere, price
 from tests.coordinator.world import World, at_once
 
@@ -30,15 +31,22 @@ def test_a_coordinator_is_not_deposed_for_the_workers_that_wait_while_it_reads()
 
 
 def test_a_review_looks_at_few_of_many_requests_and_all_are_answered(monkeypatch):
-    world, looked, review, prove = Networked(), [], PlanSearch.review, PlanSearch._assess
-    monkeypatch.setattr(PlanSearch, "review", lambda *given: looked.append([]) or review(*given))
-    monkeypatch.setattr(PlanSearch, "_assess", lambda *given: looked[-1].append(1) or prove(*given))
-    one = submission("r", "ada", api.Question(faults=FAULTS, network=PAIR, seconds=2))
+    world, looked, review, prove = World(4, EVERYTHING), [], Search.review, Search._assess
+    monkeypatch.setattr(Search, "review", lambda *given: looked.append([]) or review(*given))
+    monkeypatch.setattr(Search, "_assess", lambda *given: looked[-1].append(1) or prove(*given))
+    for number in range(300):
+        world.submit(f"r{number}", seconds=2)
+    world.find(FAIR)
+    world.run(15)
+    assert max(map(len, looked)) <= 128 and all(world.costs(f"r{number}") for number in range(300))
+
+
+def test_hundreds_of_timed_requests_for_one_network_hold_up_nobody_and_are_all_answered():
+    world, one = Networked(), submission("r", "ada", api.Question(faults=FAULTS, network=PAIR, seconds=2))
     for number in range(300):
         world.do(replace(one, id=f"r{number}"))
     world.search("other", engineer="bob", seconds=0)
     assert world.request("other").closed
     world.find_plan(GOOD)
     world.run(15)
-    assert max(map(len, looked)) <= 128
     assert all(world.prices(f"r{number}") == everywhere(price(GOOD)) for number in range(300))

@@ -87,12 +87,13 @@ def test_they_are_dropped_if_it_does_not_and_allowed_again_if_it_does_later(begi
     world, repeat_find = begin()
     job, poll = world.poll("w0").shard_job, world.poll
     world.fail_over()
+    world.orders = {}
     world.run(timing.LEASE + TICK)
     world.poll = lambda *arguments: replace(poll(*arguments), shard=("", 0), shard_job="")
     world.run(1)
     assert told_to_drop(world) == {"space"}
     repeat_find()
-    world.run(2)
+    world.run(4)
     assert world.scheduler.lend(BorrowHosts("w0", 9, job, "space"), world.now)
     world.run(0)
     assert told_to_drop(world) == {""}

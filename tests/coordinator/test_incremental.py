@@ -3,33 +3,27 @@
 import asyncio
 import random
 from collections import Counter
-from itertools import count, islice
+from itertools import islice
 
 import pytest
 from msgspec.structs import replace
 
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.records import Aim, LiveJob, ProveJob
+from rbfoundry.catalog.records import LiveJob, ProveJob
 from rbfoundry.coordinator import policy
 from rbfoundry.coordinator.backlog import Kind
 from rbfoundry.coordinator.holding import MOST_IN_A_TURN, Holding
 from rbfoundry.coordinator.phases import Phase
-from rbfoundry.coordinator.policy import MOST_GROUPS, for_better_plan
 from rbfoundry.coordinator.queues import KeyedQueue
 from rbfoundry.coordinator.shares import SWAPS_A_SECOND, Claim, Shares
 from rbfoundry.core.model import Model
 from rbfoundry.net import timing
-from rbfoundry.net.messages import JobReport
 from rbfoundry.worker.pricing import Pricing
 from tests.catalog.bench import committee
 from tests.coordinator.test_closing import EVERYTHING, FAIR, TWO_STEP
-from tests.coordinator.test_networks import DEAR, GOOD, LOCAL, PAIR, SPREAD, Networked, everywhere, price
+from tests.coordinator.test_networks import GOOD, LOCAL, PAIR, SPREAD, Networked, price
 from tests.coordinator.test_trouble import die
 from tests.coordinator.world import TICK, World, at_once
-
-
-def is_ripe(aim, *given, **named):
-    return not for_better_plan(aim, *given, **named).left(aim)
 
 
 def reviews_of(world):
@@ -38,19 +32,6 @@ def reviews_of(world):
     review = searches.review
     searches.review = lambda problem_id, moment: (reviewed.append(problem_id), review(problem_id, moment))
     return reviewed
-
-
-def fleet(world, groups):
-    """Returns each group's network by the id of its one problem."""
-    networks = {}
-    for number in range(groups):
-        world.search(f"r{number}", network := PAIR.replace("price = 20", f"price = {20 + number}"))
-        networks[next(iter(world.scheduler.searches.requests[f"r{number}"].waiters))] = network
-    return networks
-
-
-def searched(world):
-    return Counter(orders.search.problem_id for orders in world.orders.values() if orders.search)
 
 
 def test_a_worker_that_ends_a_job_gets_the_next_in_a_plan_that_reviews_only_its_search():
@@ -79,147 +60,12 @@ def test_a_request_passes_through_its_phases():
     assert phases == [Phase.SEARCHING, Phase.PROVING, Phase.CONFIRMING] and world.holders(LiveJob)
 
 
-def test_searches_that_stand_in_line_cost_no_review_and_no_job():
-    world = Networked(2)
-    first_two = set(islice(fleet(world, 12), 2))
-    world.run(TICK)
-    reviewed = reviews_of(world)
-    world.run(3)
-    assert (
-        set(reviewed)
-        == set(searched(world))
-        == {job.problem_id for job in world.finished(Pricing)}
-        == first_two
-    )
-
-
-def test_a_request_that_has_stood_in_line_is_still_searched_for_its_cpu_time():
-    world, spent = Networked(1), Counter()
-    networks = fleet(world, 16)
-    while world.counts.open_requests:
-        for problem_id in searched(world):
-            spent[problem_id] += TICK
-            if text := {TICK: DEAR, 1.5: GOOD}.get(spent[problem_id]):
-                world.find_plan(text, LOCAL, networks[problem_id])
-        world.run(TICK)
-    assert list(spent) == list(networks) and world.now > policy.PATIENCE
-    assert 1.5 < min(spent.values()) <= max(spent.values()) < policy.PLAN_TIME_LIMIT
-    for number, network in enumerate(networks.values()):
-        assert world.prices(f"r{number}") == everywhere(price(GOOD, network=network))
-
-
-def test_under_a_backlog_only_the_last_plan_of_a_search_is_proved():
-    world = Networked(1)
-    networks = fleet(world, 20)
-    for text in DEAR, GOOD:
-        world.run(1)
-        world.find_plan(text)
-    while not world.request("r0").closed:
-        world.run(TICK)
-    assert [job.source for job in world.finished(ProveJob)] == [GOOD]
-    assert world.prices("r0") == everywhere(price(GOOD)) and len(networks) == 20
-
-
-@pytest.mark.parametrize("found_at", [0.5, 2.5])
-def test_under_a_backlog_a_cheaper_unchecked_find_is_still_waited_for(found_at):
-    world = Networked(1)
-    fleet(world, 20)
-    report, slow_until = world.report, policy.PLAN_TIME_LIMIT + 2
-
-    def slowly(name, order):
-        is_slow = isinstance(order.job, ProveJob) and order.job.source == GOOD and world.now < slow_until
-        return JobReport(order.handed) if is_slow else report(name, order)
-
-    world.report = slowly
-    world.find_plan(DEAR)
-    world.run(found_at)
-    world.find_plan(GOOD, checked=False)
-    world.run(slow_until + 3)
-    assert world.prices("r0") == everywhere(price(GOOD))
-
-
-def test_a_search_is_owed_more_for_more_groups_and_for_a_wider_gap():
-    def owed(groups, gap):
-        aims = (Aim(99, tenths / 10, found_at=0) for tenths in count())
-        return next(aim.cpu_seconds for aim in aims if is_ripe(aim, 16, groups, gap, 99))
-
-    assert (
-        owed(1 / 16, 0.01) == policy.TIME_LIMIT_CPU < owed(1 / 16, 0.3) < owed(1 / 16, 0.5) < owed(1 / 4, 0.3)
-    )
-    assert (
-        owed(1, 0.9) == policy.MOST_PLAN_CPU < owed(20, 0.5) < owed(9999, 0.9) == MOST_GROUPS * owed(1, 0.9)
-    )
-
-
-@pytest.mark.parametrize(("cores", "times"), [(1, 1), (0.5, 1.6), (0.2, 2)])
-def test_a_search_on_a_contended_host_gets_up_to_twice_the_time(cores, times):
-    world, usual = Networked(), policy.PLAN_TIME_LIMIT * (8 / policy.PLAN_NODES) ** 2
-    poll, began = world.poll, world.now
-    world.poll = lambda name, cpu_seconds=0: poll(name, cores * cpu_seconds)
-    world.search("r")
-    world.find_plan(DEAR, SPREAD)
-    while not world.request("r").answer and world.now < began + 3 * usual:
-        world.run(TICK)
-    assert times * usual <= world.now - began <= times * usual + 1.5
-
-
-def test_a_stalled_search_ends_after_its_origins_share_of_the_least_effort():
-    stalled = Aim(2, policy.STALLED_CPU / 4, found_at=0, gained_at=1)
-    assert is_ripe(stalled, 16, 1 / 4, 0.3, 2)
-    assert not is_ripe(stalled, 16, 1, 0.3, 2)
-    assert not is_ripe(replace(stalled, gained_at=5), 16, 1 / 4, 0.3, 2)
-
-
-def test_a_search_whose_finds_were_all_lost_with_a_coordinator_gets_its_time_again():
-    world = Networked(1)
-    fleet(world, 20)
-    world.find_plan(GOOD)
-    world.run(2.5)
-    world.fail_over()
-    for text in DEAR, GOOD:
-        world.find_plan(text)
-        world.run(2.25)
-        assert text == GOOD or world.scheduler.searches.requests["r0"].phase is Phase.SEARCHING
-    world.run(policy.PLAN_TIME_LIMIT)
-    assert world.prices("r0") == everywhere(price(GOOD))
-
-
 def test_a_new_search_on_a_large_cluster_reports_its_effort_as_soon_as_on_a_small_one():
-    world = Networked(300)
-    world.search("r")
+    world = World(300)
+    world.submit("r")
+    world.run(0)
     holds = {(bool(one.search), world.scheduler.hold(one)) for one in world.scheduler.workers.values()}
     assert holds == {(True, timing.SHORTEST_HOLD), (False, timing.IDLE_HOLD)}
-
-
-def test_no_origin_is_given_up_with_less_cpu_time_than_it_would_get_alone():
-    world = Networked(3)
-    fleet(world, 4)
-    while world.counts.open_requests:
-        world.run(5)
-    assert (
-        min(world.request(f"r{number}").effort.cpu_seconds for number in range(4)) >= 3 * policy.PATIENCE_CPU
-    )
-
-
-def test_a_search_that_has_long_gained_nothing_ends_early():
-    seconds = []
-    for workers in 2, 32:
-        world = Networked(workers)
-        world.search("r")
-        world.find_plan(DEAR)
-        while not world.request("r").closed:
-            world.run(TICK)
-        seconds.append(world.now)
-    assert seconds[1] < seconds[0] - 1
-
-
-def test_an_origin_without_a_plan_gets_more_workers_than_one_with():
-    world, uneven = Networked(12), PAIR.replace('"a4"]', '"a4", "a5"]')
-    world.search("r", uneven, origins=("b1", "a1"))
-    world.find_plan(committee(9), ("a1", "a2", "a3", "a4", "a5", "b1", "b2", "b3", "b4"), uneven)
-    world.run(1.5)
-    origins = Counter(orders.search.problem.ranks[0] for orders in world.orders.values() if orders.search)
-    assert origins["b1"] >= 2 * origins["a1"] > 0
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -242,8 +88,8 @@ def test_shares_come_to_rest_with_every_worker_given_that_has_room(seed):
     chance, shares = random.Random(seed), Shares()
     for step in range(200):
         name, engineers = str(chance.randrange(12)), frozenset(chance.sample("abcd", chance.randint(1, 2)))
-        used, place = chance.choice([0, 0.3, 2, 15, 400]) * chance.random(), chance.choice([None, step + 1])
-        claim = Claim(name, engineers, used, chance.random() < 0.1, place, chance.uniform(0.1, 1))
+        used = chance.choice([0, 0.3, 2, 15, 400]) * chance.random()
+        claim = Claim(name, engineers, used, chance.random() < 0.1)
         shares.put(name, claim if chance.random() < 0.8 else None)
         workers = chance.randrange(30)
         assert len(list(islice(shares.balance(workers, step / 10), 1000))) < 1000
@@ -306,8 +152,9 @@ def test_workers_leave_one_search_for_another_no_faster_than_the_coordinator_can
 
 
 def test_a_worker_keeps_a_search_that_the_new_coordinator_has_yet_to_load():
-    world = Networked(2)
-    fleet(world, 4)
+    world = World(2)
+    for faults in "crash:1", "crash:2", "crash:3", "byzantine:1":
+        world.submit(faults.replace(":", ""), faults=(faults,), budget=99, seconds=99)
     world.run(TICK)
     before = {name: orders.search.id for name, orders in world.orders.items()}
     world.fail_over()
@@ -330,7 +177,7 @@ def test_after_a_takeover_a_worker_does_not_wait_for_the_reviews_of_other_search
     held = world.orders["w0"].search.problem_id
     world.fail_over()
     for _ in range(2):
-        changes = world.ask(c.GetChanges(world.cursor, world.scheduler.searches.wanted()[0]))
+        changes = world.ask(c.GetChanges(world.cursor, world.scheduler.searches.wanted()))
         at_once(world.scheduler.update(changes, world.now))
         world.cursor = changes.cursor
     world.scheduler.heard(replace(world.poll("w0"), holding=(held,)), world.now)
@@ -340,18 +187,16 @@ def test_after_a_takeover_a_worker_does_not_wait_for_the_reviews_of_other_search
 
 def test_an_answer_holds_a_plan_whose_proof_is_slow_though_another_proof_has_outgrown_a_worker():
     world, network = Networked(), PAIR.replace("}]", '}, { between = ["a4", "b"], price = 19, delay = 10 }]')
-    world.search("r", network, origins=("a1",))
+    world.search("earlier", network, origins=("a1",))
     world.find_plan(GOOD, SPREAD, network)
+    world.run(policy.TURN)
+    world.search("r", network, origins=("a1",), seconds=2)
     world.endless.add(large := f"# large\n{GOOD}")
     world.find_plan(large, LOCAL, network, checked=False)
     world.quick = (Pricing, LiveJob)
     world.find_plan(GOOD, LOCAL, network, checked=False)
-    latest = world.now + policy.PLAN_TIME_LIMIT
-    while world.sizes():
-        world.run(TICK)
-        assert world.now <= latest
     world.run(100)
-    assert not world.request("r").closed
+    assert not (world.request("r").closed or world.sizes())
     world.quick = (Pricing, LiveJob, ProveJob)
     world.run(3)
     assert world.prices("r") == {"a1": price(GOOD, LOCAL, network)}

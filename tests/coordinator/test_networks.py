@@ -29,6 +29,7 @@ from rbfoundry.ledger.application import Rejected
 from rbfoundry.net import timing
 from rbfoundry.net.messages import Find, JobReport
 from rbfoundry.worker import plans
+from rbfoundry.worker.offload import ChildFailed
 from rbfoundry.worker.pricing import Pricing
 from rbfoundry.worker.proving import evidence_of
 from testbed.known import source
@@ -70,7 +71,8 @@ class Networked(World):
     def __init__(self, workers=4):
         self.release = {"ledger_format": 7}
         self.proofs, self.build, self.endless = 0, None, set()
-        self.under_way, self.kept, self.searchers, self.pricings, self.notes = {}, {}, {}, 0, []
+        self.under_way, self.kept, self.searchers, self.priced, self.chosen = {}, {}, {}, [], []
+        self.starts = []
         super().__init__(workers, quick=(ProveJob, LiveJob, Pricing, ReproveJob))
 
     def search(self, name, network=PAIR, engineer="ada", faults=FAULTS, **fields):
@@ -84,8 +86,16 @@ class Networked(World):
         self.finds[ranked.id] = (*self.finds.get(ranked.id, ()), find)
         self.run(0)
 
-    def finds_for(self, problem, cpu_seconds):
-        return self.finds.pop(problem.id, ())
+    def finds_for(self, searcher):
+        return self.finds.pop(searcher._problem.id, ())
+
+    def crashes(self, name, compute):
+        return False
+
+    def lose_all(self):
+        """The coordinator, and all that the workers held."""
+        self.fail_over()
+        self.orders = {}
 
     def plan_offer(self, text, listed, job=None):
         piece, listed = None, replace(listed, builds=(self.build,)) if self.build else listed
@@ -117,12 +127,18 @@ class Networked(World):
         return self.done[order]
 
     def report_task(self, name, order):
+        if order.give_up:
+            return JobReport(order.handed, True, undecided=True, why=order.give_up)
         if name in self.setbacks or name in self.stalled | self.frozen:
             return super().report(name, order)
         if (own := (self.stamps[name], order.job.id, order.handed)) not in self.under_way:
             self.under_way[own] = ScriptedTask(self, name, order.job)
         if (task := self.under_way[own]).turns is None:
-            task.advance(self.computed[name, order.handed])
+            try:
+                task.advance(self.computed[name, order.handed])
+            except ChildFailed as error:
+                del self.under_way[own]
+                return JobReport(order.handed, True, "crashed", why=str(error))
         if task.turns is None:
             return JobReport(order.handed, awaited=True)
         return self.done.setdefault(order, JobReport(order.handed, True, awaited=True, turns=task.turns))
@@ -157,7 +173,7 @@ def test_alike_origins_share_one_search_one_proof_and_one_text():
     )
     for plan in request.plans:
         assert (plan.ranks[0], plan.source, price(plan.source, plan.ranks)) == (plan.origin, GOOD, plan.price)
-    assert not world.sizes() and not world.scheduler.searches.active
+    assert not world.sizes() and not world.scheduler.groups.searches
     assert world.counts.open_requests == 0
 
 
@@ -256,9 +272,9 @@ def test_a_wrong_find_is_never_served_and_bars_no_other():
     world.find_plan(WRONG)
     world.run(timing.HOLD)
     assert world.sizes() and not world.request("r").plans
-    assert all(
-        not o.search.advice.bars and o.search.advice.rejected for o in world.orders.values() if o.search
-    )
+    world.run(policy.TURN)
+    assert [find.source for find in world.chosen] == [WRONG] and not world.request("r").plans
+    assert world.searchers["r", "a1"].best is None
     world.find_plan(GOOD)
     world.run(5)
     assert world.prices("r") == everywhere(price(GOOD))
@@ -291,12 +307,12 @@ def test_an_origin_without_a_plan_is_unserved_and_gets_the_others_as_starts():
     world, uneven = Networked(), PAIR.replace('"a4"]', '"a4", "a5"]')
     world.search("r", uneven, origins=("b1", "a1"))
     world.find_plan(committee(9), ("a1", "a2", "a3", "a4", "a5", "b1", "b2", "b3", "b4"), uneven)
-    world.run(policy.PLAN_TIME_LIMIT + 0.75)
-    orders = {
-        orders.search.problem.ranks[0]: orders.search for orders in world.orders.values() if orders.search
+    world.run(3 * policy.TURN)
+    ((text, ranks),) = world.searchers["r", "b1"].starts
+    assert (text, ranks[0]) == (committee(9), "a1")
+    assert {part.problem_id for job in world.tasks() for part in job.parts} == {
+        world.searchers["r", "b1"]._problem.id
     }
-    ((text, _, order),) = orders["b1"].advice.seeds
-    assert (list(orders), text, orders["b1"].problem.ranks[order[0]]) == (["b1"], committee(9), "a1")
     world.run(LONG)
     request = world.request("r")
     assert (request.answer.outcome, list(world.prices("r")), request.unserved) == (
@@ -344,7 +360,7 @@ def test_the_cheapest_find_of_the_last_moment_is_waited_for():
     world.run(1.75)
     world.find_plan(GOOD)
     world.run(5)
-    assert not world.request("r").closed and not world.sizes()
+    assert not world.request("r").closed and world.request("r").effort.cpu_seconds < 9
     assert [task.id for task in world.overview().tasks if task.kind == "request"] == ["r"]
     world.quick = (Pricing, ProveJob, LiveJob)
     world.run(0)
@@ -358,7 +374,7 @@ def test_a_proof_that_needs_shards_holds_up_only_a_request_that_has_no_other_pla
     world.search("r", **options)
     world.find_plan(GOOD, checked=False)
     world.run(3)
-    assert all(o.search.advice.seeds and not o.search.advice.bars for o in world.orders.values() if o.search)
+    assert world.sizes()
     assert not world.request("r").closed and not world.job(world.holders(ProveJob)[0], ProveJob).local
     world.find_plan(DEAR)
     world.run(3)

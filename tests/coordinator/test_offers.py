@@ -35,7 +35,7 @@ def test_offers_outlast_a_coordinator_and_give_a_finished_search_a_new_start():
     world.fail_over()
     world.run(0.5)
     assert not world.request("r").closed
-    assert any((MINE, 7, ()) in one.search.advice.seeds for one in world.orders.values() if one.search)
+    assert any((MINE, 7) in one.search.advice.seeds for one in world.orders.values() if one.search)
     world.run(policy.LONG_TIME_LIMIT + 1)
     assert (world.request("r").answer.winner.offered, world.request("r").offers) == (True, PROVEN)
 
@@ -76,7 +76,7 @@ def test_a_long_search_keeps_its_time_its_seeds_and_its_history():
         world.run(3)
         world.fail_over()
     world.run(1)
-    assert any((MINE, 7, ()) in one.search.advice.seeds for one in world.orders.values() if one.search)
+    assert any((MINE, 7) in one.search.advice.seeds for one in world.orders.values() if one.search)
     world.run(7)
     request = world.request("r")
     first, second = request.history

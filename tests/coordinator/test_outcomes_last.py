@@ -48,6 +48,14 @@ class Failing(Networked):
         self.fails = fails
         super().__init__()
 
+    def crashes(self, name, compute):
+        if name == "pricing":
+            return self.fails(Pricing(None, None, (), []))
+        return any(
+            self.fails(ProveJob("", find.source, problem, problem_id=""))
+            for problem, find, _ in compute.args[0]
+        )
+
     def report(self, name, order):
         if not self.fails(order.job):
             return super().report(name, order)
@@ -59,17 +67,18 @@ class Failing(Networked):
 
 
 @pytest.mark.parametrize("has_dearer", [False, True])
-def test_a_plan_that_is_lost_before_its_proof_is_searched_for_again(has_dearer):
-    world = Networked()
+@pytest.mark.parametrize("checked", [True, False])
+def test_a_plan_that_is_lost_before_its_proof_is_searched_for_again(has_dearer, checked):
+    world = Networked(1 if checked else 4)
     if has_dearer:
         hold(world, DEAR)
     world.quick = (Pricing,)
     world.search("r", seconds=2, budget=price(GOOD))
-    world.find_plan(GOOD)
-    world.run(5)
-    assert not world.sizes()
-    world.fail_over()
-    world.run(3)
+    world.find_plan(GOOD, checked=checked)
+    world.run(1 if checked else 5)
+    assert checked or not world.sizes()
+    world.lose_all()
+    world.run(1 if checked else 3)
     assert world.sizes() and not world.request("r").closed
     world.quick = BUT_REPEATED_PROOFS
     world.find_plan(GOOD)
@@ -81,9 +90,9 @@ def test_the_search_for_a_lost_plan_ends():
     world = Networked()
     world.quick = (Pricing,)
     world.search("r", seconds=2)
-    world.find_plan(GOOD)
+    world.find_plan(GOOD, checked=False)
     world.run(5)
-    world.fail_over()
+    world.lose_all()
     world.run(LONG)
     assert world.request("r").closed and world.request("r").effort.seconds > LONG - 5
 
@@ -175,7 +184,7 @@ def test_long_plans_come_in_small_pages():
     for text in (texts := {f"# {number} {chr(0x1F50C) * 250_000}\n{GOOD}" for number in range(6)}):
         hold(world, text, ranks=SPREAD)
     world.search("r", tariff(30), seconds=0)
-    pages = world.starts(world.finished(Pricing)[0])
+    pages = world.starts
     assert max(len(encode(page)) for page in pages) < 4 << 20
     assert sorted(plan.source for page in pages for plan in page.plans) == sorted(texts)
 
@@ -279,7 +288,7 @@ def test_a_plan_that_is_lost_after_a_spent_search_does_not_bar_later_searches(pr
     if is_cancelled:
         world.do(c.Cancel("first", api.Engineer("ada")))
         world.run(1)
-    world.fail_over()
+    world.lose_all()
     world.search("r", prefer=prefer)
     world.run(3)
     assert world.sizes() and not world.request("r").closed

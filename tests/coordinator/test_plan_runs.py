@@ -54,7 +54,7 @@ def test_equal_answers_share_a_run_but_other_links_or_origins_get_their_own():
         ("one", PAIR, ("a1",)),
     ):
         world.search(name, network, origins=origins)
-        world.run(policy.PLAN_TIME_LIMIT + 2)
+        world.run(policy.TURN + 2)
         assert world.outcomes(name) == {None}
         world.end_run()
         assert world.outcomes(name) == {"confirmed"} and world.request(name).closed

@@ -80,9 +80,11 @@ def test_on_a_network_a_lower_delay_is_searched_for_although_the_price_has_had_i
     world = Networked()
     (slow, *_) = world.solved(SLOW).plans
     world.search("r", prefer="fastest")
-    assert {slow.delay, slow.delay - 1} <= {limits.max_delay for limits in targets(world)}
+    assert {slow.delay, slow.delay - 1} <= {
+        limits.max_delay for limits in world.searchers["r", "a1"]._targets()
+    }
     world.find_plan(GOOD)
-    world.run(policy.PLAN_TIME_LIMIT + 2)
+    world.run(policy.TURN + 2)
     assert world.request("r").closed and {plan.delay for plan in world.request("r").plans} == {slow.delay - 1}
 
 

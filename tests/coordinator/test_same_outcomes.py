@@ -56,6 +56,10 @@ class Busy(Networked):
         work = replace(poll.work[search.problem_id], finds=(find_for(search.problem),))
         return replace(poll, work={search.problem_id: work})
 
+    def finds_for(self, searcher):
+        find = find_for(searcher._problem)
+        return () if searcher.best == find.costs else (find,)
+
     def report(self, name, order):
         is_idle = isinstance(order.job, ResizeJob) and not order.awaited
         is_idle |= isinstance(order.job, ReproveJob) and bool(self.scheduler.searches.requests)

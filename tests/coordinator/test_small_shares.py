@@ -8,8 +8,7 @@ from rbfoundry.coordinator.shares import TURN_SECONDS, Claim, Shares
 @pytest.mark.parametrize("workers", [1, 2, 8])
 def test_many_origins_get_whole_turns_beside_a_stream_of_short_requests(workers):
     shares, ticks = Shares(), 2000
-    for origin in range(36):
-        shares.put(f"origin {origin}", Claim(f"origin {origin}", frozenset(["ann"]), 0, place=origin + 1))
+    shares.put("origins", Claim("origins", frozenset(["ann"]), 9, most=36))
     had = []
     for tick in range(ticks):
         for number in range(6):
@@ -24,8 +23,7 @@ def test_many_origins_get_whole_turns_beside_a_stream_of_short_requests(workers)
 
 def test_a_moment_with_a_worker_costs_no_turn():
     shares, had = Shares(), ""
-    for origin in range(36):
-        shares.put(f"origin {origin}", Claim(f"origin {origin}", frozenset(["ann"]), 0, place=origin + 1))
+    shares.put("origins", Claim("origins", frozenset(["ann"]), 9, most=36))
     for tick in range(2000):
         shares.put("short", Claim("short", frozenset(["bob"]), 0.05) if tick % 20 else None)
         list(shares.balance(1, tick / 20))

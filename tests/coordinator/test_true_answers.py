@@ -121,7 +121,7 @@ def test_an_audit_stays_its_engineers_though_another_uses_its_id():
 
 def test_an_installed_plan_is_neither_offered_nor_taught():
     (world := Networked()).search("r", seconds=0, installed=(api.InstalledPlan(GOOD, LOCAL),))
-    assert [(job.offered, job.note) for job in world.finished(ProveJob)] == [(False, None)]
+    assert [find.note for find in world.chosen] == [None] and not world.request("r").plans[0].offered
 
 
 @pytest.mark.parametrize("prefer", ["cheapest", "simplest"])
@@ -130,15 +130,14 @@ def test_a_plan_teaches_only_if_the_protocol_that_it_was_made_from_does(note, pr
     piece = proved(GOOD, Model(8, liars=1))
     (world := Networked()).offer(replace(piece, verdict=replace(piece.verdict, note=note)))
     world.search("r", seconds=0, prefer=prefer)
-    assert [job.note for job in world.finished(ProveJob)] == [note]
+    assert [find.note for find in world.chosen] == [note]
 
 
 def test_long_plans_are_not_sent_to_coordinators_and_workers_as_starts():
     hold(world := Networked(), f"# {chr(0x1F50C) * 250_000}\n{DEAR}")
     world.search("r", seconds=2)
-    search = next(orders.search for orders in world.orders.values() if orders.search)
-    page = world.ask(c.GetChanges(None, (), True, (search.problem_id,)))
-    assert len(encode(page)) < 100_000 and not search.advice.seeds
+    page, group = world.ask(c.GetChanges(None)), world.ask(c.GetGroup("r"))
+    assert len(encode(page)) + len(encode(group)) < 100_000 and not world.searchers["r", "a1"].starts
     world.run(4)
     assert world.prices("r") == everywhere(price(DEAR))
 

@@ -29,6 +29,7 @@ AGES = (0.1, 0.5, 2.0, 8.0, 32.0, 128.0)
 AGE_FACTOR = 3
 SLICE_SECONDS = 2.0
 """The most CPU-seconds by which one search may lead another of the same engineer before they swap."""
+BATCH_SECONDS = 128.0
 STAYING = 0.04
 """The lead in recent workers that one engineer may have over another before a worker moves between them."""
 MEMORY_SECONDS, REFRESH_SECONDS = 4.0, 0.05
@@ -52,6 +53,8 @@ class Claim(Struct, frozen=True):
     used: float
     suspect: bool = False
     most: int | None = None
+    yields: bool = False
+    """It comes after its engineer's other claims, until those have had `BATCH_SECONDS` more than it."""
 
     @property
     def most_workers(self) -> int:
@@ -60,7 +63,7 @@ class Claim(Struct, frozen=True):
     def cost(self, worker: int, staying: bool) -> float:
         """Of its first, second or later worker. A move leaves progress behind, so `staying` costs less."""
         length = min(max(self.used, AGES[0]), SLICE_SECONDS)
-        return self.used + length * (worker - staying / 2)
+        return self.used + BATCH_SECONDS * self.yields + length * (worker - staying / 2)
 
 
 @dataclass(slots=True)

@@ -22,7 +22,6 @@ from rbfoundry.catalog.preferences import is_optimal, rank_of
 from rbfoundry.catalog.records import (
     Evidence,
     Indexed,
-    Order,
     Origin,
     Part,
     TaskJob,
@@ -30,9 +29,10 @@ from rbfoundry.catalog.records import (
     in_order,
     plan_digest,
 )
+from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem, ProblemId
 from rbfoundry.net.messages import Find, Turn
-from rbfoundry.worker.offload import Offload, Unable
+from rbfoundry.worker.offload import ChildFailed, Offload, Unable, setback_of
 from rbfoundry.worker.plans import listing
 from rbfoundry.worker.pricing import Pricing, best_start
 from rbfoundry.worker.proving import is_decided, local_evidence
@@ -189,9 +189,13 @@ class Task:
     # Searching
 
     async def _search(self, origin: _Origin, until: float) -> None:
-        """Until it stops by itself, has had its CPU time, or the clock says so, but for at least a slice."""
+        """Until it stops by itself, has had its CPU time, or the clock says so, but for at least a slice.
+
+        A search for a time saves its first plan at once, so that its progress shows one and a cancel has one.
+        """
         part = origin.part
         searcher = origin.searcher = self._searcher(origin)
+        shows_first = part.persists and searcher.best is None
         while not self._is_content(origin, searcher):
             if origin.effort.cpu_seconds >= part.cpu_seconds or (
                 origin.effort.cpu_seconds and self._now() >= until
@@ -206,16 +210,22 @@ class Task:
                 break
             if has_stopped:
                 searcher.restart()
+            if shows_first and finds and not self._is_content(origin, searcher):
+                return
         origin.searcher = None
 
     def _searcher(self, origin: _Origin) -> OriginSearcher:
+        """An earlier turn's goes on, unless another has done better or has a new start for it to try."""
         question, leading = self._question, self._leading(origin.part.problem_id)
-        searcher = self._kept.pop(self._name_of(origin), None)
-        if searcher and (leading is None or searcher.best == leading.costs):
+        starts, searcher = (
+            list(dict.fromkeys(self._starts(origin))),
+            self._kept.pop(self._name_of(origin), None),
+        )
+        if searcher and (searcher.best == leading.costs if leading else len(searcher.starts) >= len(starts)):
             return searcher
         least_delay = max(one.least_delay for one in origin.alike)
         searcher = OriginSearcher(origin.problem, question, least_delay, origin.part)
-        searcher.starts = list(dict.fromkeys(self._starts(origin)))
+        searcher.starts = starts
         if leading:
             searcher.note(leading.costs)
         return searcher
@@ -264,8 +274,34 @@ class Task:
         )
 
     async def _save(self, chosen: list[tuple[_Origin, _Candidate]]) -> list[_Origin]:
-        """Returns the origins whose priced plan got no proof, and so has hidden the next best."""
-        session, to_price = self._session, []
+        """Returns the origins whose priced plan got no proof, and so has hidden the next best.
+
+        If a proof crashes or the ledger refuses it, each plan becomes a job, so that only that one is lost.
+        """
+        results: list[tuple[c.Offer, bool] | None]
+        try:
+            results = [*await self._offer(chosen)]
+        except (ChildFailed, InputError) as error:
+            if setback_of(error) != "crashed":
+                raise
+            results = [None] * len(chosen)
+        to_price = []
+        for (origin, candidate), result in zip(chosen, results, strict=True):
+            offer, is_proven = result or (None, False)
+            if offer and not (is_proven or offer.evidence):  # Its proof has gone since it was asked for.
+                candidate.digest = ""
+                continue
+            origin.candidates.remove(candidate)
+            if offer and offer.plan and is_proven:
+                origin.front.append(_proven(offer.plan))
+                continue
+            origin.rejected.append(candidate.find.source)
+            origin.unproven += [candidate.find] * (offer is None or not all(map(is_decided, offer.evidence)))
+            to_price += [origin] * candidate.is_priced
+        return to_price
+
+    async def _offer(self, chosen: list[tuple[_Origin, _Candidate]]) -> Iterator[tuple[c.Offer, bool]]:
+        session = self._session
         with self._stage("prove"):
             plans = [
                 (origin.problem, one.find, bool(one.digest and await session.query(c.IsProven(one.digest))))
@@ -280,20 +316,7 @@ class Task:
             receipt = await session.write(c.OfferAll(session.stamp, offers))
         if receipt.withdrawn:
             raise Unable("this worker's build has been withdrawn")
-        for (origin, candidate), (plan, evidence), is_proven in zip(
-            chosen, proved, receipt.each, strict=True
-        ):
-            if not (is_proven or evidence) and candidate.digest:  # Its proof has gone since it was asked for.
-                candidate.digest = ""
-                continue
-            origin.candidates.remove(candidate)
-            if is_proven:
-                origin.front.append(_proven(plan, candidate.find.order))
-                continue
-            origin.rejected.append(plan.source)
-            origin.unproven += [candidate.find] * (not all(map(is_decided, evidence)))
-            to_price += [origin] * candidate.is_priced
-        return to_price
+        return zip(offers, receipt.each, strict=True)
 
     def _turn(self, origin: _Origin) -> Turn:
         best, unchecked = self._best(origin.front), self._hopeful(origin)[:MOST_UNPROVEN]
@@ -313,8 +336,8 @@ def prove_all(plans: list[tuple[Problem, Find, bool]]) -> list[Proved]:
     return proved
 
 
-def _proven(plan: c.PlanListing, order: Order) -> c.Proven:
+def _proven(plan: c.PlanListing) -> c.Proven:
     entry = Indexed(
-        plan_digest(plan.key, plan.source), costs_of(plan.charges), len(plan.source.splitlines()), order
+        plan_digest(plan.key, plan.source), costs_of(plan.charges), len(plan.source.splitlines()), plan.order
     )
     return c.Proven(entry, plan.source, (plan.key,))

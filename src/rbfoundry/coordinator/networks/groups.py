@@ -32,8 +32,8 @@ TOGETHER_SECONDS = 0.1
 """Idle workers join a round only this soon after it began, since the request waits for the last of them."""
 TICK_SECONDS = 0.5
 """How often the clock of a `--time` is saved."""
-LINE_CPU, BATCH_CPU = 0.25, 32.0
-"""What each request in a line, and a line of batches as a whole, count as having had beside their tasks."""
+LINE_CPU = 0.25
+"""What each further request in a line counts as having had, so that a flood ages at once."""
 PLACE_CPU = 10.0
 """A request that is no part of a batch goes to the back of its line each time that it has had this much."""
 
@@ -370,8 +370,8 @@ class Groups:
     def _claim(self, line: Line) -> None:
         most, claim = line.tasks + line.room, None
         if most:
-            used = max(line.used, 0.0) + LINE_CPU * (line.groups - 1) + BATCH_CPU * line.is_bulk
-            claim = Claim(line.name, frozenset([line.engineer]), used, most=most)
+            used = max(line.used, 0.0) + LINE_CPU * (line.groups - 1)
+            claim = Claim(line.name, frozenset([line.engineer]), used, most=most, yields=line.is_bulk)
         self._shares.put(line.name, claim)
         if not line.groups:
             del self.lines[line.name]

@@ -1,0 +1,222 @@
+"""How requests on networks are cut into tasks, in the scheduler and a real catalog."""
+
+from collections import Counter
+
+import pytest
+
+from rbfoundry import api
+from rbfoundry.catalog import commands as c
+from rbfoundry.catalog.origins import prepared_or_refused
+from rbfoundry.catalog.records import ProveJob, TaskJob
+from rbfoundry.coordinator import policy
+from rbfoundry.net.messages import JobReport
+from tests.catalog.bench import committee
+from tests.coordinator.scripted import STALL
+from tests.coordinator.test_networks import DEAR, FAULTS, GOOD, PAIR, Networked, everywhere, price
+from tests.coordinator.test_outcomes_last import tariff
+from tests.coordinator.test_trouble import die
+from tests.coordinator.world import TICK
+
+UNEVEN = PAIR.replace('"a4"]', '"a4", "a5"]')
+FROM_A = "a1", "a2", "a3", "a4", "a5", "b1", "b2", "b3", "b4"
+
+
+def batch(world, networks, engineer="ada"):
+    """Returns the ids of its requests."""
+    questions = tuple(api.Question(faults=FAULTS, network=network) for network in networks)
+    world.do(
+        c.SubmitBatch("b", engineer, api.BatchPart(questions), tuple(map(prepared_or_refused, questions)))
+    )
+    world.run(0)
+    return [api.batched_id("b", index) for index in range(len(questions))]
+
+
+def uneven(line):
+    return UNEVEN.replace("price = 20", f"price = {line}")
+
+
+def find_both(world, network):
+    for ranks in FROM_A, FROM_A[5:] + FROM_A[:5]:
+        world.find_plan(committee(9), ranks, network)
+
+
+def until_closed(world, most=60):
+    while world.counts.open_requests:
+        world.run(TICK)
+        assert world.now < most
+
+
+def test_under_a_backlog_a_group_is_one_task_and_one_write_of_its_last_plans():
+    world, networks = Networked(2), [uneven(20 + number) for number in range(12)]
+    names, writes, do = batch(world, networks), Counter(), world.do
+    world.do = lambda command: writes.update([type(command)]) or do(command)
+    assert {job.request: len(job.parts) for job in world.tasks()} == dict.fromkeys(names[:2], 2)
+    for network in networks:
+        world.find_plan(committee(9, core=4), FROM_A, network)
+        find_both(world, network)
+    until_closed(world)
+    tasks = Counter(job.request for job in world.finished(TaskJob))
+    assert [tasks[name] for name in names[:10]] == [1] * 10 and writes[c.OfferAll] <= tasks.total()
+    assert {find.source for find in world.chosen} == {committee(9)}
+    assert all(len(world.prices(name)) == 9 for name in names)
+
+
+def test_a_lone_request_has_each_origin_searched_on_several_workers_with_different_seeds():
+    (world := Networked(12)).search("r", UNEVEN, seed=1)
+    parts = [part for job in world.tasks() for part in job.parts]
+    assert len(world.tasks()) == len({(part.problem_id, part.stream) for part in parts}) == 12
+    assert set(Counter(part.problem_id for part in parts).values()) == {6}
+    assert sum(part.prices for part in parts) == 2
+
+
+def test_a_lone_request_waits_for_no_clock():
+    world = Networked(1)
+    world.search("r")
+    world.find_plan(GOOD)
+    until_closed(world, STALL + 2 * TICK)
+    assert world.prices("r") == everywhere(price(GOOD))
+
+
+def test_a_search_that_still_gains_when_its_turn_ends_gets_another():
+    (world := Networked(1)).search("r")
+    for text in committee(8, core=5), DEAR, GOOD:
+        world.find_plan(text)
+        world.run(STALL - TICK)
+    until_closed(world)
+    assert world.prices("r") == everywhere(price(GOOD)) and len(world.finished(TaskJob)) > 1
+
+
+def test_groups_of_one_design_are_searched_once():
+    world = Networked(8)
+    names = batch(world, [PAIR.replace('"b4"', f'"z{number}"') for number in range(3)])
+    assert {job.request for job in world.tasks()} == {names[0]}
+    world.find_plan(GOOD)
+    until_closed(world)
+    searched = {job.request for job in world.finished(TaskJob) if any(part.cpu_seconds for part in job.parts)}
+    assert searched == {names[0]} and world.proofs == 1
+    assert all(set(world.prices(name).values()) == {price(GOOD)} for name in names)
+
+
+def test_a_design_that_many_groups_share_gets_more_seeds_even_under_a_backlog():
+    world = Networked(1)
+    batch(world, [PAIR.replace('"b4"', f'"z{number}"') for number in range(9)])
+    world.find_plan(GOOD)
+    until_closed(world)
+    assert sum(bool(part.cpu_seconds) for job in world.finished(TaskJob) for part in job.parts) == 3
+
+
+def test_the_search_goes_on_for_the_others_when_its_request_is_cancelled():
+    world = Networked(2)
+    first, second = batch(world, [PAIR, PAIR.replace('"b4"', '"z"')])
+    world.do(c.Cancel(first, api.Engineer("ada")))
+    world.run(0)
+    assert {job.request for job in world.tasks()} == {second}
+
+
+@pytest.mark.parametrize("engineer", ["ada", "bob"])
+def test_a_single_request_starts_at_once_beside_a_batch(engineer):
+    world = Networked(4)
+    batch(world, [tariff(21 + number) for number in range(20)])
+    world.run(1)
+    world.search("single", UNEVEN, engineer)
+    assert sorted(len(job.parts) for job in world.tasks() if job.request == "single") == [1, 1]
+    assert all(job.yields == (job.request != "single") for job in world.tasks())
+
+
+def test_two_engineers_batches_get_equal_shares():
+    world, had = Networked(8), Counter()
+    batch(world, [tariff(21 + number) for number in range(40)])
+    for number in range(40):
+        world.search(f"r{number}", tariff(100 + number), "bob")
+    world.run(10)
+    for _ in range(40):
+        world.run(TICK)
+        had.update(job.yields for job in world.tasks())
+    assert 0.7 < had[True] / had[False] < 1.4
+
+
+def test_a_lost_task_is_done_again():
+    (world := Networked(1)).search("r")
+    world.run(1)
+    (job,) = world.tasks()
+    die(world, "w0")
+    world.run(2)
+    assert world.tasks() == [job]
+    world.find_plan(GOOD)
+    until_closed(world)
+    assert world.prices("r") == everywhere(price(GOOD))
+
+
+@pytest.mark.parametrize("is_done", [False, True])
+def test_a_new_coordinator_takes_over_the_tasks_that_are_under_way(is_done):
+    (world := Networked(1)).search("r")
+    world.find_plan(GOOD)
+    world.run(STALL - TICK)
+    (job,) = world.tasks()
+    if is_done:
+        assert world.poll("w0", TICK).jobs[job.id].done
+    world.fail_over()
+    until_closed(world)
+    assert world.finished(TaskJob) == [job] and world.prices("r") == everywhere(price(GOOD))
+
+
+def test_a_search_that_always_fails_costs_only_its_own_origin_and_the_answer_says_so():
+    class Failing(Networked):
+        def report_task(self, name, order):
+            parts = [part for part in order.job.parts if part.cpu_seconds and part.problem_id == doomed]
+            if parts and not order.give_up:
+                return JobReport(order.handed, True, "crashed", why="it went wrong")
+            return super().report_task(name, order)
+
+    doomed = prepared_or_refused(api.Question(faults=FAULTS, network=UNEVEN)).origins.each[-1].problem_id
+    (world := Failing(1)).search("r", UNEVEN)
+    find_both(world, UNEVEN)
+    until_closed(world)
+    request = world.request("r")
+    assert world.prices("r")["a1"] == price(committee(9), FROM_A, UNEVEN)
+    assert "the search of an origin did not finish" in request.warnings[0]
+    world.search("again", UNEVEN)
+    assert not world.request("again").closed
+
+
+def test_under_a_backlog_a_cheaper_unchecked_find_is_still_waited_for():
+    world = Networked(1)
+    name, *_ = batch(world, [tariff(20 + number) for number in range(20)])
+    report = world.report
+    world.report = lambda worker, order: (
+        JobReport(order.handed, awaited=True)
+        if isinstance(order.job, ProveJob) and world.now < 9
+        else report(worker, order)
+    )
+    world.find_plan(DEAR)
+    world.find_plan(GOOD, checked=False)
+    world.run(8)
+    assert not world.request(name).closed
+    world.run(3)
+    assert world.prices(name) == everywhere(price(GOOD))
+
+
+def test_no_origin_is_given_up_with_less_cpu_time_than_it_would_get_alone():
+    world = Networked(3)
+    names = batch(world, [tariff(20 + number) for number in range(4)])
+    until_closed(world, 200)
+    assert min(world.request(name).effort.cpu_seconds for name in names) >= 3 * policy.PATIENCE_CPU
+
+
+def test_an_origin_without_a_plan_gets_all_the_workers():
+    (world := Networked(12)).search("r", UNEVEN)
+    world.find_plan(committee(9), FROM_A, UNEVEN)
+    world.run(4 * policy.TURN)
+    assert (
+        len(world.tasks()) == 12
+        and len({part.problem_id for job in world.tasks() for part in job.parts}) == 1
+    )
+
+
+def test_each_origin_of_a_timed_request_has_its_cpu_time_before_it_finds_none_on_one_worker():
+    (world := Networked(1)).search("r", UNEVEN, seconds=4)
+    until_closed(world)
+    searched = Counter()
+    for report in world.done.values():
+        searched.update({turn.problem_id: turn.effort.cpu_seconds for turn in report.turns})
+    assert len(searched) == 2 and min(searched.values()) >= 4 * api.WHOLE_CORE
