@@ -66,7 +66,7 @@ class ScriptedTask(Task):
     async def query(self, query):
         return self.world.ask(query)
 
-    async def write(self, command):
+    async def write_patiently(self, command):
         return self.world.do(command)
 
     async def in_child(self, name, compute, kind):

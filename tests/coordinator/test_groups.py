@@ -140,6 +140,7 @@ def test_a_lost_task_is_done_again():
     world.run(1)
     (job,) = world.tasks()
     die(world, "w0")
+    world.stamp = world.stamps["w0"]
     world.run(2)
     assert world.tasks() == [job]
     world.find_plan(GOOD)

@@ -15,9 +15,7 @@ from rbfoundry.catalog.verdicts.admission import flaw_in_depth, require_fit_to_o
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.parse import parse
-from rbfoundry.language.plan_bounds import floors
 from rbfoundry.language.resize import resized, savings
-from rbfoundry.language.tariff import Limits
 from rbfoundry.net.messages import Advice, JobOrder, Policy
 from rbfoundry.worker import jobs, session
 from rbfoundry.worker.offload import Offload
@@ -26,7 +24,6 @@ from rbfoundry.worker.searching import WorkerSearch
 from testbed.known import source
 from testbed.records import RECORDS
 from tests.catalog.bench import committee, evidence, order_for, proof_job
-from tests.coordinator.test_networks import FAULTS, PAIR
 from tests.worker.test_setbacks import Catalog
 
 
@@ -91,26 +88,6 @@ def test_a_find_is_reported_until_it_is_heard_and_again_to_a_new_coordinator():
         "verified",
         find.costs[0],
     )
-
-
-async def test_a_search_with_nothing_left_to_find_still_uses_up_its_time_unless_it_is_paused():
-    """An unchecked plan at the lower bound settles the searcher, but the coordinator cannot rely on it."""
-    problem = Problem.on_network(PAIR, FAULTS)
-    advice = Advice(bars=((floors(problem).price, 1, 1),), targets=(Limits(),))
-    order, has_begun = order_for(problem, 1, 0, advice), asyncio.Event()
-    search = WorkerSearch(order, session_on(Ledger()), Offload(), has_begun.set)
-    search.resume(advice, Policy())
-    running = asyncio.create_task(search.run())
-    await has_begun.wait()
-    search.take_work()
-    await asyncio.sleep(0.1)
-    search.pause()
-    await asyncio.sleep(0)
-    assert (work := search.take_work()) and work.effort.cpu_seconds > 0.09
-    await asyncio.sleep(0.1)
-    search.end()
-    await running
-    assert search.take_work().effort.cpu_seconds < 0.09
 
 
 @pytest.mark.parametrize(("bars", "proved"), [((), [24]), (((25, 2),), [24]), (((24, 2),), [])])

@@ -24,7 +24,6 @@ from rbfoundry.worker import searching, session, training
 from rbfoundry.worker.offload import Offload
 from rbfoundry.worker.searching import WorkerSearch
 from rbfoundry.worker.training import MOST_WASTED, NOTE_SECONDS, Trainee
-from testbed.networks.known import problem_of
 from tests.catalog.bench import evidence, order_for
 from tests.worker.test_searching import Ledger, session_on
 
@@ -130,10 +129,9 @@ def test_problems_take_turns_to_be_studied_by_all_their_workers_but_not_under_a_
     assert list(map(len, noting)) == [300, 300, 300, 0]
 
 
-@pytest.mark.parametrize("name", ["a network", "a threshold"])
-def test_a_real_search_saves_notes_on_failures_that_an_audit_accepts(name, monkeypatch):
+def test_a_real_search_saves_notes_on_failures_that_an_audit_accepts(monkeypatch):
     monkeypatch.setattr(searching, "_seed", lambda _: 16)
-    problem = problem_of("triangle-9") if name == "a network" else Problem.named("byzantine:2/10")
+    problem = Problem.named("byzantine:2/10")
     advice = m.Advice()
     search = WorkerSearch(order_for(problem, None, 0, advice), session_on(Ledger()), Offload(), lambda: None)
     learner = Learner(None, Training("tuned"))

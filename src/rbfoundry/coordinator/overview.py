@@ -10,6 +10,7 @@ from typing import Any
 
 from rbfoundry.api import WorkerStatus
 from rbfoundry.catalog.records import AuditJob, TaskJob, is_background
+from rbfoundry.coordinator.networks.groups import Groups
 from rbfoundry.coordinator.phases import Phase
 from rbfoundry.coordinator.scheduler import Scheduler, Unused
 from rbfoundry.coordinator.search import SUSPECT_LOSSES, Search
@@ -44,7 +45,9 @@ def overview(scheduler: Scheduler, now: float) -> Steps[Overview]:
     for worker in present:
         if search := searches.active.get(worker.search) if worker.search else None:
             staffed[search.id] = search
-        listed.append(_status(worker, _doing(worker, search, bool(tasks.hosted_by(worker))), now))
+        listed.append(
+            _status(worker, _doing(worker, search, searches.groups, bool(tasks.hosted_by(worker))), now)
+        )
         running |= {job_id: worker.report(job_id).shown() for job_id in worker.jobs}
         tasks.add(worker)
         yield
@@ -164,14 +167,14 @@ def _named(job_id: str) -> str:
     return f"the live run of {rest[:12]}" if kind == "live" else f"the job {job_id[:80]}"
 
 
-def _doing(worker: WorkerRecord, search: Search | None, is_host: bool) -> str:
+def _doing(worker: WorkerRecord, search: Search | None, groups: Groups, is_host: bool) -> str:
     tasks = [f"search {search.title}"] if search else []
     for job in (order.job for order in worker.jobs.values()):
-        tasks.append(
-            "search on a network"
-            if isinstance(job, TaskJob)
-            else type(job).__name__.removesuffix("Job").lower()
-        )
+        if isinstance(job, TaskJob) and (group := groups.open.get(job.request)):
+            question, origin = group.record.question, group.stakes[job.parts[0].problem_id].origins[0]
+            tasks.append(f"search {'+'.join(question.faults)} at n={question.n} from {origin.name}")
+        else:
+            tasks.append(type(job).__name__.removesuffix("Job").lower())
     tasks += ["shard"] if is_host else []
     if worker.is_draining:
         return ", ".join([*tasks, "draining"]) if tasks else "drained"

@@ -179,7 +179,8 @@ class Placing:
             return not (load.tasks or load.seniority or load.lent)
 
         def suits(line: Line) -> Callable[[Load], bool]:
-            if line.urgency is not Urgency.SPARE and line.tasks < given[line.name]:
+            counted = line.tasks - len(line.extras) * (line.urgency is Urgency.OWED)
+            if line.urgency is not Urgency.SPARE and counted < given[line.name]:
                 return lambda load: load.tasks < MOST_TASKS
             return is_spare if line.urgency is Urgency.OWED else lambda load: load.is_idle
 

@@ -1,42 +1,26 @@
 """Lists a plan for its problem's index, with its charges and what it is tied to."""
 
-from collections.abc import Iterator
-from contextlib import suppress
-from functools import partial
 from itertools import product
 from operator import ge
 
-from msgspec import structs
-
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.preferences import rank_of
 from rbfoundry.catalog.records import (
     Bearings,
     Order,
-    PriceJob,
     Ties,
-    costs_of,
-    in_order,
-    text_digest,
 )
 from rbfoundry.check import build_id
 from rbfoundry.core.adversary import Adversary
-from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.network import Link
 from rbfoundry.core.problem import Problem
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.shapes import canonical_order
 from rbfoundry.language.canonical import KeyTooHard, canonical, key_of
-from rbfoundry.language.cost import floodable
 from rbfoundry.language.parse import parse
-from rbfoundry.language.printer import render
-from rbfoundry.language.tariff import Charges, charges, undelayed
-from rbfoundry.net.messages import Find
+from rbfoundry.language.tariff import charges
 from rbfoundry.proof.agreement import charges_in
 from rbfoundry.recheck import recheck_plan
-from rbfoundry.worker.proving import Prover
-from rbfoundry.worker.session import Session
 
 
 def canonical_orders(problem: Problem) -> tuple[tuple[str, ...], tuple[str, ...]]:
@@ -60,7 +44,9 @@ def listing(source: str, ranked: Problem, order: Order = ()) -> tuple[c.PlanList
     protocol = parse(source, ranked.adversary, may_be_signed=ranked.signed)
     charged = charges(protocol, ranked.adversary, ranked.network)
     second = recheck_plan(source, ranked.network_text, ranked.faults, ranked.ranks, None, costs_only=True)
-    bearings = Bearings(ranked.ranks, *(tuple(map(nodes.index, ranked.ranks)) for nodes in canonical_orders(problem)))
+    bearings = Bearings(
+        ranked.ranks, *(tuple(map(nodes.index, ranked.ranks)) for nodes in canonical_orders(problem))
+    )
     key, twins = key_of(protocol, ranked.adversary), _twins(protocol, ranked.adversary)
     listed = c.PlanListing(
         problem.id, problem, source, order, bearings, key, charged, (build_id(), second.build), twins

@@ -91,6 +91,19 @@ class Session:
     async def write(self, command: Write) -> Receipt:
         return await self._timed(self._submit(command))
 
+    async def write_patiently(self, command: Write) -> Receipt:
+        """For a write that is costly to vet. While the ledger answers reads, this worker is not cut off.
+
+        So no other gets the job, which would only lengthen the queue that the write stands in.
+        """
+        writing, until = asyncio.ensure_future(self._submit(command)), time.monotonic() + timing.STUCK
+        try:
+            while not (await asyncio.wait([writing], timeout=timing.HOLD))[0] and time.monotonic() < until:
+                await self.query(GetChanges(None, leading=False))
+            return await self._timed(writing)
+        finally:
+            writing.cancel()
+
     async def query(self, query: Query[R]) -> R:
         return await self._timed(self.catalog.query(query))
 

@@ -313,7 +313,7 @@ class Task:
             for (_, candidate), (plan, evidence) in zip(chosen, proved, strict=True)
         )
         with self._stage("save"):
-            receipt = await session.write(c.OfferAll(session.stamp, offers))
+            receipt = await session.write_patiently(c.OfferAll(session.stamp, offers))
         if receipt.withdrawn:
             raise Unable("this worker's build has been withdrawn")
         return zip(offers, receipt.each, strict=True)

@@ -59,6 +59,8 @@ class Line:
     groups: int = 0
     room: int = 0
     tasks: int = 0
+    extras: set[str] = field(default_factory=set)
+    """The tasks that were not owed, which hold up none that is."""
     turns: int = 0
     used: float = 0.0
 
@@ -250,6 +252,7 @@ class Groups:
     def _end(self, group: Group, job: TaskJob, turns: dict[ProblemId, Turn]) -> None:
         del group.tasks[job.id]
         group.line.tasks -= 1
+        group.line.extras.discard(job.id)
         for part in job.parts:
             search, stake = self.searches[part.problem_id], group.stakes[part.problem_id]
             if part.prices:
@@ -403,6 +406,7 @@ class Groups:
         seconds = min((need.seconds for _, need in chosen if need and need.seconds), default=math.inf)
         record, name = group.record, f"task/{group.record.id}/{self._epoch}.{self._cut}"
         job = TaskJob(name, record.id, self._epoch, self.generation, parts, seconds, record.bulk)
+        line.extras.update([job.id] * (urgency is not Urgency.OWED))
         self._begin(group, job)
         self._review(group)
         return job
