@@ -24,7 +24,7 @@ import click
 from benchmarks.search import Request, confirm, cores_option, finds_in, per_answer, save, team
 from benchmarks.tuning import TRAINING
 from rbfoundry.check import check
-from rbfoundry.coordinator.search import MOST_SEEDS
+from rbfoundry.coordinator.sizes.search import MOST_SEEDS
 from rbfoundry.language.parse import parse
 from rbfoundry.learner.learner import Learner
 from rbfoundry.search.learning.library import Library, family_of

@@ -22,20 +22,20 @@ MIXES = Path(__file__).parent.parent / "mixes.py"
 DESIGNS = {
     "product": [],
     # Every find is proved as soon as it is reported.
-    "prove-all": [("coordinator/candidates.py", "    owed: bool = False", "    owed: bool = True")],
+    "prove-all": [("coordinator/sizes/candidates.py", "    owed: bool = False", "    owed: bool = True")],
     # Finds are still proved while a request waits for its live run, and may cost it its winner.
-    "moving-front": [("coordinator/search.py", "any(other.is_closing for", "any(False for")],
+    "moving-front": [("coordinator/sizes/search.py", "any(other.is_closing for", "any(False for")],
     # A winner is run only when its search has ended, or early however many problems there are.
-    "late-live": [("coordinator/search.py", "left <= moment.roomy * policy.HEAD_START", "left <= 0")],
+    "late-live": [("coordinator/sizes/search.py", "left <= moment.roomy * policy.HEAD_START", "left <= 0")],
     "always-early": [("coordinator/policy.py", "ROOMY_WORKERS = 8", "ROOMY_WORKERS = 0")],
     # A problem that is far from its bound gets no more time than any other.
     "short-stretch": [("coordinator/policy.py", "TIME_LIMIT + TIME_LIMIT_GROWTH * gap", "TIME_LIMIT")],
     # On a crowded cluster, every size is searched by itself, and none waits for a smaller one's search.
-    "no-following": [("coordinator/search.py", "if may_follow and", "if False and")],
+    "no-following": [("coordinator/sizes/search.py", "if may_follow and", "if False and")],
     # A search gets any free worker, and one that has a job keeps its search.
     "no-return": [
-        ("coordinator/staffing.py", "workers.holders.get(problem_id, {})", "{}"),
-        ("coordinator/staffing.py", "islice(burdened, unneeded)", "()"),
+        ("coordinator/sizes/staffing.py", "workers.holders.get(problem_id, {})", "{}"),
+        ("coordinator/sizes/staffing.py", "islice(burdened, unneeded)", "()"),
     ],
     # The scheduler closes a `--first` request, and not the write that saves its proof.
     "late-first": [
@@ -46,8 +46,8 @@ DESIGNS = {
     "equal-shares": [("coordinator/shares.py", "AGE_FACTOR = 3", "AGE_FACTOR = 1")],
     # Each request is a command of its own.
     "no-batches": [
-        ("coordinator/intake.py", "MOST_IN_A_BATCH = 64", "MOST_IN_A_BATCH = 1"),
-        ("coordinator/intake.py", "MOST_BATCHES = 2", "MOST_BATCHES = 999"),
+        ("coordinator/serving/intake.py", "MOST_IN_A_BATCH = 64", "MOST_IN_A_BATCH = 1"),
+        ("coordinator/serving/intake.py", "MOST_BATCHES = 2", "MOST_BATCHES = 999"),
     ],
     # Each command works out its fronts anew.
     "no-memory": [("catalog/fronts.py", "MOST_REMEMBERED = 4096", "MOST_REMEMBERED = -1")],

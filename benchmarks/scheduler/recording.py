@@ -9,65 +9,62 @@ from typing import NamedTuple
 
 from benchmarks.network_fleet import write_fleet
 from rbfoundry import api
-from rbfoundry.catalog.origins import submission
-from rbfoundry.catalog.records import encode
-from rbfoundry.check import check
+from rbfoundry.catalog.origins import prepared_or_refused
+from rbfoundry.catalog.records import costs_of, encode
 from rbfoundry.core.problem import Problem
-from rbfoundry.language.parse import parse
 from rbfoundry.language.tariff import Limits
 from rbfoundry.net.messages import Find
-from rbfoundry.search.plans.searcher import PlanSearcher
-from rbfoundry.worker.plans import listing
-from rbfoundry.worker.proving import evidence_of
-
-SEARCH_SECONDS = 0.2
+from rbfoundry.search.plans.solving import solve
+from rbfoundry.worker.tasks import prove_all
 
 
 class Recorded(NamedTuple):
-    """A `Find`, its `PlanListing` and its `Evidence`, each encoded, and the CPU time of the last two."""
+    """An encoded result, and the CPU time that it took."""
 
-    find: bytes
-    listing: bytes
-    evidence: bytes
+    result: bytes
     seconds: float
 
 
-def _record(problem: Problem, max_delay: int | None) -> list[Recorded]:
-    """The first plan of a brief search, and its best."""
-    searcher, found, until = PlanSearcher(problem, 0), [], time.process_time() + SEARCH_SECONDS
-    searcher.aim([limits := Limits(max_delay=max_delay)])
-    while not found or (time.process_time() < until and not searcher.settled):
-        found += (
-            one for one in searcher.run(0.05).found + searcher.flush().found if limits.admit(one.charges)
-        )
-    recorded = []
-    for one in found[:1] + found[1:][-1:]:
-        began, ranked = time.process_time(), problem.ranked(one.ranks)
-        order = tuple(map(problem.ranks.index, one.ranks))
-        verdict = check(parse(one.source, ranked.adversary), ranked.adversary)
-        parts = (
-            Find(one.source, tuple(one.charges), True, False, order),
-            listing(one.source, ranked, order)[0],
-            evidence_of(one.source, verdict, b"", on=ranked),
-        )
-        recorded.append(Recorded(*map(encode, parts), time.process_time() - began))
-    return recorded
+class Recording(NamedTuple):
+    """`prepared` is by network file and limit on delay. `plans` are by problem and that limit.
+
+    Each of those is a `Find` with its `PlanListing` and its `Evidence`.
+    """
+
+    prepared: dict[tuple[str, int | None], Recorded]
+    plans: dict[tuple[str, int | None], Recorded]
 
 
-def _searches(problem: Problem, max_delay: int | None) -> dict[tuple[str, int | None], Problem]:
-    question = api.Question(faults=problem.faults, network=problem.network_text, max_delay=max_delay)
-    each = submission("", "", question).origins.each
-    return {(one.problem_id, max_delay): problem.ranked(one.nodes) for one in each}
+def _first_plan(problem: Problem, max_delay: int | None) -> Recorded:
+    found = next(one for harvest in solve(problem, Limits(max_delay=max_delay), 0) for one in harvest.found)
+    find = Find(
+        found.source, costs_of(found.charges), True, order=tuple(map(problem.ranks.index, found.ranks))
+    )
+    began = time.process_time()
+    (proved,) = prove_all([(problem, find, False)])
+    return Recorded(encode((find, *proved)), time.process_time() - began)
 
 
-def recording(file: Path, groups: int, cores: int | None) -> dict[tuple[str, int | None], list[Recorded]]:
-    """By problem and limit on delay. It is made if the file does not exist, in 3 CPU-seconds a group."""
+def _prepare(
+    problem: Problem, max_delay: int | None
+) -> tuple[Recorded, dict[tuple[str, int | None], Problem]]:
+    began = time.process_time()
+    prepared = prepared_or_refused(
+        api.Question(0, problem.faults, network=problem.network_text, max_delay=max_delay)
+    )
+    recorded = Recorded(encode(prepared), time.process_time() - began)
+    return recorded, {(one.problem_id, max_delay): problem.ranked(one.nodes) for one in prepared.origins.each}
+
+
+def recording(file: Path, groups: int, cores: int | None) -> Recording:
+    """It is made if the file does not exist, in about a CPU-second a group."""
     if not file.exists():
         with tempfile.TemporaryDirectory() as folder, ProcessPoolExecutor(cores) as pool:
             asked = [(one.problem(), one.max_delay) for one in write_fleet(Path(folder), groups, 0)]
-            wanted = {
-                k: v for some in pool.map(_searches, *zip(*asked, strict=True)) for k, v in some.items()
-            }
-            plans = pool.map(_record, wanted.values(), (delay for _, delay in wanted))
-            file.write_bytes(pickle.dumps(dict(zip(wanted, plans, strict=True))))
+            prepared, searches = zip(*pool.map(_prepare, *zip(*asked, strict=True)), strict=True)
+            wanted = {name: problem for some in searches for name, problem in some.items()}
+            plans = pool.map(_first_plan, wanted.values(), (delay for _, delay in wanted))
+            names = ((problem.network_text, delay) for problem, delay in asked)
+            made = Recording(dict(zip(names, prepared, strict=True)), dict(zip(wanted, plans, strict=True)))
+            file.write_bytes(pickle.dumps(made))
     return pickle.loads(file.read_bytes())

@@ -10,7 +10,7 @@ from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.preferences import pareto
 from rbfoundry.catalog.records import CheckJob, Indexed, Placed, unpack_body
 from rbfoundry.check import check
-from rbfoundry.coordinator.service import _check_job
+from rbfoundry.coordinator.serving.service import _check_job
 from rbfoundry.core import adversary
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem

@@ -9,7 +9,7 @@ from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import CheckJob
 from rbfoundry.catalog.verdicts.disputes import MAX_LISTED
 from rbfoundry.client import Client
-from rbfoundry.coordinator.service import Service
+from rbfoundry.coordinator.serving.service import Service
 from rbfoundry.core.errors import InputError
 from tests.catalog.bench import evidence, rebuilt
 from tests.web.staged import TOKEN, StagedService, serving

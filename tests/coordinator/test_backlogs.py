@@ -6,8 +6,8 @@ from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.origins import submission
 from rbfoundry.catalog.records import encode
-from rbfoundry.coordinator.search import Search
-from rbfoundry.coordinator.succession import Succession
+from rbfoundry.coordinator.leading.succession import Succession
+from rbfoundry.coordinator.sizes.search import Search
 from tests.coordinator.test_closing import EVERYTHING, FAIR
 from tests.coordinator.test_networks import FAULTS, GOOD, PAIR, Networked, everywhere, price
 from tests.coordinator.world import World, at_once

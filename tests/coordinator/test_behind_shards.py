@@ -3,7 +3,7 @@
 import pytest
 
 from rbfoundry.catalog.records import ProveJob
-from rbfoundry.coordinator.candidates import MOST_PROOFS
+from rbfoundry.coordinator.sizes.candidates import MOST_PROOFS
 from rbfoundry.net.messages import Find, JobReport
 from tests.catalog.bench import committee
 from tests.coordinator.test_closing import EVERYTHING

@@ -1,6 +1,6 @@
 """The order in which a problem's unproven texts are proved."""
 
-from rbfoundry.coordinator.candidates import ADAPTED, SLOW_SECONDS, Candidate, Candidates, owe
+from rbfoundry.coordinator.sizes.candidates import ADAPTED, SLOW_SECONDS, Candidate, Candidates, owe
 from rbfoundry.net.messages import Find
 
 

@@ -9,7 +9,7 @@ from itertools import combinations
 import pytest
 
 from rbfoundry import api
-from rbfoundry.coordinator.computing import MOST_PROCESSES, Computing
+from rbfoundry.coordinator.serving.computing import MOST_PROCESSES, Computing
 from rbfoundry.core.errors import InputError
 
 
@@ -37,7 +37,7 @@ async def test_only_a_lone_brief_call_does_without_a_process():
 
 
 async def test_a_flood_of_networks_from_one_engineer_does_not_go_before_anothers(monkeypatch):
-    monkeypatch.setattr("rbfoundry.coordinator.computing.usable_cores", lambda: 32)
+    monkeypatch.setattr("rbfoundry.coordinator.serving.computing.usable_cores", lambda: 32)
     computing, begun = Computing(), []
 
     async def compute(work):
@@ -51,7 +51,7 @@ async def test_a_flood_of_networks_from_one_engineer_does_not_go_before_anothers
 
 
 async def test_one_engineers_endless_work_leaves_a_process_for_the_others(monkeypatch):
-    monkeypatch.setattr("rbfoundry.coordinator.computing.usable_cores", lambda: 1)
+    monkeypatch.setattr("rbfoundry.coordinator.serving.computing.usable_cores", lambda: 1)
     computing = Computing()
     endless = asyncio.gather(
         *(computing.run(call, signal.pause, "ada") for call in range(3)), return_exceptions=True

@@ -8,7 +8,7 @@ from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import OffersJob, encode
 from rbfoundry.coordinator import policy
-from rbfoundry.coordinator.intake import Intake
+from rbfoundry.coordinator.serving.intake import Intake
 from rbfoundry.ledger.application import MAX_COMMAND_BYTES, Rejected
 from tests.catalog.bench import LIAR, Bench, committee, proved
 from tests.coordinator.test_closing import EVERYTHING

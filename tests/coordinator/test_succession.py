@@ -4,7 +4,7 @@ import pytest
 
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import Leader
-from rbfoundry.coordinator.succession import Succession
+from rbfoundry.coordinator.leading.succession import Succession
 from rbfoundry.net import timing
 from tests.catalog.bench import Bench
 from tests.coordinator.world import World

@@ -278,7 +278,7 @@ def test_the_shards_of_a_proof_that_leaves_the_queue_for_a_moment_are_kept(event
         world.run(0)
         world.scheduler.lend(BorrowHosts("w0", 9, proof.id, "space"), world.now)
     else:
-        monkeypatch.setattr("rbfoundry.coordinator.search.Search.jobs", lambda *_: ())
+        monkeypatch.setattr("rbfoundry.coordinator.sizes.search.Search.jobs", lambda *_: ())
     for _ in range(20):
         world.run(TICK)
         assert (world.scheduler.backlog.get(proof.id), told_to_drop(world)) == (None, {""})

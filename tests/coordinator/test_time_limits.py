@@ -6,7 +6,7 @@ from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import LiveJob, ProveJob, ResizeJob
 from rbfoundry.coordinator import policy
-from rbfoundry.coordinator.candidates import SLOW_SECONDS
+from rbfoundry.coordinator.sizes.candidates import SLOW_SECONDS
 from rbfoundry.core.model import Model
 from rbfoundry.net.messages import Find
 from tests.catalog.bench import committee, proved

@@ -8,7 +8,7 @@ from rbfoundry.catalog import changes
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import Aim, AuditJob, CheckJob, LiveJob, ProveJob, ResizeJob, text_digest
 from rbfoundry.coordinator import policy, retries
-from rbfoundry.coordinator.search import SUSPECT_LOSSES
+from rbfoundry.coordinator.sizes.search import SUSPECT_LOSSES
 from rbfoundry.core.model import Model
 from rbfoundry.language.resize import resized
 from rbfoundry.net import timing

@@ -11,8 +11,8 @@ from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.origins import submission
 from rbfoundry.catalog.records import AuditJob, CheckJob, LiveJob, ProveJob, encode
 from rbfoundry.catalog.tables import Table
-from rbfoundry.coordinator.intake import Intake
 from rbfoundry.coordinator.retries import MOST_DEATHS, Retries
+from rbfoundry.coordinator.serving.intake import Intake
 from rbfoundry.core.model import Model
 from rbfoundry.explain.answers import answer_json
 from rbfoundry.language.offered import Way

@@ -12,7 +12,7 @@ import pytest
 
 from rbfoundry import api
 from rbfoundry.cli.commands.up import _drains_slowly
-from rbfoundry.coordinator.service import SMALL_NETWORK_BYTES
+from rbfoundry.coordinator.serving.service import SMALL_NETWORK_BYTES
 from rbfoundry.launch import local
 from testbed.known import source
 from tests.docs.test_alerts import RULES

@@ -14,7 +14,7 @@ import pytest
 
 from rbfoundry.catalog.application import Catalog
 from rbfoundry.coordinator.process import Coordinator
-from rbfoundry.coordinator.service import Service
+from rbfoundry.coordinator.serving.service import Service
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.addresses import AddressBook
 from rbfoundry.ledger.health import ReplicaStatus

@@ -20,7 +20,7 @@ from rbfoundry.system.pools import Pool, PoolFailed
 
 BUSY_ROLE = """
 import asyncio, os
-from rbfoundry.coordinator.computing import Computing
+from rbfoundry.coordinator.serving.computing import Computing
 from rbfoundry.replica import intake
 from tests.ledger.test_vetting import Measuring
 

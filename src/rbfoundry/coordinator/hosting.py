@@ -12,8 +12,8 @@ import math
 from rbfoundry.catalog.records import AnyJob, problem_of_proof
 from rbfoundry.coordinator.backlog import Backlog
 from rbfoundry.coordinator.networks.origins import OriginSearch
-from rbfoundry.coordinator.search import Search
 from rbfoundry.coordinator.searches import Searches
+from rbfoundry.coordinator.sizes.search import Search
 from rbfoundry.coordinator.workers import WorkerRecord, Workers
 from rbfoundry.core.problem import Problem, is_on_network
 

@@ -10,12 +10,12 @@ from typing import Any
 
 from rbfoundry.api import WorkerStatus
 from rbfoundry.catalog.records import AuditJob, TaskJob, is_background
+from rbfoundry.coordinator.activities import Tasks
 from rbfoundry.coordinator.networks.groups import Groups
 from rbfoundry.coordinator.phases import Phase
 from rbfoundry.coordinator.scheduler import Scheduler, Unused
-from rbfoundry.coordinator.search import SUSPECT_LOSSES, Search
+from rbfoundry.coordinator.sizes.search import SUSPECT_LOSSES, Search
 from rbfoundry.coordinator.slices import Steps
-from rbfoundry.coordinator.tasks import Tasks
 from rbfoundry.coordinator.workers import WorkerRecord
 from rbfoundry.core.problem import ProblemId
 from rbfoundry.net import timing

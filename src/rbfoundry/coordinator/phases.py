@@ -12,7 +12,7 @@ from typing import NamedTuple, Protocol
 from rbfoundry.api import Effort, Question
 from rbfoundry.catalog.records import AnyJob, LiveJob, RequestRecord
 from rbfoundry.coordinator import policy
-from rbfoundry.coordinator.candidates import Candidate
+from rbfoundry.coordinator.sizes.candidates import Candidate
 from rbfoundry.core.problem import ProblemId
 
 

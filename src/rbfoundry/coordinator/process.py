@@ -14,14 +14,14 @@ import time
 from rbfoundry import api
 from rbfoundry.catalog.commands import Changes, Cursor, Fenced, GetChanges, TakeLead
 from rbfoundry.catalog.records import Leader
-from rbfoundry.coordinator.beacon import Beacon
 from rbfoundry.coordinator.garbage import sweep
 from rbfoundry.coordinator.holding import MOST_IN_A_TURN, Holding
+from rbfoundry.coordinator.leading.beacon import Beacon
+from rbfoundry.coordinator.leading.succession import Succession
 from rbfoundry.coordinator.learner_watch import LearnerWatch
 from rbfoundry.coordinator.overview import overview
 from rbfoundry.coordinator.scheduler import Scheduler
 from rbfoundry.coordinator.slices import SLICE_SECONDS, in_slices, one_slice
-from rbfoundry.coordinator.succession import Succession
 from rbfoundry.coordinator.workers import WorkerRecord
 from rbfoundry.net import messages as m
 from rbfoundry.net import timing

@@ -5,14 +5,16 @@ Theory of operation
 An event marks the searches, jobs and workers that it concerns, and a timer marks those that time alone can
 change. `plan` looks only at what is marked:
 
-1. A marked search is reviewed (searches.py). That gives each of its requests a phase (phases.py), and says
-   which jobs it needs and whether it claims workers. Workers report what they find and prove nothing unasked.
+1. A marked search of a size is reviewed (searches.py), and so is a marked request on a network
+   (networks/groups.py). That gives each request a phase (phases.py), and says which jobs it needs and
+   whether it claims workers.
 2. A marked worker or job is looked at. A job that nobody needs any more is taken away, and one that does not
    advance is queued again (placing.py).
 3. Free workers take the jobs at the heads of the lanes (backlog.py). What requests wait for goes first,
    engineer by engineer. Checks and audits follow, and what nobody waits for needs a moment of calm.
-4. The other workers are shared among the claims (shares.py, staffing.py). If there is none, and no live run
-   is queued, they improve the open problems of the atlas (atlas.py).
+4. The other workers are shared among the claims (shares.py). They search a size (sizes/staffing.py), or take
+   a task that is cut for them. If there is no claim, and no live run is queued, they improve the open
+   problems of the atlas (sizes/atlas.py).
 
 Each stage can stop after any step, and the next plan goes on from there. So no plan need take long.
 
@@ -45,11 +47,11 @@ from rbfoundry.coordinator.phases import Phase
 from rbfoundry.coordinator.placing import Placing
 from rbfoundry.coordinator.reservations import Reservations
 from rbfoundry.coordinator.roster import Roster
-from rbfoundry.coordinator.search import Search
 from rbfoundry.coordinator.searches import Searches
 from rbfoundry.coordinator.shares import Shares
+from rbfoundry.coordinator.sizes.search import Search
+from rbfoundry.coordinator.sizes.staffing import Staffing
 from rbfoundry.coordinator.slices import Limit, Steps
-from rbfoundry.coordinator.staffing import Staffing
 from rbfoundry.coordinator.workers import WorkerRecord, Workers
 from rbfoundry.net import timing
 from rbfoundry.net.messages import BorrowHosts, JobReport, Lead, Orders, Poll, own_to_tell

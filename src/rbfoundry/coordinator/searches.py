@@ -13,14 +13,14 @@ from itertools import islice
 from rbfoundry.catalog.commands import Changes
 from rbfoundry.catalog.records import ProblemJob, RequestRecord, ResizeJob, SearchRecord
 from rbfoundry.catalog.runs import live_job_id
-from rbfoundry.coordinator.atlas import Atlas
 from rbfoundry.coordinator.backlog import Backlog, Want
 from rbfoundry.coordinator.networks.groups import Groups
 from rbfoundry.coordinator.phases import Moment, Phase, Request
 from rbfoundry.coordinator.progress import Progress
 from rbfoundry.coordinator.queues import KeyedQueue
-from rbfoundry.coordinator.search import MOST_REVIEWED, SUSPECT_LOSSES, Search
 from rbfoundry.coordinator.shares import Claim, Shares
+from rbfoundry.coordinator.sizes.atlas import Atlas
+from rbfoundry.coordinator.sizes.search import MOST_REVIEWED, SUSPECT_LOSSES, Search
 from rbfoundry.coordinator.slices import Steps
 from rbfoundry.core.problem import FamilyId, Problem, ProblemId
 from rbfoundry.net import timing

@@ -74,7 +74,7 @@ def run_replica(
 def run_coordinator(number: int, layout: Layout, listener: socket.socket, site: socket.socket) -> None:
     """`site` takes engineers' calls: over TLS, unless it is on loopback."""
     from rbfoundry.coordinator.process import Coordinator
-    from rbfoundry.coordinator.service import Service
+    from rbfoundry.coordinator.serving.service import Service
     from rbfoundry.web.server import serving
 
     async def main() -> None:

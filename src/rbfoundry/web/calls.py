@@ -14,7 +14,7 @@ from aiohttp import web
 
 from rbfoundry import api
 from rbfoundry.catalog.commands import ListRequests
-from rbfoundry.coordinator.service import Service
+from rbfoundry.coordinator.serving.service import Service
 from rbfoundry.core.errors import InputError
 from rbfoundry.system import timeouts
 

@@ -13,7 +13,7 @@ from aiohttp.typedefs import Handler
 
 from rbfoundry import api
 from rbfoundry.access import is_loopback
-from rbfoundry.coordinator.service import Service
+from rbfoundry.coordinator.serving.service import Service
 from rbfoundry.core.errors import InputError
 from rbfoundry.net import http
 from rbfoundry.net.scans import READER

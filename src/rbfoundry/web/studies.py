@@ -17,8 +17,8 @@ from aiohttp import web
 from msgspec import Struct
 
 from rbfoundry import api
-from rbfoundry.coordinator.computing import Computing
-from rbfoundry.coordinator.service import Service
+from rbfoundry.coordinator.serving.computing import Computing
+from rbfoundry.coordinator.serving.service import Service
 from rbfoundry.core.errors import InputError
 from rbfoundry.web import console, pages
 from rbfoundry.web.calls import TOKEN, Call, body, reply

@@ -29,7 +29,10 @@ from rbfoundry.catalog.records import MOST_STEPS, Aim, Costs, Indexed, aim_of, t
 from rbfoundry.catalog.resizing import Resize, needed_by, untried
 from rbfoundry.catalog.runs import of_protocol
 from rbfoundry.coordinator import policy
-from rbfoundry.coordinator.candidates import (
+from rbfoundry.coordinator.phases import Moment, Phase, Waiter
+from rbfoundry.coordinator.progress import MOST_AIMS, Progress
+from rbfoundry.coordinator.shares import Claim
+from rbfoundry.coordinator.sizes.candidates import (
     ADAPTED,
     MOST_CANDIDATES,
     SLOW_SECONDS,
@@ -37,15 +40,12 @@ from rbfoundry.coordinator.candidates import (
     Candidates,
     owe,
 )
-from rbfoundry.coordinator.phases import Moment, Phase, Waiter
-from rbfoundry.coordinator.progress import MOST_AIMS, Progress
-from rbfoundry.coordinator.shares import Claim
 from rbfoundry.core.problem import Problem
 from rbfoundry.net import timing
 from rbfoundry.net.messages import Advice, JobReport, SearchOrder, Seed, Work
 
 if TYPE_CHECKING:
-    from rbfoundry.coordinator.family import Family
+    from rbfoundry.coordinator.sizes.family import Family
 
 SUSPECT_LOSSES = 8
 """A search that has lost this many workers in a row, or failed on them, may be the cause."""

@@ -22,11 +22,11 @@ from rbfoundry.catalog.origins import prepared_or_refused, submission
 from rbfoundry.catalog.records import TASK_PREFIX, CheckJob
 from rbfoundry.catalog.verdicts.admission import is_costly
 from rbfoundry.catalog.verdicts.disputes import MAX_LISTED
-from rbfoundry.coordinator import status
-from rbfoundry.coordinator.cancels import Cancels
-from rbfoundry.coordinator.computing import Computing
-from rbfoundry.coordinator.intake import Intake
 from rbfoundry.coordinator.process import Coordinator
+from rbfoundry.coordinator.serving import status
+from rbfoundry.coordinator.serving.cancels import Cancels
+from rbfoundry.coordinator.serving.computing import Computing
+from rbfoundry.coordinator.serving.intake import Intake
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem

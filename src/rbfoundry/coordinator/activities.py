@@ -14,8 +14,8 @@ from rbfoundry.coordinator.backlog import Backlog
 from rbfoundry.coordinator.hosting import Hosting
 from rbfoundry.coordinator.networks.origins import OriginSearch
 from rbfoundry.coordinator.reservations import Reservations
-from rbfoundry.coordinator.search import Search
 from rbfoundry.coordinator.searches import Searches
+from rbfoundry.coordinator.sizes.search import Search
 from rbfoundry.coordinator.slices import Steps
 from rbfoundry.coordinator.workers import WorkerRecord
 from rbfoundry.core.problem import Problem, ProblemId

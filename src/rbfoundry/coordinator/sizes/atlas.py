@@ -6,10 +6,10 @@ from collections.abc import Container, Iterable, Iterator
 from rbfoundry.catalog.commands import Changes
 from rbfoundry.catalog.problems import RECENT_FAMILIES
 from rbfoundry.coordinator import policy
-from rbfoundry.coordinator.family import Family
 from rbfoundry.coordinator.phases import Moment
 from rbfoundry.coordinator.queues import KeyedQueue
-from rbfoundry.coordinator.search import Search
+from rbfoundry.coordinator.sizes.family import Family
+from rbfoundry.coordinator.sizes.search import Search
 from rbfoundry.core.problem import FamilyId, Problem
 
 MOST_IMPROVED = 16

@@ -11,7 +11,7 @@ from functools import lru_cache
 from rbfoundry.catalog.records import MOST_STEPS, Aim
 from rbfoundry.catalog.resizing import Resize, resizes
 from rbfoundry.coordinator import policy
-from rbfoundry.coordinator.search import Search
+from rbfoundry.coordinator.sizes.search import Search
 from rbfoundry.core.model import MAX_NODES
 from rbfoundry.core.problem import FamilyId, Problem
 from rbfoundry.language.resize import large_enough

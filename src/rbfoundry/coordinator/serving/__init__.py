@@ -1,0 +1,1 @@
+"""What every coordinator offers engineers, whether or not it leads."""
