@@ -21,11 +21,11 @@ import click
 import msgspec
 
 from benchmarks.network_fleet import Group
-from benchmarks.scheduler.recording import recording
+from benchmarks.scheduler.recording import plan_in, recording
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.origins import prepared_or_refused
-from rbfoundry.catalog.records import Evidence, LiveJob, PrepareJob, SearchRecord, decode, encode
+from rbfoundry.catalog.records import LiveJob, PrepareJob, SearchRecord, decode, encode
 from rbfoundry.core import adversary, network_file, problem
 from rbfoundry.ledger.application import Wait
 from rbfoundry.ledger.disk import Entry
@@ -115,11 +115,9 @@ def play(accounts: Accounts, questions: list[api.Question], recorded: dict, fold
             record = accounts.ask("setup", c.GetGroup(name)).record
             problems = tuple(record.origins.by_problem())
             accounts.ask("a follower", c.GetGroup(name, problems))
-            found = (recorded.pop((one, record.question.limits.max_delay), ()) for one in problems)
+            found = (recorded.pop((one, record.question.limits.max_delay), None) for one in problems)
             offers = tuple(
-                c.Offer(stamp, (decode(one.evidence, Evidence),), plan=decode(one.listing, c.PlanListing))
-                for some in found
-                for one in some[-1:]
+                c.Offer(stamp, evidence, plan=plan) for _, plan, evidence in map(plan_in, filter(None, found))
             )
             if offers and not accounts.do(c.OfferAll(stamp, offers)).proven:
                 raise click.ClickException("a recorded plan was not taken")
@@ -153,7 +151,7 @@ def main(folder: Path, file: Path, groups: int, profile: str) -> None:
             for one in msgspec.json.decode((folder / "groups.json").read_bytes(), type=list[Group])[:groups]
         ]
         accounts = Accounts(Path(name, "table"), profile)
-        play(accounts, questions, recording(file, groups, None), Path(name, "live"))
+        play(accounts, questions, recording(file, groups, None).plans, Path(name, "live"))
     click.echo("| A group's | CPU ms | KB |")
     for stage, seconds in sorted(accounts.seconds.items()):
         if "setup" not in stage and seconds > groups * 1e-5:

@@ -9,8 +9,9 @@ from typing import NamedTuple
 
 from benchmarks.network_fleet import write_fleet
 from rbfoundry import api
+from rbfoundry.catalog.commands import PlanListing
 from rbfoundry.catalog.origins import prepared_or_refused
-from rbfoundry.catalog.records import costs_of, encode
+from rbfoundry.catalog.records import Evidence, costs_of, decode, encode
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.tariff import Limits
 from rbfoundry.net.messages import Find
@@ -26,13 +27,14 @@ class Recorded(NamedTuple):
 
 
 class Recording(NamedTuple):
-    """`prepared` is by network file and limit on delay. `plans` are by problem and that limit.
-
-    Each of those is a `Find` with its `PlanListing` and its `Evidence`.
-    """
+    """`prepared` is by network file and limit on delay. `plans` are by problem and that limit."""
 
     prepared: dict[tuple[str, int | None], Recorded]
     plans: dict[tuple[str, int | None], Recorded]
+
+
+def plan_in(recorded: Recorded) -> tuple[Find, PlanListing, tuple[Evidence, ...]]:
+    return decode(recorded.result, tuple[Find, PlanListing, tuple[Evidence, ...]])
 
 
 def _first_plan(problem: Problem, max_delay: int | None) -> Recorded:

@@ -2,11 +2,13 @@
 
     python -m benchmarks.scheduler.replayed_fleet recording.pickle --workers 500
 
-The command, the coordinators and the ledger are real, and so is each worker's loop. A worker only sleeps in
-place of computing, and hands in recorded plans and proofs. So this shows what the central roles allow.
+The command, the coordinators and the ledger are real, and so are each worker's loop and tasks. A worker only
+sleeps in place of computing, one thing at a time, and hands in recorded plans and proofs. So this shows what the
+central roles allow.
 """
 
 import asyncio
+import itertools
 import json
 import multiprocessing
 import os
@@ -28,108 +30,107 @@ import uvloop
 from benchmarks.mixes import Cluster, command
 from benchmarks.network_fleet import write_fleet
 from benchmarks.scheduler.accounts import CpuTimes
-from benchmarks.scheduler.recording import Recorded, recording
+from benchmarks.scheduler.recording import Recorded, plan_in, recording
 from benchmarks.scheduler.stand_ins import seconds_until
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.records import Evidence, LiveJob, PriceJob, ProveJob, decode, plan_digest
+from rbfoundry.catalog.records import LiveJob, Prepared, PrepareJob, decode
+from rbfoundry.core.problem import Problem
+from rbfoundry.live import OriginPlan, run_plans
 from rbfoundry.net.clients import CatalogClient, CoordinatorClient
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Address, Layout
-from rbfoundry.net.messages import Find, JobOrder, JobReport, Lead, Policy, Work
-from rbfoundry.worker import jobs, process
+from rbfoundry.net.messages import Lead, Policy
+from rbfoundry.worker import jobs, pace, preparing, process
 from rbfoundry.worker.offload import Offload
-from rbfoundry.worker.plans import starts_for
-from rbfoundry.worker.searching import WorkerSearch
-from rbfoundry.worker.session import Session
+from rbfoundry.worker.session import LeaseOver, Session
+from rbfoundry.worker.tasks import Task
+from rbfoundry.worker.turns import OriginSearcher, Slice
 
-EACH_PROCESS = 170
-FOUND_AT = 0.2, 2.6
-"""The seconds of search after which its plans are found. The last earns a search the usual time."""
-PRICE_SECONDS, LIVE_SECONDS = 0.1, 1.5
-_recorded: dict[tuple[str, int | None], list[Recorded]] = {}
-_proofs: dict[tuple[str, str, tuple[int, ...]], Recorded] = {}
+EACH_PROCESS = 125
+PRICE_SECONDS, AUDIT_SECONDS = 0.03, 1.5
 
 
-class ReplayedSearch(WorkerSearch):
-    _spent = _counted_at = 0.0
+class Core(Offload):
+    """Sleeps in place of computing."""
 
-    def __init__(self, order, *others) -> None:
-        super().__init__(order, *others)
-        self._problem_id = order.problem_id
+    def __init__(self) -> None:
+        super().__init__()
+        self._busy = asyncio.Lock()
 
-    def _count(self) -> None:
-        seconds, self._counted_at = (time.monotonic() - self._counted_at) * self._running, time.monotonic()
-        self._spent += seconds
-        self._effort += api.Effort(0, seconds, int(1e5 * seconds))
-
-    def resume(self, advice, policy) -> None:
-        self._count()
-        super().resume(advice, policy)
-
-    def take_work(self) -> Work | None:
-        self._count()
-        return super().take_work()
-
-    async def run(self) -> None:
-        advice = self._told[0]
-        recorded = _recorded[self._problem_id, advice.targets[0][1]] if advice.targets else []
-        for due, one in zip(FOUND_AT[-len(recorded) :], recorded, strict=False):
-            while self._spent < due and not self._ended:
-                await asyncio.sleep(max(due - self._spent, 0.1))
-                self._count()
-            find = decode(one.find, Find)
-            if all(find.costs[0] < bar[0] for bar in self._told[0].bars):
-                self._gather(api.Effort(), [find], [])
+    async def spend(self, seconds: float) -> None:
+        with pace.current().delegated():
+            async with self._busy:
+                await asyncio.sleep(seconds)
 
 
-async def replay(order: JobOrder, session: Session, *_: object) -> JobReport:
-    match job := order.job:
-        case PriceJob():
-            await session.query(starts_for(job))
-            await asyncio.sleep(PRICE_SECONDS)
-        case ProveJob():
-            one = _proofs[job.problem_id, job.source, job.order]
-            listed = decode(one.listing, c.PlanListing)
-            await session.query(c.IsProven(plan_digest(listed.key, job.source)))
-            with process.pace.current().delegated():
-                await asyncio.sleep(one.seconds)
-            receipt = await session.write(
-                c.Offer(session.stamp, (decode(one.evidence, Evidence),), plan=listed)
-            )
-            return JobReport(order.handed, done=True, version=receipt.version)
-        case LiveJob():
-            for digest in {plan.digest for plan in job.texts}:
-                await session.query(c.GetText(digest))
-            await asyncio.sleep(LIVE_SECONDS)
-            await session.write(
-                jobs._saving(
-                    job, session, api.LiveRun("confirmed", "stand-in", "", time.time(), {"findings": []})
-                )
-            )
-        case _:
-            await asyncio.sleep(LIVE_SECONDS)
-    return JobReport(order.handed, done=True)
+def replay(file: Path, search_seconds: float, live_seconds: float, report: dict) -> None:
+    """Make this process's workers hand in what was recorded."""
+    recorded = recording(file, 0, None)
+
+    class ReplayedTask(Task):
+        def _recorded(self, problem_id: str) -> Recorded:
+            return recorded.plans[problem_id, self._question.limits.max_delay]
+
+        async def _price(self, origins: list) -> None:
+            await self._offload.spend(PRICE_SECONDS * sum(any(one.plans for one in o.pages) for o in origins))
+
+        async def _slice(self, searcher: OriginSearcher) -> Slice:
+            await self._offload.spend(search_seconds)
+            find, *_ = plan_in(self._recorded(searcher._part.problem_id))
+            searcher.note(find.costs)
+            return Slice(api.Effort(0, search_seconds, 100_000, 1, 1), [find], True)
+
+        async def _prove(self, chosen: list) -> list:
+            each = [self._recorded(origin.part.problem_id) for origin, _ in chosen]
+            await self._offload.spend(sum(one.seconds for one in each))
+            return [plan_in(one)[1:] for one in each]
+
+    async def prepare(job: PrepareJob, _: str, session: Session, core: Core) -> None:
+        each = [
+            recorded.prepared[question.network, question.limits.max_delay] for _, question in job.questions
+        ]
+        await core.spend(sum(one.seconds for one in each))
+        results = tuple(decode(one.result, Prepared) for one in each)
+        await session.write(c.SavePrepared(session.stamp, job.id, results))
+
+    async def run_live(job: LiveJob, nice: int, session: Session, core: Core, folder: Path) -> None:
+        await jobs._texts_of(job, session)
+        await core.spend(live_seconds)
+        run = api.LiveRun("confirmed", session.stamp.worker, str(folder), time.time(), report)
+        await session.write(jobs._saving(job, session, run))
+
+    jobs.Task, jobs._run_live, preparing.prepare = ReplayedTask, run_live, prepare
+    jobs._audit = lambda job, session, core: core.spend(AUDIT_SECONDS)
 
 
-def stand_ins(numbers: range, layout: Layout, file: Path) -> None:
-    _recorded.update(recording(file, 0, None))
-    for (problem_id, _), some in _recorded.items():
-        _proofs.update(
-            {(problem_id, (find := decode(one.find, Find)).source, find.order): one for one in some}
-        )
-    process.WorkerSearch, jobs.do, process.gc = ReplayedSearch, replay, SimpleNamespace(collect=int)
+def a_live_report(file: Path, problem: Problem, folder: Path) -> dict:
+    """Of a real run, since its size matters. The problem has no limit on delay."""
+    recorded, plans = recording(file, 0, None), []
+    for origin in decode(recorded.prepared[problem.network_text, None].result, Prepared).origins.each:
+        find, *_ = plan_in(recorded.plans[origin.problem_id, None])
+        plans.append(OriginPlan(tuple(origin.nodes[place] for place in find.order), find.source))
+    report = run_plans(plans, problem, slowest=5.0, seed=0, folder=folder, proven=True).to_json()
+    return report | {"ledger_format": jobs.FORMAT_VERSION, "plans": ["0" * 16] * len(plans)}
+
+
+def stand_ins(numbers: range, layout: Layout, file: Path, *settings) -> None:
+    replay(file, *settings)
     credentials = Credentials(layout.credentials, Role.WORKER)
 
     async def stand_in(number: int) -> None:
         await asyncio.sleep(0.02 * (number - numbers[0]))
         catalog, coordinator = CatalogClient(layout, credentials), CoordinatorClient(layout, credentials)
-        session = Session(
-            await catalog.submit(c.Join(f"stand-in-{number}", secrets.token_hex(8))), catalog, Counter()
-        )
-        lead = Lead((await catalog.query(c.GetChanges(None, leading=False))).ledger)
+        coordinator.connect()
         host = SimpleNamespace(address=f"127.0.0.1:{number}", shard=("", 0), owner="", drop=str)
-        await process._Shift(session, lead, coordinator, host, Offload(), file.parent, Policy()).run()
+        while True:
+            stamp = await catalog.submit(c.Join(f"stand-in-{number}", secrets.token_hex(8)))
+            lead = Lead((await catalog.query(c.GetChanges(None, leading=False))).ledger)
+            session = Session(stamp, catalog, Counter())
+            try:
+                await process._Shift(session, lead, coordinator, host, Core(), file.parent, Policy()).run()
+            except* LeaseOver:
+                click.echo(f"stand-in {number} lost its lease")
 
     async def run() -> None:
         await asyncio.gather(*map(stand_in, numbers))
@@ -142,12 +143,19 @@ def stand_ins(numbers: range, layout: Layout, file: Path) -> None:
 @click.option("--workers", default=500)
 @click.option("--groups", default=400, help="At most as many as FILE was recorded for.")
 @click.option("--cores", type=int, help="For making FILE, if it does not exist.  [default: all]")
-def main(file: Path, workers: int, groups: int, cores: int | None) -> None:
+@click.option("--search", default=0.5, help="The CPU-seconds of one origin's search.")
+@click.option("--live", default=0.7, help="The seconds of a live run.")
+@click.option(
+    "--strike", type=float, help="Then kill the leader, the coordinator and a tenth of the workers."
+)
+def main(
+    file: Path, workers: int, groups: int, cores: int | None, search: float, live: float, strike: float | None
+) -> None:
     recording(file, groups, cores)
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        write_fleet(folder, groups, 0)
+        report = a_live_report(file, write_fleet(folder, groups, 0)[0].problem(), folder / "live")
         data = folder / "data"
         up = json.loads(command("up", "--data", data, "--port", 0, "--json", "--workers", 1, "--no-restart"))
         stack.callback(command, "down", "--data", data)
@@ -155,14 +163,17 @@ def main(file: Path, workers: int, groups: int, cores: int | None) -> None:
         roles.pop("worker-1").kill()
         addresses = (tuple(map(Address.parse, up[kind])) for kind in ("replicas", "coordinators"))
         layout = Layout(data / "credentials", *addresses)
-        for first in range(0, workers, EACH_PROCESS):
-            arguments = range(first, min(first + EACH_PROCESS, workers)), layout, file
-            (some := multiprocessing.get_context("spawn").Process(target=stand_ins, args=arguments)).start()
-            stack.callback(some.kill)
+        bounds = [0, *range(workers // 10, workers, EACH_PROCESS), workers]
+        crews = []
+        for first, end in itertools.pairwise(bounds):
+            arguments = range(first, end), layout, file, search, live, report
+            crews.append(multiprocessing.get_context("spawn").Process(target=stand_ins, args=arguments))
+            crews[-1].start()
+            stack.callback(crews[-1].kill)
         (client,) = Cluster(up["addresses"], layout.credentials).clients(1)
         seconds_until(lambda: len(client.status().workers) == workers)
 
-        line = [sys.executable, "-m", "rbfoundry", "fleet", "fleet.csv", "--json"]
+        line = [sys.executable, "-m", "rbfoundry", "fleet", "fleet.csv", "--json", "--unsigned"]
         began, times = time.time(), CpuTimes(roles.values())
         fleet = psutil.Popen(
             [*line, f"--cluster={','.join(up['addresses'])}"],
@@ -172,10 +183,22 @@ def main(file: Path, workers: int, groups: int, cores: int | None) -> None:
         )
         while fleet.poll() is None:
             times.read([fleet])
+            if strike is not None and time.time() >= began + strike:
+                times.read(roles.values())
+                strike, status = None, client.status()
+                leaders = (
+                    one
+                    for one in (*status.replicas, *status.coordinators)
+                    if one.state in ("leader", "active")
+                )
+                for victim in crews[0], *(roles.pop(one.name) for one in leaders):
+                    victim.kill()
             time.sleep(0.1)
         ended = time.time()
         times.read([one for role in roles.values() for one in (role, *role.children())])
-        requests = client.requests(limit=groups)
+        requests = []
+        while page := client.requests(limit=100, before=requests[-1].id if requests else None):
+            requests += page
     if fleet.returncode:
         raise click.ClickException(f"the command exited with {fleet.returncode}")
     for name in "submitted", "finished":

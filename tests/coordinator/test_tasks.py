@@ -12,7 +12,8 @@ from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog import tasks
 from rbfoundry.catalog.records import AuditJob, CheckJob, LiveJob, ProveJob, ReproveJob, ResizeJob
-from rbfoundry.coordinator import policy, process, service
+from rbfoundry.coordinator import policy, process
+from rbfoundry.coordinator.serving import service
 from rbfoundry.ledger.application import Rejected
 from rbfoundry.net.messages import BorrowHosts
 from tests.catalog.bench import LIAR, evidence, proved

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.client import Client
-from rbfoundry.coordinator import service as services
+from rbfoundry.coordinator.serving import service as services
 from rbfoundry.core.errors import InputError
 from rbfoundry.net.credentials import ensure_credentials
 from rbfoundry.net.tokens import Tokens, token_id

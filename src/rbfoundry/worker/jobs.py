@@ -117,7 +117,7 @@ async def _run_live(job: LiveJob, nice: int, session: Session, offload: Offload,
 
     seed, seconds = secrets.randbelow(2**31), DEADLINE_SECONDS * 2 ** session.overruns[job.key]
     folder = folder / "live" / f"{job.key[:16]}-{seed}"
-    sources = {digest: await session.query(c.GetText(digest)) for digest in {t.digest for t in job.texts}}
+    sources = await _texts_of(job, session)
     given = [OriginPlan(text.ranks, sources[text.digest]) for text in job.texts]
     if job.problem.is_threshold:
         name, text = "protocol.rbp", given[0].source
@@ -148,6 +148,10 @@ async def _run_live(job: LiveJob, nice: int, session: Session, offload: Offload,
     saving = asyncio.ensure_future(session.write(_saving(job, session, result)))
     saving.add_done_callback(lambda _: saving.cancelled() or saving.exception())
     await asyncio.gather(asyncio.shield(saving), offload.on_thread(prune))
+
+
+async def _texts_of(job: LiveJob, session: Session) -> dict[str, str]:
+    return {digest: await session.query(c.GetText(digest)) for digest in {text.digest for text in job.texts}}
 
 
 def _saving(job: LiveJob, session: Session, run: api.LiveRun) -> c.SaveLive:

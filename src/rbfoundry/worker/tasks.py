@@ -303,11 +303,7 @@ class Task:
     async def _offer(self, chosen: list[tuple[_Origin, _Candidate]]) -> Iterator[tuple[c.Offer, bool]]:
         session = self._session
         with self._stage("prove"):
-            plans = [
-                (origin.problem, one.find, bool(one.digest and await session.query(c.IsProven(one.digest))))
-                for origin, one in chosen
-            ]
-            proved = await self._offload.in_child("proof", partial(prove_all, plans), list[Proved])
+            proved = await self._prove(chosen)
         offers = tuple(
             c.Offer(session.stamp, evidence, plan=plan, arrival=candidate.arrival or None)
             for (_, candidate), (plan, evidence) in zip(chosen, proved, strict=True)
@@ -317,6 +313,13 @@ class Task:
         if receipt.withdrawn:
             raise Unable("this worker's build has been withdrawn")
         return zip(offers, receipt.each, strict=True)
+
+    async def _prove(self, chosen: list[tuple[_Origin, _Candidate]]) -> list[Proved]:
+        plans = []
+        for origin, candidate in chosen:
+            has_proof = bool(candidate.digest) and await self._session.query(c.IsProven(candidate.digest))
+            plans.append((origin.problem, candidate.find, has_proof))
+        return await self._offload.in_child("proof", partial(prove_all, plans), list[Proved])
 
     def _turn(self, origin: _Origin) -> Turn:
         best, unchecked = self._best(origin.front), self._hopeful(origin)[:MOST_UNPROVEN]
