@@ -3,8 +3,8 @@
     python -m benchmarks.scheduler.replayed_fleet recording.pickle --workers 500
 
 The command, the coordinators and the ledger are real, and so are each worker's loop and tasks. A worker only
-sleeps in place of computing, one thing at a time, and hands in recorded plans and proofs. So this shows what the
-central roles allow.
+sleeps in place of computing, one thing at a time, and hands in recorded plans and proofs. So this shows what
+the central roles allow.
 """
 
 import asyncio
@@ -186,11 +186,8 @@ def main(
             if strike is not None and time.time() >= began + strike:
                 times.read(roles.values())
                 strike, status = None, client.status()
-                leaders = (
-                    one
-                    for one in (*status.replicas, *status.coordinators)
-                    if one.state in ("leader", "active")
-                )
+                leaders = [one for one in status.replicas if one.leader]
+                leaders += [one for one in status.coordinators if one.state == "active"]
                 for victim in crews[0], *(roles.pop(one.name) for one in leaders):
                     victim.kill()
             time.sleep(0.1)
