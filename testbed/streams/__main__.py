@@ -1,6 +1,6 @@
 """Sweeps seeds, or tells the story of one.
 
-python -m testbed.streams --seeds 1000 --jobs 4
+python -m testbed.streams --seeds 1000 --jobs 4 [--upheaval]
 python -m testbed.streams --first 17 --show [--frames]
 """
 
@@ -15,13 +15,14 @@ from multiprocessing import Pool
 from testbed.streams.designs import WEIGHTS
 from testbed.streams.fate import Fate
 from testbed.streams.judge.record import Violation
+from testbed.streams.upheaval import Upheaval
 
 PROGRESS_SEEDS = 1000
 
 
-def attempt(seed, group=None, **options):
+def attempt(seed, group=None, kind=Fate, **options):
     """Returns the seed, its group, the counts, and the kind and text of its failure if it has one."""
-    began, fate = time.process_time(), Fate(seed, group, **options)
+    began, fate = time.process_time(), kind(seed, group, **options)
     try:
         counts, failure = fate.run(), None
     except Violation as violation:
@@ -33,10 +34,10 @@ def attempt(seed, group=None, **options):
     return seed, fate.group, counts, failure
 
 
-def sweep(seeds, group, jobs):
+def sweep(seeds, run, jobs):
     totals, failures = Counter(), Counter()
     with Pool(jobs) as pool:
-        for seed, name, counts, failure in pool.imap_unordered(partial(attempt, group=group), seeds, 4):
+        for seed, name, counts, failure in pool.imap_unordered(run, seeds, 4):
             totals += counts + Counter(seeds=1)
             if not totals["seeds"] % PROGRESS_SEEDS:
                 print(f"{totals['seeds']:,} seeds have run", file=sys.stderr)
@@ -56,12 +57,14 @@ def main():
     parser.add_argument("--group", choices=WEIGHTS, help="in place of the one that each seed draws")
     parser.add_argument("--show", action="store_true", help="print the timeline of the first seed")
     parser.add_argument("--frames", action="store_true", help="with every message")
+    parser.add_argument("--upheaval", action="store_true", help="crowd restores and changes together")
     options = parser.parse_args()
+    run = partial(attempt, group=options.group, kind=Upheaval if options.upheaval else Fate)
     if options.show:
-        failure = attempt(options.first, options.group, transcript=print, shows_frames=options.frames)[-1]
+        failure = run(options.first, transcript=print, shows_frames=options.frames)[-1]
         print(": ".join(failure or ["passed"]))
         return bool(failure)
-    return sweep(range(options.first, options.first + options.seeds), options.group, options.jobs)
+    return sweep(range(options.first, options.first + options.seeds), run, options.jobs)
 
 
 if __name__ == "__main__":

@@ -22,9 +22,11 @@ RECOVERY_PAUSES = (0.02, *[0.001] * 8, 0.01, 0.03, 0.1, 0.1, 0.1, 0.5, 1, 2)
 
 
 class Fate:
+    groups = WEIGHTS
+
     def __init__(self, seed, group=None, **options):
         self.random = random = Random(f"fate {seed}")
-        self.group = group or random.choices(list(WEIGHTS), list(WEIGHTS.values()))[0]
+        self.group = group or random.choices(list(self.groups), list(self.groups.values()))[0]
         share, limits = random.choice((SMALL_SHARE, SMALL_SHARE, DEFAULT_SHARE)), Limits()
         if share == SMALL_SHARE and random.random() < 0.6:
             limits = replace(limits, history_bytes=1)
@@ -45,8 +47,7 @@ class Fate:
         world, random = self.world, self.random
         self._found_the_group()
         for _ in range(random.choice((1, 1, 2, 3)) if len(world.roster) < 9 else 1):
-            episodes = self._storm, self._scenes, self._relapses, self._burst, self._disaster
-            random.choices(episodes, (10, 10, 6, 2, 1))[0]()
+            self._episode()
             self._rest()
         self._last_stand()
         return self._tally()
@@ -62,6 +63,10 @@ class Fate:
             world.start(label for label in world.correct() if random.random() < 0.8)
 
     # Episodes.
+
+    def _episode(self):
+        episodes = self._storm, self._scenes, self._relapses, self._burst, self._disaster
+        self.random.choices(episodes, (10, 10, 6, 2, 1))[0]()
 
     def _act(self):
         self.random.choices(list(self._weights), list(self._weights.values()))[0]()

@@ -133,7 +133,7 @@ _add("5 lower streams do not go first", "a_stream_that_has_begun_waits_for_a_low
 _add("5 a held and stable batch is not vouched for", "the_only_holders_die",
      _VOUCHING + "_next", "slot < at.stable or ", "")
 _add("5 a held batch of an ended epoch is not vouched for", "a_change_overtakes_an_accepted_broadcast",
-     _VOUCHING + "_next", " or row.stream.epoch < context.entered.number", "")
+     _VOUCHING + "_next", " or context.has_ended(row)", "")
 _add("5 a removed member takes in later epochs", "only_a_removed_member_hears_a_new_one",
      _CONTEXT + "takes_in", "", "return True")
 
@@ -223,8 +223,8 @@ _add("4 votes are taken back late", "a_vote_that_is_handed_back_late_does_not_si
      "votes.ballots:Ballots.voter", "pack(context.folder.settled) <= ", "")
 _add("4 an earlier key's lost votes are ignored", "a_new_key_on_an_old_image_does_not_vote_twice",
      "rules:Rules._on_recalled", "voter and ", "False and ")
-_add("5 a new connection undoes trust", "a_peer_that_reconnects_does_not_lift_the_wait_for_a_lower_stream",
-     _CHANGING + "trust", "if peer.closed", "if peer.standing")
+_add("5 a wait needs a trusted epoch", "a_peer_that_reconnects_does_not_lift_the_wait_for_a_lower_stream",
+     _CONTEXT + "sure_count", "self.open_epochs()", "self.trusted")
 _add("7 it confirms what it has not vouched for", "a_thiefs_batch_does_not_confirm_the_one_that_it_replaces",
      _CONFIRMING + "advance", "at.judged < at.count", "True")
 _add("every stream is newer than every start", "an_unnoticed_restore_does_not_repeat_a_command",

@@ -50,7 +50,7 @@ def _may_give_up(record, call, versions):
         return True
     if label in record.newest.gone and record.removed_at(label) <= at:
         return True
-    own = (other for other in record.calls.values() if other.run is call.run and other.epoch == call.epoch)
+    own = (other for other in record.calls.values() if record.share_a_stream(other, call))
     ranked_at = min(other.confirmed_at for other in own)  # Until then it may wait for a strong set.
     if record.has_changed(call.epoch, at) and record.has_rival_folder(call, at):
         return True

@@ -90,18 +90,9 @@ def _judge_verdicts(record, rest, run, may_wait):
     calls = [call for call in run.folder.calls if call.at <= rest.since]
     pending = [call for call in calls if call.confirmed_at == call.unconfirmed_at == inf]
     for call in pending:
-        own = (other for other in calls if other.run is call.run and other.epoch == call.epoch)
-        is_ranked = any(other.confirmed_at < inf and _goes_on(record, other, call) for other in own)
+        is_ranked = any(other.confirmed_at < inf and record.share_a_stream(other, call) for other in calls)
         need(may_wait and not is_ranked, "verdicts", f"{call} gets no verdict")
     return bool(pending)
-
-
-def _goes_on(record, earlier, later):
-    """Whether nothing has made their process open another stream, which needs a strong set of its own."""
-    first, second = record.stream_of(earlier), record.stream_of(later)
-    return (first and first == second) or not (
-        record.has_met_a_blank(earlier) or record.is_outranked(earlier, later.accepted_at)
-    )
 
 
 def _names_one(health, names):

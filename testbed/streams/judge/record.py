@@ -251,6 +251,14 @@ class Record:
         shown = {blank for blank, at in self.blanks.items() if at >= call.run.began}
         return bool(has_liars and own and shown - own.blanks)
 
+    def share_a_stream(self, earlier, later):
+        """Whether nothing has made one process open another stream, which needs a strong set of its own."""
+        if earlier.run is not later.run or earlier.epoch != later.epoch:
+            return False
+        first, second = self.stream_of(earlier), self.stream_of(later)
+        is_same = earlier is later or (first and first == second)
+        return is_same or not (self.has_met_a_blank(earlier) or self.is_outranked(earlier, later.accepted_at))
+
     def runs_twice(self, run):
         """Whether another process of its name has run beside it."""
         others = (other for other in self.runs if other is not run and other.label[0] == run.label[0])

@@ -122,7 +122,7 @@ class Changing:
     def trust(self) -> bool:
         """Work out which epochs a quorum shows as open. Returns whether that has changed."""
         context, before = self._context, self._context.trusted
-        closings = {peer: -peer.closed for peer in context.entered.bits if peer.closed}
+        closings = {peer: -peer.standing.closed for peer in context.entered.bits if peer.standing}
         first = -context.entered.reach(QUORUM, closings | {context.me: -context.folder.closed}, -MAX_COUNT)
         context.trusted = [epoch for epoch in context.open_epochs() if epoch.number >= first]
         return context.trusted != before

@@ -81,6 +81,11 @@ class Context:
         """A removed member vouches for nothing in later epochs."""
         return stream.epoch <= self.chain.last_with(self.me.key).number
 
+    def has_ended(self, row: Row) -> bool:
+        """Whether its epoch or its origin has moved on, so that its open slots may get no more votes."""
+        is_outranked = row.stream.order < row.lane.highest and self.entered in self.trusted
+        return is_outranked or row.stream.epoch < self.entered.number
+
     # What the members have said, this one included.
 
     def counts(self, row: Row) -> dict[Peer, int]:
@@ -127,7 +132,10 @@ class Context:
             has_ended or epoch.has_mortal_witnesses or now.has_mortal_witnesses
         ):
             counts = self.stable_counts(row)
-        return self.believed(epoch.number, counts if counts_absent else self.in_reach(counts), lasting)
+        counts = counts if counts_absent else self.in_reach(counts)
+        # Waiting takes no trust, so it need not itself wait for a quorum to show an epoch as open.
+        witnesses = (each for each in self.open_epochs() if each.number >= epoch.number)
+        return max((each.reach(HONEST, counts, lasting) for each in witnesses), default=lasting)
 
     def ceiling(self, row: Row) -> int:
         """No member is expected to pass this count. What only a few have may never spread."""

@@ -93,6 +93,8 @@ class Listing:
         for peer in stream.listers:
             self._hearsay[peer, stream.name].pop(stream, None)
         for row in stream.rows:
+            if ended := row.lane.rows.get(row.lane.highest):
+                context.mark_dirty(ended)
             row.join_lane()
             context.recount(row)
         for link in context.links:

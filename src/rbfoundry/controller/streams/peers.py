@@ -50,7 +50,6 @@ class Peer:
         self.link: Link | None = None
         self.is_seated = False  # in an open or a coming epoch; other keys are told only of the closing
         self.standing: Standing | None = None
-        self.closed = 0  # as in its last standing, which a new connection does not undo
         self.answered = False  # its first status is complete, and no later connection has begun
         self.liar = False
         self.refused = False

@@ -145,7 +145,7 @@ class Rules:
                 self._on_certified(link, certificate)
             case wire.Standing():
                 self.statuses.on_standing(link, message)
-                peer.standing, peer.closed, context.must_review = message, message.closed, True
+                peer.standing, context.must_review = message, True
                 link.wake()
             case wire.HasDrained(key, number, signature):
                 self.changing.take_drained(Drained(key, number, signature))
@@ -338,6 +338,7 @@ class Rules:
         context, opening = self.context, self.opening
         self.archive.review(context.chain)
         self.review_epochs()
+        self.meetings.review()
         if opening.review(self.signing.has_waiting):
             for lane in context.lanes[context.me.name] if context.entered.partner_may_lie else ():
                 self.forgetting.echo(lane)

@@ -129,17 +129,17 @@ class Statuses:
             self._voting.repeat(link, row)
 
     def on_vouched(self, row: Row, asks: bool) -> None:
-        context, at, stream = self._context, row.at, row.stream
+        context, at = self._context, row.at
         if (
             2 * (at.count - row.told[0]) >= context.limits.slots
             or _TELLINGS * (at.weight - row.told[1]) >= context.share
-            or stream.epoch < context.entered.number
+            or context.has_ended(row)
             or self._voting.is_crowded(row)
             or (context.entered.uniform and context.entered.has_liars)
         ):
             self.tell_all()
         if asks:
-            self._tell(context.peers[stream.origin.key], row)
+            self._tell(context.peers[row.stream.origin.key], row)
         if askers := self._askers.get(row):
             for peer in [peer for peer, count in askers.items() if count <= at.count]:
                 self._tell(peer, row)

@@ -132,7 +132,7 @@ class Vouching:
         context, at, slot = self._context, row.at, row.at.count
         held = self._history.held(row, slot) if slot < at.held else None
         digest = self._voting.decision(row, slot) or self._pulling.offered(row, slot)
-        is_settled = slot < at.stable or row.stream.epoch < context.entered.number
+        is_settled = slot < at.stable or context.has_ended(row)
         if held and not digest and is_settled and not context.epochs[row.stream.epoch].has_liars:
             digest = held.digest
         if held and held.digest == digest:

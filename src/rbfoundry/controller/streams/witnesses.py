@@ -86,4 +86,5 @@ class Witnesses:
             return []
         context = self._context
         seated = (peer for peer in context.peers.values() if peer.is_seated and peer.name != context.me.name)
-        return [peer for peer in seated if not (peer.answered and peer in self.heard) or peer in self.ahead]
+        unsure = self.ahead | {peer for peer in self._shown if not peer.answered}
+        return [peer for peer in seated if peer not in self.heard or peer in unsure]

@@ -23,7 +23,7 @@ class Meetings:
         folder.met[context.me.name] = process = context.world.random_bytes(_ID_BYTES)
         folder.starts = dict([*folder.starts.items(), (process, log.start)][-_KEPT_STARTS:])
         self._passed: dict[Row, dict[Peer, int]] = {}  # the counts in the peers' first answers
-        self._early: dict[Peer, Running] = {}
+        self._early: dict[Peer, tuple[StreamState, tuple[int, int]]] = {}
 
     def on_answered(self, peer: Peer, process: bytes, is_first: bool) -> None:
         context = self._context
@@ -33,8 +33,6 @@ class Meetings:
                 if row.count_of(peer) > row.at.done:
                     self._passed.setdefault(row, {})[peer] = row.count_of(peer)
                     self._log.narrow(log_place(row, self._known_slots(row)))
-        for origin in list(self._early):
-            self.on_running(origin, self._early.pop(origin))
 
     def _known_slots(self, row: Row) -> int:
         return self._context.entered.reach(HONEST, self._passed.get(row, {}), 0)
@@ -45,13 +43,18 @@ class Meetings:
             link.running = Running(stream.id, (stream.rows[0].at.signed, stream.rows[1].at.signed))
 
     def on_running(self, peer: Peer, running: Running) -> None:
-        """Among liars it waits for a quorum's answers, before which nothing is delivered."""
+        if (stream := self._context.streams.get(running.stream)) and stream.origin.key == peer.key:
+            self._early[peer] = stream, running.counts
+            self.review()
+
+    def review(self) -> None:
+        """Among liars an origin's word waits for a quorum's answers, before which nothing is delivered."""
         context, now = self._context, self._context.entered
-        if now.has_liars and not now.is_quorum(now.mask(context.answered())):
-            self._early[peer] = running
-        elif (stream := context.streams.get(running.stream)) and stream.origin.key == peer.key:
-            for row, count in zip(stream.rows, running.counts, strict=True):
-                self._log.meet(log_place(row, max(count, self._known_slots(row))))
+        if self._early and (not now.has_liars or now.is_quorum(now.mask(context.answered()))):
+            for stream, counts in self._early.values():
+                for row, count in zip(stream.rows, counts, strict=True):
+                    self._log.meet(log_place(row, max(count, self._known_slots(row))))
+            self._early.clear()
 
     def signed_since(self, stream: StreamState) -> int:
         """The latest start of this folder that the stream names, or 0."""

@@ -282,9 +282,8 @@ class Voting:
             return False
         if not slots.epoch.has_liars:
             return instance.slot < row.at.held
-        if folder.known[0] < row.stream.epoch or (
-            folder.blank and folder.blank not in row.stream.signed.blanks
-        ):
+        may_have_voted = folder.blank and folder.blank not in row.stream.signed.blanks
+        if folder.known[0] < row.stream.epoch or (may_have_voted and not row.stream.mine):
             return False
         return self._pacing.admits(row, next(iter(instance.candidates.values())).header)
 

@@ -1,0 +1,53 @@
+"""Seeded runs in which restores and changes fall within a few round trips of each other.
+
+Most holes have been where a member that is still catching up enters an epoch, or meets another folder of its
+name. The plain runs spread their faults over seconds, and seldom get there.
+"""
+
+from testbed.streams.designs import WEIGHTS
+from testbed.streams.fate import Fate
+
+PAUSES = (0, 0.001, 0.002, 0.004, 0.01, 0.021, 0.023, 0.025, 0.03, 0.045, 0.065, 0.1, 0.25, 3.2)
+
+
+class Upheaval(Fate):
+    groups = {name: weight for name, weight in WEIGHTS.items() if weight >= 2}
+
+    def _episode(self):
+        world, random, faults = self.world, self.random, self.faults
+        for _ in range(random.choice((1, 2, 2, 3))):
+            faults.hero = random.choice(world.correct())
+            self._play(self._history(), random.choice((2, 4, 6)))
+            if random.random() < 0.6:
+                world.mend()
+            self._play(self._turmoil(), random.choice((3, 5, 8)))
+        faults.hero = None
+
+    def _history(self):
+        """Images are taken, and members come to differ."""
+        faults = self.faults
+        faults.copy_folder()
+        if self.random.random() < 0.7:
+            self.random.choice((faults.isolate, faults.isolate, faults.starve, faults.silence, faults.stop))()
+        moves = {
+            faults.broadcast: 5,
+            faults.flood: 1.5,
+            faults.copy_folder: 2,
+            faults.restart: 1,
+            faults.lie: 2,
+        }
+        return moves | {self.changes.change: 0.7, self.changes.renew: 0.7}
+
+    def _turmoil(self):
+        faults, changes = self.faults, self.changes
+        losses = {faults.restore: 4, faults.empty: 1.5, faults.twin: 1, faults.restart: 1, faults.start: 1}
+        links = {faults.isolate: 1.5, faults.reset: 0.7, faults.starve: 0.5, self.world.mend: 1.5}
+        ends = {faults.kill: 0.4, faults.kill_holders: 0.4, faults.cut_power: 0.5, faults.corrupt: 0.4}
+        work = {faults.broadcast: 5, faults.flood: 0.7, faults.lie: 2, faults.copy_folder: 0.7}
+        return losses | links | ends | work | {changes.change: 2, changes.renew: 2}
+
+    def _play(self, moves, count):
+        for move in self.random.choices(list(moves), list(moves.values()), k=count):
+            move()
+            self.world.run(self.random.choice(PAUSES))
+            self.world.note_recoveries()
