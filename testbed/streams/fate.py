@@ -23,6 +23,8 @@ RECOVERY_PAUSES = (0.02, *[0.001] * 8, 0.01, 0.03, 0.1, 0.1, 0.1, 0.5, 1, 2)
 
 class Fate:
     groups = WEIGHTS
+    episodes = 1, 1, 2, 3  # of which a run draws one number
+    absence = 0.2  # the chance that a member stays down at a rest, if the model lets it
 
     def __init__(self, seed, group=None, **options):
         self.random = random = Random(f"fate {seed}")
@@ -46,7 +48,7 @@ class Fate:
     def run(self):
         world, random = self.world, self.random
         self._found_the_group()
-        for _ in range(random.choice((1, 1, 2, 3)) if len(world.roster) < 9 else 1):
+        for _ in range(random.choice(self.episodes) if len(world.roster) < 9 else 1):
             self._episode()
             self._rest()
         self._last_stand()
@@ -182,7 +184,7 @@ class Fate:
         world, random = self.world, self.random
         for label in list(world.twins):
             world.end_twin(label, keeps_it=random.random() < 0.5)
-        away = self._spare(0.2)
+        away = self._spare(self.absence)
         members = [label for label in world.correct() if label not in away]
         busy = [random.choice(members)] if random.random() < 0.25 else []
         world.rest(

@@ -175,7 +175,8 @@ class Liar(Device):
         row = header.stream, header.urgent
         for name in names:
             self.offered[name, *row][header.slot] = batch
-        counts = wire.Counts(*row, header.slot + 1, header.slot + 1, 0, batch.digest[:8])
+        tip = header if self.world.files.chain.latest.partner_may_lie else batch.digest[:8]
+        counts = wire.Counts(*row, header.slot + 1, header.slot + 1, 0, tip)
         self.say(names, counts, wire.Offers(*row, header.slot, [batch.digest]), *_pieces(batch))
 
     def _serve(self, peer, pull):
@@ -193,7 +194,18 @@ class Liar(Device):
             wire.Place(wire.Order(stream.epoch, stream.rank, id), count),
         )
         for urgent in (False, True):
-            self.say(names, wire.Mark(origin, urgent, place), wire.Counts(id, urgent, count, count, count))
+            counts = wire.Counts(id, urgent, count, count, count, self._proof(id, urgent, count))
+            self.say(names, wire.Mark(origin, urgent, place), counts)
+
+    def _proof(self, id, urgent, count):
+        """The best header that liars can show for a count, where the other member of a pair asks for one."""
+        world = self.world
+        if not world.files.chain.latest.partner_may_lie:
+            return b""
+        if (owner := world[world.labels[world.tap.streams[id].key]]).is_lying:
+            return owner.forge(id, count - 1, urgent).header
+        headers = (each for each in world.tap.headers.values() if (each.stream, each.urgent) == (id, urgent))
+        return max(headers, key=lambda each: each.slot, default=b"")
 
     def pose_in(self, names, epoch):
         """A whole status, by which the epoch is the newest and is open."""

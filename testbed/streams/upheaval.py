@@ -11,16 +11,23 @@ PAUSES = (0, 0.001, 0.002, 0.004, 0.01, 0.021, 0.023, 0.025, 0.03, 0.045, 0.065,
 
 
 class Upheaval(Fate):
-    groups = {name: weight for name, weight in WEIGHTS.items() if weight >= 2}
+    groups = {name: weight for name, weight in WEIGHTS.items() if weight >= 2} | {"lying-pair": 14}
+    episodes = 2, 3, 4
+    absence = 0.7  # A bare quorum shows what waits for one member too many.
 
     def _episode(self):
         world, random, faults = self.world, self.random, self.faults
-        for _ in range(random.choice((1, 2, 2, 3))):
-            faults.hero = random.choice(world.correct())
-            self._play(self._history(), random.choice((2, 4, 6)))
-            if random.random() < 0.6:
-                world.mend()
-            self._play(self._turmoil(), random.choice((3, 5, 8)))
+        if random.random() < 0.3:
+            faults.start()
+        faults.hero = random.choice(world.correct())
+        self._play(self._history(), random.choice((1, 3, 6)))
+        if random.random() < 0.7:
+            world.mend()
+        for hindrance in faults.slow_down, faults.isolate, faults.starve, faults.silence:
+            if random.random() < 0.3:
+                hindrance()
+        random.choice((faults.restore, faults.restore, faults.restore, faults.empty, faults.twin))()
+        self._play(self._turmoil(), random.choice((2, 4, 7)))
         faults.hero = None
 
     def _history(self):
@@ -40,7 +47,7 @@ class Upheaval(Fate):
 
     def _turmoil(self):
         faults, changes = self.faults, self.changes
-        losses = {faults.restore: 4, faults.empty: 1.5, faults.twin: 1, faults.restart: 1, faults.start: 1}
+        losses = {faults.restore: 2, faults.empty: 1, faults.twin: 0.5, faults.restart: 1, faults.start: 1}
         links = {faults.isolate: 1.5, faults.reset: 0.7, faults.starve: 0.5, self.world.mend: 1.5}
         ends = {faults.kill: 0.4, faults.kill_holders: 0.4, faults.cut_power: 0.5, faults.corrupt: 0.4}
         work = {faults.broadcast: 5, faults.flood: 0.7, faults.lie: 2, faults.copy_folder: 0.7}

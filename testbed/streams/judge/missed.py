@@ -46,6 +46,8 @@ def _judge_gap(record, gap, had, versions):
     ]
     known = [call for call in absent if gap.covers(call.name, versions.get(call.payload, ""))]
     unknown = [call for call in absent if call.payload not in versions]
+    if int(gap.version[1:9], 16) <= max(record.lying_partners(gap.origin, gap.at).values(), default=0):
+        return  # It could as well have signed the range, and a share after it.
     lies = _lies_of(record, gap.origin, gap.at)
     if any(may_split(record, payload) for payload in lies):
         return  # A slot in which correct members differ is missed.

@@ -180,6 +180,13 @@ class Certificate(
         return (*lying, *(Placement(0, faulty, uniform) for faulty in adversary.faulty_sets))
 
     @cached_property
+    def partner_may_lie(self) -> bool:
+        """Whether it is of a pair whose fault model has liars."""
+        if self.n != 2:
+            return False
+        return any(self.adversary.liar_sets) if self.layout else any(model.liars for model in self.models)
+
+    @cached_property
     def digest(self) -> bytes:
         """Covers everything but the signature."""
         return hashlib.sha256(msgspec.structs.replace(self, signature=b"").to_bytes()).digest()
@@ -249,6 +256,9 @@ class Chain:
     def after(self, number: int) -> tuple[Certificate, ...]:
         """What a member lacks whose latest certificate has this number."""
         return self._certificates[max(0, number + 1 - self.first.number) :]
+
+    def first_with(self, key: bytes) -> Certificate:
+        return next(each for each in self._certificates if key in each.index)
 
     def last_with(self, key: bytes) -> Certificate:
         """Of a present or a removed member."""

@@ -64,6 +64,7 @@ def check_change(before: Certificate, after: Certificate) -> None:
             f"{who} would leave at once, and no member would stay to hand over the history. "
             "Add the new members in one epoch, and remove the old ones in later ones"
         )
+    _check_pair(before, after)
     if after.force:
         if leaving - gone or after.n > before.n:
             raise UnsafeChange(
@@ -84,6 +85,20 @@ def check_change(before: Certificate, after: Certificate) -> None:
         f"{who} would leave at once, and could take a confirmed broadcast with them. {advice}. "
         "If they are all lost for good, accept that with --gone and --close"
     )
+
+
+def _check_pair(before: Certificate, after: Certificate) -> None:
+    """With a third name there would be three parties, and no protocol lets those agree beside a liar."""
+    if after.partner_may_lie and not before.partner_may_lie:
+        raise UnsafeChange(
+            "a pair cannot check what one member says of the group's earlier history, so it tolerates a liar "
+            "only if it has always done so. Use crash:1, keep four members, or start a new group"
+        )
+    if before.partner_may_lie and set(before.names) != set(after.names):
+        raise UnsafeChange(
+            "a pair cannot tolerate a liar while its names change, since a new member could not tell which "
+            "of the two to believe. Replace a member with --new-key, or first change the pair to crash:1"
+        )
 
 
 def exposure(before: Chain, closed: int, chain: Chain) -> str:

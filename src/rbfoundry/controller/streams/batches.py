@@ -25,6 +25,7 @@ from rbfoundry.controller.streams.wire import (
     pack,
 )
 
+TIP_BYTES = 8  # of a digest, by which members notice that they differ
 LEAST_WEIGHT = 512  # a batch counts as at least this many bytes
 STREAM, BATCH = b"stream", b"stream batch"  # the purposes for which a member signs
 

@@ -108,7 +108,7 @@ class Changing:
             if each.number > folder.agreed and self._bundles.is_agreed(each)
         )
         folder.agreed = max(agreed, default=folder.agreed)
-        joined = next(each.number for each in context.chain if context.me.key in each.index)
+        joined = context.chain.first_with(context.me.key).number
         number = max(folder.entered, folder.closed, folder.agreed, joined)
         context.entered = context.epochs[number]
         if number == folder.entered:
@@ -166,10 +166,17 @@ class Changing:
             if now.reach(LASTING, context.backed(row), 0) < self._debt(row, count):
                 return
             del self._owed_counts[row]
-        marks = self._owed_marks.items()
+        if now.partner_may_lie and context.me in now.bits and not self._knows_its_earlier_keys():
+            return
+        marks = () if now.partner_may_lie else self._owed_marks.items()  # Either member's mark will do.
         if all(now.reach(LASTING, context.marks(lane), NOWHERE) >= place for lane, place in marks):
             folder.drained, context.must_review = folder.entered, True
             self.take_drained(Drained.of(context.keys, now.certificate))
+
+    def _knows_its_earlier_keys(self) -> bool:
+        """Whether its partner has shown all that they have signed, so that a closing can retire them."""
+        context = self._context
+        return context.folder.settled[0] >= context.chain.first_with(context.me.key).number
 
     def _debt(self, row: Row, count: int) -> int:
         """Of a closed epoch a member owes what is stable, unless too few have it to convince the others."""

@@ -55,7 +55,7 @@ class Context:
         self._load()
 
     def set_chain(self, chain: Chain) -> None:
-        self.chain = chain
+        self.chain, self.has_lying_pair = chain, any(each.partner_may_lie for each in chain)
         for certificate in chain.after(max(self.epochs, default=0)):
             self.epochs[certificate.number] = Epoch(certificate)
             for member in certificate.members:

@@ -21,8 +21,7 @@ class Epoch(Quorums):
     def __init__(self, certificate: Certificate) -> None:
         super().__init__(certificate)
         self.certificate, self.number = certificate, certificate.number
-        # A pair runs as `crash:1`, so one member is an honest set, though the model may let it lie.
-        self.partner_may_lie = certificate.n == 2 and any(model.liars for model in certificate.models)
+        self.partner_may_lie = certificate.partner_may_lie  # It runs as `crash:1`, behind `pairs.py`.
         self.seats: tuple[Peer | None, ...] = ()  # in the roster's order; None while a gone key has no heir
         self.bits: dict[Peer, int] = {}
         self.vacant = 0

@@ -1,5 +1,6 @@
 """Rule 8: a mark says which part of a lane is old. Below a quorum's marks, members may delete and skip."""
 
+from rbfoundry.controller.streams import pairs
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.epochs import HONEST, QUORUM
 from rbfoundry.controller.streams.history import History
@@ -55,9 +56,8 @@ class Forgetting:
         context = self._context
         for epoch in context.trusted:
             end = Place(Order(epoch.number + 1, 0, b""), 0)
-            if epoch.partner_may_lie and lane.name == context.me.name:  # Nor can a liar the running stream.
-                own = (row.place(0) for row in lane.rows.values() if row.stream.mine)
-                end = min(end, max(own, default=NOWHERE))
+            if context.entered.partner_may_lie and lane.name == context.me.name:
+                end = min(end, pairs.lost_until(lane))
             self._raise_mark(lane, min(epoch.reach(HONEST, lane.marks, lane.mark), end))
         self._stuck_at = -1
 

@@ -180,7 +180,8 @@ class Opening:
             if not stream.ranked or self._can_rank_without(peer)
         ]
         self._reopenings.update(unnamed)
-        if stream.epoch < now.number or unnamed:
+        is_usurped = any(row.at.low > row.at.signed for row in stream.rows)  # It has skipped a thief's slots.
+        if stream.epoch < now.number or unnamed or is_usurped:
             self.is_wanted = True
             return True
         if stream.order < folder.rival:

@@ -29,7 +29,7 @@ class Recovering:
         """Returns whether `is_up` has changed."""
         context, heard, was_up = self._context, len(self._witnesses.heard), self.is_up
         self.has_started = self.has_started or self._can_start()
-        if self.has_started and self._heard < heard:
+        if self.has_started and self._heard < heard and not context.entered.partner_may_lie:
             self._heard = heard
             for row in (row for stream in context.streams.values() for row in stream.rows):
                 if context.takes_in(row.stream) and any(

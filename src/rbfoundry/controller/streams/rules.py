@@ -9,7 +9,7 @@ from rbfoundry.controller.certificates.closing import Drained
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.effects import Surroundings
 from rbfoundry.controller.storage.store import Store
-from rbfoundry.controller.streams import wire
+from rbfoundry.controller.streams import pairs, wire
 from rbfoundry.controller.streams.batches import Signer, stream_id
 from rbfoundry.controller.streams.bodies.pulling import Pulling
 from rbfoundry.controller.streams.bodies.serving import Serving
@@ -228,8 +228,10 @@ class Rules:
 
     def _on_counts(self, peer: Peer, row: Row, counts: wire.Counts) -> None:
         context = self.context
-        row.said[peer] = counts
+        row.said[peer] = counts = pairs.proven(context, peer, row, counts)
         context.recount(row)
+        if context.entered.partner_may_lie and counts.low > row.at.count:
+            self.forgetting.echo(row.lane)
         if not row.stream.listed:
             self.listing.consider(row.stream)
         if row.contradicts(counts):
@@ -340,8 +342,6 @@ class Rules:
         self.review_epochs()
         self.meetings.review()
         if opening.review(self.signing.has_waiting):
-            for lane in context.lanes[context.me.name] if context.entered.partner_may_lie else ():
-                self.forgetting.echo(lane)
             for link in context.links:
                 self.meetings.tell(link, opening.stream)
         for stream in [*(row.stream for row in self.confirming.pending), *filter(None, [opening.stream])]:

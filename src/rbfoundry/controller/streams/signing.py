@@ -171,7 +171,7 @@ class Signing:
     def _may_sign(self, row: Row) -> bool:
         if not self._opening.is_listed or not (row.urgent or self._context.folder.knows_past):
             return False
-        return not self.awaited(row)
+        return row.at.low <= row.at.signed and not self.awaited(row)
 
     def _afters(self, row: Row) -> list[Place]:
         """How far the folder has got in its last stream, and in the highest of any other, if that is news."""

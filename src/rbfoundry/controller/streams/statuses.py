@@ -224,7 +224,8 @@ class Statuses:
     def fill_counts(self, link: Link, frame: Frame) -> None:
         while link.counts and frame.room > 0:
             del link.counts[row := next(iter(link.counts))]
-            frame.add(Counts(row.stream.id, row.urgent, row.at.count, row.at.stable, row.at.low, row.at.tip))
+            at = row.at
+            frame.add(Counts(row.stream.id, row.urgent, at.count, at.stable, at.low, at.proof or at.tip))
         if not (link.is_complete or link.counts or link.drained or any(link.votes)):
             link.is_complete = True
             frame.add(Complete())

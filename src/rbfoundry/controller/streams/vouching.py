@@ -1,6 +1,6 @@
 """Rules 5 and 6: raising a row's count over its next batch, and delivering what is vouched for."""
 
-from rbfoundry.controller.streams.batches import version, weight_of
+from rbfoundry.controller.streams.batches import TIP_BYTES, version, weight_of
 from rbfoundry.controller.streams.bodies.pulling import Pulling
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.epochs import LASTING, QUORUM
@@ -13,8 +13,6 @@ from rbfoundry.controller.streams.state import Lane, Row
 from rbfoundry.controller.streams.statuses import Statuses
 from rbfoundry.controller.streams.votes.voting import Voting
 from rbfoundry.controller.streams.wire import MAX_COUNT, Header, Order
-
-TIP_BYTES = 8
 
 
 class Vouching:
@@ -148,6 +146,7 @@ class Vouching:
         row.records = {slot: record for slot, record in row.records.items() if slot >= count}
         self._cache.drop_below(row, count)
         self._forgetting.on_skipped(row)
+        self._context.must_review |= row.stream.mine
         self._context.changed(row)
         self._context.recount(row)
         self._statuses.tell_all()

@@ -194,7 +194,8 @@ class Counts(InRow, frozen=True, tag=9):
     count: Count
     stable: Count
     low: Count = 0  # it can serve the slots from this one up to its count
-    tip: Annotated[bytes, Meta(max_length=8)] = b""  # how the digest of the last of those begins
+    # How the digest of the last of those begins. Where a partner may lie, the latest header proves the count.
+    tip: Annotated[bytes, Meta(max_length=8)] | Header = b""
 
 
 class Complete(_Message, frozen=True, tag=10):

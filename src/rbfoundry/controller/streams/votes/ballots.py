@@ -45,7 +45,8 @@ class Ballots:
         """
         context, digest, date = self._context, digest_of(recalled.header), recalled.tag[:-_TAG_BYTES]
         if (epoch := context.epochs.get(recalled.stream.epoch)) and not epoch.has_liars:
-            return context.me.key if peer in epoch.bits and epoch.number >= context.entered.number else None
+            is_voting = peer in epoch.bits and epoch.number >= context.entered.number
+            return context.me.key if is_voting and epoch.uniform else None
         for key, secret in context.folder.secrets.items():
             if hmac.compare_digest(recalled.tag, _tag(secret, date, digest, recalled.type)):
                 end = context.chain.last_with(key).number + 1
