@@ -235,4 +235,34 @@ _add("one source is asked for an alarm", "a_liar_that_votes_without_an_alarms_bo
      _VOTING + "is_small", "", "return False")
 _add("a stream names no process", "an_alarm_from_a_restart_beside_a_dead_member_is_new",
      "reading.meetings:Meetings.on_answered", "", "return")
+_add("an origin's word waits for the next answer", "an_origins_word_outlives_the_change_that_it_came_in",
+     "rules:Rules._review", "self.meetings.review()", "pass",
+     "reading.meetings:Meetings.on_answered", "", "self.review()")
+_add("1 a new connection undoes an answer",
+     "an_emptied_member_does_not_wait_again_for_a_peer_that_it_has_caught_up_with",
+     "witnesses:Witnesses.awaited", "in self._shown", "in self.heard")
+_add("4 a blank folder leaves its own slots", "a_copy_finishes_its_own_slot_beside_a_dead_member",
+     _VOTING + "may_begin", "not row.stream.mine", "True")
+_add("5 a held batch of an outranked stream is not vouched for",
+     "a_batch_that_is_held_without_a_vote_goes_before_the_next_stream",
+     _CONTEXT + "has_ended", "is_outranked or ", "")
+_add("5 a stream ends in an epoch that may be closed", "a_retired_key_and_an_old_image_are_no_quorum",
+     _CONTEXT + "has_ended", " and self.entered in self.trusted", "")
+
+_add("a pair takes counts without proof", "a_liar_claims_slots_of_its_partner_that_were_never_signed",
+     "pairs:proven", "not context.entered.partner_may_lie", "True")
+_add("a pair takes any mark", "a_liar_calls_old_what_its_partner_has_just_sent",
+     _FORGETTING + "echo", "context.entered.partner_may_lie", "False")
+_add("a pair takes no mark", "an_image_takes_its_own_past_from_a_partner_that_may_lie",
+     "pairs:lost_until", "", "return NOWHERE")
+_add("a pair takes votes back", "a_liar_hands_its_partner_a_vote_in_a_slot_of_its_own",
+     "votes.ballots:Ballots.voter", " and epoch.uniform", "")
+_add("a pair recovers at its partner's pace", "a_liar_never_serves_what_it_has_signed",
+     "recovering:Recovering.advance", "not context.entered.partner_may_lie", "True")
+_add("a retired key proves a count", "a_liar_passes_on_what_its_partners_retired_key_has_signed",
+     "pairs:_is_retired", "", "return False")
+_add("no earlier key proves a count", "an_image_takes_its_own_past_from_a_partner_that_may_lie",
+     "pairs:_is_retired", "min(folder.closed, folder.settled[0])", "folder.closed")
+_add("a pair drains before it has settled", "a_liar_keeps_its_partner_from_settling_until_a_key_is_retired",
+     _CHANGING + "_knows_its_earlier_keys", "", "return True")
 # fmt: on

@@ -7,7 +7,7 @@ from importlib import import_module
 
 _SUBJECTS = (
     *("catching_up", "changing", "confirming", "floods", "forcing"),
-    *("lost_folders", "lost_votes", "reading", "recovering", "retired_keys", "reviewed"),
+    *("lost_folders", "lost_votes", "pairs", "reading", "recovering", "retired_keys", "reviewed"),
 )
 CASES = {
     name: case

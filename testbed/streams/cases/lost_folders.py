@@ -3,8 +3,9 @@
 import pytest
 
 from testbed.streams.cases.stage import A_WHILE, data_of, data_to, is_confirmed, payloads
+from testbed.streams.designs import MAJORITY
 from testbed.streams.judge.record import Violation
-from testbed.streams.tap import is_data
+from testbed.streams.tap import is_data, is_vote
 from testbed.streams.world import World
 
 
@@ -271,3 +272,18 @@ def the_limit_of_promise_4():
     world.record.runs.remove(twin.run)
     with pytest.raises(Violation, match="versions"):
         world.judge()
+
+
+def a_batch_that_is_held_without_a_vote_goes_before_the_next_stream():
+    """b has only the body, and a, the other holder, is cut off. An image of the origin then sends."""
+    world = World.running("uniform-3", source=MAJORITY)
+    image = world["c"].backup()
+    world.drop(lambda _, receiver, message: receiver == "b" and is_vote(message))
+    first = world.send("c", 3000, confirm=True, wait=0.1)
+    assert is_confirmed(world, first) and "b" in world.holders(first.payload)
+    world.crash("c")
+    world.cut("a")
+    world.drop(None)
+    world.restore("c", image)
+    second = world.send("c", wait=A_WHILE)
+    assert payloads(world, "b") == payloads(world, "c") == [first.payload, second.payload]

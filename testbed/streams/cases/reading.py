@@ -1,6 +1,7 @@
 """What readers see across restarts and restores."""
 
 from testbed.streams.cases.stage import A_WHILE
+from testbed.streams.designs import mixed
 from testbed.streams.judge.record import DELIVERY, EXPIRED, REPLAYED
 from testbed.streams.world import World
 
@@ -124,3 +125,17 @@ def a_late_command_expires():
     call = world.send("a", lifetime=5, wait=A_WHILE)
     world.rest()
     assert _kinds(reader, call) == [EXPIRED]
+
+
+def an_origins_word_outlives_the_change_that_it_came_in():
+    """c has it before it has a quorum of its epoch, and gets one only by entering the next."""
+    world = World.running("liar-4")
+    world.crash("c")
+    world.change("bcde", "liar-4", via="b", source=mixed(4, 1, 0))  # c must fetch this protocol first.
+    world.run(A_WHILE)
+    world.split("bce")
+    world.start("c")
+    reader = world.add_reader("c")
+    world.run(A_WHILE)
+    call = world.send("e", wait=A_WHILE)
+    assert _kinds(reader, call) == [DELIVERY]

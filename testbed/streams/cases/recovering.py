@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+from rbfoundry.controller.config import Limits
 from rbfoundry.controller.streams import wire
 from testbed.streams import lies
 from testbed.streams.cases.stage import (
@@ -273,3 +274,31 @@ def an_origins_lost_vote_does_not_decide_once_it_is_up():
     world.drop(lambda sender, _, message: sender == "c" and is_vote(message))
     world.run(0.1)
     assert not (is_up and world.who_has(call.payload) == "c"), "c's death would lose it"
+
+
+def a_copy_finishes_its_own_slot_beside_a_dead_member():
+    """It stays blank, but no folder can have voted for another batch in a slot that this one has signed."""
+    world = World.running("two-liars-7", limits=Limits(slots=2))
+    world.kill("g")
+    world.drop(all_data)
+    *_, call = [world.send("a", wait=1) for _ in range(3)]  # The last is beyond the window, and has no vote.
+    world.crash("a")
+    world.drop(None)
+    world.restore("a", world["a"].backup(), is_copy=True)
+    world.run(A_WHILE)
+    assert world.who_has(call.payload) == "abcdef"
+
+
+def an_emptied_member_does_not_wait_again_for_a_peer_that_it_has_caught_up_with():
+    """b has answered. Its next connection carries nothing, and it is down by the time that c answers."""
+    world = World.running("two-crashes-5")
+    world.crash("c")
+    world.restore("a")
+    world.run(A_WHILE)
+    world.drop(lambda sender, receiver, _: sender + receiver == "ba")
+    world.restart("b")
+    world.run(1)
+    world.kill("b")
+    world.start("c")
+    world.run(A_WHILE)
+    assert world["a"].health().states["a"] == "up"

@@ -125,3 +125,23 @@ def test_in_every_group_that_is_served_a_quorum_less_its_faults_cannot_be_all_li
         quorum, liars = n - max(model.f for model in some), max(model.liars for model in some)
         assert all(quorum - model.f > liars for model in some if liars or model.uniform)
     assert served
+
+
+@pytest.mark.parametrize(
+    ("step", "advice"),
+    [
+        (("ab", "byzantine:1", "ac", "byzantine:1"), "--new-key"),
+        (("ab", "byzantine:1", "ac", "crash:1", "", "b", True), "first change the pair to crash:1"),
+        (("ab", "byzantine:1", "abcd", "byzantine:1"), "first change the pair to crash:1"),
+        (("ab", "crash:1", "ab", "byzantine:1"), "start a new group"),
+        (("abc", "crash:1", "ab", "byzantine:1"), "start a new group"),
+    ],
+)
+def test_a_pair_that_tolerates_a_liar_meets_no_third_name(step, advice):
+    with pytest.raises(InputError, match=advice):
+        change(*step)
+
+
+@pytest.mark.parametrize("then", [("byzantine:1", "b"), ("byzantine:1", "b", "", True), ("crash:1",)])
+def test_a_pair_that_tolerates_a_liar_may_replace_a_key_or_its_model(then):
+    assert change("ab", "byzantine:1", "ab", *then).chain.latest.number == 2

@@ -6,7 +6,7 @@ import pytest
 
 from testbed.streams.designs import WEIGHTS
 from testbed.streams.fate import simulate
-from testbed.streams.judge.record import Violation
+from testbed.streams.upheaval import Upheaval
 
 
 @pytest.mark.parametrize("first", range(10_000, 10_200, 20))
@@ -20,16 +20,21 @@ def test_every_promise_holds_in_each_group(group):
     assert simulate(0, group=group)["new starts"] >= 2
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="a pair runs as crash:1, and believes its partner")
-@pytest.mark.parametrize("seed", [6, 9, 31, 42])
-def test_a_lying_partner_does_no_harm(seed):
-    simulate(seed, group="lying-pair")
+@pytest.mark.parametrize("first", range(0, 80, 20))
+def test_a_lying_partner_does_no_harm(first):
+    counts = sum((simulate(seed, group="lying-pair") for seed in range(first, first + 20)), Counter())
+    assert counts["lies"] and counts["renewed keys"]
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="journal/controller/streams-judge.md has each")
-@pytest.mark.parametrize("seed", [5048788, 6006136])
-def test_the_seeds_that_the_last_sweep_failed(seed):
-    simulate(seed)
+@pytest.mark.parametrize("first", range(0, 30, 10))
+def test_every_promise_holds_when_restores_and_changes_come_together(first):
+    counts = sum((Upheaval(seed).run() for seed in range(first, first + 10)), Counter())
+    assert counts["image starts"] and counts["renewed keys"] and counts["changes"]
+
+
+@pytest.mark.parametrize("seed", [5048788, 6006136, 7042497, 7045749, 7065826, 7072408, 7090311])
+def test_the_seeds_that_sweeps_have_failed(seed):
+    assert simulate(seed)["delivery"]
 
 
 def test_a_removed_liar_that_serves_nothing_is_not_asked_for_ever():

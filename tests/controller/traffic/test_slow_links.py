@@ -183,3 +183,38 @@ def test_files_arrive_over_connections_that_never_last_for_a_whole_one(rate, lif
         assert world.now < due
         world.run(lifetime)
         world.reset("c")
+
+
+@pytest.mark.parametrize(("before", "after"), [(0.02, 0.2), (0.05, 0.64), (0.64, 1.0)])
+def test_files_keep_their_rate_when_the_round_trip_grows_during_a_connection(before, after):
+    world = LinkedWorld()
+    world.certify("ab", "pair")
+    routes = world.network.route(world["a"], world["b"]), world.network.route(world["b"], world["a"])
+    for route in routes:
+        route.latency = before / 2
+    world.narrow("a", "b", 100_000)
+    world.start("ab")
+    sent = world.send_many("a", 10, 50_000, gap=1)
+    for route in routes:
+        route.latency = after / 2
+    sent += world.send_many("a", 120, 50_000, gap=1)
+    world.run(5)
+    assert world.got("b") == sent
+
+
+@pytest.mark.parametrize("ends", [("a", "bcdefg"), ("bcdefg", "a")])
+def test_a_queue_that_several_links_share_is_not_taken_for_a_longer_round_trip(ends):
+    """Their least windows alone keep it too long, and their round trips differ."""
+    world = LinkedWorld()
+    world.certify("abcdefg", "two-liars-7")
+    for far, latency in zip("bcdefg", (0.001, 0.001, 0.01, 0.05, 0.1, 0.3), strict=True):
+        world.network.route(world[far], world["a"]).latency = latency
+        world.network.route(world["a"], world[far]).latency = latency
+    link, queues = world.narrow(*ends, 100_000), []
+    world.start("abcdefg")
+    for origin in ends[0]:
+        world.send_many(origin, 6, 900_000)
+    for _ in range(240):
+        world.run(1)
+        queues.append(link.free_at - world.now)
+    assert max(queues) < 0.5

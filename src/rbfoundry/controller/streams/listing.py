@@ -94,7 +94,7 @@ class Listing:
             self._hearsay[peer, stream.name].pop(stream, None)
         for row in stream.rows:
             if ended := row.lane.rows.get(row.lane.highest):
-                context.mark_dirty(ended)
+                context.recount(ended)
             row.join_lane()
             context.recount(row)
         for link in context.links:

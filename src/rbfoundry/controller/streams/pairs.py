@@ -32,11 +32,8 @@ def proven(context: Context, peer: Peer, row: Row, counts: Counts) -> Counts:
     most = max(row.at.count, row.at.proof.slot + 1 if row.at.proof else 0)
     if not context.entered.partner_may_lie or max(counts.count, counts.stable) <= most:
         return counts
-    return Counts(counts.stream, counts.urgent, *(min(each, most) for each in _slots(counts)))
-
-
-def _slots(counts: Counts) -> tuple[int, int, int]:
-    return counts.count, counts.stable, counts.low
+    count, stable, low = (min(each, most) for each in (counts.count, counts.stable, counts.low))
+    return Counts(counts.stream, counts.urgent, count, stable, low)
 
 
 def _is_retired(context: Context, peer: Peer, row: Row) -> bool:
@@ -49,7 +46,7 @@ def _is_retired(context: Context, peer: Peer, row: Row) -> bool:
 def lost_until(lane: Lane) -> Place:
     """The end of the batches that the partner has proven and this folder lacks.
 
-    A folder that lacks one of its own name is the pair's one fault, so up to there the partner's mark is true.
+    A folder that lacks one of its own name is the pair's one fault, so the partner's mark is true.
     """
     ends = (row.place(said.count) for row in lane.rows.values() for said in row.said.values())
     return max((end for end in ends if end.slot > lane.rows[end.order].at.held), default=NOWHERE)

@@ -230,10 +230,10 @@ class Rules:
         context = self.context
         row.said[peer] = counts = pairs.proven(context, peer, row, counts)
         context.recount(row)
-        if context.entered.partner_may_lie and counts.low > row.at.count:
-            self.forgetting.echo(row.lane)
         if not row.stream.listed:
             self.listing.consider(row.stream)
+        if context.entered.partner_may_lie and counts.low > row.at.count:
+            self.forgetting.echo(row.lane)
         if row.contradicts(counts):
             context.alarm_once(f"{peer.name} has vouched for another broadcast of {row.lane.name}")
 

@@ -63,6 +63,7 @@ class Vouching:
                 self._statuses.tell_all()
         row.lane.unfinished.pop(row, None)
         is_behind = any(said.count > at.done for said in row.said.values())
+        is_behind = is_behind or (at.count > at.done and context.has_ended(row))
         if is_behind and (safe := context.sure_count(row)) > at.done:
             row.lane.unfinished[row] = safe
         self._voting.recount(row)
@@ -123,7 +124,8 @@ class Vouching:
             context.mark_dirty(row)
             if at.count >= at.stable + context.limits.slots:  # Its peers' windows may be larger.
                 context.ask(row, at.count)
-            row.stale |= bool(row.said) or context.entered.is_quorum(context.entered.bits.get(context.me, 0))
+            is_a_quorum = context.entered.is_quorum(context.entered.bits.get(context.me, 0))
+            row.stale |= bool(row.said) or is_a_quorum or context.has_ended(row)
 
     def _next(self, row: Row) -> Record | None:
         """The batch of the next slot, on disk, if there is a ground to vouch for it."""

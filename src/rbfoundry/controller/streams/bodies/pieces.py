@@ -16,6 +16,7 @@ _ALL_WINDOWS = 6 << 20  # of a member's links together, since the receivers keep
 # In seconds:
 _TARGET = 0.05  # by which bodies may lengthen the round trip, or by a quarter if that is more
 _JITTER = 0.1  # late round trips that end sooner are no queue
+_LASTING = 20.0  # if even the least window is late for so long, the way itself has grown longer
 _AT_ONCE = 0.002
 _LONGEST_TRIP = 2.0  # the rest counts as a queue, which bounds what a feigned distance gains
 _LONGEST_STALL = 2.0  # a peer that feigns stalls can keep a queue of no more than this
@@ -35,7 +36,7 @@ class Flow:
         self.window, self.in_flight = _LEAST_WINDOW, 0
         self._most = min(_MOST_WINDOW, _ALL_WINDOWS // peers)
         self._frames: dict[int, _Sent] = {}  # in flight, by nonce
-        self._round_trip = _LONGEST_TRIP  # the shortest
+        self._round_trip = _LONGEST_TRIP  # the shortest, since the way last grew longer
         self._laden_trip = math.inf  # the shortest of a full frame, which also takes time to send
         self._acknowledged: list[tuple[_Sent, float]] = []  # at once, with their round trips
         self._acknowledged_at = 0.0
@@ -86,7 +87,9 @@ class Flow:
             elif 2 * flight >= self.window and has_stalled:
                 most = int(last.flight * _LONGEST_STALL / trip)
                 self.window = max(self.window, min(self.window + size, most))
-        elif last.at >= self._late_since + _JITTER:
+        elif self.window == _LEAST_WINDOW and last.at >= self._late_since + _LASTING:
+            self._round_trip, self._laden_trip, self._late_since = _LONGEST_TRIP, math.inf, math.inf
+        elif self.window > _LEAST_WINDOW and last.at >= self._late_since + _JITTER:
             self.window, self._late_since = self.window // 2, now
         else:
             self._late_since = min(self._late_since, now)

@@ -1,0 +1,94 @@
+"""A pair whose model has liars. One member may speak for its own name, and never for the other's."""
+
+from rbfoundry.controller.streams import wire
+from testbed.streams import lies
+from testbed.streams.cases.stage import A_WHILE, CRAMPED, SHARE, payloads, set_moods
+from testbed.streams.liar import payload_of
+from testbed.streams.world import World
+
+
+def _is_up(world, label):
+    return world[label].health().states[label[0]] == "up"
+
+
+def a_liar_claims_slots_of_its_partner_that_were_never_signed():
+    world = World.running("lying-pair", liars="b")
+    first = world.send("a", wait=1)
+    set_moods(world, lies.idle)
+    world.restart("a")
+    world.run(1)
+    world["b"].call_old("a", world.tap.stream_of(first), 5)
+    second = world.send("a", wait=A_WHILE)
+    assert payloads(world, "a") == [first.payload, second.payload] and not world.missed("a")
+
+
+def a_liar_calls_old_what_its_partner_has_just_sent():
+    world = World.running("lying-pair", liars="b")
+    stream = world.tap.stream_of(world.send("a", wait=1))
+    set_moods(world, lies.mute)
+    call = world.send("a", wait=1)
+    world["b"].pose_in("a", 1)
+    world["b"].call_old("a", stream, 5)
+    world.run(A_WHILE)
+    assert call.unconfirmed_at > world.now
+
+
+def a_liar_hands_its_partner_a_vote_in_a_slot_of_its_own():
+    world = World.running("lying-pair", liars="b")
+    set_moods(world, lies.unfinished)
+    world.restart("a")
+    world.run(1)
+    world["b"].recall("a", world["b"].forge(world["b"].own_streams()[-1], 3), 0)
+    world.run(A_WHILE)
+    assert _is_up(world, "a")
+
+
+def a_liar_never_serves_what_it_has_signed():
+    world = World.running("lying-pair", liars="b")
+    liar = world["b"]
+    header = liar.forge(liar.own_streams()[-1]).header
+    counts = wire.Counts(header.stream, False, 1, 1, 0, header)
+    liar.set_bend(lambda _, message: None if type(message) is wire.Complete else message)
+    world.restart("a")
+    world.run(1)
+    liar.say("a", counts, wire.Complete())
+    world.run(A_WHILE)
+    assert _is_up(world, "a")
+
+
+def a_liar_passes_on_what_its_partners_retired_key_has_signed():
+    world = World.running("lying-pair")
+    stream = world.tap.stream_of(world.send("a", wait=1))
+    world.renew("a")
+    world.rest()
+    thief, liar = world.corrupt("a"), world.corrupt("b")
+    world.run(1)
+    liar.offer("a", batch := thief.forge(stream, 1))
+    world.run(A_WHILE)
+    assert not world.who_has(payload_of(batch))
+
+
+def a_liar_keeps_its_partner_from_settling_until_a_key_is_retired():
+    """It withholds its answer from the new key, and signs for the closing all the same."""
+    world = World.running("lying-pair", liars="b")
+    set_moods(world, lies.unfinished)
+    world.renew("a")
+    world.run(1)
+    world["b"].claim_to_have_drained("a")
+    world.run(A_WHILE)
+    assert world["a2"].health().closed == 1
+
+
+def an_image_takes_its_own_past_from_a_partner_that_may_lie():
+    """The partner has deleted some of it, and the rest was signed by a key that has since been retired."""
+    world = World.running("lying-pair", **CRAMPED)
+    image = world["a"].backup()
+    calls = [world.send("a", SHARE // 4, wait=0.1) for _ in range(12)]
+    world.renew("a")
+    world.rest()
+    world.change()  # so that the files show the closing
+    world.give_files(["a2"])
+    world.rest()
+    world.restore("a2", image)
+    world.rest()
+    assert world.missed("a2") and payloads(world, "a2")[-1] == calls[-1].payload
