@@ -249,6 +249,12 @@ _add("5 a held batch of an outranked stream is not vouched for",
 _add("5 a stream ends in an epoch that may be closed", "a_retired_key_and_an_old_image_are_no_quorum",
      _CONTEXT + "has_ended", " and self.entered in self.trusted", "")
 
+_add("9 it owes what it has on others' word",
+     "a_batch_on_the_word_of_a_liar_and_a_dead_origin_does_not_hold_up_a_closing",
+     _CHANGING + "_debt", "if row.at.loose", "if False")
+_add("7 a loose count is a receipt", "a_batch_that_nobody_owes_is_not_confirmed",
+     _CONTEXT + "backed", "type(said) is LooseCounts", "False")
+
 _add("a pair takes counts without proof", "a_liar_claims_slots_of_its_partner_that_were_never_signed",
      "pairs:proven", "not context.entered.partner_may_lie", "True")
 _add("a pair takes any mark", "a_liar_calls_old_what_its_partner_has_just_sent",

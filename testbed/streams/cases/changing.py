@@ -1,6 +1,7 @@
 """Changes of members and keys, and the closings that follow them."""
 
 from rbfoundry.controller.streams import wire
+from rbfoundry.controller.streams.batches import Batch
 from testbed.streams import lies
 from testbed.streams.cases.stage import (
     A_WHILE,
@@ -14,7 +15,7 @@ from testbed.streams.cases.stage import (
     listed_stream,
     set_moods,
 )
-from testbed.streams.designs import MAJORITY
+from testbed.streams.designs import MAJORITY, mixed
 from testbed.streams.liar import payload_of
 from testbed.streams.tap import is_offer, is_vote
 from testbed.streams.world import World
@@ -354,3 +355,42 @@ def a_removed_member_that_starts_late_still_votes():
     world.run(A_WHILE)
     assert call.id and not world.who_has(call.payload)
     world.rest()
+
+
+def _a_batch_that_only_its_origin_has_decided(takers):
+    """No vote leaves the origin, e. The liar seconds its offer to the takers."""
+    world = World.running("mixed-6", liars="f", source=mixed(6, 1, 1) + "on broadcast: deliver\n")
+    set_moods(world, lies.idle)
+    world.drop(
+        lambda sender, receiver, message: is_vote(message) or (is_offer(message) and receiver not in takers)
+    )
+    call = world.send("e", confirm=True, wait=A_WHILE)
+    digest = bytes.fromhex(call.id[:64])
+    world["f"].offer(takers + "e", Batch(digest, world.tap.headers[digest], world.tap.bodies[digest]))
+    world.run(A_WHILE)
+    assert world.holders(call.payload) == {*takers, "e"}
+    return world, call
+
+
+def a_batch_on_the_word_of_a_liar_and_a_dead_origin_does_not_hold_up_a_closing():
+    world, _ = _a_batch_that_only_its_origin_has_decided("a")
+    world.kill("e")
+    world.change("abcdfg", gone="e", via="a")
+    world.run(1)
+    world["f"].claim_to_have_drained("abcdg")
+    world.rest()
+    assert world["a"].health().closed == 2
+
+
+def a_batch_that_nobody_owes_is_not_confirmed():
+    """The two takers do not hear of each other, so the origin alone sees the slot as stable."""
+    world, call = _a_batch_that_only_its_origin_has_decided("")
+    world.network.drop = lambda sender, receiver, message: (
+        is_vote(message) or {sender, receiver} == {"a", "b"} or (is_offer(message) and receiver in "cd")
+    )
+    digest = bytes.fromhex(call.id[:64])
+    world["f"].offer("ab", Batch(digest, world.tap.headers[digest], world.tap.bodies[digest]))
+    world.run(3 * A_WHILE)
+    assert world.holders(call.payload) == {*"abe"} and not is_confirmed(world, call)
+    world.rest()
+    assert is_confirmed(world, call)

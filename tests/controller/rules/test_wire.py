@@ -37,6 +37,8 @@ MESSAGES = [
     wire.Running(ORDER.id, (1, 2)),
     wire.Recalled(STREAM, BATCH.header, 1, b"tag"),
     wire.Counts(*ROW, 3, 2, 1, b"tip"),
+    wire.Counts(*ROW, 3, 2, 1, BATCH.header),
+    wire.LooseCounts(*ROW, 3, 1, 1, b"tip", 2),
     wire.Complete(),
     wire.Unfold(["a"]),
     wire.Ask(*ROW, 3),

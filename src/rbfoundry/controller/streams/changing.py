@@ -183,6 +183,7 @@ class Changing:
         context, epoch = self._context, row.stream.epoch
         if epoch >= context.folder.closed:
             count = min(count, row.at.count) if epoch < context.folder.forgotten else count
+            count = min(count, max(row.firm, row.at.signed)) if row.at.loose else count
             return count if context.me in context.epochs[epoch].bits else min(count, row.at.stable)
         earlier = (each for each in context.open_epochs() if each.number < context.entered.number)
         if context.trusted and all(peer.answered for each in earlier for peer in each.bits):

@@ -16,7 +16,17 @@ from rbfoundry.controller.streams.epochs import HONEST, LASTING, SURVIVING, Epoc
 from rbfoundry.controller.streams.peers import Link, Peer
 from rbfoundry.controller.streams.rows import Folder, Progress, SavedStream
 from rbfoundry.controller.streams.state import Lane, Row, StreamState
-from rbfoundry.controller.streams.wire import MAX_COUNT, Ask, Header, Malformed, Order, Place, Stream, pack
+from rbfoundry.controller.streams.wire import (
+    MAX_COUNT,
+    Ask,
+    Header,
+    LooseCounts,
+    Malformed,
+    Order,
+    Place,
+    Stream,
+    pack,
+)
 
 _KEPT_ALARMS = 32
 
@@ -105,7 +115,14 @@ class Context:
 
     def backed(self, row: Row) -> dict[Peer, int]:
         """The counts that rules 6, 7 and 9 believe."""
-        return self.stable_counts(row) if row.stream.epoch < self.entered.number else self.counts(row)
+        if row.stream.epoch < self.entered.number:
+            return self.stable_counts(row)
+        counts = self.counts(row)
+        for peer, said in row.said.items():
+            if type(said) is LooseCounts and peer.answered:
+                counts[peer] = min(said.count, said.firm)
+        counts[self.me] = row.firm
+        return counts
 
     def is_forced(self, epoch: int, by: int = MAX_COUNT) -> bool:
         """Whether a certificate up to `by` has closed the epoch by force."""
@@ -142,9 +159,7 @@ class Context:
         if not self.takes_in(row.stream):
             return 0
         epoch = self.epochs[row.stream.epoch]
-        may_stay_alone = epoch.number < self.entered.number or (
-            epoch.has_liars and epoch.has_mortal_witnesses
-        )
+        may_stay_alone = epoch.number < self.entered.number or epoch.is_mixed
         return self.entered.reach(LASTING, self.counts(row), 0) if may_stay_alone else MAX_COUNT
 
     def marks(self, lane: Lane) -> dict[Peer, Place]:

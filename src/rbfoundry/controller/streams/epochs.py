@@ -65,6 +65,10 @@ class Epoch(Quorums):
         return self._n > 1 and self._n <= 2 * self._most_faults
 
     @cached_property
+    def is_mixed(self) -> bool:
+        return self.has_liars and self.has_mortal_witnesses
+
+    @cached_property
     def has_mortal_witnesses(self) -> bool:
         """Whether some honest set can fail as a whole, because crashes are allowed."""
         if self._placements:

@@ -75,6 +75,7 @@ class Progress(msgspec.Struct, array_like=True):
     weight: int = 0  # of all that it has vouched for
     steps: list[tuple[int, int]] = []  # some recent slots, each with the weight before it
     kept: int = 0  # the weight of the batches on disk
+    loose: int = 0  # how many of its last slots it has taken on others' word, where those may all fail
     proof: Header | None = None  # the latest that it has seen, in a pair whose model has liars
 
 

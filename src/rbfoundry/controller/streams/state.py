@@ -62,6 +62,11 @@ class Row:
         return min(self.at.count, self.at.stable)
 
     @property
+    def firm(self) -> int:
+        """Its count, without the slots that may never become stable."""
+        return max(self.at.count - self.at.loose, self.base)
+
+    @property
     def is_at_rest(self) -> bool:
         """Whether all that anyone has of it is stable and delivered."""
         at = self.at

@@ -23,6 +23,7 @@ from rbfoundry.controller.streams.wire import (
     Counts,
     HasDrained,
     Listed,
+    LooseCounts,
     Mark,
     Order,
     Standing,
@@ -225,7 +226,8 @@ class Statuses:
         while link.counts and frame.room > 0:
             del link.counts[row := next(iter(link.counts))]
             at = row.at
-            frame.add(Counts(row.stream.id, row.urgent, at.count, at.stable, at.low, at.proof or at.tip))
+            fields = row.stream.id, row.urgent, at.count, at.stable, at.low, at.proof or at.tip
+            frame.add(LooseCounts(*fields, row.firm) if at.loose else Counts(*fields))
         if not (link.is_complete or link.counts or link.drained or any(link.votes)):
             link.is_complete = True
             frame.add(Complete())

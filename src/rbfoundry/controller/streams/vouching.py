@@ -118,7 +118,10 @@ class Vouching:
             self._cache.drop(row, at.count)
             self._pulling.on_passed(row, at.count)
             at.count, at.tip = at.count + 1, record.digest[:TIP_BYTES]
+            at.loose += context.epochs[row.stream.epoch].is_mixed
             self._statuses.on_vouched(row, record.header.asks)
+        if at.loose:
+            self._firm_up(row)
         if at.count > before:
             context.changed(row)
             context.mark_dirty(row)
@@ -126,6 +129,15 @@ class Vouching:
                 context.ask(row, at.count)
             is_a_quorum = context.entered.is_quorum(context.entered.bits.get(context.me, 0))
             row.stale |= bool(row.said) or is_a_quorum or context.has_ended(row)
+
+    def _firm_up(self, row: Row) -> None:
+        """An honest set may be a liar and a member that then crashes, so its batch may reach nobody else."""
+        at, firm = row.at, row.firm
+        while firm < at.count and self._voting.decision(row, firm):
+            firm += 1
+        if at.loose != at.count - firm:
+            at.loose = at.count - firm
+            self._context.changed(row)
 
     def _next(self, row: Row) -> Record | None:
         """The batch of the next slot, on disk, if there is a ground to vouch for it."""
@@ -144,7 +156,7 @@ class Vouching:
 
     def _skip(self, row: Row, count: int) -> None:
         at = row.at
-        at.count, at.low, at.held, at.tip = count, count, max(at.held, count), b""
+        at.count, at.low, at.held, at.tip, at.loose = count, count, max(at.held, count), b"", 0
         row.records = {slot: record for slot, record in row.records.items() if slot >= count}
         self._cache.drop_below(row, count)
         self._forgetting.on_skipped(row)
@@ -163,6 +175,8 @@ class Vouching:
             limit, trusts_decision = now.reach(size, context.backed(row), at.done), False
         elif epoch.uniform or epoch.has_liars:
             limit, trusts_decision = at.stable, not (epoch.uniform and epoch.has_liars)
+            if epoch.uniform and epoch.is_mixed:
+                limit = min(limit, now.reach(QUORUM, context.backed(row), at.done))
         else:
             limit, trusts_decision = at.count, True
         signed_since = self._meetings.signed_since(row.stream)

@@ -198,6 +198,12 @@ class Counts(InRow, frozen=True, tag=9):
     tip: Annotated[bytes, Meta(max_length=8)] | Header = b""
 
 
+class LooseCounts(Counts, frozen=True, tag=21):
+    """From this slot on, the sender has only others' word, and will not owe the batches at a change."""
+
+    firm: Count = 0
+
+
 class Complete(_Message, frozen=True, tag=10):
     """Ends the first status on a connection. The sender counts in no set for a stream until then."""
 
@@ -281,6 +287,7 @@ Message = (
     | Running
     | Recalled
     | Counts
+    | LooseCounts
     | Complete
     | Unfold
     | Ask
