@@ -78,7 +78,7 @@ class Liar(Device):
 
     def _contradicts(self, name, message):
         """The puppet must not take back a count that the liar has claimed."""
-        return type(message) is wire.Counts and (name, message.stream, message.urgent) in self.offered
+        return isinstance(message, wire.Counts) and (name, message.stream, message.urgent) in self.offered
 
     def _put(self, pipe, messages):
         """Keeps to the wire's grammar, so as not to be found out by mistake."""

@@ -35,9 +35,10 @@ def rival(liar, message):
 
 def boasting(liar, message):
     random = liar.world.random
-    if type(message) is wire.Counts:
+    if isinstance(message, wire.Counts):
         count = message.count + random.choice((0, 1, 9, 1 << 40))
-        return replace(message, count=count, stable=random.choice((count, message.stable)), tip=b"")
+        stable = random.choice((count, message.stable))
+        return wire.Counts(message.stream, message.urgent, count, stable, message.low)
     if type(message) is wire.Standing:
         newest = liar.machine.chain.latest.number
         return replace(message, entered=newest, closed=newest, started=True)
@@ -45,7 +46,7 @@ def boasting(liar, message):
 
 
 def denying(liar, message):
-    if type(message) is wire.Counts:
+    if isinstance(message, wire.Counts):
         return replace(message, count=0, stable=0, low=0, tip=b"")
     if type(message) is wire.Summary:
         return replace(message, digest=bytes(32))
@@ -56,7 +57,7 @@ def denying(liar, message):
 
 def two_faced(liar, message):
     """It calls each slot that it has passed stable, or none."""
-    is_counts = type(message) is wire.Counts
+    is_counts = isinstance(message, wire.Counts)
     return replace(message, stable=message.count * liar.world.random.getrandbits(1)) if is_counts else message
 
 

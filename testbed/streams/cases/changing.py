@@ -315,7 +315,7 @@ def _lone_count_in_a_closed_epoch():
 
 
 def _second(liar, counts):
-    liar.set_bend(lambda _, message: counts if type(message) is wire.Counts else lies.idle(liar, message))
+    liar.set_bend(lambda _, message: counts if isinstance(message, wire.Counts) else lies.idle(liar, message))
 
 
 def a_liar_seconds_a_lone_count_of_a_closed_epoch():

@@ -446,7 +446,7 @@ def a_closing_falls_between_a_listing_and_its_counts():
     call, delayed = world.send("a", wait=A_WHILE), {}
 
     def is_delayed(sender, receiver, message):
-        if receiver == "d" and sender in "ab" and (sender in delayed or type(message) is wire.Counts):
+        if receiver == "d" and sender in "ab" and (sender in delayed or isinstance(message, wire.Counts)):
             delayed.setdefault(sender, []).append(message)
             return True
         return (sender, receiver) == ("c", "d") and type(message) in (wire.Listed, wire.Counts)

@@ -211,7 +211,11 @@ def test_a_liar_that_alone_claims_to_serve_an_old_slot_does_not_keep_a_member_fr
 
     def hoarding(_, message):
         return (
-            replace(message, low=0) if type(message) is wire.Counts else None if is_data(message) else message
+            replace(message, low=0)
+            if isinstance(message, wire.Counts)
+            else None
+            if is_data(message)
+            else message
         )
 
     set_moods(world, lies.true, c=hoarding)
