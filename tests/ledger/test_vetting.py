@@ -100,7 +100,7 @@ def test_commands_that_are_costly_in_numbers_go_to_processes_only_when_many_come
     leader = leading(AsyncMock(side_effect=lambda command: Outcome(command.findings)))
 
     async def vetted_here(intake, count: int) -> int:
-        calls = [wire.Submit(b"", 0, 0, bytes(12_000), False)] * count
+        calls = [wire.Submit(b"", number, 0, bytes(12_000), False) for number in range(count)]
         outcomes = await asyncio.gather(*(intake.submit(leader, call, "worker") for call in calls))
         return sum(int(outcome.answer.split()[1]) == os.getpid() for outcome in outcomes)
 
