@@ -8,6 +8,7 @@ import signal
 import socket
 import subprocess
 import sys
+import time
 from functools import partial
 from pathlib import Path
 
@@ -128,3 +129,14 @@ async def test_a_process_needs_nothing_of_the_current_folder(tmp_path, monkeypat
     pool = Pool(1)
     assert await pool.run(partial(str, "done")) == "done"
     pool.close()
+
+
+def test_a_command_gets_its_results_though_the_background_processes_die(monkeypatch):
+    monkeypatch.setattr(pools, "usable_cores", lambda: 2)
+    with pools.Background(2 * pools.CALLS_A_PROCESS) as background:
+        other = background.start(os.getpid)()
+        assert other != os.getpid()
+        os.kill(other, signal.SIGKILL)
+        assert background.start(partial(pow, 2, 5))() == 32
+        background.start(partial(time.sleep, 3600))
+    assert pools.Background(1).start(os.getpid)() == os.getpid()

@@ -37,7 +37,7 @@ class Batch(Struct, frozen=True):
     """A batch of `size` questions, of which `answered` have an answer, and a page of those answers.
 
     `next` is the `after` that asks for the following page. The batch is `closed` if that would be empty, and
-    no question is open.
+    no question is open. `delay` says what holds up the preparation of its questions, if that is a fault.
     """
 
     id: str
@@ -48,6 +48,7 @@ class Batch(Struct, frozen=True):
     closed: bool = False
     answers: tuple[BatchAnswer, ...] = ()
     next: str = ""
+    delay: str | None = None
 
 
 def batched_id(batch_id: str, index: int) -> str:

@@ -1,6 +1,6 @@
 """Turns a question into the command that saves it. On a network that may compute for seconds."""
 
-from collections.abc import Hashable, Iterable
+from collections.abc import Hashable, Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import lru_cache
 
@@ -16,7 +16,7 @@ from rbfoundry.language.cost import floodable
 from rbfoundry.language.fit import misfit
 from rbfoundry.language.parse import parse
 from rbfoundry.language.plan_bounds import floors, least_delay, lowest_price
-from rbfoundry.language.refusal import impossible_plans
+from rbfoundry.language.refusal import Refusal, impossible_plans
 from rbfoundry.language.tariff import Limits
 
 
@@ -47,12 +47,9 @@ def _prepared(question: api.Question) -> Prepared:
     problem, limits = question.askable_problem(), question.limits
     origins, warnings = origins_of(question, problem), problem.warnings
     installed = _fitting(question, problem, warnings)
-    alike = [_first_alike(_Shaped(_shape(one), one)) for one in origins]
-    is_refused = any(_is_refused(one, limits) for one in alike)
-    refusal = impossible_plans(origins, *limits) if is_refused else None
-    each = []
-    for one, like in zip(origins, alike, strict=True):
-        nodes = one.identity.ranks
+    refusal, each = refusal_of(origins, limits), []
+    for one in origins:
+        nodes, like = one.identity.ranks, _first_alike(_Shaped(_shape(one), one))
         kept: tuple[str, Order] | None = None
         if plan := installed.get(nodes[0]):
             adversary = problem.ranked(plan.ranks).adversary
@@ -78,6 +75,12 @@ def _prepared(question: api.Question) -> Prepared:
             assumes=problem.assumption,
         ),
     )
+
+
+def refusal_of(origins: Sequence[Problem], limits: Limits) -> Refusal | None:
+    """As `impossible_plans`, but if there is none, the theorems are applied to one of each kind of origin."""
+    is_refused = any(_is_refused(_first_alike(_Shaped(_shape(one), one)), limits) for one in origins)
+    return impossible_plans(origins, *limits) if is_refused else None
 
 
 @dataclass(frozen=True)

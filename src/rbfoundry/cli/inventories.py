@@ -19,7 +19,7 @@ from rbfoundry.fleet.addresses import file_name
 from rbfoundry.fleet.claims import in_words
 from rbfoundry.fleet.grid import fold, quoted
 from rbfoundry.fleet.groups import BETWEEN_NAMES, CONFIRMED
-from rbfoundry.fleet.inventory import Group, Inventory, ReadOptions, read_inventory
+from rbfoundry.fleet.inventory import Group, Inventory, ReadOptions, apply_theorems, read_inventory
 from rbfoundry.fleet.questions import Key, Question, load_answers, save_questions
 from rbfoundry.fleet.report import as_csv
 from rbfoundry.system.durable import write_file
@@ -203,6 +203,7 @@ def _prompt(question: Question) -> str:
 def write_table(inventory: Inventory, path: Path, inputs: tuple[Path, ...]) -> None:
     if path.resolve() in map(Path.resolve, inputs):
         raise InputError(f"--table would overwrite {path}: choose another file")
+    apply_theorems(inventory.groups)
     try:
         write_file(path, as_csv(list(inventory.understood())))
     except OSError as error:
@@ -244,6 +245,7 @@ def print_reading(inventory: Inventory, mapping: Path) -> None:
 
 
 def groups_to_json(groups: list[Group]) -> list[dict[str, object]]:
+    apply_theorems(groups)
     return [group.to_json() | {"impossible": group.impossible} for group in groups]
 
 
@@ -254,7 +256,7 @@ def _state(group: Group) -> str:
 
 
 def print_groups(inventory: Inventory, mapping: Path) -> None:
-    groups = inventory.groups
+    apply_theorems(groups := inventory.groups)
     states = list(map(_state, groups))
     size = counted(sum(group.n or 0 for group in groups), "controller")
     verdict = f"{counted(len(groups), 'group')} with {size}: {tally(states)}."

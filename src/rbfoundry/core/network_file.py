@@ -2,7 +2,9 @@
 
 import re
 import tomllib
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
 from functools import lru_cache
 from pathlib import Path
 from typing import Any
@@ -31,6 +33,7 @@ _TOO_LONG = f"longer than the limit of {MAX_BYTES:,} bytes"
 _KINDS: dict[type, str] = {dict: "a table", list: "a list"}
 _AN_ENTRY = '{ between = ["a", "b"], price = 10, delay = 5 }'
 _SOME_NODES = 'a list of one or more nodes, such as ["a1", "a2"]'
+_kept = ContextVar[dict[str, tuple[Network, list[Standing]]] | None]("networks", default=None)
 
 
 def read_network(path: Path | str) -> str:
@@ -63,8 +66,24 @@ def parse_network(text: str) -> Network:
     return _read(text)[0]
 
 
-@lru_cache(maxsize=512)
+@contextmanager
+def keeping_networks() -> Iterator[None]:
+    """For a reader that goes over thousands of files twice. Otherwise only the latest 512 are remembered."""
+    token = _kept.set({})
+    try:
+        yield
+    finally:
+        _kept.reset(token)
+
+
 def _read(text: str) -> tuple[Network, list[Standing]]:
+    if (kept := _kept.get()) is None:
+        return _parsed(text)
+    return kept.get(text) or kept.setdefault(text, _parsed(text))
+
+
+@lru_cache(maxsize=512)
+def _parsed(text: str) -> tuple[Network, list[Standing]]:
     file = _toml(text)
     _require_keys(file, "the top of the file", ("lan", "links", "sites", "domains"))
     table = _table(file.get("sites"), "[sites]", 'a table of sites, such as a = ["a1", "a2"]')

@@ -6,6 +6,7 @@ A set of nodes is a bit mask over ranks, and a message type is an index into `Pr
 from collections.abc import Iterable
 from dataclasses import dataclass
 from enum import IntEnum
+from functools import lru_cache
 from typing import NamedTuple
 
 MAX_TYPES = 16
@@ -17,7 +18,12 @@ ORIGIN = 1  # the set that holds rank 0 alone
 
 def ranks(nodes: int) -> list[int]:
     """The members of a set, in order."""
-    return [rank for rank in range(nodes.bit_length()) if nodes >> rank & 1]
+    return list(_ranks(nodes))
+
+
+@lru_cache(maxsize=4096)
+def _ranks(nodes: int) -> tuple[int, ...]:
+    return tuple(rank for rank in range(nodes.bit_length()) if nodes >> rank & 1)
 
 
 def mask(members: Iterable[int]) -> int:

@@ -5,6 +5,7 @@ few workers get long after their time is up. So such a request is cut short: one
 its place, and waits for the proofs of whatever has been found.
 """
 
+import sys
 import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
@@ -54,6 +55,7 @@ class Asking:
         self._open = dict.fromkeys(range(len(self._asked)))
         self._answers: dict[api.Question, Answered] = {}
         self._sent, self._after, self._refusal = 0, "", ""
+        self._delay: str | None = None
 
     def answers(self) -> dict[api.Question, Answered]:
         """Call it again to hear of disputes since. If interrupted, it cancels what is open."""
@@ -104,7 +106,7 @@ class Asking:
         except InputError as error:  # No worker can serve it. What the atlas holds must still be told.
             self._client.cancel_batch(self._id)
             self._refusal, page = str(error), self._client.batch_page(self._id, self._after)
-        self._after = page.next
+        self._after, self._delay = page.next, page.delay
         for answer in page.answers:
             self._take(answer)
         if page.cancelled and page.closed:
@@ -117,7 +119,11 @@ class Asking:
         question, timed = self._asked[answer.index], self._timed[answer.index]
         if self._latest[question] == answer.index:
             nothing = api.Answer("none-found", reason=answer.refusal)
-            request = answer.request or api.Request("", "", timed, "cancelled", 0, answer=nothing)
+            request = (
+                _compact(answer.request)
+                if answer.request
+                else api.Request("", "", timed, "cancelled", 0, answer=nothing)
+            )
             refusal = (self._refusal or answer.refusal) if request.state == "cancelled" else None
             self._answers[question] = Answered(request, refusal, timed.seconds != self._seconds)
             self._on_answer(question, self._answers[question])
@@ -133,7 +139,7 @@ class Asking:
                 if _is_overdue(request):
                     self._cut_short(index)
         left = dict.fromkeys(self._asked[index] for index in self._open)
-        self._on_progress(list(left), next((request.delay for request in waiting if request.delay), None))
+        self._on_progress(list(left), next((one.delay for one in waiting if one.delay), self._delay))
 
     def _cut_short(self, index: int) -> None:
         """The other request comes first, so that the search and its finds are never left without one."""
@@ -144,6 +150,18 @@ class Asking:
             self._submit()
         if self._latest[question] < self._sent:
             self._client.cancel(api.batched_id(self._id, index))
+
+
+def _compact(request: api.Request) -> api.Request:
+    """JSON repeats the live run for each plan, and the text for alike origins. That is most of its memory."""
+    run = request.plans[0].proof.live if request.plans else None
+    plans = (
+        replace(plan, source=sys.intern(plan.source), proof=replace(plan.proof, live=run))
+        if plan.proof.live == run
+        else plan
+        for plan in request.plans
+    )
+    return replace(request, plans=tuple(plans))
 
 
 def _is_overdue(request: api.Request) -> bool:

@@ -7,17 +7,19 @@ that none is passed over. A value that the file does not settle is None. Nothing
 import gc
 import re
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
-from functools import cache, cached_property
+from functools import cache, cached_property, partial
 from pathlib import Path
 from typing import TypeVar
 
 from rbfoundry import api
+from rbfoundry.catalog.origins import refusal_of
 from rbfoundry.controller.group import Member
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import MAX_NODES, Model
+from rbfoundry.core.network_file import keeping_networks
 from rbfoundry.core.problem import Problem
 from rbfoundry.explain.words import counted
 from rbfoundry.fleet import cells, rows
@@ -42,8 +44,9 @@ from rbfoundry.fleet.sheets import read_sheets
 from rbfoundry.fleet.statuses import read_statuses
 from rbfoundry.fleet.titles import ROLES
 from rbfoundry.language.plan_bounds import floors
-from rbfoundry.language.refusal import impossible_plans
+from rbfoundry.language.tariff import Limits
 from rbfoundry.language.theorems import impossible_together
+from rbfoundry.system.pools import Background
 
 __all__ = ["Group", "Inventory", "ReadOptions", "read_inventory"]
 
@@ -84,10 +87,12 @@ class Group:
             return None
         if self.network:
             origins = replace(self.network, signed=self.signed).origins()
-            if refusal := impossible_plans(origins, max_delay=self.max_delay):
+            if refusal := refusal_of(origins, Limits(max_delay=self.max_delay)):
                 return refusal.reason
+            if self.budget is None:
+                return None
             fewest, origin = max((floors(problem).messages, problem.ranks[0]) for problem in origins)
-            if self.budget is None or self.budget >= fewest:
+            if self.budget >= fewest:
                 return None
             why = f"a broadcast from {origin} takes {fewest} or more messages (theorem N3)"
             return f"a budget of {self.budget} is too small, since {why}"
@@ -98,6 +103,15 @@ class Group:
         names = ("name", "n", "fault", "budget", "problem", "faults", "max_steps", "place", "provisional")
         on_network = {"network": self.network_file, "max_delay": self.max_delay}
         return {name: getattr(self, name) for name in names} | on_network | {"signed": self.signed}
+
+
+def apply_theorems(groups: Sequence[Group]) -> None:
+    """Work out `impossible` for all at once, on several cores, since a network takes a tenth of a second."""
+    slow = [group for group in groups if group.network and "impossible" not in vars(group)]
+    with Background(4 * len(slow)) as background:
+        results = [background.start(partial(getattr, group, "impossible")) for group in slow]
+        for group, result in zip(slow, results, strict=True):
+            vars(group)["impossible"] = result()
 
 
 @dataclass(frozen=True)
@@ -158,6 +172,7 @@ def _without_collection() -> Iterator[None]:
 
 
 @_without_collection()
+@keeping_networks()
 def read_inventory(path: Path, options: ReadOptions | None = None, *, alone: bool = False) -> Inventory:
     """Raises InputError only if the file as a whole cannot be used. If read `alone`, it opens no other."""
     options = options or ReadOptions()

@@ -159,7 +159,8 @@ class Service:
         answers = (
             replace(one, request=one.request and self._with_progress(one.request)) for one in page.answers
         )
-        return replace(page, answers=tuple(answers))
+        delay = None if page.closed else self._coordinator.overview().delays.get(f"batch/{batch_id}")
+        return replace(page, answers=tuple(answers), delay=delay)
 
     async def cancel_batch(
         self, engineer: api.Engineer, batch_id: str, only_known: bool = False
