@@ -47,7 +47,7 @@ def play_one(protocol, parts, drill):
         (liar, receiver, kind, value)
         for liar, part in enumerate(parts)
         for kind, reach in enumerate(part.reach)
-        for receiver in nodes
+        for receiver in nodes.keys() & reach
         for value in (0, 1)
         if liar not in nodes and has(reach[receiver][value])
     }
@@ -63,7 +63,7 @@ def play_one(protocol, parts, drill):
                 for kind, receivers in node.run(rules, value)[0]:
                     messages |= {
                         (me, to, kind, value)
-                        for to in ranks(receivers)
+                        for to in parts[me].reach[kind].keys() & ranks(receivers)
                         if to == me or not has(parts[me].crashing) or has(parts[me].reach[kind][to][value])
                     }
     return {

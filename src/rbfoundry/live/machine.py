@@ -13,6 +13,7 @@ from rbfoundry.controller.effects import Effects
 from rbfoundry.controller.streams.batches import digest_of, order_of
 from rbfoundry.controller.streams.member import Machine
 from rbfoundry.controller.streams.peers import Frame, Link
+from rbfoundry.controller.streams.state import StreamState
 from rbfoundry.controller.streams.statuses import Statuses
 from rbfoundry.controller.streams.wire import Header, Message, Offers, Stream, Vote
 from rbfoundry.core.protocol import ranks
@@ -29,6 +30,12 @@ class HeldStatuses(Statuses):
     """What a link is owed stays owed, and leaves once the protocol is no longer alone."""
 
     _voting: DisturbedVoting
+
+    def on_connect(self, link: Link) -> None:
+        """The first streams need no listing, since every node was given them."""
+        if not self._voting.protocol_alone:
+            return super().on_connect(link)
+        link.counts = {row: None for row in self._voting.rows if row.at.count}
 
     def fill_epochs(self, link: Link, frame: Frame) -> bool:
         return self._voting.protocol_alone or super().fill_epochs(link, frame)
@@ -66,17 +73,30 @@ class DisturbedMachine(Machine):
         self._parking = "none"
         self._slow_senders: dict[tuple[int, bool], int] = {}  # by origin and lane
         self._rng, self.voting.seed = Random(f"{setup.seed} {self._me}"), setup.seed
+        self._given: list[StreamState] = []
         if setup.disk is None:
             self._begin_with(setup.streams)
 
     def _begin_with(self, streams: Sequence[Stream]) -> None:
         context, opening = self.context, self.opening
-        given = [context.add_stream(signed, order_of(context.group, signed)) for signed in streams]
+        given = self._given = [
+            context.add_stream(signed, order_of(context.group, signed)) for signed in streams
+        ]
         opening.stream, opening.is_listed, opening.is_wanted = given[self._me], True, False
         opening.stream.mine, context.folder.known = True, opening.stream.order[:2]
         for stream in given:
             self.listing.add(stream)
         context.entered.uniform = False  # or the runtime would hold deliveries back for a quorum's counts
+        context.dirty.clear()  # The rows are empty.
+        recount_all = context.recount_all
+
+        def recount() -> None:
+            """Until a peer has told a count, a connection's end changes nothing that follows from counts."""
+            context.must_review = True
+            if not self.voting.protocol_alone:
+                recount_all()
+
+        context.recount_all = recount  # type: ignore[method-assign]
 
     def review_epochs(self) -> None:
         """The bundle comes parsed, and may be one that a controller would refuse."""
@@ -96,6 +116,11 @@ class DisturbedMachine(Machine):
 
     def connect(self, peer: bytes, known: int = 0) -> None:
         super().connect(peer, known)
+        if link := self.context.peers[peer].link:
+            for stream in self._given if known == 1 else ():
+                stream.listers[link.peer] = True
+            if self.voting.protocol_alone:
+                link.fill(Frame())  # Its first ping would time a clock that stands still.
         self.reconnections += 1
 
     def disconnect(self, peer: bytes) -> None:

@@ -62,7 +62,7 @@ class Stage:
     def __init__(self, subject: Subject, seed: int, hosts: Sequence[Host], seconds: float) -> None:
         self.subject = subject
         self.nodes = range(len(subject.names))
-        self._links = [list(subject.links(node)) for node in self.nodes]
+        self._links = subject.links()
         self.uniform = False
         self.liars: list[int] = []
         self.crashers: list[int] = []

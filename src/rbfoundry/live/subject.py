@@ -1,6 +1,6 @@
 """What a live run puts on its nodes: one protocol for every origin, or plans on a network. Does no I/O."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 from random import Random
@@ -11,9 +11,9 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.network import Link, Network
 from rbfoundry.core.problem import Problem
-from rbfoundry.core.protocol import Protocol, mask
+from rbfoundry.core.protocol import Protocol, mask, ranks
 from rbfoundry.language.parse import parse
-from rbfoundry.language.tariff import traffic, undelayed
+from rbfoundry.language.tariff import require_links, traffic
 from rbfoundry.live.drills.placements import worst_placements
 from rbfoundry.live.orders import Unproven
 
@@ -52,12 +52,14 @@ class Subject:
         protocols = tuple(parse(source, adversary) for source in sources)
         chosen, messages, prices = list(Unproven.of(_NO_PLAN, protocols[0]).chosen), {}, {}
         distinct: dict[object, int] = {}
+        sent = [traffic(protocol) for protocol in protocols]
         for plan in plans:
             number, ranked = sources.index(plan.source), network.ranked(plan.ranks)
             order = tuple(map(names.index, plan.ranks))
             chosen[order[0]] = number, order
-            messages[order[0]] = sum(traffic(protocols[number]).values())
-            prices[order[0]] = undelayed(protocols[number], ranked).price
+            require_links(protocols[number], ranked)
+            links = [ranked.links[sender][to] for sender, to in Counter(sent[number]).elements()]
+            messages[order[0]], prices[order[0]] = len(links), sum(link.price for link in links if link)
             domains = (term.domain or "node" for model in adversary.models for term in model.terms)
             units = (frozenset(ranked.domains[name]) for name in domains)
             cuts = problem.ranked(plan.ranks).adversary.placements if adversary.cuts_links else ()
@@ -93,8 +95,20 @@ class Subject:
     def protocol(self, origin: int) -> Protocol:
         return self.bundle.protocols[self.bundle.chosen[origin][0]]
 
-    def links(self, node: int) -> tuple[Link | None, ...]:
-        return self.network.links[node] if self.network else (Link(0, 0),) * len(self.names)
+    def links(self) -> list[list[Link | None]]:
+        """Those on which nodes connect. Only a liar or a cut could touch one on which no rule sends."""
+        n, faults = len(self.names), self.faults
+        if isinstance(faults, Model) or self.network is None:
+            return [[Link(0, 0)] * n for _ in range(n)]
+        used = [-1 if any(faults.liar_sets) or faults.cuts_links else 0] * n
+        for number, order in self.bundle.chosen:
+            for rule in self.bundle.protocols[number].rules if min(used) >= 0 else ():
+                for rank in ranks(rule.at):
+                    used[order[rank]] |= mask(order[to] for to in ranks(rule.targets(rank)))
+        return [
+            [link if (used[node] >> peer | used[peer] >> node) & 1 else None for peer, link in enumerate(row)]
+            for node, row in enumerate(self.network.links)
+        ]
 
     def draw_placements(self, rng: Random) -> dict[Placement, list[str]]:
         """The faults of each storm, with the fault models that it stands for.

@@ -3,11 +3,15 @@
 Every node draws the same plans from the same seed, which is how liars collude, and keeps its own part.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from copy import copy
+from functools import lru_cache, reduce
+from itertools import repeat, tee
+from operator import or_
 from random import Random
 from typing import NamedTuple
 
-from rbfoundry.core.protocol import Protocol
+from rbfoundry.core.protocol import Protocol, ranks
 
 _DIGITS = 4  # of a drawn number, so odds are in sixteenths
 
@@ -23,11 +27,17 @@ class Part(NamedTuple):
 
     lying: int
     crashing: int
-    reach: list[list[tuple[int, int]]]  # by type and receiver: for value 0, and for value 1
+    reach: list[dict[int, tuple[int, int]]]  # by type and by each receiver that counts it: for both values
     early: list[int]  # by type: it hears value 1 in the first phase
     prefers_one: int  # if it may deliver either
     cut: Sequence[int]  # by receiver
     dead: int
+
+
+@lru_cache(maxsize=2)
+def _halves(seed: str, drills: int) -> Iterator[int]:
+    """Each is about half of the drills. A node's plans all take copies of the same shared draws."""
+    return tee(map(Random(seed).getrandbits, repeat(drills)), 1)[0]
 
 
 class _Rng:
@@ -35,10 +45,7 @@ class _Rng:
 
     def __init__(self, seed: str, drills: int) -> None:
         self.all = (1 << drills) - 1
-        self._rng, self._drills = Random(seed), drills
-
-    def half(self) -> int:
-        return self._rng.getrandbits(self._drills)
+        self.half = copy(_halves(seed, drills)).__next__
 
     def number(self) -> Number:
         return [self.half() for _ in range(_DIGITS)]
@@ -65,6 +72,16 @@ def _either(drills: int, there: int, elsewhere: int) -> int:
     return elsewhere ^ (elsewhere ^ there) & drills
 
 
+def _listeners(protocol: Protocol, me: int) -> list[int]:
+    """By type, the nodes at which this one's word counts."""
+    listeners = [0] * len(protocol.types)
+    for rule in protocol.rules:
+        for kind, _, senders in rule.tests:
+            if senders >> me & 1:
+                listeners[kind] |= rule.at
+    return listeners
+
+
 def draw_part(
     protocol: Protocol,
     me: int,
@@ -83,19 +100,22 @@ def draw_part(
     everywhere, nodes = shared.all, range(protocol.n)
     first_types = {rule.type for rule in protocol.rules if not rule.tests}
     favour, limit, crashers_join = [shared.number() for _ in nodes], shared.number(), shared.half()
-    camp = [_less(favour[node], limit) | crashing[node] & (crashers_join | shared.half()) for node in nodes]
+    joins, listeners = [shared.half() for _ in nodes], _listeners(protocol, me)
+    near = ranks(reduce(or_, listeners, 1 << me))
+    camp = {
+        node: _less(favour[node], limit) | crashing[node] & (crashers_join | joins[node]) for node in near
+    }
     divided = lying[0] | shared.half()
-    rivals = [everywhere ^ camp[node] & divided for node in nodes]
+    rivals = {node: everywhere ^ camp[node] & divided for node in near}
     two_values = shared.half() if any(lying) else 0
     if protocol.signed:  # Only a lying origin signs a second value.
         two_values &= lying[0]
-    reach: list[list[tuple[int, int]]] = []
-    early = []
+    reach: list[dict[int, tuple[int, int]]] = []
+    early, reverse = [], 0
     for kind in range(len(protocol.types)):
         is_first = kind in first_types
         alone, _ = shared.sixteenths(3)  # the faulty nodes each do their own thing
-        reverse, _ = shared.sixteenths(2)
-        favour = [[digit ^ reverse for digit in number] for number in favour]
+        reverse ^= shared.sixteenths(2)[0]
         shares = (12, 1, 1) if is_first else (1, 11, 2)
         to_camp, to_some, to_all, _ = (
             _either(alone, *sets)
@@ -104,10 +124,11 @@ def draw_part(
         limit = [_either(alone, own.half(), digit) for digit in shared.number()]
         to_crashers, _ = own.sixteenths(12)
         one_to_all, _ = shared.sixteenths(3 if is_first else 8)
-        reach.append([])
-        for node in nodes:
-            zero = to_camp & camp[node] | to_some & _less(favour[node], limit) | to_crashers & crashing[node]
-            reach[kind].append((zero | to_all, two_values & (one_to_all | rivals[node])))
+        reach.append({})
+        for node in ranks(listeners[kind]):
+            is_favoured = _less([digit ^ reverse for digit in favour[node]], limit)
+            zero = to_camp & camp[node] | to_some & is_favoured | to_crashers & crashing[node]
+            reach[kind][node] = zero | to_all, two_values & (one_to_all | rivals[node])
         rivals_hear, all_hear, _ = (everywhere, 0, 0) if is_first else shared.sixteenths(5, 5)
         early.append(rivals_hear & rivals[me] | all_hear)
     prefers_one = _either(shared.half(), rivals[me], own.half())

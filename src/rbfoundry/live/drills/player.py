@@ -25,17 +25,11 @@ class Player:
         self._fired: defaultdict[tuple[int, int], int] = defaultdict(int)  # by rule and value
         self._sent: defaultdict[tuple[int, int, int], int] = defaultdict(int)  # by type, value and receiver
         self._locks = [[0, 0] for _ in protocol.types]  # by type and value
-        self._listeners = [0] * len(protocol.types)  # by type: the nodes at which this one's word counts
-        for rule in protocol.rules:
-            for test in rule.tests:
-                self._listeners[test.type] |= rule.at if test.senders >> me & 1 else 0
-        self._unsent: dict[
-            tuple[int, int, int], int
-        ] = {  # by type, value and receiver: all its lies, at first
-            (kind, value, receiver): part.lying & part.reach[kind][receiver][value]
-            for kind, listeners in enumerate(self._listeners)
-            for receiver in ranks(listeners & ~(1 << me))
-            for value in (0, 1)
+        self._unsent = {  # by type, value and receiver: all its lies, at first
+            (kind, value, receiver): part.lying & drills
+            for kind, reach in enumerate(part.reach)
+            for receiver in reach.keys() - {me}
+            for value, drills in enumerate(reach[receiver])
         }
 
     def enter(self, phase: int) -> None:
@@ -85,15 +79,15 @@ class Player:
 
     def _send(self, kind: int, value: int, receivers: int, drills: int) -> None:
         """A message that no rule counts is left out."""
-        for receiver in ranks(receivers & self._listeners[kind]):
+        part = self._part
+        for receiver in part.reach[kind].keys() & ranks(receivers):
             if receiver == self._me:
                 self.receive(receiver, (kind, value, drills))
             else:
-                part, cut = self._part, self._part.cut[receiver]
-                kept = (
-                    drills & (part.reach[kind][receiver][value] | ~(part.crashing | cut)) & ~(cut & part.dead)
-                )
-                self._unsent[kind, value, receiver] = self._unsent.get((kind, value, receiver), 0) | kept
+                cut = part.cut[receiver]
+                lost = (part.crashing | cut) & ~part.reach[kind][receiver][value] | cut & part.dead
+                key = kind, value, receiver
+                self._unsent[key] = self._unsent.get(key, 0) | drills ^ drills & lost
 
     def _holds(self, rule: LocalRule, value: int, counted: dict[tuple[int, int], list[int]]) -> int:
         drills = self._honest if rule.tests or value == 0 else 0
