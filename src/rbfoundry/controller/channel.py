@@ -15,6 +15,7 @@ Knows nothing of what frames hold, or of what happens after the connection is lo
 import asyncio
 import hmac
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Annotated, cast
 
@@ -129,7 +130,8 @@ class Channel(asyncio.Protocol):
         self.transport: asyncio.Transport | None = None
         self.frames_sent = self.frames_received = self.bytes_sent = self.bytes_received = 0
         self._owner, self._max_frame = owner, LENGTH_BYTES + max_frame + _TAG_BYTES
-        self._take, self._longest = self._take_greeting, _MAX_GREETING_BYTES
+        self._take: Callable[[bytes], object] = self._take_greeting
+        self._longest = _MAX_GREETING_BYTES
         self._exchange: X25519PrivateKey | None = None
         self._greeting = self._to_be_signed = b""
         self._sealing: AESGCM | None = None
@@ -174,7 +176,8 @@ class Channel(asyncio.Protocol):
                 return opening.decrypt(number.to_bytes(12), data, None)
 
             with suppress(OSError):
-                self._copies = Copies(self.transport, self.frames_received, unseal, self._give)
+                copies = self._copies = Copies(self.transport, self.frames_received, unseal, self._give)
+                self._take = lambda frame: copies.take(self.frames_received, frame)
 
     def send(self, *frames: bytes) -> None:
         self._write(b"".join(map(self.seal, frames)))
@@ -316,16 +319,10 @@ class Channel(asyncio.Protocol):
     def _take_welcome(self, data: bytes) -> None:
         if data != _WELCOME:
             return self._refuse("it does not accept this member's key")
-        self._take, self._longest = self._take_frame, self._max_frame
+        self._take, self._longest = self._give, self._max_frame
         self.is_open, self.opened_at = True, time.monotonic()
         self.greeted.set()
         self._owner.on_open(self)
-
-    def _take_frame(self, data: bytes) -> None:
-        if self._copies is None:
-            self._give(data)
-        else:
-            self._copies.take(self.frames_received, data)
 
     def _give(self, frame: bytes) -> float:
         self._owner.on_frame(self, frame)

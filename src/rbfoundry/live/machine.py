@@ -100,6 +100,7 @@ class DisturbedMachine(Machine):
 
     def review_epochs(self) -> None:
         """The bundle comes parsed, and may be one that a controller would refuse."""
+        self.voting.protocol_alone = self.chain.latest.number == 1
         for epoch in self.context.open_epochs():
             epoch.plans, epoch.bundle = self._plans, self._setup.bundle.digest
             self.context.folder.bundles[epoch.number] = epoch.bundle

@@ -25,13 +25,9 @@ class DisturbedVoting(Voting):
         super().__init__(*arguments)
         self.lines: list[Line] = []
         self.headers: dict[bytes, tuple[Header, bytes]] = {}  # by digest, each with its body if that is known
-        self.seed = 0
+        self.seed, self.protocol_alone = 0, True
         self.crashers = 0  # as a set of nodes, if this node is one of them
         self._logged: set[str] = set()
-
-    @property
-    def protocol_alone(self) -> bool:
-        return self.context.chain.latest.number == 1
 
     def log_faults(self, *faults: str) -> None:
         """Each kind is logged once, when it has happened."""

@@ -262,6 +262,8 @@ class Chain:
 
     def last_with(self, key: bytes) -> Certificate:
         """Of a present or a removed member."""
+        if key in self._certificates[-1].index:
+            return self._certificates[-1]
         return next(each for each in reversed(self._certificates) if key in each.index)
 
     def are_linked(self, one: bytes, other: bytes) -> bool:

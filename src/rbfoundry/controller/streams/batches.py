@@ -4,6 +4,7 @@ Pure functions that know no state. Tests and live runs build their streams and b
 """
 
 from collections.abc import Sequence
+from functools import lru_cache
 from hashlib import sha256
 from itertools import pairwise
 from typing import Annotated, NamedTuple, Protocol
@@ -59,6 +60,7 @@ class Batch(NamedTuple):
 _bodies = msgspec.msgpack.Decoder(list[Line])
 
 
+@lru_cache(maxsize=256)  # Each peer lists each stream.
 def stream_id(group: bytes, stream: Stream) -> bytes:
     return sha256(pack((group, astuple(stream)[:-1]))).digest()[:STREAM_ID_BYTES]
 
@@ -71,6 +73,7 @@ def sign_stream(key: Signer, group: bytes, stream: Stream) -> Stream:
     return replace(stream, signature=key.sign(STREAM, stream_id(group, stream)))
 
 
+@lru_cache(maxsize=256)  # Each voter sends the header.
 def digest_of(header: Header) -> bytes:
     """The stream's id covers the group's, so a batch is worth nothing in another group."""
     return sha256(pack(astuple(header)[:-1])).digest()

@@ -2,8 +2,7 @@
 
 from collections.abc import Callable, Iterable, Mapping
 from functools import cached_property
-from itertools import combinations_with_replacement
-from operator import itemgetter
+from itertools import combinations_with_replacement, repeat
 from typing import TypeVar
 
 from rbfoundry.controller.bundle import Plan
@@ -34,14 +33,17 @@ class Epoch(Quorums):
         self.vacant = self.everyone & ~sum(self.bits.values())
 
     def mask(self, peers: Iterable[Peer]) -> int:
-        return sum(self.bits.get(peer, 0) for peer in peers)
+        return sum(map(self.bits.get, peers, repeat(0)))
 
     def reach(self, is_set: "Set", values: Mapping[Peer, Value], floor: Value) -> Value:
         """The highest value above `floor` that such a set of this epoch has reached, or else `floor`."""
         bits, members = self.bits, 0
-        above = [(value, bits[peer]) for peer, value in values.items() if value > floor and peer in bits]
-        for value, bit in sorted(above, key=itemgetter(0), reverse=True):
-            members |= bit
+        above: dict[Value, int] = {}  # the members at each value, of which there are few
+        for peer, value in values.items():
+            if value > floor and peer in bits:
+                above[value] = above.get(value, 0) | bits[peer]
+        for value in sorted(above, reverse=True):
+            members |= above[value]
             if is_set(self, members):
                 return value
         return floor

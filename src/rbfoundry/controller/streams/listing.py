@@ -37,7 +37,9 @@ class Listing:
         link.unlisted.pop(stream, None)
         if stream.listed:
             for row in stream.rows:
-                context.recount(row)
+                row.stale = True
+                if row.instances:  # Listers only decide whether those may begin or end.
+                    context.mark_dirty(row)
             return
         hearsay = self._hearsay.setdefault((peer, stream.name), {})
         hearsay[stream] = None
