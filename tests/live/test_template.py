@@ -4,7 +4,7 @@ import asyncio
 import os
 import socket
 import time
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 
 import msgspec
 import psutil
@@ -49,8 +49,12 @@ async def ask(folder, name="bracha", fault="byzantine:1", nice=0, started=lambda
 
 
 def nodes_of(process):
-    family = process.children(recursive=True)
-    return {one for one in family if one.status() != psutil.STATUS_ZOMBIE and "node" in one.cmdline()[0]}
+    nodes = set()
+    for child in process.children(recursive=True):
+        with suppress(psutil.NoSuchProcess):
+            if child.status() != psutil.STATUS_ZOMBIE and "live node" in " ".join(child.cmdline()):
+                nodes.add(child)
+    return nodes
 
 
 async def test_the_next_run_has_the_processes_that_were_not_killed(tmp_path, process):
@@ -73,9 +77,9 @@ async def test_a_run_leaves_nothing_to_the_next_one(tmp_path, process):
 
 async def test_a_waiting_process_that_is_lost_is_replaced(tmp_path, process):
     assert await ask(tmp_path / "1") == "confirmed"
-    for node in nodes_of(process):
+    for node in (nodes := nodes_of(process)):
         node.kill()
-    while nodes_of(process):
+    while any(node.status() != psutil.STATUS_ZOMBIE for node in nodes):
         await asyncio.sleep(0.01)
     assert await ask(tmp_path / "2") == "confirmed"
 

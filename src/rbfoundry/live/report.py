@@ -5,6 +5,7 @@ import time
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
+from functools import lru_cache
 from pathlib import Path
 from typing import Any, Literal, NamedTuple
 
@@ -131,6 +132,11 @@ class _Outcome(msgspec.Struct):
     outcome: str
 
 
+@lru_cache(maxsize=4 * KEPT_RUNS)
+def _outcome_in(folder: Path, _changed: float) -> str:
+    return msgspec.json.decode((folder / "report.json").read_bytes(), type=_Outcome).outcome
+
+
 def prune_runs(parent: Path, keep: int = KEPT_RUNS) -> None:
     """Keep the newest runs of each outcome in `parent`, so that confirmed ones never push out a violation.
 
@@ -143,7 +149,7 @@ def prune_runs(parent: Path, keep: int = KEPT_RUNS) -> None:
     seen: Counter[str] = Counter()
     for changed, folder in sorted(runs, reverse=True):
         try:
-            outcome = msgspec.json.decode((folder / "report.json").read_bytes(), type=_Outcome).outcome
+            outcome = _outcome_in(folder, changed)
         except (OSError, msgspec.DecodeError):
             expired = time.time() - changed > _ABANDONED_SECONDS
         else:
