@@ -12,6 +12,7 @@ from rbfoundry.fleet.asking import Asking
 from rbfoundry.fleet.inventory import Group
 from rbfoundry.fleet.solve import solve
 from tests.catalog.bench import committee
+from tests.coordinator.test_groups import FROM_A, UNEVEN
 from tests.coordinator.test_networks import DEAR, FAULTS, GOOD, PAIR, Networked
 from tests.coordinator.test_outcomes_last import hold
 from tests.coordinator.world import World
@@ -97,3 +98,12 @@ def test_a_group_whose_search_an_operator_cancels_is_unfinished(network):
 
     [result] = solve(Client(world := Networked(), meanwhile), [replace(group(8), network=network)], SECONDS)
     assert result.outcome == "unfinished" and "was cancelled" in result.why_not
+
+
+@pytest.mark.parametrize("has_plans", [False, True])
+def test_a_group_with_more_kinds_of_origin_than_the_cluster_has_cores_can_be_none_found(has_plans):
+    world = Networked(1)
+    for ranks in (FROM_A, FROM_A[5:] + FROM_A[:5]) * has_plans:
+        hold(world, committee(9, core=4), UNEVEN, ranks)
+    tight = replace(group(9, 22), network=Problem.on_network(UNEVEN, FAULTS))
+    assert outcomes(Client(world), [tight]) == ["none-found"] and world.now < 2.5 * SECONDS

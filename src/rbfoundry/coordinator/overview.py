@@ -9,7 +9,7 @@ from itertools import islice
 from typing import Any
 
 from rbfoundry.api import WorkerStatus
-from rbfoundry.catalog.records import AuditJob, TaskJob, is_background
+from rbfoundry.catalog.records import AuditJob, PrepareJob, TaskJob, is_background
 from rbfoundry.coordinator.activities import Tasks
 from rbfoundry.coordinator.networks.groups import Groups
 from rbfoundry.coordinator.phases import Phase
@@ -71,6 +71,9 @@ def overview(scheduler: Scheduler, now: float) -> Steps[Overview]:
     warnings += islice(failing.values(), MOST_WARNINGS)
     staff = {name: search.workers for name, search in staffed.items() if search.workers}
     closing, held_up = yield from _of_requests(scheduler, delays, failing, staff)
+    for job in backlog.stored.values() if delays or not scheduler.workers.fit else ():
+        if isinstance(job, PrepareJob) and (job.id in delays or not scheduler.workers.fit):
+            held_up[f"batch/{job.batch}"] = delays.get(job.id, _NO_WORKER)
     shown = yield from tasks.listed()
     audits = (job.id for job in tasks.jobs.values() if isinstance(job, AuditJob) and not is_background(job))
     asked, improved = {*backlog.stored, *backlog.owners, *audits}, len(staffed.keys() - searches.needed)

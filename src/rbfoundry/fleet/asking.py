@@ -24,6 +24,8 @@ AGAIN_SECONDS = 0.001
 """Unlike 0, this waits for the proofs of finds and for the winner's live run."""
 OVERTIME, LEAST_CPU = 1.25, 0.5
 """A search is cut short after this much of its time, once each origin has had these CPU-seconds."""
+TURN_SECONDS = 3.0
+"""A request on a network shows the CPU time of its tasks only when they end."""
 _WAIT_SECONDS, _SWEPT = 0.5, 16
 
 
@@ -165,9 +167,15 @@ def _compact(request: api.Request) -> api.Request:
 
 
 def _is_overdue(request: api.Request) -> bool:
-    """The cluster's clock for it stands still through faults, and once its search is over."""
+    """The cluster's clock for it stands still through faults, and once its search is over.
+
+    A search that has a core of its own is left to end, which takes its time for each origin without a plan.
+    """
     question, effort, seconds = request.question, request.effort, request.question.seconds or 0
     lacks_answer = bool(request.unserved) if question.is_on_network else not request.front
     was_tried = effort.cpu_seconds >= LEAST_CPU * max(1, len(request.fronts))
     is_searching = not request.closed and request.state != "confirming" and seconds > LEAST_CPU
-    return lacks_answer and was_tried and is_searching and effort.seconds > OVERTIME * seconds
+    is_starved = effort.cpu_seconds < api.WHOLE_CORE * (
+        effort.seconds - TURN_SECONDS * question.is_on_network
+    )
+    return lacks_answer and was_tried and is_searching and is_starved and effort.seconds > OVERTIME * seconds

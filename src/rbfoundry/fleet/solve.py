@@ -209,9 +209,9 @@ def _lack(request: api.Request) -> str:
     effort, seconds = request.effort, request.question.seconds or 0
     if seconds <= AGAIN_SECONDS or request.unserved:
         return ""
-    optimal = {plan.origin for plan in request.plans if plan.optimal}
-    searches = sum(optimal.isdisjoint(front.origins) for front in request.fronts) if request.plans else 1
-    return _STARVED if effort.cpu_seconds < searches * api.WHOLE_CORE * min(effort.seconds, seconds) else ""
+    is_optimal = request.plans and all(plan.optimal for plan in request.plans)
+    is_starved = effort.cpu_seconds < api.WHOLE_CORE * min(effort.seconds, seconds)
+    return _STARVED if is_starved and not is_optimal else ""
 
 
 def _label(groups: list[Group]) -> str:

@@ -303,7 +303,7 @@ class Groups:
                 needs[problem_id] = urgency, need
             is_waiting |= need is not None and not stake.turns
             if need and stake.has_begun and stake.goal.is_timed:
-                wait = min(wait, TICK_SECONDS, need.seconds or TICK_SECONDS)
+                wait = min(wait, TICK_SECONDS, need.seconds)
         # Pricing goes with a search, or waits for the other requests' searches, so that it takes one task.
         if not is_waiting or any(urgency is Urgency.OWED for urgency, _ in needs.values()):
             needs |= dict.fromkeys(to_price, (Urgency.OWED, None))
@@ -403,7 +403,7 @@ class Groups:
             return None
         self._cut += 1
         parts = tuple(self._part(group, name, need) for name, need in chosen[: 1 if group.is_split else None])
-        seconds = min((need.seconds for _, need in chosen if need and need.seconds), default=math.inf)
+        seconds = min((need.seconds for _, need in chosen if need), default=math.inf)
         record, name = group.record, f"task/{group.record.id}/{self._epoch}.{self._cut}"
         job = TaskJob(name, record.id, self._epoch, self.generation, parts, seconds, record.bulk)
         line.extras.update([job.id] * (urgency is not Urgency.OWED))

@@ -225,7 +225,7 @@ class OriginSearch:
                 return Need(policy.TURN, turn, seconds >= policy.FIRST_TURN / 2)
             lack = allowance.cpu_seconds - spent.cpu_seconds
             return (
-                Need(min(max(lack, policy.TIMED_CPU), policy.TURN), 0.0, lack > policy.TURN)
+                Need(min(max(lack, policy.TIMED_CPU), policy.TURN), policy.TURN, lack > policy.TURN)
                 if lack > 0
                 else None
             )
