@@ -49,4 +49,4 @@ def _kind(process: psutil.Process) -> str | None:
     if "spawn_main" in title:
         return f"{_kind(process.parent())}'s pool"
     kind = re.search(r"rbfoundry (worker|learner|fleet|\w+-\d)", title)
-    return kind and kind[1]
+    return kind[1] if kind else f"{_kind(process.parent())}'s pool" if "rbfoundry" in title else None

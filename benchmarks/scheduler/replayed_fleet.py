@@ -10,6 +10,7 @@ the central roles allow.
 import asyncio
 import itertools
 import json
+import logging
 import multiprocessing
 import os
 import resource
@@ -18,7 +19,8 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections import Counter
+from collections import Counter, defaultdict
+from collections.abc import Iterable
 from contextlib import ExitStack
 from pathlib import Path
 from types import SimpleNamespace
@@ -114,8 +116,11 @@ def a_live_report(file: Path, problem: Problem, folder: Path) -> dict:
     return report | {"ledger_format": jobs.FORMAT_VERSION, "plans": ["0" * 16] * len(plans)}
 
 
-def stand_ins(numbers: range, layout: Layout, file: Path, *settings) -> None:
+def stand_ins(numbers: range, layout: Layout, log: Path, file: Path, *settings) -> None:
     replay(file, *settings)
+    lines, handler = log.open("a", buffering=1), logging.Handler()
+    handler.emit = lambda record: lines.write(json.dumps(vars(record), default=str) + "\n")
+    logging.basicConfig(level=logging.INFO, handlers=[handler])
     credentials = Credentials(layout.credentials, Role.WORKER)
 
     async def stand_in(number: int) -> None:
@@ -136,6 +141,11 @@ def stand_ins(numbers: range, layout: Layout, file: Path, *settings) -> None:
         await asyncio.gather(*map(stand_in, numbers))
 
     uvloop.run(run())
+
+
+def _spread(seconds: Iterable[float]) -> str:
+    ordered = sorted(seconds)
+    return ", ".join(f"p{p} {ordered[p * (len(ordered) - 1) // 100]:.2f}" for p in (0, 50, 95, 100)) + " s"
 
 
 @click.command(help=__doc__)
@@ -166,7 +176,7 @@ def main(
         bounds = [0, *range(workers // 10, workers, EACH_PROCESS), workers]
         crews = []
         for first, end in itertools.pairwise(bounds):
-            arguments = range(first, end), layout, file, search, live, report
+            arguments = range(first, end), layout, folder / "jobs.log", file, search, live, report
             crews.append(multiprocessing.get_context("spawn").Process(target=stand_ins, args=arguments))
             crews[-1].start()
             stack.callback(crews[-1].kill)
@@ -192,18 +202,27 @@ def main(
                     victim.kill()
             time.sleep(0.1)
         ended = time.time()
-        times.read([one for role in roles.values() for one in (role, *role.children())])
-        requests = []
+        times.read([one for role in roles.values() for one in (role, *role.children(recursive=True))])
+        requests, logged = [], list(map(json.loads, (folder / "jobs.log").read_text().splitlines()))
         while page := client.requests(limit=100, before=requests[-1].id if requests else None):
             requests += page
     if fleet.returncode:
         raise click.ClickException(f"the command exited with {fleet.returncode}")
     for name in "submitted", "finished":
-        moments = sorted(getattr(request, name) - began for request in requests)
-        shown = (
-            f"{share:.0%} at {moments[int(share * (len(moments) - 1))]:.1f}" for share in (0, 0.5, 0.95, 1)
+        click.echo(f"{name}: {_spread(getattr(request, name) - began for request in requests)}")
+    kinds, stages = defaultdict(list), defaultdict(list)
+    for entry in (entry for entry in logged if began < entry["created"] < ended):
+        if "seconds" in entry and "job" in entry:
+            kinds[entry["job"].partition("/")[0], entry["msg"]].append(entry)
+        for stage, seconds in entry.get("stages", {}).items():
+            stages[stage].append(seconds)
+    for (kind, ending), some in kinds.items():
+        starts = _spread(one["created"] - one["seconds"] - began for one in some)
+        click.echo(
+            f"{len(some)} {kind}, {ending}. Began: {starts}. Took: {_spread(one['seconds'] for one in some)}"
         )
-        click.echo(f"{name}: {', '.join(shown)} s")
+    for stage, seconds in stages.items():
+        click.echo(f"{len(seconds)} tasks' {stage}: {_spread(seconds)}")
     click.echo(f"{times}\n{groups} groups on {workers} workers in {ended - began:.1f} s")
 
 
