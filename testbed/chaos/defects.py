@@ -3,7 +3,9 @@
 import os
 import signal
 import sys
+from collections.abc import Callable
 from contextlib import suppress
+from functools import cache, partial
 from pathlib import Path
 from typing import Any, Literal
 
@@ -11,6 +13,7 @@ from rbfoundry import check, recheck
 from rbfoundry.language.tariff import Charges, charges
 from rbfoundry.live.liar import Liar
 from rbfoundry.system import template
+from rbfoundry.system.pools import Pool
 from rbfoundry.system.processes import Child
 from rbfoundry.worker.pricing import best_start
 
@@ -30,12 +33,20 @@ def death_note(conditions: Path) -> Path:
 def suffer(defect: str, conditions: Path) -> None:
     if defect == "faulty build":
         _halve_delays()
+        run = Pool.run  # A pool's processes are new interpreters, of the same build.
+        Pool.run = lambda pool, compute: run(pool, partial(_as_faulty, compute))  # type: ignore[method-assign]
     elif defect == "failing pricing":
         _replace(best_start, _fail)
     else:
         _kill_one_liar(death_note(conditions))
 
 
+def _as_faulty(compute: Callable[[], Any]) -> Any:
+    _halve_delays()
+    return compute()
+
+
+@cache
 def _halve_delays() -> None:
     """Both checkers do, and so they agree."""
     true_charges, true_recheck = charges, recheck.recheck_plan

@@ -69,10 +69,13 @@ class Catalog:
         """Whether `vet` belongs in another process. Any plan takes 10 ms, and many placements far more."""
         with suppress(InputError):
             match decode(command, _COMMANDS):
+                case (
+                    c.Offer(plan=c.PlanListing(problem=problem))
+                    | c.OfferAll(offers=[c.Offer(plan=c.PlanListing(problem=problem))])
+                ):
+                    return is_busy or admission.is_costly(problem)
                 case c.OfferAll():
                     return True
-                case c.Offer(plan=c.PlanListing(problem=problem)):
-                    return is_busy or admission.is_costly(problem)
                 case c.SaveCheck(evidence=Evidence(verdict=verdict)) if verdict.plan:
                     return is_busy or admission.is_costly(verdict.plan.problem)
         return False
