@@ -32,6 +32,7 @@ FAULTS = (
     ("byzantine:1", "outage:1@site"),
     ("byzantine:1,crash:1",),
     ("byzantine:1", "crash:2"),
+    ("byzantine:2",),
     ("byzantine:1", "cut:1"),
     ("byzantine:2", "crash:3", "outage:1@site"),
 )
@@ -53,7 +54,7 @@ def design(number: int, prefix: str) -> Group:
     rng = Random(number)
     names = SITES[: rng.choice([4, 4, 5])]
     sizes, places = (
-        [rng.choice([2, 2, 3]) for _ in names],
+        [rng.choice([2, 3, 3]) for _ in names],
         {one: (rng.random(), rng.random()) for one in names},
     )
     nodes = (f"{prefix}{at:02}" for at in range(1, 17))
@@ -64,7 +65,7 @@ def design(number: int, prefix: str) -> Group:
         for pair in ring + rng.sample(chords, 6 - len(ring))
         for length in [math.dist(*map(places.get, pair))]
     }
-    present = list(figures)[: len(ring) + rng.choice([-1, 0, 0, 1, 1])]
+    present = list(figures)[: len(ring) + rng.choice([-1, 0, 1, 1, 1, 2, 2])]
     return Group(
         {site: [next(nodes) for _ in range(size)] for site, size in zip(names, sizes, strict=True)},
         {pair: figures[pair] for pair in present},
