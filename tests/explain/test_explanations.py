@@ -5,6 +5,7 @@ from dataclasses import replace
 
 import pytest
 
+from rbfoundry import api
 from rbfoundry.check import check
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import ranks
@@ -13,6 +14,7 @@ from rbfoundry.core.trace import Deliver, Receive, Send, Trace
 from rbfoundry.explain.claims import assumed, proven
 from rbfoundry.explain.diagram import diagram
 from rbfoundry.explain.facts import facts, loads, most_messages
+from rbfoundry.explain.plans import origins_in_words
 from rbfoundry.explain.plot import Plot
 from rbfoundry.explain.saved import replayed
 from rbfoundry.explain.story import story
@@ -74,6 +76,19 @@ def test_a_story_tells_like_steps_once():
     assert told[0].startswith("The origin, node 0, lies.")
     assert told[1] == "Nodes 1 and 2 each get M(0) from the lying origin, and deliver value 0."
     assert told[2].endswith("Nodes 1 and 2 delivered, yet node 3 never will. That breaks totality.")
+
+
+def test_a_story_names_the_nodes_that_a_count_is_over():
+    model, rules = Model(5, liars=1), "on M from 1 of a: send N to origin\non M from 2 of a: deliver"
+    protocol = parse(
+        f"protocol p\nrole a = 2\nrole b = 2\non broadcast: send M to a\n"
+        f"at a on M from origin: send M to b\n{rules}",
+        model,
+    )
+    steps = [step for node in (1, 2) for step in (Receive(node, 0, "M", 0), Send(node, (3,), "M", 0))]
+    steps += Receive(3, 1, "M", 0), Send(3, (0,), "N", 0), Receive(3, 2, "M", 0), Deliver(3, 0)
+    told = story(protocol, model, Trace((0,), (), tuple(steps)), "totality")
+    assert "from node 2, which makes 2 from among nodes 1 and 2, and delivers" in told[-2]
 
 
 def test_every_diagram_is_itself_a_run_that_shows_the_violation():
@@ -249,3 +264,10 @@ def test_a_story_tells_a_relay_from_a_send():
     _, first, second, *_ = story(protocol, Model(2, 1), trace, "totality")
     assert first.endswith("sends B(0) to everyone.")
     assert second == "Node 1 gets C(1) from the lying origin, and relays B(1) to everyone."
+
+
+def test_none_found_tells_its_own_search_from_earlier_ones():
+    answer = api.Answer("none-found", searched=api.Effort(cpu_seconds=59))
+    fields = {"effort": api.Effort(cpu_seconds=21), "answer": answer, "unserved": ("a",)}
+    request = api.Request("r", "ada", api.Question(network=""), "done", 0, **fields)
+    assert origins_in_words(request).startswith("Only 21 CPU-seconds were this request's")

@@ -17,6 +17,7 @@ from rbfoundry.cli import rollouts
 from rbfoundry.controller.bundle import Bundle, Proof
 from rbfoundry.controller.certificates.signing_keys import signing_key
 from rbfoundry.controller.keys import public_key
+from rbfoundry.fleet import epochs
 from rbfoundry.fleet.proposal import Refused
 from rbfoundry.fleet.seal import sealed, unsealed
 from tests.fleet import desk as stand_in
@@ -107,6 +108,24 @@ def test_a_dossier_says_which_faults_each_model_had_injected(desk, monkeypatch):
     page = Path("dossier.html").read_text()
     assert "<code>crash:1</code>, with b crashing: kill" in page
     assert "<code>byzantine:1,cut:1</code>, with c lying and a to d cut: fork" in page
+
+
+def test_a_group_on_a_network_is_drawn_and_each_plan_is_printed_once(desk):
+    desk.roll()
+    write(desk)
+    shown = Path("dossier.html").read_text().partition('<section id="facts"')[0]
+    section = shown.partition('id="group-moor"')[2].partition("</section>")[0]
+    assert all(one in section for one in ("<svg", "up to 1 controller lying", "What it assumes", "Bracha"))
+    epoch = Path("out/moor/epoch-1")
+    keys = {one.key for one in epochs.bundle_of(epoch, epochs.roster_of(epoch)).proofs}
+    assert shown.count(stand_in.WASTE) == len(keys) < 6
+
+
+def test_a_dossier_signs_what_the_controllers_said(desk):
+    desk.roll()
+    desk.run("fleet", "dossier", "fleet.csv", "--rollout", "out", "--status")
+    assert "with 0 of 4 controllers up" in Path("dossier.html").read_text()
+    check(desk)
 
 
 def test_only_the_assessors_key_counts(desk):

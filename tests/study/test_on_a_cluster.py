@@ -2,9 +2,11 @@
 
 import base64
 import json
+import re
 import shlex
 import subprocess
 from contextlib import ExitStack
+from statistics import fmean
 
 import openpyxl
 import pytest
@@ -16,11 +18,12 @@ from testbed.ports import reserved_ports
 from testbed.rollout import all_to_all, confirm_groups, started
 from tests.docs.test_manual import blocks
 from tests.study.test_variants import ring
-from tests.study.workbooks import EXAMPLES, assert_proven
+from tests.study.workbooks import EXAMPLES, assert_proven, write_csv
 from tests.web.conftest import browser, page  # noqa: F401
 from tests.web.test_console_plans import download
 from tests.web.test_real_cluster import cluster  # noqa: F401
 
+NODES = [f"s{site}n{at}" for site in range(3) for at in range(2)]
 HOSTILE = "=<img src=x>"
 
 
@@ -76,14 +79,76 @@ def test_a_sheet_of_links_goes_through_search_advice_and_a_rollout(cluster, tmp_
             assert all_to_all(started(stack, change["folder"], tmp_path), b"alarm") == 16
 
 
-def test_the_manual(cluster, tmp_path):  # noqa: F811
+def test_the_manual(cluster, page, tmp_path):  # noqa: F811
     (tmp_path / "examples").symlink_to(EXAMPLES.parent)
-    local = f'rbfoundry() {{ command rbfoundry "$@" --cluster {cluster.address} --time 1; }}'
+    time = '$([ "$2" = apply ] || echo --time=0.5)'
+    local = f'rbfoundry() {{ command rbfoundry "$@" --cluster {cluster.address} {time}; }}'
     script = "\n".join([local, *blocks("study.md", "sh")])
     run = subprocess.run(
         ["bash", "-euc", script], cwd=tmp_path, env=cluster.env, capture_output=True, text=True
     )
     assert run.returncode == 0 and "8 of 8 groups have a confirmed" in run.stdout, run.stdout + run.stderr
+    page.goto((tmp_path / "change.html").as_uri())
+    expect(page.locator(".sheet")).to_have_count(8)
+    page.locator("h2, details").evaluate_all("parts => parts.forEach((part) => part.remove())")
+    assert len(re.findall(rb"/Type /Page\b", page.pdf(format="A4"))) == 8
+
+
+def test_the_approvers_page(cluster, page, tmp_path):  # noqa: F811
+    def propose(faults):
+        rows = [
+            (HOSTILE, node, faults, "", f"127.0.0.1:{7600 + at}", "ring.toml")
+            for at, node in enumerate(NODES)
+        ]
+        rows += [("Plain", f"p{at}", "1 crash", 30, f"127.0.0.1:{7700 + at}", "") for at in range(4)]
+        write_csv(
+            path, [("Group", "Controller", "Failure kind", "Budget", "Endpoint", "Network file"), *rows]
+        )
+        (tmp_path / "f.mapping.toml").write_text('names.groups = "any"')
+        cluster.call(
+            "fleet", path, "--rollout", tmp_path / "out", "--dry-run", "--offline", "--save", proposal
+        )
+        cluster.call("fleet", "review", proposal, "--time=0.5")
+        page.goto((tmp_path / "change.html").as_uri())
+        saved = json.loads(proposal.read_text())
+        plans = saved["requests"][saved["groups"][0][1]]["plans"]
+        return (
+            saved["id"],
+            plans,
+            {
+                row[0]: row[1:]
+                for row in map(
+                    str.split, page.locator(".sheet").first.locator("tbody tr").all_inner_texts(), "\t" * 9
+                )
+            },
+        )
+
+    def costs(plans):
+        return [
+            f"{fmean(one['price'] for one in plans):.1f}".removesuffix(".0"),
+            str(max(one["delay"] for one in plans)),
+            "",
+        ]
+
+    path, proposal = tmp_path / "f.csv", tmp_path / "change.json"
+    (tmp_path / "ring.toml").write_text(ring([2, 2, 2], "").network)
+    name, first, table = propose("1 crash")
+    assert table["Proposed"] == costs(first) and "Installed" not in table
+    assert table["Bracha's"] == ["533", "15", ""]  # 13 sends to all, each of 1 at the site and 4 of 10 beyond
+    assert float(table["Next stronger: crash:2"][0]) > float(table["Proposed"][0])
+    sheet = page.locator(".sheet").first
+    for words in (HOSTILE, name, "up to 1 controller stopping", "No controller lies"):
+        expect(sheet).to_contain_text(words)
+    assert set(NODES) <= set(sheet.get_by_role("img").locator("text").all_text_contents())
+    expect(page.locator(".sheet").last).to_contain_text("Next stronger: crash:2")
+    assert page.locator("details pre").count() == len({plan["key"] for plan in first}) + 1
+
+    cluster.call("fleet", "apply", proposal, "--offline", "--id", name)
+    _, second, table = propose("1 lies")
+    expect(page.locator(".sheet")).to_have_count(1)
+    assert (table["Proposed"], table["Installed"]) == (costs(second), costs(first))
+    assert table["Next stronger: byzantine:2"] == ["-", "-", "impossible as things are"]
+    assert any(title.startswith("The same, if you add a controller") for title in table)
 
 
 def test_an_unproven_variant_is_not_accepted(cluster, tmp_path):  # noqa: F811
@@ -98,7 +163,9 @@ def test_an_unproven_variant_is_not_accepted(cluster, tmp_path):  # noqa: F811
 
 
 def test_no_inversion_on_a_network_file_and_no_live_run(cluster, tmp_path):  # noqa: F811
-    (path := tmp_path / "ring.toml").write_text(ring([2, 2, 2], "crash:1").network)
+    (path := tmp_path / "ring.toml").write_text(
+        ring([2, 2, 2], "").network.replace("price = 10", "price = 11")
+    )
     asked = "drop s0 to s1; survive 1 crash", "survive 1 crash", "within 25 ms", "survive 1 lies or 2 crash"
     options = [f"--what-if={one}" for one in asked]
     rows = cluster.json("study", path, "--fault=byzantine:1", "--time=0.1", "--out", tmp_path, *options)[
@@ -109,9 +176,7 @@ def test_no_inversion_on_a_network_file_and_no_live_run(cluster, tmp_path):  # n
     as_is, poorer, milder, tighter, stronger = ([plan["price"] for plan in row["plans"]] for row in rows)
     for cheap, dear in [(milder, poorer), (milder, as_is), (as_is, tighter), (as_is, stronger)]:
         assert len(cheap) == 6 and all(one <= other for one, other in zip(cheap, dear, strict=False))
-    assert {plan.proof.live for row in rows for plan in cluster.client.request(row["request"]).plans} == {
-        None
-    }
+    assert not any(plan.proof.live for row in rows for plan in cluster.client.request(row["request"]).plans)
 
 
 def http(cluster, method, path, body=None, status=200):  # noqa: F811

@@ -161,3 +161,74 @@ def test_a_plan_that_nodes_refuse_says_so_first(go):
     expect(shown.locator("h1")).to_contain_text(re.compile("Plan [0-9a-f]{12}"))
     assert "refused by nodes" in shown.locator("h1").inner_text()
     expect(shown.locator("[data-note]")).to_contain_text(["so nodes refuse this protocol"])
+
+
+def test_bracha_written_with_f_is_offered_and_is_the_baseline(ask, go):
+    request = ask(six(7), BRACHA.replace("from 2 of", "from f+1 of").replace("from 3 of", "from 2*f+1 of"))
+    price = sum(plan.price for plan in request.plans) / 6
+    expect(go(f"requests/{request.id}")).to_contain_text(
+        f"Bracha's protocol has a mean price of {price:,.1f}"
+    )
+
+
+def test_a_key_link_opens_the_plan_of_its_own_origin(ask, go, tmp_path):
+    shown = go(f"requests/{ask(six(8)).id}")
+    shown.locator("#plan-w2 summary").click()
+    shown.locator("#plan-w2 a[href^='#/keys']").click()
+    expect(shown.locator("h1")).to_contain_text("Plan")
+    assert (
+        download(shown.get_by_role("link", name="Save as a file"), tmp_path)
+        .read_text()
+        .startswith("# --ranks w2,")
+    )
+
+
+HUB = """lan = { price = 1, delay = 1 }
+links = [
+  { between = ["west", "hub"], price = 1, delay = 20 },
+  { between = ["east", "hub"], price = 1, delay = 20 },
+  { between = ["west", "east"], price = 1, delay = 40 },
+]
+[sites]
+west = ["w"]
+hub = ["h1", "h2", "h3", "h4"]
+east = ["e"]
+"""
+
+
+def test_an_impossible_or_cancelled_request_names_its_origins(cluster, go):  # noqa: F811
+    request = cluster.client.search(api.Question(faults=FAULTS, network=HUB, max_delay=30))
+    expect(go(f"requests/{request.id}")).to_contain_text("No theorem rules out a plan from h1, h2, h3 and h4")
+    assert "No theorem rules out" in cluster.call("fetch", request.id, code=10)
+    question = api.Question(faults=FAULTS, network=six(9), seconds=600, max_sends=4, origins=("n1", "w2"))
+    request = cluster.client.cancel(cluster.client.submit(question).id)
+    expect(go(f"requests/{request.id}")).to_contain_text(
+        f"It has no plan from {' and '.join(request.unserved)}."
+    )
+
+
+def test_an_error_comes_into_view_and_is_in_plain_words(go, page):
+    page.set_viewport_size({"width": 1280, "height": 500})
+    shown = go("network")
+    shown.get_by_label("Network", exact=True).fill("[sites")
+    shown.get_by_label("Fault models").press("Enter")
+    expect(shown.get_by_role("alert")).to_contain_text("not valid TOML")
+    expect(shown.get_by_role("alert")).to_be_in_viewport(timeout=5000)
+    shown.get_by_label("Installed plans").fill('{"plans":[{}]}')
+    shown.get_by_role("button", name="Find plans").click()
+    expect(shown.get_by_role("alert")).to_contain_text("The installed plans cannot be read")
+    shown = go("network")
+    page.evaluate("scrollTo(0, 9999)")
+    page.get_by_label("Find a key").evaluate("field => { field.value = '?'; field.form.requestSubmit(); }")
+    expect(page.locator("#news")).to_be_in_viewport(timeout=5000)
+    go("requests?n=abc")
+    expect(page.locator("#trouble")).to_contain_text("'n' cannot be 'abc': expected a whole number")
+
+
+def test_a_long_question_leaves_room_for_the_labels(cluster, go):  # noqa: F811
+    faults = "byzantine:1,crash:1", "byzantine:1,outage:1@site", "crash:2,uniform", "byzantine:2,cut:1"
+    question = api.Question(
+        faults=faults, network=six(), label="Mill Lane", budget=9, max_delay=90, max_sends=9
+    )
+    row = go("requests").locator(f"#request-{cluster.client.search(question).id}")
+    assert row.get_by_role("cell", name="Mill Lane").bounding_box()["width"] > 120

@@ -201,7 +201,7 @@ def test_the_console_asks_for_plans_and_draws_them(cluster, page):  # noqa: F811
     expect(page.locator("h1")).to_contain_text("found")
     expect(page.locator("#overview")).to_contain_text("2 of 2")
     expect(page.locator("#page")).to_contain_text("Partial losses")
-    expect(page.locator("#plan-a1 .sites circle")).to_have_count(
+    expect(page.locator("#plan-a1 .sites rect")).to_have_count(
         len(problem_of("mesh-12-outage").network.sites)
     )
     prices = page.locator("#plan-a1 tbody td:last-child").all_inner_texts()

@@ -67,8 +67,9 @@ def command(
                 with rollouts.writing("Run the same command again to finish"):
                     rollouts.write_rollout(rollout, decision, inventory, note, proposal)
             written, wanted = len(decision.epochs), sum(bool(step.bundle) for step in steps)
+            devices = rollouts.device_steps(steps, folder)
             if as_json:
-                said = {"outcome": "applied", "proposal": proposal.id, "written": written}
+                said = {"devices": devices, "outcome": "applied", "proposal": proposal.id, "written": written}
                 print_json(said | {"rollout": rollouts.steps_to_json(steps, folder)})
             else:
                 earlier = f" An earlier apply had written {wanted - written:,}." * (wanted > written)
@@ -80,6 +81,7 @@ def command(
                     rollouts.print_how_to_copy(signer)
                 click.echo()
                 rollouts.print_steps(steps, folder)
+                rollouts.print_device_steps(devices)
             rollout.mark_reported()
     except Refused as refusal:
         rollouts.refuse("no epoch was written. Put this right, or make a new proposal.", refusal, as_json)

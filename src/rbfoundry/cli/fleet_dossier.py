@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any, NoReturn
 
 import click
+from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.api import NotFound
@@ -21,6 +22,7 @@ from rbfoundry.fleet import epochs
 from rbfoundry.fleet.dossier import Finding, examine, gather, write_page
 from rbfoundry.fleet.inventory import ReadOptions
 from rbfoundry.fleet.questions import mapping_path
+from rbfoundry.fleet.status.overview import fleet_status
 from rbfoundry.system.durable import write_file
 
 
@@ -28,6 +30,7 @@ from rbfoundry.system.durable import write_file
 @click.argument("file", type=FILE)
 @folder_option("--rollout", "folder", required=True, help="The folder that FILE was rolled out to.")
 @file_option("--out", default="dossier.html", show_default=True, help="Where the dossier goes.")
+@click.option("--status", "asks", is_flag=True, help="Also ask the controllers, and sign what they say.")
 @key_option
 @inventories.reading_options
 @cluster_options
@@ -36,6 +39,7 @@ def command(
     file: Path,
     folder: Path,
     out: Path,
+    asks: bool,
     key_file: Path | None,
     mapping: Path | None,
     cluster: str | None,
@@ -55,12 +59,13 @@ def command(
         raise InputError(f"{folder} holds no rollout: expected the folder that {file} was rolled out to")
     reading = ReadOptions(rosters=True, **choices)
     inventory = inventories.read(file, mapping or mapping_path(file), reading, may_ask=False)
+    status = fleet_status(folder, key_file=key_file) if asks else None
     with epochs.opened(folder, key_file) as signer, status_line() as show:
         with consulted(cluster, data, small=True) as client:
             show(f"gathering the evidence for {counted(len(inventory.groups), 'group')}")
             source, report = printable(file.name), cache(partial(rollouts.key_report, client))
             digest, fetch = inventories.digest_of(file), partial(_request, client)
-            dossier = gather(inventory, source, digest, folder, signer, report, fetch)
+            dossier = replace(gather(inventory, source, digest, folder, signer, report, fetch), status=status)
         show("checking it, and writing the page")
         findings = list(examine(dossier, public_key(signer.key)))
         with rollouts.writing("No dossier was saved"):

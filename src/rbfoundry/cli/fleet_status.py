@@ -21,6 +21,7 @@ _MOST_SHOWN = 20
 @click.command()
 @click.argument("rollout", metavar="DIR|status.key", type=click.Path(path_type=Path))
 @click.option("--all", "shows_all", is_flag=True, help="List every group, not only the most urgent.")
+@click.option("--group", "names", metavar="NAME", multiple=True, help="Ask only this group. May be repeated.")
 @file_option("--page", help="Also write the status to this .html file.")
 @time_option(
     type=click.FloatRange(0, 600, min_open=True),
@@ -31,7 +32,13 @@ _MOST_SHOWN = 20
 @key_option
 @json_option
 def command(
-    rollout: Path, shows_all: bool, page: Path | None, seconds: float, key_file: Path | None, as_json: bool
+    rollout: Path,
+    shows_all: bool,
+    names: tuple[str, ...],
+    page: Path | None,
+    seconds: float,
+    key_file: Path | None,
+    as_json: bool,
 ) -> None:
     """Show each group's margin of faults, epoch and drift from the rollout.
 
@@ -42,7 +49,7 @@ def command(
     if page and page.suffix.lower() not in (".html", ".htm"):
         raise InputError(f"--page is {page}: expected a name that ends in .html")
     with status_line() as show:
-        status = fleet_status(rollout, seconds, show, key_file)
+        status = fleet_status(rollout, seconds, show, key_file, names)
     if as_json:
         print_json(status)
     else:

@@ -255,6 +255,11 @@ def _state(group: Group) -> str:
     return "impossible" if group.impossible else "clear"
 
 
+def _problem_of(group: Group) -> str:
+    """The open questions are printed once, above the table."""
+    return group.impossible or ("see the open questions" if group.provisional else group.problem or "")
+
+
 def print_groups(inventory: Inventory, mapping: Path) -> None:
     apply_theorems(groups := inventory.groups)
     states = list(map(_state, groups))
@@ -271,8 +276,5 @@ def print_groups(inventory: Inventory, mapping: Path) -> None:
     }
     if any(group.network_file for group in groups):
         shown |= {"Network": "network_file", "Most delay (ms)": "max_delay"}
-    rows = (
-        [*(getattr(group, field) for field in shown.values()), group.problem or group.impossible or ""]
-        for group in groups
-    )
+    rows = ([*(getattr(group, field) for field in shown.values()), _problem_of(group)] for group in groups)
     table((*shown, "Problem"), rows)

@@ -27,6 +27,8 @@ def print_answer(request: Request) -> None:
         later = answers.cheaper_in_words(request), answers.unproven_in_words(request)
         for remark in filter(None, (" ".join(remarks), *later)):
             paragraph(remark)
+    elif origins := plans.origins_in_words(request):
+        paragraph(origins)
     for key in answer.retracted:
         paragraph(
             f"Key {key[:12]} was once part of this answer, and is now disputed or withdrawn, or awaits a "
@@ -100,5 +102,6 @@ def _print_plans(request: Request) -> None:
     click.echo()
     table(("Links", "Bytes for one alarm", "Bytes for an idle day"), plans.bytes_by_link(request))
     click.echo()
+    paragraph(plans.against_bracha(request))
     paragraph(request.assumes)
     paragraph(f"{plans.run_in_words(request)} `rbfoundry fetch {request.id} --out FILE` saves the plans.")

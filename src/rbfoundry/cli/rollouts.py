@@ -2,7 +2,7 @@
 
 import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from functools import cache, partial
 from pathlib import Path
@@ -22,6 +22,7 @@ from rbfoundry.controller.certificates.locked_keys import StoredKeys
 from rbfoundry.controller.group import Group as Certified
 from rbfoundry.core.errors import InputError
 from rbfoundry.explain.words import counted
+from rbfoundry.fleet import epochs
 from rbfoundry.fleet.addresses import file_name
 from rbfoundry.fleet.deployed import as_found, as_plans
 from rbfoundry.fleet.differences import Provers, Trust, trust_in
@@ -225,6 +226,26 @@ def print_steps(steps: Sequence[Step], folder: Path) -> None:
             ((one.group, one.state, _folder_of(one, folder), one.protocol or None, one.why) for one in shown),
         )
     print_notes((step.group, step.why) for step in steps if step.state == "unchanged")
+
+
+def device_steps(steps: Sequence[Step], folder: Path) -> dict[str, dict[str, str]]:
+    """By group and controller. Call it before the epochs are marked as reported."""
+    devices = {}
+    for step in (step for step in steps if step.state in ("new", "changed")):
+        with suppress(InputError):  # An earlier epoch is damaged, which need not stop the new one.
+            devices[step.group] = epochs.device_steps(folder, file_name(step.group))
+    return devices
+
+
+def print_device_steps(devices: dict[str, dict[str, str]]) -> None:
+    rows = [
+        (group, step, ", ".join(name for name in its if its[name] == step))
+        for group, its in devices.items()
+        for step in sorted(set(its.values()))
+    ]
+    if rows:
+        click.echo()
+        table(("Group", "After copying out", "Controllers"), rows)
 
 
 def print_notes(notes: Iterable[tuple[str, str | None]]) -> None:

@@ -213,7 +213,7 @@ def none_found(request: Request, time_option: str = "--time") -> list[str]:
         sentences = [
             f"The search for this group size and these faults had run for {effort.seconds:,.1f} s "
             f"({effort.cpu_seconds:,.0f} CPU-seconds), proposed {counted(effort.proposed, 'candidate')} and "
-            f"checked {effort.checked:,} of them exhaustively."
+            f"checked {effort.checked:,} of them exhaustively. That includes requests with other limits."
         ]
     if request.state == "cancelled":
         sentences.append("Then the request was cancelled.")

@@ -9,7 +9,7 @@ from rbfoundry.explain.words import counted, faults_in_words
 
 ASSUMED_OF_A_FLEET = (
     "The inventory and its network files are true, and ask for the faults that matter.",
-    "No group suffers more faults than it asks for. Each protocol's section lists what its proof assumes.",
+    "No group suffers more faults than it asks for. What each proof assumes is listed with it.",
     "Only the operator has the signing key and the rollout's folder, and each controller's key is secret.",
     "Ed25519 signatures and SHA-256 digests cannot be forged.",
     "The two checkers are not both wrong about the same protocol.",

@@ -26,6 +26,8 @@ _HELPERS = (
     plans.live_outcome,
     plans.marks_of,
     plans.mean_price,
+    plans.origins_in_words,
+    plans.against_bracha,
     plans.plans_in_words,
     plans.point_in_words,
     plans.run_in_words,
@@ -45,10 +47,10 @@ _HELPERS = (
 )
 
 
-def environment(package: str) -> Environment:
-    """Templates from `package`'s folder `templates`, which may import "parts.html" from this package's."""
+def environment(*packages: str) -> Environment:
+    """Templates from the packages' folders `templates`, which may import "parts.html" from this package's."""
     templates = Environment(
-        loader=ChoiceLoader([PackageLoader(package), PackageLoader("rbfoundry.explain")]),
+        loader=ChoiceLoader([PackageLoader(one) for one in (*packages, "rbfoundry.explain")]),
         autoescape=True,
         undefined=StrictUndefined,
         trim_blocks=True,

@@ -9,7 +9,8 @@ from msgspec.structs import asdict
 from rbfoundry.api import LiveRun, Plan, PlanFront, PlanPoint, Question, Request
 from rbfoundry.core.network import Network
 from rbfoundry.core.problem import Problem
-from rbfoundry.explain.words import counted
+from rbfoundry.explain.textbook import bracha_on
+from rbfoundry.explain.words import counted, listed
 from rbfoundry.language.parse import parse
 from rbfoundry.language.tariff import traffic
 
@@ -103,6 +104,33 @@ def plans_in_words(request: Request) -> str:
 
 def served_in_words(request: Request) -> str:
     return f"{len(request.plans)} of {counted(len(request.plans) + len(request.unserved), 'origin')}"
+
+
+def origins_in_words(request: Request) -> str:
+    """What a closed request's reason leaves unsaid about its origins, and about their search."""
+    if request.answer and request.answer.outcome == "impossible":
+        left = [
+            name
+            for name, least in request.lower_bounds.items()
+            if least is not None and request.question.admits(least, 0, 0)
+        ]
+        return (
+            f"No theorem rules out a plan from {listed(left)}: ask for those origins alone." if left else ""
+        )
+    if request.state == "cancelled" and request.unserved:
+        return f"It has no plan from {listed(request.unserved)}."
+    own = request.effort.cpu_seconds
+    if request.unserved and request.answer and request.answer.searched.cpu_seconds >= own + 1:
+        return f"Only {own:,.0f} CPU-seconds were this request's, and the rest earlier ones' with any limits."
+    return ""
+
+
+def against_bracha(request: Request) -> str:
+    _, price, delay, note = bracha_on(request.question.problem())
+    if price is None:
+        return f"Bracha's protocol cannot run here, since {note}."
+    costs = f"a mean price of {price:,.1f}" + f" and a delay of {delay} ms" * bool(delay)
+    return f"Bracha's protocol has {costs} here" + (f", but {note}." if note else ".")
 
 
 def charges_in_words(point: PlanPoint) -> str:

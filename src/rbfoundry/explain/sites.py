@@ -4,20 +4,25 @@ import math
 from itertools import combinations
 from typing import NamedTuple
 
-from rbfoundry.api import Plan
+from rbfoundry.core.pairs import between
 from rbfoundry.core.problem import Problem
 from rbfoundry.core.protocol import ranks
-from rbfoundry.explain.plans import Flow
+from rbfoundry.explain.plans import Flow, flows
+from rbfoundry.language.parse import parse
+from rbfoundry.language.tariff import traffic
 
-WIDTH, HEIGHT, _MARGIN = 480, 320, 44
+WIDTH, BOX, LINE = 560, 116, 15
+"""Of the drawing, of a site's box and of a line in that."""
 
 
 class Site(NamedTuple):
+    """`x` and `y` are the middle of its box."""
+
     name: str
     x: float
     y: float
     nodes: list[str]
-    has_origin: bool
+    height: int
 
 
 class Edge(NamedTuple):
@@ -26,30 +31,45 @@ class Edge(NamedTuple):
     one: Site
     other: Site
     flow: Flow | None
+    via: list[str]
     x: float
     y: float
 
 
 class Map(NamedTuple):
+    """`sends` has the nodes to which each node sends, in a broadcast from the `origin` without faults."""
+
+    origin: str
     sites: list[Site]
     edges: list[Edge]
+    sends: dict[str, list[str]]
+    height: int
     width: int = WIDTH
-    height: int = HEIGHT
+    box: int = BOX
+    line: int = LINE
 
 
-def site_map(plan: Plan, problem: Problem, flows: list[Flow]) -> Map:
-    network, sites = problem.network, list[Site]()
+def site_map(source: str, ranked: Problem) -> Map:
+    network, sites = ranked.network, list[Site]()
+    count, heights = (
+        len(network.sites),
+        [LINE * nodes.bit_count() + LINE + 12 for nodes in network.sites.values()],
+    )
+    rise = 0 if count < 3 else (max(heights) + 16) * max(1.0, count / 4)
     for number, (name, members) in enumerate(network.sites.items()):
-        angle, reach = math.pi + 2 * math.pi * number / len(network.sites), len(network.sites) > 1
-        x = WIDTH / 2 + reach * (WIDTH / 2 - _MARGIN) * math.cos(angle)
-        y = HEIGHT / 2 + reach * (HEIGHT / 2 - _MARGIN) * math.sin(angle)
-        nodes = network.names(members)
-        sites.append(Site(name, round(x, 1), round(y, 1), nodes, plan.origin in nodes))
-    by_sites, edges = {frozenset(flow.sites): flow for flow in flows}, []
+        angle = math.pi + 2 * math.pi * number / count
+        x = WIDTH / 2 + (count > 1) * (WIDTH - BOX - 4) / 2 * math.cos(angle)
+        y = rise + max(heights) / 2 + 2 + rise * math.sin(angle)
+        sites.append(Site(name, round(x, 1), round(y, 1), sorted(network.names(members)), heights[number]))
+    by_sites, edges = {frozenset(flow.sites): flow for flow in flows(source, ranked)}, []
     for one, other in combinations(sites, 2):
-        ends = ranks(network.sites[one.name]), ranks(network.sites[other.name])
-        if any(network.links[i][j] for i in ends[0] for j in ends[1]):
-            # Off the middle, where the links of opposite sites cross.
-            x, y = (round(0.58 * a + 0.42 * b, 1) for a, b in ((one.x, other.x), (one.y, other.y)))
-            edges.append(Edge(one, other, by_sites.get(frozenset((one.name, other.name))), x, y))
-    return Map(sites, edges)
+        ends = network.sites[one.name], network.sites[other.name]
+        if any(network.links[i][j] for i in ranks(ends[0]) for j in ranks(ends[1])):
+            share = 0.58 if count > 3 else 0.5  # Off the middle, where the links of opposite sites cross.
+            x, y = (round(share * a + (1 - share) * b, 1) for a, b in ((one.x, other.x), (one.y, other.y)))
+            via = [site for site, pairs in network.transits.items() if pairs & between(*ends)]
+            edges.append(Edge(one, other, by_sites.get(frozenset((one.name, other.name))), via, x, y))
+    sends = {node: list[str]() for site in sites for node in site.nodes}
+    for sender, receiver in traffic(parse(source, ranked.adversary)):
+        sends[network.nodes[sender]].append(network.nodes[receiver])
+    return Map(ranked.ranks[0], sites, edges, sends, round(2 * rise) + max(heights) + 4)

@@ -24,7 +24,8 @@ class Turn:
 
     node: int
     heard: dict[Message, list[int]] = field(default_factory=dict)
-    totals: dict[Message, int] = field(default_factory=dict)  # with the senders told earlier, if any
+    totals: dict[Message, tuple[int, int]] = field(default_factory=dict)
+    """If some senders were told earlier: the count with those, and the nodes that its clause counts."""
     sent: dict[Message, list[int]] = field(default_factory=dict)
     delivered: int | None = None
     relayed: set[Message] = field(default_factory=set)  # those sent by a `relay` rule
@@ -164,7 +165,7 @@ def _turns(protocol: Protocol, trace: Trace) -> tuple[list[Turn], int]:
             if earlier < count:
                 turn.heard.setdefault(message, []).extend(ranks(fresh))
                 if earlier:
-                    turn.totals[message] = earlier + fresh.bit_count()
+                    turn.totals[message] = earlier + fresh.bit_count(), senders
                 waiting[message] &= ~fresh
         if turn.heard or not turns or turns[-1].node != step.node:
             turns.append(turn)
@@ -234,7 +235,7 @@ def _sentence(turns: list[Turn], trace: Trace, n: int, who: Who) -> str:
     s = "s" if len(turns) == 1 else ""
     heard = [
         f"{label(message)} from {_senders(nodes, trace, who)}"
-        + (f", which makes {turn.totals[message]}" if message in turn.totals else "")
+        + (_total(*turn.totals[message], n, who) if message in turn.totals else "")
         for message, nodes in turn.heard.items()
     ]
     sent: dict[str, list[str]] = defaultdict(list)
@@ -248,6 +249,10 @@ def _sentence(turns: list[Turn], trace: Trace, n: int, who: Who) -> str:
         acts.append(f"deliver{s} value {turn.delivered}")
     actors = _opening(who(each.node for each in turns)) + ("" if s else " each")
     return f"{actors} get{s} {listed(heard)}, and {listed(acts)}." if heard else f"{actors} {listed(acts)}."
+
+
+def _total(count: int, senders: int, n: int, who: Who) -> str:
+    return f", which makes {count}" + f" from among {who(ranks(senders))}" * (senders.bit_count() < n)
 
 
 def _senders(nodes: list[int], trace: Trace, who: Who) -> str:

@@ -6,6 +6,7 @@ from itertools import groupby
 
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import ORIGIN, Action, Protocol, Rule, Test, ranks
+from rbfoundry.core.terms import FaultModel, Kind
 from rbfoundry.language.roles import listeners
 
 _FEW_SENTENCES = 8  # up to which they keep the order of the file
@@ -44,6 +45,21 @@ def faults_in_words(model: Model) -> str:
     if model.crashes:
         parts.append(counted(model.crashes, "crash", "crashes") + " (uniform)" * model.uniform)
     return f"up to {' plus '.join(parts)}" if parts else "no faults"
+
+
+def terms_in_words(model: FaultModel) -> str:
+    """Such as "up to 1 lying controller, together with the loss of 1 whole site"."""
+    parts = []
+    for term in (term for term in model.terms if term.most):
+        units, is_single = counted(term.most, term.domain or "controller"), term.domain in ("", "node")
+        forms = {
+            Kind.BYZANTINE: f"up to {units} lying" if is_single else f"any controllers of {units} lying",
+            Kind.CRASH: f"up to {units} stopping" if is_single else f"any controllers of {units} stopping",
+            Kind.OUTAGE: f"the loss of up to {units}, each whole or as one controller",
+            Kind.CUT: f"up to {counted(term.most, 'cut circuit')}",
+        }
+        parts.append(forms[term.kind])
+    return (", together with ".join(parts) or "no faults") + " (uniform)" * model.uniform
 
 
 def protocol_in_words(protocol: Protocol) -> list[str]:

@@ -33,6 +33,7 @@ from rbfoundry.explain import claims
 from rbfoundry.explain.pages import environment, stylesheet
 from rbfoundry.fleet import epochs
 from rbfoundry.fleet.addresses import file_name
+from rbfoundry.fleet.briefs import appendix, brief_of
 from rbfoundry.fleet.deployed import as_found, as_plans, latest_runs
 from rbfoundry.fleet.differences import DOUBTED, Provers, in_the_inventory, relies_on_signatures, trust_in
 from rbfoundry.fleet.epochs import BUNDLE, Roster, Signer
@@ -41,6 +42,7 @@ from rbfoundry.fleet.inventory import Group, Inventory
 from rbfoundry.fleet.proposal import Refused
 from rbfoundry.fleet.records import Applied, Provenance, Stamp, edited_runs, is_logged_in, read_log, record_of
 from rbfoundry.fleet.seal import differing, sealed, unsealed
+from rbfoundry.fleet.status.overview import FleetStatus
 from rbfoundry.language.canonical import KeyTooHard, key_of
 from rbfoundry.language.parse import parse
 
@@ -75,6 +77,7 @@ class Dossier(Struct, frozen=True, kw_only=True):
     files: dict[str, bytes] = {}  # by SHA-256
     proofs: dict[str, tuple[api.Proof, ...]] = {}
     log: dict[int, Applied]
+    status: FleetStatus | None = None  # what the controllers said, if they were asked
 
 
 class Finding(NamedTuple):
@@ -320,6 +323,10 @@ def _page(dossier: Dossier, findings: list[Finding], key: bytes) -> bytes:
             Found=api.Found,
             DOUBTED=DOUBTED,
             charges_of=charges_of,
+            brief_of=brief_of,
+            appendix=appendix(
+                [(one.entry.group, one.bundle) for one in findings if one.bundle and one.bundle.origins]
+            ),
             relies_on_signatures=relies_on_signatures,
             faulty_in=_faulty_in,
         )

@@ -173,6 +173,23 @@ def in_service(folder: Path, name: str) -> list[Path]:
     return epochs[max((at for at, epoch in enumerate(epochs) if news_of(epoch) is None), default=0) :]
 
 
+def device_steps(folder: Path, name: str) -> dict[str, str]:
+    """What each controller must be told to do for the epochs that no run has reported yet."""
+    first, *_ = running = in_service(folder, name)
+    if not isinstance(now := roster_of(running[-1]), Group) or news_of(running[-1]) is None:
+        return {}
+    if news_of(first) is not None or not isinstance(before := roster_of(first), Group):
+        return dict.fromkeys(now.names, "start")
+    old, new = (
+        {one.name: (one.key, one.address, its.archive) for one in its.members}
+        for its in (before.certificate, now.certificate)
+    )
+    steps = {
+        one: "start" if one not in old else "reload" if old[one] == new[one] else "restart" for one in new
+    }
+    return dict.fromkeys(old, "let it stop") | steps
+
+
 def news_of(epoch: Path) -> str | None:
     """Why the epoch was written, unless a run has reported it."""
     try:

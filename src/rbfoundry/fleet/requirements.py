@@ -16,7 +16,10 @@ from rbfoundry.fleet.titles import REQUIREMENTS
 
 T = TypeVar("T")
 
-_MODEL = {"MODEL": "its fault model as --fault takes it, such as crash:2, or on a network outage:1@site"}
+_MODEL = {
+    "MODEL": "its fault model as --fault takes it, such as crash:2, or on a network outage:1@site for a "
+    "whole site or crash:1@site for any of its controllers"
+}
 _BOTH = {"separately": "either kind may strike, but not both", "together": "both kinds strike at once"}
 _BLANK = {"none": "a blank means that there is none", "above": "a blank repeats the value above it"}
 _FORMER = {"read": "it still holds for the group", "ignore": "it no longer holds"}

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from dataclasses import replace
 from typing import Literal, NamedTuple
 
@@ -96,6 +97,10 @@ def _readings(source: str, own: int, model: Model, may_be_signed: bool) -> list[
 def plans_from(source: str, origins: Sequence[Problem]) -> list[Way]:
     """In the ranks that a comment gives as `--ranks`, or else from each origin. Raises UselessError."""
     said, names = stated_ranks(source, origins[0].ranks), [one.ranks[0] for one in origins]
+    if re.search(r"\bf\b", source):  # It then stands for the most faulty nodes of any placement.
+        most = max(map(int.bit_count, origins[0].adversary.faulty_sets))
+        with suppress(InputError):
+            source = render(parse(source, Model(origins[0].n, 0, most)))
     ways, why = [], UselessError("unfit", "the request does not ask for a plan from its origin")
     nodes = parse_network(origins[0].network_text).nodes
     rotated = (nodes[at:] + nodes[:at] for at in map(nodes.index, names))

@@ -69,7 +69,7 @@ def plot_of(rows: Sequence[Row]) -> tuple[Plot, str] | None:
 
 def tables(rows: Sequence[Row], with_links: bool) -> str:
     """The HTML that the console and the report share."""
-    template = environment("rbfoundry.study").get_template("tables.html")
+    template = environment("rbfoundry.study").get_template("variants.html")
     return template.render(groups=by_group(rows), plot_of=plot_of, note_on=note_on, with_links=with_links)
 
 

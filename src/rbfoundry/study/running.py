@@ -98,9 +98,9 @@ class Study:
             raise InputError(f"{text[:120]!r} applies to no group: none has such sites, links or offers")
         return await self._served(self._table([variants for variants, _ in groups], advises=True))
 
-    async def prove(self, variants: Sequence[Variant]) -> list[Row]:
-        """A row for each of these, with no advice."""
-        return await self._served(self._table([[one] for one in variants], advises=False))
+    async def prove(self, variants: Sequence[Variant], advises: bool = False) -> list[Row]:
+        """Each of these is a group by itself."""
+        return await self._served(self._table([[one] for one in variants], advises))
 
     async def _served(self, work: Awaitable[list[Row]]) -> list[Row]:
         batch = self._asker.batch

@@ -25,6 +25,11 @@ TOKEN = web.RequestKey("token", str)
 
 T = TypeVar("T")
 _Cost = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
+_EXPECTED = dict.fromkeys(("n", "limit"), "a whole number from 1 to 1,000") | {
+    "wait": f"seconds from 0 to {api.MAX_WAIT:,}",
+    "open": "true or false",
+    "outcome": "found, impossible, none-found or cancelled",
+}
 
 
 class Query(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -98,10 +103,15 @@ def alarm_number(text: str) -> int:
 
 @lru_cache(maxsize=16)
 def _parsed(text: str) -> Query:
-    try:
-        return msgspec.convert(dict(parse_qsl(text, keep_blank_values=True)), Query, strict=False)
-    except msgspec.ValidationError as error:
-        raise InputError(f"the query {text[:200]!r} is not valid: {error}") from error
+    given = dict(parse_qsl(text, keep_blank_values=True))
+    for name, value in given.items():
+        try:
+            msgspec.convert({name: value}, Query, strict=False)
+        except msgspec.ValidationError as error:
+            why = f"cannot be {value[:80]!r}: expected {_EXPECTED.get(name, 'a number, or a shorter text')}"
+            said = why if name in Query.__struct_fields__ else "is not known"
+            raise InputError(f"the query parameter {name[:80]!r} {said}") from error
+    return msgspec.convert(given, Query, strict=False)
 
 
 async def require_unrevoked(request: web.Request) -> None:

@@ -177,13 +177,11 @@ def request(shown: api.Request | api.Check) -> str:
 
 def _plans(shown: api.Request) -> str:
     problem = shown.question.problem()
-    flowing = [flows(plan.source, problem.ranked(plan.ranks)) for plan in shown.plans]
+    ranked = [(plan, problem.ranked(plan.ranks)) for plan in shown.plans]
     return render(
         "plans",
         request=shown,
-        drawn=[
-            (plan, own, site_map(plan, problem, own)) for plan, own in zip(shown.plans, flowing, strict=True)
-        ],
+        drawn=[(plan, flows(plan.source, own), site_map(plan.source, own)) for plan, own in ranked],
         claims=review_plan(problem.adversary, bool(shown.relies_on)),
         links=bytes_by_link(shown) if shown.closed and shown.plans else [],
         saved=msgspec.json.encode(plans_json(shown)).decode() if shown.closed else "",

@@ -40,6 +40,7 @@ _SUBCOMMANDS = {  # Each is `command` in cli/fleet_NAME.py.
     "status": "Show each group's margin of faults, epoch and drift from the rollout.",
     "export": "Copy a controller's folder out of a rollout, with its key unlocked.",
     "log": "Show who changed a rollout, when, and how.",
+    "review": "Write a proposal's page for its approver: one for each group that changes.",
     "dossier": "Write one signed page with the evidence for every group.",
     "check-dossier": "Check a dossier against a public key, without a cluster.",
 }
@@ -208,6 +209,7 @@ def command(
             show("writing the report")
             rows = write_report(folder, printable(file.name), inventory, results, changes, plans)
         show("")
+        said["devices"] = devices = rollouts.device_steps(decision.steps, rollout) if rollout else {}
         if as_json:
             fleet_answers.print_as_json(
                 results, {"offers": offers, "report": str(folder / "report.html"), **said}
@@ -219,6 +221,7 @@ def command(
             inventories.point_to_study(unserved)
             print_offers(offers)
             rollouts.print_changes(changes, {result.why_not for result in results})
+            rollouts.print_device_steps(devices)
             if writer:
                 rollouts.print_how_to_copy(writer.signer)
         if writer:
@@ -249,5 +252,10 @@ def _print_proposal(decision: Decision, saved: str | None, arguments: list[str])
     if saved:
         click.echo(f"Saved as proposal {saved}. To carry it out, run:")
         click.echo(printable(f"    rbfoundry fleet apply {shlex.join(arguments)}"))
+        click.echo(
+            printable(
+                f"For its approver, `rbfoundry fleet review {shlex.quote(arguments[0])}` writes a page."
+            )
+        )
     elif count:
         click.echo("Add --save FILE to keep these changes as a proposal for `rbfoundry fleet apply`.")

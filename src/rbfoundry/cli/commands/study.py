@@ -5,11 +5,9 @@ import shlex
 import sys
 import time
 from collections.abc import Awaitable, Callable, Sequence
-from concurrent.futures import Future
 from contextlib import closing, suppress
 from dataclasses import replace
 from pathlib import Path
-from threading import Thread
 from typing import Any, TypeVar
 
 import click
@@ -162,28 +160,13 @@ class _Remote:
         self._client, self._pool, self._id = client, pool, batch_id
 
     async def submit(self, questions: Sequence[api.Question], first: int) -> object:
-        return await in_daemon_thread(lambda: self._client.submit_batch(questions, self._id, first))
+        return await asyncio.to_thread(self._client.submit_batch, questions, self._id, first)
 
     async def page(self, after: str, wait: float) -> api.Batch:
-        return await in_daemon_thread(lambda: self._client.batch_page(self._id, after, wait))
+        return await asyncio.to_thread(self._client.batch_page, self._id, after, wait)
 
     def compute(self, work: Callable[[], R]) -> Awaitable[R]:
         return self._pool.run(work)
-
-
-def in_daemon_thread(call: Callable[[], R]) -> Awaitable[R]:
-    """A pool's thread would keep an interrupted command from exiting."""
-    result = Future[R]()
-
-    def work() -> None:
-        if result.set_running_or_notify_cancel():
-            try:
-                result.set_result(call())
-            except BaseException as error:
-                result.set_exception(error)
-
-    Thread(target=work, daemon=True).start()
-    return asyncio.wrap_future(result)
 
 
 def run(
@@ -203,16 +186,16 @@ def run(
             return task.result()
 
     batch_id = api.new_id()
-    try:
-        with status_line() as show:
-            return asyncio.run(watched(show))
-    except BaseException as error:
-        client.patience = LEAVING_SECONDS
-        with suppress(InputError), naming("batch", batch_id):
-            client.cancel_batch(batch_id)
-        if isinstance(error, PoolFailed):
-            raise click.ClickException(f"{error}. What is proven stays in the ledger: run again") from None
-        raise
+    with asyncio.Runner() as runner, status_line() as show:
+        try:
+            return runner.run(watched(show))
+        except BaseException as error:
+            client.patience = LEAVING_SECONDS  # The runner waits for the calls that are under way.
+            with suppress(InputError), naming("batch", batch_id):
+                client.cancel_batch(batch_id)
+            if isinstance(error, PoolFailed):
+                raise click.ClickException(f"{error}. What is proven is in the ledger: run again") from None
+            raise
 
 
 def _print_table(rows: Sequence[Row]) -> None:

@@ -2,13 +2,15 @@
 
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import msgspec
 
+from rbfoundry.core.errors import InputError
 from rbfoundry.explain.pages import environment, stylesheet
 from rbfoundry.explain.words import counted
+from rbfoundry.fleet.addresses import file_name
 from rbfoundry.fleet.status.assessment import GroupStatus, assess, by_urgency
 from rbfoundry.fleet.status.credential import read_credential
 from rbfoundry.fleet.status.survey import DEFAULT_SECONDS, survey_all
@@ -38,12 +40,17 @@ def fleet_status(
     seconds: float = DEFAULT_SECONDS,
     on_progress: Callable[[str], None] = lambda status: None,
     key_file: Path | None = None,
+    names: Sequence[str] = (),
 ) -> FleetStatus:
     """`rollout` is its folder, or a copy of its status key. Each controller gets `seconds` to answer.
 
-    `key_file` is the signing key that has locked the status key, if it is not in the folder.
+    `key_file` is the signing key that has locked the status key, if it is not in the folder. With `names`,
+    it asks only those groups.
     """
     (key, groups), began = read_credential(Path(rollout), key_file), time.time()
+    if unknown := [name for name in names if file_name(name) not in groups]:
+        raise InputError(f"the rollout has no group {unknown[0][:80]!r}")
+    groups = {name: groups[name] for name in map(file_name, names)} or groups
     asked = [group for group in groups.values() if not isinstance(group, str)]
     surveys = survey_all(
         asked, key, seconds, lambda done: on_progress(f"asked {done:,} of {counted(len(asked), 'group')}")

@@ -346,7 +346,9 @@ const steering = ({ prefer, offer, offered }) => ({
 
 function installedPlans(text) {
   try {
-    return text.trim() ? JSON.parse(text).plans.map(({ source, ranks }) => ({ source, ranks })) : [];
+    const plans = text.trim() ? JSON.parse(text).plans.map(({ source, ranks }) => ({ source, ranks })) : [];
+    if (!plans.every(({ source, ranks }) => typeof source === "string" && Array.isArray(ranks))) throw new TypeError();
+    return plans;
   } catch {
     throw new Error("The installed plans cannot be read: expected what `search --network --json` printed.");
   }
@@ -441,8 +443,10 @@ document.addEventListener("submit", async (event) => {
     await forms[form.dataset.form](Object.fromEntries(new FormData(form)), form);
     if (!isOnPage) form.reset();
   } catch (error) {
-    if (message?.isConnected) say(message, error.message);
-    else if (!message || (error instanceof Refused && sessionStorage.token)) tell(error.message);
+    if (message?.isConnected) {
+      say(message, error.message);
+      message.scrollIntoView({ block: "nearest" });
+    } else if (!message || (error instanceof Refused && sessionStorage.token)) tell(error.message);
   }
 });
 
