@@ -59,7 +59,7 @@ def test_a_dossier_leads_from_the_rows_to_the_files_and_holds_no_secret(desk):
     for name, row in ("north", "row 2 "), ("moor", "row 11 "):
         section = shown.partition(f'id="group-{name}"')[2].partition("</section>")[0]
         home = min(Path("out", name, "epoch-2").iterdir())
-        request = re.search(r'"request": "(\w+)"', Path("out", name, "record-1.json").read_text())[1]
+        request = re.search(r'"request": "([\w.]+)"', Path("out", name, "record-1.json").read_text())[1]
         digests = [sha256((home / one).read_bytes()).hexdigest() for one in ("group.json", "protocol.bundle")]
         assert all(one in section for one in (row, request, *digests, certificate(name).keys[0].hex()))
         protocol = shown.partition(f'id="{re.search("#(protocol-[0-9a-f]+)", section)[1]}"')[2]
