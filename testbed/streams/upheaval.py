@@ -4,9 +4,23 @@ Most holes have been where a member that is still catching up enters an epoch, o
 name. The plain runs spread their faults over seconds, and seldom get there.
 """
 
+from itertools import permutations
+
+from rbfoundry.controller.streams import wire
 from testbed.streams.designs import WEIGHTS
 from testbed.streams.fate import Fate
 
+LATENCIES = (0.001, 0.001, 0.003, 0.01, 0.04, 0.15)
+CUES = (
+    wire.Complete,
+    wire.HasDrained,
+    wire.Pull,
+    wire.Piece,
+    wire.Listed,
+    wire.Standing,
+    wire.Vote,
+    wire.Counts,
+)
 PAUSES = (0, 0.001, 0.002, 0.004, 0.01, 0.021, 0.023, 0.025, 0.03, 0.045, 0.065, 0.1, 0.25, 3.2)
 
 
@@ -29,6 +43,10 @@ class Upheaval(Fate):
         random.choice((faults.restore, faults.restore, faults.restore, faults.empty, faults.twin))()
         self._play(self._turmoil(), random.choice((2, 4, 7)))
         faults.hero = None
+
+    def _rest(self):
+        self._shuffle_links()
+        super()._rest()
 
     def _history(self):
         """Images are taken, and members come to differ."""
@@ -56,5 +74,31 @@ class Upheaval(Fate):
     def _play(self, moves, count):
         for move in self.random.choices(list(moves), list(moves.values()), k=count):
             move()
-            self.world.run(self.random.choice(PAUSES))
+            self._shuffle_links()
+            if self.random.random() < 0.5:
+                self._await(self.random.choice(CUES))
+            else:
+                self.world.run(self.random.choice(PAUSES))
             self.world.note_recoveries()
+
+    def _await(self, kind):
+        """The next blow falls while such a message is on its way."""
+        samples = self.world.tap.samples
+        last = samples.get(kind)
+        for _ in range(150):
+            self.world.run(0.002)
+            if samples.get(kind) is not last:
+                break
+
+    def _shuffle_links(self):
+        """For a moment, so that peers answer in any order. It lasts into the rest that may follow."""
+        world = self.world
+        routes = [world.network.route(*ends) for ends in permutations(world.devices.values(), 2)]
+        world.record.has_even_delays = False
+        for route in routes:
+            route.latency = self.random.choice(LATENCIES)
+        world.timeline.after(self.random.choice((0.1, 0.2)), self._level, routes)
+
+    def _level(self, routes):
+        for route in routes:
+            route.latency = 0.001

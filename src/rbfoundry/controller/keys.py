@@ -5,6 +5,7 @@ import re
 import secrets
 from functools import cached_property, lru_cache
 from pathlib import Path
+from typing import Protocol
 
 import msgspec
 from cryptography.exceptions import InvalidSignature
@@ -79,6 +80,17 @@ def _verifier(public: bytes) -> Ed25519PublicKey:
 
 def is_locked(key_file: Path) -> bool:
     return format_of(key_file, "a member's key file") == LOCKED_FORMAT
+
+
+class Signer(Protocol):
+    """A member's key. `Keys` is one."""
+
+    @property
+    def public(self) -> bytes: ...
+
+    def sign(self, purpose: bytes, data: bytes) -> bytes: ...
+
+    def derive(self, purpose: bytes) -> bytes: ...
 
 
 class Keys(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dict=True):

@@ -135,3 +135,16 @@ def a_verdict_outlives_a_restart():
         world.restart("a")
         world.rest()
         assert is_confirmed(world, call)
+
+
+def attest_outlasts_a_stream_that_is_opened_for_a_blank_folder():
+    """All are connected when f shows its folder, so a gives up its stream. d and e have fallen silent."""
+    world = World.running("mixed-6")
+    world["a"].attest()
+    world.run(1)
+    world.drop(lambda sender, receiver, _: sender in "de" and receiver == "a")
+    world.restore("f")
+    world.run(1)
+    world.crash("de")
+    world["f"].attest()
+    assert is_confirmed(world, world.send("a", confirm=True, wait=A_WHILE))

@@ -17,5 +17,5 @@ async def test_a_node_stops_as_removed_only_if_it_has_written_every_answer(monke
     monkeypatch.setattr(daemon, "signal", Mock())
     monkeypatch.setattr(daemon.Daemon, "_serve", AsyncMock(side_effect=Removed("it was removed")))
     with pytest.raises(ControllerStopped) as raised:
-        await daemon.Daemon(Mock(), daemon.Options()).run(MagicMock())
+        await daemon.Daemon(Mock(), Mock(), daemon.Options()).run(MagicMock())
     assert isinstance(raised.value, Removed) == has_answered

@@ -1,12 +1,10 @@
 """`rbfoundry node`: run one controller."""
 
-import asyncio
 import codecs
 import gc
 import os
 import re
 import sys
-from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
@@ -18,7 +16,7 @@ from rbfoundry.cli.terminal import printable
 from rbfoundry.controller.bundle import Bundle, load_bundle
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.controller import Controller, ControllerStopped, Removed
-from rbfoundry.controller.group import Group, Keys, record_closing
+from rbfoundry.controller.group import Group, Keys
 from rbfoundry.controller.node.daemon import Daemon, Options
 from rbfoundry.controller.node.feed import Marks
 from rbfoundry.controller.node.input import may_hold_lines
@@ -26,7 +24,6 @@ from rbfoundry.controller.node.messages import checked_expiry
 from rbfoundry.core.errors import InputError
 
 FAILED, REMOVED = 1, 3
-_CLOSING_POLL_SECONDS = 0.5
 
 
 def _read_token(path: Path) -> bytes:
@@ -141,7 +138,7 @@ def command(
     gc.set_threshold(50_000)
 
     async def serve() -> int:
-        daemon = Daemon(load, options)
+        daemon = Daemon(load, group_file, options)
         controller = Controller(
             *files,
             data,
@@ -151,35 +148,16 @@ def command(
             limits=Limits(history_bytes=history << 20, datagrams=datagrams),
             on_alarm=lambda text: daemon.tell_operator(printable(f"ALARM: {text}")),
         )
-        recording = asyncio.create_task(_record_closings(controller, group_file))
         try:
             await daemon.run(controller)
         except ControllerStopped as error:
             daemon.tell_operator(printable(f"error: {error}"))
             return REMOVED if isinstance(error, Removed) else FAILED
         finally:
-            recording.cancel()
             await daemon.finish()
         return 0
 
     sys.exit(uvloop.run(serve()))
-
-
-async def _record_closings(controller: Controller, group_file: Path) -> None:
-    """The group file outlasts a lost data folder, and the operator makes the next epoch's from it."""
-    recorded = None
-    while True:
-        await asyncio.sleep(_CLOSING_POLL_SECONDS)
-        with suppress(OSError, InputError):  # The operator may be halfway through copying it.
-            file = group_file.stat()
-            if hasattr(controller, "links") and recorded != (
-                state := (file.st_ino, file.st_ctime_ns, controller.machine.closed)
-            ):
-                try:
-                    await asyncio.to_thread(record_closing, group_file, controller.drained)
-                except OSError as error:
-                    controller.alarm(f"cannot record the last closing in {group_file}: {error.strerror}")
-                recorded = state
 
 
 def load_member(protocol: Path, group_file: Path, keys_file: Path) -> tuple[Bundle, Group, Keys]:

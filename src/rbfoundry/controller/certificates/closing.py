@@ -4,23 +4,13 @@ The answer depends only on certificates and signatures, so a member that has jus
 """
 
 from collections.abc import Callable, Container, Iterable, Iterator
-from typing import Protocol
 
 import msgspec
 
 from rbfoundry.controller.certificates.certificate import Certificate, Chain
-from rbfoundry.controller.keys import verify
+from rbfoundry.controller.keys import Signer, verify
 
 _PURPOSE = b"drained"
-
-
-class Signer(Protocol):
-    """A member's key. `Keys` is one."""
-
-    @property
-    def public(self) -> bytes: ...
-
-    def sign(self, purpose: bytes, data: bytes) -> bytes: ...
 
 
 class Drained(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

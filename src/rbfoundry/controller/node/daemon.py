@@ -7,7 +7,7 @@ import asyncio
 import ctypes
 import signal
 from collections.abc import Callable, Coroutine
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -15,7 +15,7 @@ from typing import Any
 from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.config import DEFAULT_READER
 from rbfoundry.controller.controller import Controller, ControllerStopped, Removed, listen
-from rbfoundry.controller.group import Group, Keys
+from rbfoundry.controller.group import Group, Keys, record_closing
 from rbfoundry.controller.node.feed import Marks
 from rbfoundry.controller.node.intake import Intake
 from rbfoundry.controller.node.listener import Listener, bound
@@ -27,6 +27,7 @@ from rbfoundry.system.durable import make_folder
 Load = Callable[[], tuple[Bundle, Group, Keys]]
 
 _UNWRITTEN_ALARM_BYTES = 64 << 10  # later ones are only in `health`
+_FILE_LOOK_SECONDS = 0.5
 _M_ARENA_MAX = -8
 _SIGNALS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP
 
@@ -54,12 +55,10 @@ def _make_data_folder(folder: Path) -> None:
 
 
 class Daemon:
-    def __init__(self, load: Load, options: Options) -> None:
+    def __init__(self, load: Load, group_file: Path, options: Options) -> None:
         if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
-            mallopt(
-                _M_ARENA_MAX, 1
-            )  # or each thread keeps the memory of the largest payloads that it has had
-        self._load, self._options = load, options
+            mallopt(_M_ARENA_MAX, 1)  # or each thread keeps the memory of its largest payloads
+        self._load, self._group_file, self._options = load, group_file, options
         self._stop, self._reload = asyncio.Event(), asyncio.Event()
         self._errors = Output(2, is_log=True)
 
@@ -125,7 +124,7 @@ class Daemon:
     ) -> None:
         options = self._options
         jobs: list[Coroutine[Any, Any, object]] = [self._stop.wait(), self._reconfigure(controller)]
-        jobs.append(self._watch(controller, listener))
+        jobs += self._watch(controller, listener), self._record_closings(controller)
         async with AsyncExitStack() as pipes:
             if options.pipes:
                 printer.start()
@@ -158,3 +157,20 @@ class Daemon:
                 await controller.reconfigure(*await asyncio.to_thread(self._load))
             except InputError as error:
                 controller.alarm(f"the new configuration is refused, and the old one runs on: {error}")
+
+    async def _record_closings(self, controller: Controller) -> None:
+        """The group file outlasts a lost data folder, and the operator makes the next epoch's from it.
+
+        The operator may copy another over it at any time and with no signal, so the node looks at it.
+        """
+        path, recorded = self._group_file, None
+        while True:
+            await asyncio.sleep(_FILE_LOOK_SECONDS)
+            with suppress(OSError, InputError):  # It may be half copied.
+                file = path.stat()
+                if recorded != (state := (file.st_ino, file.st_ctime_ns, controller.machine.closed)):
+                    try:
+                        await asyncio.to_thread(record_closing, path, controller.drained)
+                    except OSError as error:
+                        controller.alarm(f"cannot record the last closing in {path}: {error.strerror}")
+                    recorded = state

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from functools import lru_cache
 from hashlib import sha256
 from itertools import pairwise
-from typing import Annotated, NamedTuple, Protocol
+from typing import Annotated, NamedTuple
 
 import msgspec
 from msgspec import Meta
@@ -15,6 +15,7 @@ from msgspec.structs import astuple, replace
 
 from rbfoundry.controller.certificates.certificate import Entry
 from rbfoundry.controller.config import MAX_PAYLOAD
+from rbfoundry.controller.keys import Signer
 from rbfoundry.controller.streams.wire import (
     STREAM_ID_BYTES,
     Count,
@@ -29,17 +30,6 @@ from rbfoundry.controller.streams.wire import (
 TIP_BYTES = 8  # of a digest, by which members notice that they differ
 LEAST_WEIGHT = 512  # a batch counts as at least this many bytes
 STREAM, BATCH = b"stream", b"stream batch"  # the purposes for which a member signs
-
-
-class Signer(Protocol):
-    """A member's key. `Keys` is one."""
-
-    @property
-    def public(self) -> bytes: ...
-
-    def sign(self, purpose: bytes, data: bytes) -> bytes: ...
-
-    def derive(self, purpose: bytes) -> bytes: ...
 
 
 class Line(msgspec.Struct, frozen=True, array_like=True, gc=False):

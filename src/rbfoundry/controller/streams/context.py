@@ -9,9 +9,10 @@ import msgspec
 from rbfoundry.controller.certificates.certificate import Chain
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.effects import Effects, Surroundings
+from rbfoundry.controller.keys import Signer
 from rbfoundry.controller.storage.store import Store
 from rbfoundry.controller.streams import rows
-from rbfoundry.controller.streams.batches import BATCH, STREAM, Signer, order_of
+from rbfoundry.controller.streams.batches import BATCH, STREAM, order_of
 from rbfoundry.controller.streams.epochs import HONEST, LASTING, SURVIVING, Epoch, Value
 from rbfoundry.controller.streams.peers import Link, Peer
 from rbfoundry.controller.streams.rows import Folder, Progress, SavedStream
@@ -65,7 +66,7 @@ class Context:
         self._load()
 
     def set_chain(self, chain: Chain) -> None:
-        self.chain, self.has_lying_pair = chain, any(each.partner_may_lie for each in chain)
+        self.chain = chain
         for certificate in chain.after(max(self.epochs, default=0)):
             self.epochs[certificate.number] = Epoch(certificate)
             for member in certificate.members:

@@ -31,9 +31,9 @@ from rbfoundry.controller.certificates.closing import Drained
 from rbfoundry.controller.config import DEFAULT_READER, Limits
 from rbfoundry.controller.effects import Effects, Surroundings
 from rbfoundry.controller.events import Health, NotConfirmed
+from rbfoundry.controller.keys import Signer
 from rbfoundry.controller.storage.store import Store
 from rbfoundry.controller.streams import wire
-from rbfoundry.controller.streams.batches import Signer
 from rbfoundry.controller.streams.facts import facts_of
 from rbfoundry.controller.streams.health import Watch
 from rbfoundry.controller.streams.peers import Peer

@@ -73,7 +73,7 @@ class Opening:
         self.stream: StreamState | None = None
         self.is_listed = False  # by a quorum, so that it may be signed in
         self.is_wanted = True  # though nothing waits to be sent. Two copies of a key would race for ever.
-        self.is_attested = False  # the next stream needs no strong set
+        self.is_attested = False  # its streams need no strong set, until another epoch or folder ends one
         self.must_settle = False  # no peer is awaited, so it needs a stream above all earlier ones
         self._known_at_start = context.folder.known
         self._open_at = -math.inf  # Two copies of a key outrank each other ever more slowly.
@@ -120,6 +120,8 @@ class Opening:
         if stream := self.stream:
             has_ended = self._has_ended(stream) if is_member else not is_unknown or stream.epoch < last
             if has_ended or (self.must_settle and stream.order[:2] <= past):
+                is_superseded = stream.epoch < home.number or stream.order < folder.rival
+                self.is_attested &= not (self.is_listed and is_superseded)
                 self.stream, self.is_listed = None, False
         if is_member:
             is_needed = (is_unknown or self.is_wanted or has_waiting) and folder.rival.epoch <= home.number

@@ -15,7 +15,8 @@ from rbfoundry.controller.streams.wire import NOWHERE, Counts, Header, Malformed
 
 def note_signed(context: Context, row: Row, header: Header) -> None:
     """The latest header of a row outlives its batch, since it proves that the slots up to it exist."""
-    if context.has_lying_pair and (row.at.proof is None or row.at.proof.slot < header.slot):
+    is_needed = context.epochs[row.stream.epoch].partner_may_lie
+    if is_needed and (row.at.proof is None or row.at.proof.slot < header.slot):
         row.at.proof = header
 
 
@@ -29,11 +30,13 @@ def proven(context: Context, peer: Peer, row: Row, counts: Counts) -> Counts:
         if header != row.at.proof and not _is_retired(context, peer, row):
             context.check_header(row, digest, header)
             note_signed(context, row, header)
-    most = max(row.at.count, row.at.proof.slot + 1 if row.at.proof else 0)
-    if not context.entered.partner_may_lie or max(counts.count, counts.stable) <= most:
+    if not context.entered.partner_may_lie or row.stream.epoch > context.entered.number:
         return counts
+    most = max(row.at.count, row.at.proof.slot + 1 if row.at.proof else 0)
     count, stable, low = (min(each, most) for each in (counts.count, counts.stable, counts.low))
-    return Counts(counts.stream, counts.urgent, count, stable, low)
+    return replace(
+        counts, count=count, stable=stable, low=low, tip=counts.tip if count == counts.count else b""
+    )
 
 
 def _is_retired(context: Context, peer: Peer, row: Row) -> bool:

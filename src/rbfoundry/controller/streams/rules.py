@@ -8,9 +8,10 @@ from rbfoundry.controller.certificates.certificate import Chain
 from rbfoundry.controller.certificates.closing import Drained
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.effects import Surroundings
+from rbfoundry.controller.keys import Signer
 from rbfoundry.controller.storage.store import Store
 from rbfoundry.controller.streams import pairs, wire
-from rbfoundry.controller.streams.batches import Signer, stream_id
+from rbfoundry.controller.streams.batches import stream_id
 from rbfoundry.controller.streams.bodies.pulling import Pulling
 from rbfoundry.controller.streams.bodies.serving import Serving
 from rbfoundry.controller.streams.bundles import Bundles
@@ -346,7 +347,6 @@ class Rules:
                 self.meetings.tell(link, opening.stream)
         for stream in [*(row.stream for row in self.confirming.pending), *filter(None, [opening.stream])]:
             self.confirming.rank(stream, opening.is_attested)
-        opening.is_attested &= not opening.is_listed
         context.dirty |= dict.fromkeys(self.confirming.pending)
         context.save_folder()
         self.statuses.restate(self.recovering.is_up)
