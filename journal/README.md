@@ -163,6 +163,8 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [The controllers on separate machines, with power losses](controller/separate-machines.md)
 - [The machine with streams](controller/streams-machine.md)
 - [Closing the last holes in the stream rules](controller/streams-holes.md)
+- [A pair beside a liar](controller/streams-pairs.md)
+- [The holes of the last long sweep, and seeds that look for their like](controller/streams-sweeps.md)
 - [Moving data folders to the machine with streams](controller/streams-migration.md)
 - [The operator's side of the machine with streams](controller/streams-operator.md)
 - [An exhaustive model of the stream rules](controller/streams-model.md)

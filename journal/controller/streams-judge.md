@@ -10,6 +10,7 @@ real machine needed an adversary that was written apart from it, and that could 
 |---|---|
 | `pytest tests/controller/streams -k "not model"` | Runs the written cases, the mutants, 227 seeds and the judge's own tests, in about two CPU minutes |
 | `python -m testbed.streams --seeds 1000 --jobs 4` | Sweeps seeds, at about a quarter of a CPU second each |
+| `python -m testbed.streams --upheaval` | Sweeps seeds that crowd restores and changes together |
 | `python -m testbed.streams --first 17 --show` | Prints one seed's timeline. `--frames` adds every message. |
 | `python -m testbed.streams.mutating [NAME]` | Looks for a case or a seed that catches a mutant |
 
@@ -45,6 +46,7 @@ In these cases no protocol could do better.
 | A confirmed command may come after a later one from another folder, if the holders that had told the receiver of it could all fail, or without liars if none had. A holder has told it after a heartbeat, or on a later connection. `late` must say so. An ordinary broadcast from an empty folder that has met a peer from its past has no such excuse. | The holders may be dead, or a liar and a member that is alone with its batch. The later command must then be delivered. |
 | Among liars, a member that is still `recovering`, or behind a slower or longer link, may miss a share with no new fault | A liar could feign either, and stop the origin. |
 | A liar's broadcast may be a `delivery` twice after a restore, unless all other correct members had it before, in the newest epoch | It could as well send the command again. |
+| In a pair, a name whose key lies may be `missed` in that key's epochs, and may have a retired key's batch delivered | Its partner is the only witness. The liar could as well sign a share and delete it, or sign the same words with its present key. |
 | The last member of a site that is down may have its own slots stall, and hold up a closing. Health must name it, and it must still get all that the others have. | It is no placement of the model, and the plan may send that origin's votes only through its site. |
 
 These are choices of the design, which [the list of limits](../../docs/internals/controller-limits.md) or the manual states.
@@ -152,7 +154,7 @@ A seed costs 0.3 CPU seconds, and its story changes with the machine and the sim
 **The 100,000 seeds have not passed on one version of the machine.** The failures that were not the machine's each led to a row of the tables above, or to a
 mend of the simulator. From f4416489 on, each of those passed once the judge was mended.
 
-Three seeds of the last range are in `test_seeds.py`. The second is mended, and the others are strict expected failures.
+Three seeds of the last range are in `test_seeds.py`. All are mended, and [the third was the machine's after all](streams-sweeps.md).
 
 | Seed | What happens | Whose it is |
 |---|---|---|
@@ -160,7 +162,7 @@ Three seeds of the last range are in `test_seeds.py`. The second is mended, and 
 | 5052349 | After a change to a pair, a member never gets its partner's broadcasts. It asks a removed liar of the open earlier epoch for the bodies, again and again. | The machine's. `Pulling._ask` kept its last source if the entered epoch had no liars, even after a failure. |
 | 6006136 | An origin goes back to a copy with a slot under way, and stays blank because a peer is dead. The slot waits until `attest`, which health asks for. | The judge's, which demands `accepted` of an origin that is still a fault. |
 
-On 7839876b, a sweep from 7000000 was stopped after about 98,000 seeds. Five failed. Nobody has traced them or told the machine's from the judge's, and they have no test yet.
+On 7839876b, a sweep from 7000000 was stopped after about 98,000 seeds. Five failed. [They have since been traced](streams-sweeps.md).
 
 | Seeds | What the judge says |
 |---|---|
@@ -172,8 +174,7 @@ On 7839876b, a sweep from 7000000 was stopped after about 98,000 seeds. Five fai
 One earlier failure is only worded away. A member that had run beside a copy of itself was `up`, and then abstained after its key was renewed, because a peer handed it the
 copy's vote. The promises now say that it must be restarted first. The machine could instead take dated votes on every connection.
 
-**A pair whose partner lies fails 70 of 600 seeds** (`--group lying-pair`), so the sweeps leave it out. A pair runs as `crash:1`. A liar's counts can then keep the
-other member from delivering its own broadcast, or make it report `missed`. Some of those failures may ask more than any pair can give. Four seeds are strict expected failures.
+A pair whose partner lies failed 70 of 600 seeds (`--group lying-pair`), and [has since been mended](streams-pairs.md). The plain sweeps leave it out, so that their seeds keep their stories, and `--upheaval` draws it.
 
 ## Not simulated
 

@@ -1,0 +1,65 @@
+# The holes of the last long sweep, and seeds that look for their like
+
+## The problem
+
+A sweep of 98,000 seeds had left five failures untraced, beside two that were known. The question was whether they shared a cause.
+
+## What they were
+
+Six were the machine's, including the one that had been put down to the judge. Each mend has a case and a mutant.
+
+| Seed | Cause | Mend |
+|---|---|---|
+| 5048788 | The wait for a lower stream counted only epochs that a quorum showed as open. Just after a renewal there was none, so nothing waited. | Waiting takes no trust. A peer's last word on closings had been kept across connections for the same reason, and that went. |
+| 7045749, 7090311 | An origin's word on what is new waited for a quorum, and was looked at again only when a peer answered. The quorum came by entering an epoch. | It is looked at in every review |
+| 7072408 | A member held a confirmed batch without a vote. It vouched for such batches once their epoch had ended, but not once their stream had. | One rule for both. It also waits for what it alone has vouched for there. |
+| 6006136 | A blank folder did not vote in a slot that it had signed itself | It does, since that slot has one batch |
+| 7065826 | A new connection undid an answer that the member had long caught up with | Only an answer that is still awaited is undone |
+| 7042497 | The judge took a stream for ranked because an earlier one of that process had been | It asks about the same stream, as it already did for verdicts |
+
+The first three and the fifth have one shape: a rule read the present connections or epoch, where it meant something that the member had already learnt. No single rule could replace them.
+
+## A closing that waited for ever
+
+With crashes beside liars, a liar and an origin that then dies are an honest set. A member that took a batch on their offers owed it at the next change, and nobody else could ever take it.
+
+| Option | Verdict |
+|---|---|
+| Take only stable slots on offers | A member that has seen a slot as stable no longer votes in it. With two crashes the rest can then neither decide nor follow. |
+| Drop a debt that no honest set shares | It needs each peer's counts from after it entered, and a status shows its epoch before its counts. A liar that keeps its claim up defeats it anyway. |
+| Sign offers, and pass the signatures on | A signature for each pulled slot, and rules for those of gone keys |
+| **Owe nothing that is neither decided nor stable, and let no confirmation rest on it** | Chosen. A count says where such slots begin, which costs nothing while there are none. |
+
+## A round trip that grows
+
+A link's window compares each round trip with the shortest of its connection, so a longer route looked like a queue for ever. The shortest is now forgotten once even the least window has been late for a while.
+Several links that share a queue look the same, and could then raise each other's measure. With six links on 100 kB/s, the longest queue in four minutes was:
+
+| Late for | Shared uplink | Shared downlink |
+|---|---|---|
+| Never forgotten | 0.20 s | 0.36 s |
+| 4 s | 0.52 s | 0.61 s |
+| 10 s | 0.45 s | 0.54 s |
+| **20 s** | 0.32 s | 0.39 s |
+| 30 s | 0.32 s | 0.36 s |
+
+## Seeds that crowd restores and changes together
+
+`python -m testbed.streams --upheaval` restores a folder in every episode, and changes members or keys within a few round trips of that. It was tried on the machine before these mends, which failed about one plain seed in 15,000.
+
+| Version | Failed |
+|---|---|
+| Restores and changes a few milliseconds apart | 0 of over 1,000 |
+| Also a bare quorum at most rests, and slow or cut links during the catching up | 1 of 2,000 |
+| Also links of random length, and blows that fall while a chosen kind of message is on its way | 1 of 1,200 |
+
+A seed costs half again as much as a plain one. These counts are too small for a rate, and the aim of a hole in some hundreds of seeds was not met. I had guessed that timing was what the plain seeds lacked.
+The known holes had more to do with who was absent.
+
+On the mended machine they found that `attest` ended when a peer's blank folder made the member open a new stream, although the manual promises it for the epoch.
+
+## The size
+
+The controller has 14,700 lines against an aim of 9,500. Of those, 4,500 are blank, imports or docstrings. A search found no unused function, and one duplicate worth removing.
+The three records of peers' first answers (`witnesses.py`, `recovering.py`, `meetings.py`) look alike but cannot be one: a liar's count is never reached, so only the second may cap it, and only at the time of the answer.
+What is left to cut is behaviour: the migration (1,400 lines), the pipes' handling of torn lines and slow readers (about 700), and relays and datagrams (about 700).
