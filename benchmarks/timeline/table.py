@@ -5,6 +5,7 @@ machine's `samples.jsonl` from `benchmarks.timeline.sampler`, beside that machin
 """
 
 import json
+import re
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
@@ -21,6 +22,8 @@ from rbfoundry import api
 
 SATURATED = 0.8
 """The share of one core from which a process with a single event loop holds others up."""
+_ENDED = re.compile(r'"stages"|"job": "(?!task/).*"seconds"')
+"""A task logs its stages, and then its total as any job does."""
 
 
 class Asked(msgspec.Struct):
@@ -89,7 +92,7 @@ def _phases(folder: Path, batch: Batch) -> Iterator[str]:
 def _stages(folder: Path) -> Iterator[tuple[tuple[Path, str], str, float, float]]:
     for log in folder.rglob("worker*.log"):
         for line in log.read_text().splitlines():
-            if '"seconds"' in line and "job" in (entry := json.loads(line)):
+            if _ENDED.search(line) and "job" in (entry := json.loads(line)):
                 worker, at = (log, entry["process"]), datetime.fromisoformat(entry["time"]).timestamp()
                 stages = entry.get("stages") or {entry["job"].partition("/")[0]: entry["seconds"]}
                 for kind, lasted in reversed(stages.items()):
