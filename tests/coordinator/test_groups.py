@@ -21,14 +21,14 @@ UNEVEN = PAIR.replace('"a4"]', '"a4", "a5"]')
 FROM_A = "a1", "a2", "a3", "a4", "a5", "b1", "b2", "b3", "b4"
 
 
-def batch(world, networks, engineer="ada"):
+def batch(world, networks, engineer="ada", name="b"):
     """Returns the ids of its requests."""
     questions = tuple(api.Question(faults=FAULTS, network=network) for network in networks)
     world.do(
-        c.SubmitBatch("b", engineer, api.BatchPart(questions), tuple(map(prepared_or_refused, questions)))
+        c.SubmitBatch(name, engineer, api.BatchPart(questions), tuple(map(prepared_or_refused, questions)))
     )
     world.run(0)
-    return [api.batched_id("b", index) for index in range(len(questions))]
+    return [api.batched_id(name, index) for index in range(len(questions))]
 
 
 def uneven(line):
@@ -50,7 +50,8 @@ def test_under_a_backlog_a_group_is_one_task_and_one_write_of_its_last_plans():
     world, networks = Networked(2), [uneven(20 + number) for number in range(12)]
     names, writes, do = batch(world, networks), Counter(), world.do
     world.do = lambda command: writes.update([type(command)]) or do(command)
-    assert {job.request: len(job.parts) for job in world.tasks()} == dict.fromkeys(names[:2], 2)
+    assert {job.request: len(job.parts) for job in world.tasks()} == dict.fromkeys(names[:4], 2)
+    assert [len(orders.jobs) for orders in world.orders.values()] == [2, 2]
     for network in networks:
         world.find_plan(committee(9, core=4), FROM_A, network)
         find_both(world, network)
@@ -125,14 +126,13 @@ def test_a_single_request_starts_at_once_beside_a_batch(engineer):
 
 def test_two_engineers_batches_get_equal_shares():
     world, had = Networked(8), Counter()
-    batch(world, [tariff(21 + number) for number in range(40)])
-    for number in range(40):
-        world.search(f"r{number}", tariff(100 + number), "bob")
+    batch(world, [tariff(201 + number) for number in range(60)])
+    batch(world, [tariff(100 + number) for number in range(90)], "bob", "c")
     world.run(10)
     for _ in range(40):
         world.run(TICK)
-        had.update(job.yields for job in world.tasks())
-    assert 0.7 < had[True] / had[False] < 1.4
+        had.update(job.request[0] for job in world.tasks())
+    assert 0.7 < had["b"] / had["c"] < 1.4
 
 
 def test_a_lost_task_is_done_again():

@@ -32,6 +32,9 @@ class Load(NamedTuple):
     lent: bool
     seniority: Seniority
     tasks: int = 0
+    """A batch's tasks count as one, since they search one after the other."""
+    lacks_next: bool = False
+    """All that it has to search is one such task."""
     reserved: bool = False
     """It has just been given a job that a request waits for."""
     computing: int = 0
@@ -212,12 +215,14 @@ class Workers(dict[str, WorkerRecord]):
 
     def _load(self, worker: WorkerRecord) -> Load:
         jobs = {name: order for name, order in worker.jobs.items() if not isinstance(order.job, TaskJob)}
-        load = Load(len(jobs), worker.lent_to is not None, worker.seniority, len(worker.jobs) - len(jobs))
+        queued = [order.job.is_queued for order in worker.jobs.values() if isinstance(order.job, TaskJob)]
+        tasks, lacks_next = queued.count(False) + any(queued), queued == [True] and not worker.seniority
+        load = Load(len(jobs), worker.lent_to is not None, worker.seniority, tasks, lacks_next)
         if not jobs:
             return load
         computing = [order.job for name, order in jobs.items() if worker.report(name).phase != "sharded"]
         return Load(
-            *load[:4],
+            *load[:5],
             self.now < worker.job_at + SLOW_JOB_SECONDS and any(order.awaited for order in jobs.values()),
             len(computing),
             sum(not (job.id in self._awaited or isinstance(job, ProblemJob)) for job in computing),

@@ -8,8 +8,8 @@ only of the end. So a task that is lost has left nothing half done, and another 
 import asyncio
 import logging
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import AsyncIterator, Iterator
+from contextlib import AsyncExitStack, asynccontextmanager, contextmanager
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -32,6 +32,7 @@ from rbfoundry.catalog.records import (
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem, ProblemId
 from rbfoundry.net.messages import Find, Turn
+from rbfoundry.worker import pace
 from rbfoundry.worker.offload import ChildFailed, Offload, Unable, setback_of
 from rbfoundry.worker.plans import listing
 from rbfoundry.worker.pricing import Pricing, best_start
@@ -94,16 +95,25 @@ class Task:
         origins = list(self._origins.values())
         await self._price(origins)
         searched = [origin for origin in origins if origin.part.cpu_seconds]
-        with self._stage("search"):
-            for done, origin in enumerate(searched):
-                left = self._began + job.seconds - self._now()
-                await self._search(origin, self._now() + left / (len(searched) - done))
+        async with self._in_turn():
+            with self._stage("search"):
+                for done, origin in enumerate(searched):
+                    left = self._began + job.seconds - self._now()
+                    await self._search(origin, self._now() + left / (len(searched) - done))
         while chosen := [(origin, one) for origin in origins for one in self._to_prove(origin)]:
             await self._price(await self._save(chosen))
         for origin in origins:
             self._keep(origin)
         _log.info("a task is done", extra={"job": job.id, "stages": self._stages})
         return tuple(map(self._turn, origins))
+
+    @asynccontextmanager
+    async def _in_turn(self) -> AsyncIterator[None]:
+        async with AsyncExitStack() as stack:
+            with self._stage("next"), pace.current().delegated():
+                if self._job.is_queued:
+                    await stack.enter_async_context(self._offload.queue)
+            yield
 
     def _now(self) -> float:
         return time.monotonic()
