@@ -73,9 +73,9 @@ def _kill_one_liar(note: Path) -> None:
     """It has been through the drills, and dies as it is about to lie."""
     attack, start_template = Liar.attack, template.child
 
-    def unused_template(name: str, program: str, delay: float) -> Child:
+    def unused_template(name: str, program: str) -> Child:
         """It is a new interpreter, so the workers must fork their nodes themselves."""
-        child = start_template(name, program, delay)
+        child = start_template(name, program)
         template.socket_name = None
         return child
 

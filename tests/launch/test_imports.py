@@ -19,7 +19,7 @@ def test_a_role_starts_without_the_modules_that_it_needs_late_or_never(role, spa
 import pathlib, sys, rbfoundry.cli.commands.search
 from rbfoundry.launch import local, roles
 roles.preload(roles.Role({role!r}), lasting=False)
-roles.live_template(lasting=False)
+roles.live_template()
 print(*sys.modules)
 """
     assert spared & set(subprocess.check_output([sys.executable, "-c", program], text=True).split()) == set()

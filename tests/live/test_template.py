@@ -13,7 +13,8 @@ import pytest
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
 from rbfoundry.launch.roles import live_template
-from rbfoundry.live import LocalHost, OriginPlan, host, run_live_async
+from rbfoundry.live import LocalHost, host, run_live_async
+from rbfoundry.live.report import KEPT_RUNS
 from rbfoundry.live.runner import Job
 from rbfoundry.system import template
 from rbfoundry.system.processes import fork
@@ -43,7 +44,7 @@ async def ask(folder, name="bracha", fault="byzantine:1", nice=0, started=lambda
         return nullcontext()
 
     problem = Problem.of_models((Model.parse(5, fault),))
-    job = Job([OriginPlan((), source(name))], problem, 0, str(folder), 120)
+    job = Job([((), source(name))], problem, 0, str(folder), 120)
     answer = await template.ask(msgspec.msgpack.encode(job), nice, watching)
     return answer and msgspec.msgpack.decode(answer)["outcome"]
 
@@ -104,8 +105,17 @@ async def test_runs_at_one_time_or_of_another_priority_have_runners_of_their_own
     assert {node.nice() for node in nodes_of(runners[2])} == {min(os.nice(0) + 3, 19)}
 
 
+async def test_a_runner_keeps_only_the_newest_runs(tmp_path, process):
+    for number in range(KEPT_RUNS):
+        (folder := tmp_path / str(number)).mkdir()
+        (folder / "report.json").write_text('{"outcome": "confirmed"}')
+        os.utime(folder, (0, number))
+    assert await ask(tmp_path / "new") == "confirmed"
+    assert {path.name for path in tmp_path.iterdir()} == {"new", *map(str, range(1, KEPT_RUNS))}
+
+
 async def test_a_run_that_is_cancelled_ends_with_its_nodes(tmp_path, process):
-    run = asyncio.create_task(ask(tmp_path))
+    run = asyncio.create_task(ask(tmp_path / "run"))
     while not (nodes := nodes_of(process)):
         await asyncio.sleep(0.001)
     run.cancel()
@@ -124,13 +134,20 @@ async def test_losing_the_template_stops_no_run(tmp_path, process):
     assert await ask(tmp_path / "after") is None
 
 
+async def test_a_paused_template_holds_a_worker_up_only_so_long(tmp_path, process, monkeypatch):
+    monkeypatch.setattr(template, "_RUNNER_SECONDS", 0.1)
+    process.suspend()
+    assert await ask(tmp_path / "run") is None
+
+
 async def test_another_users_process_is_not_taken_for_the_template(tmp_path, process, monkeypatch):
     user = os.geteuid()
     monkeypatch.setattr(os, "geteuid", lambda: user + 1)
-    assert await ask(tmp_path) is None
+    assert await ask(tmp_path / "run") is None
     assert process.children() == []
 
 
-def test_the_template_is_safe_to_fork(process):
+async def test_the_template_is_safe_to_fork(tmp_path, process):
+    assert await ask(tmp_path / "run") == "confirmed"
     assert process.num_threads() == 1
     assert process.net_connections("tcp") == []

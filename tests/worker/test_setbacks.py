@@ -11,12 +11,14 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from msgspec import msgpack
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import AuditJob, CheckJob, ReproveJob, ResizeJob, encode, text_digest
 from rbfoundry.core.problem import Problem
 from rbfoundry.core.verdict import Reason
+from rbfoundry.live import runner
 from rbfoundry.net import timing
 from rbfoundry.net.messages import Advice, JobOrder, Lead, Orders, Policy, Polled
 from rbfoundry.search.searcher import Searcher
@@ -109,17 +111,20 @@ def test_a_live_run_that_does_not_finish_is_handed_back_with_its_reason(monkeypa
     catalog = Catalog()
     catalog.offer(BRACHA)
     result = {"outcome": "unfinished", "reason": "a node was lost", "seconds": 1}
-    monkeypatch.setattr("rbfoundry.live.runner.Job.run", lambda _: result)
+    monkeypatch.setattr("rbfoundry.live.runner.run_alone", lambda _: msgpack.encode(result))
     report = catalog.work(live_job(BRACHA), tmp_path)
     assert (report.setback, "a node was lost" in report.why, catalog.counts.live_runs) == ("unable", True, 0)
 
 
 async def test_a_live_run_that_needs_more_than_the_usual_time_finishes_in_the_end(monkeypatch, tmp_path):
-    def slow(job):
-        outcome = "confirmed" if job.seconds > 1000 else "unfinished"
-        return {"outcome": outcome, "reason": "", "seconds": min(job.seconds, 1000), "drills": 8000}
+    def slow(request):
+        seconds = msgpack.decode(request, type=runner.Job).seconds
+        outcome = "confirmed" if seconds > 1000 else "unfinished"
+        return msgpack.encode(
+            {"outcome": outcome, "reason": "", "seconds": min(seconds, 1000), "drills": 8000}
+        )
 
-    monkeypatch.setattr("rbfoundry.live.runner.Job.run", slow)
+    monkeypatch.setattr(runner, "run_alone", slow)
     catalog = Catalog()
     catalog.offer(BRACHA)
     session, prover = catalog.session(), proving.Prover("worker", None, None, Offload())

@@ -26,15 +26,13 @@ WORKER_NICENESS = 10
 """Workers fill every core, and the replicas and the coordinator must never queue behind them."""
 GIL_SECONDS = 0.001
 SHARD_MIB = 2048
-TEMPLATE_DELAY_SECONDS = 0.5
-"""In one command's own cluster. A quick answer then shares no core with the template's loading."""
 
 _MODULES = {
     Role.REPLICA: ["rbfoundry.replica.process", "rbfoundry.catalog.application"],
     Role.COORDINATOR: ["rbfoundry.web.server"],
     Role.WORKER: ["rbfoundry.worker.process"],
 }
-_WORKERS_LATER_MODULES = ["rbfoundry.live", "rbfoundry.search.plans.solving"]
+_WORKERS_LATER_MODULES = ["rbfoundry.search.plans.solving"]
 
 
 def preload(role: Role, *, lasting: bool = True) -> None:
@@ -46,10 +44,10 @@ def preload(role: Role, *, lasting: bool = True) -> None:
         importlib.import_module(module)
 
 
-def live_template(*, lasting: bool = True) -> Child:
+def live_template() -> Child:
     """Its runners make the live runs. Keep it running beside the workers that this process will fork."""
     program = "from rbfoundry.live import runner; runner.serve_template(sys.argv[1])"
-    return template.child("live-template", program, 0.0 if lasting else TEMPLATE_DELAY_SECONDS)
+    return template.child("live-template", program)
 
 
 def run_replica(

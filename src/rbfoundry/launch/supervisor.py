@@ -164,7 +164,7 @@ def _parent(plan: Plan, role: Role, gate: int, lock: int, metrics: _MetricsPorts
     """The roles start once the pipe `gate` closes, and they all hold `lock`."""
     roles.preload(role, lasting=plan.lasting)
     count, may_resize = WorkerCount(plan.data, plan.workers), plan.lasting and role is Role.WORKER
-    helpers = [roles.live_template(lasting=plan.lasting)] if role is Role.WORKER else []
+    helpers = [roles.live_template()] if role is Role.WORKER else []
 
     @lru_cache(maxsize=1)
     def children(workers: int) -> list[Child]:
@@ -176,7 +176,7 @@ def _parent(plan: Plan, role: Role, gate: int, lock: int, metrics: _MetricsPorts
             keep = [lock, *(sock.fileno() for sock in sockets if sock)]
             main = partial(_logged, plan, name, partial(run, *sockets))
             made.append(Child(name, main, keep, needed=name != "learner"))
-        return [*helpers, *made] if plan.lasting else [*made, *helpers]
+        return [*helpers, *made]
 
     os.read(gate, 1)
     family = Family(children(count.read()), plan.restart, plan.data / "run")

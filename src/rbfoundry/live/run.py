@@ -28,8 +28,9 @@ from rbfoundry.live.play import Play
 from rbfoundry.live.report import LiveResult, write_folder
 from rbfoundry.live.script import Script
 from rbfoundry.live.subject import Subject, placement_of
+from rbfoundry.system import timeouts
 
-DEADLINE_SECONDS = 120.0
+DEADLINE_SECONDS = timeouts.LIVE_RUN
 _MOST_HOPS = 200  # one after another in a run; the time that they take is added to its limit
 
 

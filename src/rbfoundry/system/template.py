@@ -11,7 +11,6 @@ import signal
 import socket
 import struct
 import sys
-import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from contextlib import AbstractContextManager, closing, suppress
@@ -25,18 +24,20 @@ socket_name: str | None = None
 _PEER = struct.Struct("iII")  # a process, its user and its group
 _NUMBER_BYTES = 4
 _GREETING_SECONDS = 1.0  # so that a caller which has been paused holds up no other for long
+_RUNNER_SECONDS = 5.0  # after which a caller does without a template or a runner that has been paused
 _FREE = b"\0"
 
 
-def child(name: str, program: str, delay: float) -> Child:
-    """After `delay` seconds it runs the Python text `program`, whose one argument is `socket_name`."""
+def child(name: str, program: str) -> Child:
+    """It runs the Python text `program`, which passes its argument to `serve`. Callers queue meanwhile."""
     global socket_name
-    socket_name = f"rbfoundry-{name}-{secrets.token_hex(8)}"
-    command = [sys.executable, "-P", "-c", f"import sys; sys.path[:] = {sys.path!r}; {program}", socket_name]
+    socket_name = address = f"rbfoundry-{name}-{secrets.token_hex(8)}"
 
     def run() -> None:
-        time.sleep(delay)
-        os.execv(sys.executable, command)
+        listener = socket.create_server(f"\0{address}", family=socket.AF_UNIX, backlog=socket.SOMAXCONN)
+        listener.set_inheritable(True)
+        text = f"import sys; sys.path[:] = {sys.path!r}; {program}"
+        os.execv(sys.executable, [sys.executable, "-P", "-c", text, str(listener.fileno())])
 
     return Child(name, run, needed=False)
 
@@ -57,17 +58,16 @@ async def ask(
         reader, writer = await asyncio.open_unix_connection(sock=line.dup())
         with closing(writer):
             writer.write(struct.pack("b", os.nice(0) + nice) + _framed(request))
-            with watching(int.from_bytes(await reader.readexactly(_NUMBER_BYTES))):
+            runner = await asyncio.wait_for(reader.readexactly(_NUMBER_BYTES), _RUNNER_SECONDS)
+            with watching(int.from_bytes(runner)):
                 return await _read_framed(reader)
     return None
 
 
-def serve(name: str, title: str, be_runner: Callable[[socket.socket], None]) -> None:
+def serve(descriptor: str, title: str, be_runner: Callable[[socket.socket], None]) -> None:
     """Pass each caller to the oldest free runner of its priority, or to a new one."""
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)
-    listener = socket.socket(socket.AF_UNIX)
-    listener.bind(f"\0{name}")
-    listener.listen(socket.SOMAXCONN)
+    listener = socket.socket(fileno=int(descriptor))
     runners = defaultdict[int, list[socket.socket]](list)  # by niceness
 
     def become_runner(callers: socket.socket, niceness: int) -> None:

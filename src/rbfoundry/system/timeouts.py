@@ -16,6 +16,10 @@ KEEPALIVE_PROBE = 10
 SILENT_PEER = 30
 """The kernel ends a connection whose far end has taken nothing, or answered no probe, for this long."""
 
+# Live runs
+LIVE_RUN = 120.0
+"""For a live run's nodes, unless its caller gives them longer."""
+
 # Engineers' calls
 LEDGER_CALL = 2.0
 """A coordinator waits this long for the ledger, and then answers 503."""

@@ -13,7 +13,7 @@ from dataclasses import replace
 from functools import partial
 from itertools import accumulate
 from pathlib import Path
-from typing import Any, assert_never
+from typing import assert_never
 
 from msgspec import msgpack, structs
 
@@ -47,7 +47,7 @@ from rbfoundry.ledger.application import FORMAT_VERSION
 from rbfoundry.net.messages import JobOrder, JobReport
 from rbfoundry.proof.prove import judge
 from rbfoundry.recheck import Recheck
-from rbfoundry.system import template
+from rbfoundry.system import template, timeouts
 from rbfoundry.worker import offers, pace, preparing, rewriting
 from rbfoundry.worker.indexing import index
 from rbfoundry.worker.offload import Offload, Refusal, Unable, setback_of
@@ -111,43 +111,38 @@ async def do(order: JobOrder, session: Session, prover: Prover, folder: Path, ke
 
 
 async def _run_live(job: LiveJob, nice: int, session: Session, offload: Offload, folder: Path) -> None:
-    # It takes 75 ms to load, and `--first` does without.
-    from rbfoundry.live import OriginPlan, prune_runs, runner
-    from rbfoundry.live.run import DEADLINE_SECONDS
-
-    seed, seconds = secrets.randbelow(2**31), DEADLINE_SECONDS * 2 ** session.overruns[job.key]
+    seed, seconds = secrets.randbelow(2**31), timeouts.LIVE_RUN * 2 ** session.overruns[job.key]
     folder = folder / "live" / f"{job.key[:16]}-{seed}"
     sources = await _texts_of(job, session)
-    given = [OriginPlan(text.ranks, sources[text.digest]) for text in job.texts]
+    given = [(text.ranks, sources[text.digest]) for text in job.texts]
     if job.problem.is_threshold:
-        name, text = "protocol.rbp", given[0].source
+        name, text = "protocol.rbp", given[0][1]
     else:
         name, text = "network.toml", job.problem.network_text
-    run = runner.Job(given, job.problem, seed, str(folder.absolute()), seconds)
+    request = msgpack.encode((given, job.problem, seed, str(folder.absolute()), seconds))  # a `runner.Job`
     try:
         folder.mkdir(parents=True, exist_ok=True)
         (folder / name).write_text(text, encoding="utf-8")  # A full disk shows at once.
-        if answer := await template.ask(msgpack.encode(run), nice, pace.current().watching):
-            report = msgpack.decode(answer)
-        else:
-            report = await offload.in_child("live run", run.run, dict[str, Any], nice)
+        if (answer := await template.ask(request, nice, pace.current().watching)) is None:
+            from rbfoundry.live import runner  # It takes 150 ms to load, and is seldom needed here.
+
+            answer = await offload.in_child("live run", partial(runner.run_alone, request), bytes, nice)
     except BaseException:
         shutil.rmtree(folder, ignore_errors=True)
         raise
-    prune = partial(prune_runs, folder.parent)
+    report = msgpack.decode(answer)
     if report["outcome"] == "unfinished":
         if report["seconds"] >= seconds:
             session.overruns[job.key] += 1
-        await offload.on_thread(prune)
         raise Unable(f"the run did not finish: {report['reason']}")
     report["ledger_format"] = FORMAT_VERSION  # The catalog counts no confirmation by an earlier release.
     if not job.problem.is_threshold:
-        report["plans"] = [api.LiveRun.plan_name(job.problem.ranked(one.ranks), one.source) for one in given]
+        report["plans"] = [api.LiveRun.plan_name(job.problem.ranked(ranks), text) for ranks, text in given]
     result = api.LiveRun(report["outcome"], session.stamp.worker, str(folder), time.time(), report)
     # Once it has a result, which may be a violation, that is saved even if the job is taken away.
     saving = asyncio.ensure_future(session.write(_saving(job, session, result)))
     saving.add_done_callback(lambda _: saving.cancelled() or saving.exception())
-    await asyncio.gather(asyncio.shield(saving), offload.on_thread(prune))
+    await asyncio.shield(saving)
 
 
 async def _texts_of(job: LiveJob, session: Session) -> dict[str, str]:
