@@ -63,7 +63,7 @@ reading_options = all_of(
         callback=_pairs,
         help=(
             "Take group, controller, size, kind, count, crashes, liars, uniform, budget, steps, network, "
-            "delay, status, region, address or port from this column: a header, a letter, or none."
+            "delay, status, region, address, port or options from this column: a header, a letter, or none."
         ),
     ),
     click.option(

@@ -25,6 +25,7 @@ from rbfoundry.fleet.addresses import file_name
 from rbfoundry.fleet.differences import Provers, Trust, cautions, differences, in_the_roster, over_limits
 from rbfoundry.fleet.epochs import Roster, Signer
 from rbfoundry.fleet.inventory import Group
+from rbfoundry.fleet.node_options import Options, prefixes
 from rbfoundry.fleet.orders import Earlier, Orders
 from rbfoundry.fleet.present import has_retired, how_to_copy_back, require_unsigned, standing_orders
 from rbfoundry.fleet.records import EpochRecord, Provenance, record_of
@@ -57,9 +58,12 @@ class NextEpoch(NamedTuple):
     keys_due: tuple[bytes, ...] = ()
     before: Roster | None = None
     needs_all_up: bool = False  # in the epoch before it
+    options: Options = ()
 
     def record(self, proposal: str | None) -> EpochRecord:
-        return EpochRecord("", proposal, self.choice.is_pinned, self.keys_due, self.choice.provenance)
+        return EpochRecord(
+            "", proposal, self.choice.is_pinned, self.keys_due, self.choice.provenance, self.options
+        )
 
 
 class MustFollow(InputError):
@@ -141,6 +145,9 @@ class Decider:
                 others.append("only that key can show that all are up, so give the option again afterwards")
                 is_renewing = needs_all_up = False
         others += _ordered(before, orders)
+        others += ["its node options have changed"] * (
+            record_of(self._folder, before).options != group.options
+        )
         if archive := self._archive_for(before, orders):
             others.append(f"it gets the archive {archive.hex()[:16]}, so restart each controller with it")
         rises = list(installed.rises(group.network, before, bundle)) if group.network and home else []
@@ -312,6 +319,9 @@ class Decider:
             last = epochs.with_signer(self._folder, before, self._signer)
         else:
             require_unsigned(self._folder, self._signer, group)
+        # Limits that the inventory has never spoken of were set with `keys`, and stay.
+        given = *group.options, *(record_of(self._folder, before).options if before else ())
+        is_limited = any(option == "prefix" for _, option, _ in given)
         try:
             roster, made = make_group(
                 name,
@@ -322,6 +332,7 @@ class Decider:
                 after=last,
                 bundle=choice.bundle,
                 network=installed.members_network(group.network) if group.network else None,
+                prefixes={one.name: prefixes(group.options, one.name) for one in members if is_limited},
                 new_keys=new_keys,
                 close=orders.close,
                 operator=self._signer.key,
@@ -345,7 +356,7 @@ class Decider:
             reasons = [*reasons, f"the key of {', '.join(lacking)} is not here, so keep the controller's own"]
         if roster.certificate.archive not in (None, self._archive_in(name)):
             reasons = [*reasons, f"its {epochs.ARCHIVE} is not here, so a new or emptied controller lacks it"]
-        return NextEpoch(roster, keys, choice, joined(reasons))
+        return NextEpoch(roster, keys, choice, joined(reasons), options=group.options)
 
     def _read(self, epoch: Path, any_key: bool) -> tuple[Roster, Bundle]:
         roster = self.roster_of(epoch)

@@ -125,7 +125,8 @@ def _with_epoch(
     epoch, network, digests = written[-1], entry.group.network, []
     roster = epochs.roster_of(epoch)
     bundle, request = epochs.bundle_of(epoch, roster), record_of(folder, roster).provenance
-    doubts = []
+    is_outdated = not entry.group.problem and record_of(folder, roster).options != entry.group.options
+    doubts = [f"its node options have changed since its epoch {roster.epoch}"] * is_outdated
     for name in GROUP_FILE, BUNDLE:
         digests.append(sha256(data := read_bytes(epochs.a_home_in(epoch) / name, "a file")).hexdigest())
         dossier.files[digests[-1]] = data

@@ -5,6 +5,7 @@ It carries the reason for it until a run has reported it, so such a run loses no
 """
 
 import os
+import shlex
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -32,7 +33,8 @@ from rbfoundry.controller.keys import public_key
 from rbfoundry.controller.upgrade.archive_file import ArchiveFile
 from rbfoundry.controller.upgrade.groups import EarlierGroup, load_any_group
 from rbfoundry.core.errors import InputError
-from rbfoundry.fleet.records import read_log
+from rbfoundry.fleet.node_options import Options, arguments
+from rbfoundry.fleet.records import read_log, record_of
 from rbfoundry.system.durable import locked, make_folder, new_folder
 
 Roster = Group | EarlierGroup
@@ -41,7 +43,7 @@ BUNDLE, KEYS = "protocol.bundle", "member.keys"
 ARCHIVE = "history.archive"  # in a group's folder, where the operator puts it
 _NEWS = ".unreported"
 
-_templates = Environment(  # Only names from `file_name` go into these.
+_templates = Environment(  # Only names from `file_name` and quoted words go into these.
     loader=PackageLoader("rbfoundry.fleet"), undefined=StrictUndefined, keep_trailing_newline=True
 )
 
@@ -181,8 +183,12 @@ def device_steps(folder: Path, name: str) -> dict[str, str]:
     if news_of(first) is not None or not isinstance(before := roster_of(first), Group):
         return dict.fromkeys(now.names, "start")
     old, new = (
-        {one.name: (one.key, one.address, its.archive) for one in its.members}
-        for its in (before.certificate, now.certificate)
+        {
+            one.name: (one.key, one.address, its.certificate.archive, arguments(options, one.name))
+            for one in its.certificate.members
+        }
+        for its in (before, now)
+        for options in [record_of(folder, its).options]
     )
     steps = {
         one: "start" if one not in old else "reload" if old[one] == new[one] else "restart" for one in new
@@ -279,7 +285,13 @@ def archive_in(folder: Path, name: str) -> bytes | None:
 
 
 def write_epoch(
-    folder: Path, group: Group, keys: list[StoredKeys], bundle: Bundle, signer: Signer, news: str
+    folder: Path,
+    group: Group,
+    keys: list[StoredKeys],
+    bundle: Bundle,
+    signer: Signer,
+    news: str,
+    options: Options = (),
 ) -> Path:
     """A controller whose key is not in `keys` gets no key file, and so keeps the one that it has.
 
@@ -303,7 +315,12 @@ def write_epoch(
                 (home / ARCHIVE).hardlink_to((epoch.parent / ARCHIVE).resolve())
             (home / "start").touch(0o755)
             for template, file in (("start", "start"), ("unit", f"rbfoundry-node-{group.name}.service")):
-                fields = {"group": group.name, "member": member, "archive": ARCHIVE * has_archive}
+                fields = {
+                    "group": group.name,
+                    "member": member,
+                    "archive": ARCHIVE * has_archive,
+                    "options": shlex.join(arguments(options, member)),
+                }
                 (home / file).write_text(_templates.get_template(f"{template}.j2").render(fields))
         for own in keys:
             (draft / own.member / KEYS).touch(0o600)

@@ -28,6 +28,7 @@ _SORTS = {
     "status": ("status", "since", "until"),
     "address": ("ip", "address", "host"),
     "port": ("port",),
+    "options": ("options",),
 }
 
 

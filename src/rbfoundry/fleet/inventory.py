@@ -35,6 +35,7 @@ from rbfoundry.fleet.links import Drawn, Links, is_a_table
 from rbfoundry.fleet.looks import check_looks
 from rbfoundry.fleet.members import count_members, missing, size_of
 from rbfoundry.fleet.networks import read_problem, read_text, sites_in
+from rbfoundry.fleet.node_options import Options, read_options
 from rbfoundry.fleet.outside import Outside
 from rbfoundry.fleet.questions import Interview, Key, Question, key_name
 from rbfoundry.fleet.reading import OUT, Entry, Reading, ReadOptions, Table
@@ -75,6 +76,7 @@ class Group:
     max_delay: int | None = None
     signed: bool = False  # It has liars, and its protocol may rely on the origin's signature.
     links: tuple[Link, ...] = ()  # from a table of links, with their rents and those that could be bought
+    options: Options = ()  # read only for a rollout
 
     @property
     def fault(self) -> str | None:
@@ -366,10 +368,11 @@ def _group(entries: list[Entry], reading: Reading, links: Links, folder: Path) -
             api.Question(n, faults, 0).require_askable()
     except InputError as error:
         problems.append(f"{entries[0].place()}: {error}")
-    roster = None
+    roster = options = None
     if reading.options.rosters and n and not problems:
         size = n
         roster = settled(lambda: read_roster(live, size, lambda: values.agreed("port", cells.whole_number)))
+        options = settled(lambda: read_options(live))
     name = Counter(entry.name for entry in entries).most_common(1)[0][0]
     problem = "; ".join(problems) or None
     group = Group(
@@ -379,7 +382,7 @@ def _group(entries: list[Entry], reading: Reading, links: Links, folder: Path) -
     group = replace(
         group, signed=reading.options.signed and has_liars, links=tuple(drawn.links if drawn else ())
     )
-    return group, not (problems or unread)
+    return replace(group, options=options or ()), not (problems or unread)
 
 
 def _with_questions(read: tuple[Group, bool], key: str, questions: list[Question]) -> Group:

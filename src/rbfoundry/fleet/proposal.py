@@ -155,6 +155,8 @@ def _edits(old: Group, new: Group) -> Iterator[str]:
             yield new.problem or "it can be read now"
         return
     yield from roster_changes(old.roster, new.roster)
+    if old.options != new.options:
+        yield "its node options were edited"
     for field, words in _REQUIREMENTS.items():
         if getattr(old, field) != (value := getattr(new, field)):
             yield f"its {words} is now {'blank' if value is None else value}"

@@ -27,6 +27,7 @@ from rbfoundry.controller.keys import sign, verify
 from rbfoundry.controller.upgrade.groups import EarlierGroup
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet.addresses import file_name
+from rbfoundry.fleet.node_options import Options
 from rbfoundry.system.durable import write_file
 
 LOG = "applied.log"  # No group's folder has a dot in its name.
@@ -71,6 +72,7 @@ class EpochRecord(Struct, frozen=True, omit_defaults=True):
     is_pinned: bool = False  # Its protocol was put back, and stays for as long as it serves.
     keys_due: tuple[bytes, ...] = ()  # the public keys that a renewal has yet to replace
     provenance: Provenance | None = None
+    options: Options = ()
 
 
 def _record_path(folder: Path, certificate: Certificate) -> Path:

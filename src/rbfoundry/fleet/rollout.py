@@ -144,7 +144,9 @@ class Rollout:
                 write_record(self.folder, epoch.roster, epoch.record(entry.proposal))
                 bundle = epoch.choice.bundle
                 self._told.append(
-                    epochs.write_epoch(self.folder, epoch.roster, epoch.keys, bundle, self.signer, epoch.why)
+                    epochs.write_epoch(
+                        self.folder, epoch.roster, epoch.keys, bundle, self.signer, epoch.why, epoch.options
+                    )
                 )
                 write_file(self.signer.log_mark(epoch.roster.certificate), b"")
         write_credential(self.folder, status_key)

@@ -7,7 +7,7 @@ from rbfoundry.fleet.cells import BROADCAST, UNIT
 from rbfoundry.fleet.grid import fold, unstressed
 
 REQUIREMENTS = ("kind", "count", "crashes", "liars", "uniform", "budget", "steps", "network", "delay")
-ROLES = ("group", "controller", "size", *REQUIREMENTS, "status", "region", "address", "port")
+ROLES = ("group", "controller", "size", *REQUIREMENTS, "status", "region", "address", "port", "options")
 LINK_TITLES = "From, To, Price and Delay (ms)"
 
 IDENTIFIERS = ("serial", "id", "host", "ip", "address")
@@ -132,6 +132,7 @@ _SORTS = {
     "port": re.compile(
         r"((tcp|(tcp )?ip|listen(ing|er)?|broadcast|rbfoundry|controller) )?port( number| no| nr)?"
     ),
+    "options": re.compile("(node|rbfoundry) options"),
     # The rest give no value. `columns` says which cells are harmless under each.
     "product": _titled(
         "type|class|(sub)?category|role|function|model|product|(short )?desc(ription)?|(comms? )?protocol"
