@@ -74,7 +74,7 @@ def test_groups_with_liars_get_signed_protocols_and_every_output_says_so(desk, a
 
     desk.change("--signed")
     _, page = dossier(desk, "--signed")
-    assert page.count("signs two values counts as a liar") == 2
+    assert page.count("signs two values counts as a liar") == 3  # both protocols, and the drawn group
     assert "proved those groups' protocols again" in check(desk, "--prove")
     assert set(states(desk.roll("--signed")).values()) == {"unchanged"}
 
@@ -98,4 +98,4 @@ def test_an_unsigned_rollout_still_stands_and_moves_only_as_to_any_cheaper_proto
     assert "counts as a liar" not in dossier(desk, "--signed")[1]
     assert states(desk.change("--signed")) == {"North": "unchanged", "Moor": "changed", "Weir": "unchanged"}
     assert "signed" in desk.change("--signed", "--renew-protocol", "Weir")["Weir"]["protocol"]
-    assert dossier(desk, "--signed")[1].count("signs two values counts as a liar") == 2
+    assert dossier(desk, "--signed")[1].count("signs two values counts as a liar") == 3
