@@ -1,6 +1,7 @@
 """A batch loses no question, answers each once, and can be sent, read and cancelled again at any point."""
 
 import pytest
+from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import batches
@@ -119,3 +120,13 @@ def test_after_a_dispute_the_answers_are_told_again(bench):
     bench.live(evidence("bracha").verdict.key, "violated")
     assert bench.ask(c.AwaitBatch("b", cursor))
     assert endings(bench, cursor) == [(0, "none-found")]
+
+
+def test_a_network_is_prepared_once_for_all_batches_but_each_question_is_tested(bench):
+    submit(bench, NETWORK)
+    prepare(bench, *preparing(bench))
+    again, bad = replace(NETWORK, seconds=5, label="again"), replace(NETWORK, seconds=-1)
+    submit(bench, again, bad, IMPOSSIBLE, first=1)
+    assert [job.questions for job in preparing(bench)] == [((3, IMPOSSIBLE),)]
+    assert bench.request("b.1").lower_bounds == bench.request("b.0").lower_bounds
+    assert (bench.request("b.1").question.seconds, endings(bench)) == (5, [(2, "refused")])

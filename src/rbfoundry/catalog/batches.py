@@ -1,14 +1,15 @@
 """Batches: questions that are saved as they came, and the order in which their requests ended.
 
 A question on a network takes up to seconds to prepare, so it waits in a stored job until a worker has done
-that. It counts as open from the start, and becomes a request when the job ends.
+that. It counts as open from the start, and becomes a request when the job ends. The result is kept for the
+next batch that asks the same.
 """
 
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from itertools import islice
 
-from msgspec import to_builtins
+from msgspec import UNSET, to_builtins
 from msgspec.structs import replace
 
 from rbfoundry import api
@@ -44,10 +45,10 @@ def submit(tables: Tables, command: SubmitBatch) -> api.Batch:
     for index, (question, prepared) in enumerate(
         zip(part.questions, command.prepared, strict=True), part.first
     ):
-        digest = bytes.fromhex(text_digest(encode(to_builtins(question)).hex()))[:16]
+        digest = bytes.fromhex(_digest(question))[:16]
         if index >= record.size:
             tables.batched.put(f"{name}/{place(index)}", digest)
-            new.append((index, question, prepared))
+            new.append((index, question, prepared or tables.prepared.get(_preparing(question))))
         elif tables.batched[f"{name}/{place(index)}"] != digest:
             raise api.Conflict(f"batch {name} already has a different question at {index:,}")
     if new and record.cancelled:
@@ -60,6 +61,17 @@ def submit(tables: Tables, command: SubmitBatch) -> api.Batch:
     _order_preparing(tables, name, record.engineer, unprepared, QUESTIONS_A_JOB)
     _admit(tables, name, (item for item in new if item[2] is not None))
     return _summary(tables, name)
+
+
+def _digest(question: api.Question) -> str:
+    return text_digest(encode(to_builtins(question)).hex())
+
+
+def _preparing(question: api.Question) -> str:
+    """Names what its preparation depends on."""
+    return _digest(
+        replace(question, label="", seconds=None, seed=None, first=False, offered=UNSET, live=UNSET)
+    )
 
 
 def _order_preparing(
@@ -82,6 +94,9 @@ def save_prepared(tables: Tables, command: SavePrepared) -> None:
     results = (f"it could not be prepared: {command.given_up}",) if command.given_up else command.results
     if len(results) != len(job.questions):
         raise InputError("expected one result for each question")
+    for (_, question), result in zip(job.questions, results, strict=True):
+        if isinstance(result, Prepared):
+            tables.prepared.put(_preparing(question), result)
     _end_preparing(tables, job, results)
 
 
@@ -101,6 +116,7 @@ def _admit(
         with _refusing(tables, batch, index):
             if not isinstance(prepared, Prepared):
                 raise InputError(prepared)
+            question.require_askable()
             if tables.requests.get(name):
                 raise InputError(f"the id {name} already names a request that is not of this batch")
             question = replace(question, n=prepared.n, faults=prepared.faults)

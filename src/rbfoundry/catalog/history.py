@@ -61,7 +61,8 @@ def _bests(fronts: Fronts, record: RequestRecord, newest: float = math.inf) -> I
         for _, name in new:
             known = [entry for at, entry in entries[name] if at <= seconds]
             best[name] = [min(known, key=lambda e: rank_of(question, e.costs, e.lines))] * len(alike[name])
-            fitting[name] = [entry for origin in alike[name] if (entry := chosen(question, known, origin))]
+            plans = {own: chosen(question, known, own) for own in {one.installed for one in alike[name]}}
+            fitting[name] = [entry for origin in alike[name] if (entry := plans[origin.installed])]
         if len(best) == len(alike):
             served = [*chain(*fitting.values())] or [*chain(*best.values())]
             cost = round(sum(entry.cost for entry in served) / len(served), 1)

@@ -14,6 +14,7 @@ from rbfoundry.catalog.records import (
     CheckNumber,
     CheckRecord,
     VerdictRecord,
+    task_id,
     unpack_verdict,
 )
 from rbfoundry.catalog.tables import EVERYONE, Tables, place
@@ -31,6 +32,14 @@ def enqueue(tables: Tables, job: AnyJob) -> None:
 def dequeue(tables: Tables, job_id: str) -> None:
     tables.jobs.delete(job_id)
     tables.touch("job", job_id)
+
+
+def resume(tables: Tables, *subjects: str) -> None:
+    """Background work stays cancelled only until a request has to wait for it."""
+    for name in map(task_id, subjects):
+        if tables.cancelled.get(name) is not None:
+            tables.cancelled.delete(name)
+            tables.touch("cancelled", name)
 
 
 def require_slots(tables: Tables, engineer: str, count: int) -> None:

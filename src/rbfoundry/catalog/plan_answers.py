@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import problems, proofs, repeats, runs, starts
 from rbfoundry.catalog.fronts import Fronts, name_of, stands, still_stands
-from rbfoundry.catalog.jobs import enqueue
+from rbfoundry.catalog.jobs import enqueue, resume
 from rbfoundry.catalog.preferences import chosen
 from rbfoundry.catalog.records import (
     Indexed,
@@ -22,11 +22,23 @@ from rbfoundry.catalog.records import (
 )
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.catalog.verdicts.standing import is_ruled_out
+from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem, ProblemId
 from rbfoundry.language.parse import is_signed
 
 RETRACTED = "a plan of this answer has since been disputed or withdrawn, or awaits a new proof: ask again"
 UNSAFE = "The installed plan from {} has no proof under these faults, and may be unsafe."
+_SHELF = "network"
+
+
+def origins(question: api.Question, given: Origins | None) -> Origins:
+    if not (given and given.each):
+        raise InputError("expected origins for a question on a network")
+    return given
+
+
+def shelf(record: RequestRecord) -> str:
+    return _SHELF
 
 
 def is_known(tables: Tables, fronts: Fronts, record: RequestRecord) -> bool:
@@ -40,10 +52,8 @@ def has_untried(tables: Tables, fronts: Fronts, record: RequestRecord) -> bool:
 
 
 def drawn(fronts: Fronts, record: RequestRecord) -> RequestRecord:
-    each = tuple(
-        replace(origin, plan=chosen(record.question, fronts.standing(origin.problem_id), origin))
-        for origin in record.origins.each
-    )
+    plan_for = cache(lambda name, installed: chosen(record.question, fronts.standing(name), installed))
+    each = tuple(replace(one, plan=plan_for(one.problem_id, one.installed)) for one in record.origins.each)
     outcome: api.Outcome = "found" if all(origin.plan for origin in each) else "none-found"
     return replace(record, origins=replace(record.origins, each=each), outcome=outcome)
 
@@ -57,12 +67,10 @@ def handed_out(tables: Tables, fronts: Fronts, record: RequestRecord) -> tuple[R
     """A key has a price under each tariff. Its report shows those of the latest answer that holds it."""
     starts.note_shown(tables, record.origins)
     repeats.note_answer(tables, record)
-    homes = dict[str, dict[str, ProblemId]]()
+    homes, key_of = dict[str, dict[str, ProblemId]](), cache(partial(proofs.key_of_plan, tables))
     for origin in record.origins.each:
         if origin.plan:
-            homes.setdefault(proofs.key_of_plan(tables, origin.plan.digest), {})[origin.name] = (
-                origin.problem_id
-            )
+            homes.setdefault(key_of(origin.plan.digest), {})[origin.name] = origin.problem_id
     for key, by_origin in homes.items():
         earlier = tables.plan_homes.get(key)
         name = earlier[1] if earlier and earlier[1] in by_origin else next(iter(by_origin))
@@ -91,7 +99,29 @@ def ranked(record: RequestRecord, ranks: tuple[str, ...]) -> Problem:
     return Problem(question.n, question.faults, question.network or "", ranks, record.origins.is_signed)
 
 
-def reopened(tables: Tables, record: RequestRecord) -> Origins | None:
+def stays_open(tables: Tables, answer: RequestRecord, awaited: list[LiveJob]) -> bool:
+    """The plans are fixed for their run. If one no longer stands, the request searches again."""
+    if answer.state == "confirming" and (without_plans := _reopened(tables, answer)):
+        record = replace(answer, state="searching", outcome=None, origins=without_plans)
+    elif awaited:
+        runs.order(tables, awaited)
+        resume(tables, awaited[0].id)
+        record = replace(answer, state="confirming", origins=replace(answer.origins, run=awaited[0].id))
+    else:
+        return False
+    if record != tables.requests[record.id]:
+        tables.requests.put(record.id, record)
+        tables.touch("request", record.id)
+    return True
+
+
+def waiting_for(tables: Tables, fronts: Fronts, job: LiveJob | ReproveJob) -> str | None:
+    records = (tables.requests[request_id] for request_id in tables.open.values(f"{_SHELF}/"))
+    first = job.request if isinstance(job, LiveJob) else ""
+    return next((r.id for r in records if r.id == first or r.origins.run == job.id), None)
+
+
+def _reopened(tables: Tables, record: RequestRecord) -> Origins | None:
     """Its origins without their plans, if one no longer stands. If that is final, the search begins anew."""
     origins = record.origins
     if standing(tables, record) == [origin for origin in origins.each if origin.plan]:
@@ -126,7 +156,7 @@ def order_pricing(tables: Tables, record: RequestRecord, origin: Origin, copy: I
         tables.meta.winners_reviewed = tables.meta.generation, True  # Its end starts another review.
 
 
-def note_design(tables: Tables, record: RequestRecord) -> None:
+def note_asked(tables: Tables, record: RequestRecord) -> None:
     """A network goes by its first request that has a label, and until then by its latest."""
     name = text_digest(
         " ".join(sorted(origin.problem_id for origin in record.origins.of_whole_network().each))
@@ -140,16 +170,20 @@ def view(tables: Tables, fronts: Fronts, record: RequestRecord, request: api.Req
     """Adds the plans to the `request`'s view."""
     origins, proven = record.origins, standing(tables, record)
     live = proofs.latest_run(tables, runs.key_of_plans(proven), record.rigour)
+    names = {origin.name for origin in proven}
     text_of, proof_of = cache(tables.texts.__getitem__), cache(partial(proofs.proof_of, tables))
     shown, retracted = list[api.Plan](), dict[str, None]()
     for origin, entry in ((origin, origin.plan) for origin in origins.each if origin.plan):
         text = text_of(entry.digest)
-        if origin not in proven or (proof := proof_of(entry.digest)) is None:
+        if origin.name not in names or (proof := proof_of(entry.digest)) is None:
             retracted[text.proofs[0].key] = None
             continue
         costs = entry.cost, entry.time, entry.costs[2], proof.messages, proof.steps
         marks = entry.cost == origin.lower_bound, (entry.digest, entry.order) == origin.installed
-        evidence = replace(proofs.shown(tables, proof), fault=" or ".join(record.question.faults), live=live)
+        builds = proof.checker_build, proof.rechecker_build
+        evidence = api.Proof(
+            " or ".join(record.question.faults), proof.key, proof.steps, proof.states, *builds, live
+        )
         kinds = text.offered, is_signed(text.source)
         shown.append(
             api.Plan(origin.name, origin.ranks, text.source, proof.key, *costs, *marks, evidence, *kinds)

@@ -8,7 +8,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from rbfoundry.api import Found, Question
-from rbfoundry.catalog.records import MOST_STEPS, Costs, Indexed, Origin
+from rbfoundry.catalog.records import MOST_STEPS, Costs, Indexed, Order, Origin
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.theorems import lower_bound
 
@@ -47,14 +47,14 @@ def winner_of(question: Question, entries: Iterable[Entry]) -> Entry | None:
     return min(admitted, key=lambda entry: rank_of(question, entry.costs, entry.lines), default=None)
 
 
-def chosen(question: Question, entries: list[Indexed], origin: Origin) -> Indexed | None:
-    """The entry that answers for an origin: its winner, or an installed plan that is nearly as good."""
+def chosen(question: Question, entries: list[Indexed], own: tuple[str, Order] | None) -> Indexed | None:
+    """The entry that answers for an origin: its winner, or the installed plan if that is nearly as good."""
     winner = winner_of(question, entries)
-    installed = winner_of(question, (e for e in entries if (e.digest, e.order) == origin.installed))
-    if winner is None or installed is None:
+    installed = own and winner_of(question, (e for e in entries if (e.digest, e.order) == own))
+    if winner is None or not installed:
         return winner
-    best, own = (question.rank(entry.cost, entry.time, entry.lines)[0] for entry in (winner, installed))
-    return installed if 100 * best > (100 - WORTH_A_CHANGE) * own else winner
+    best, its = (question.rank(entry.cost, entry.time, entry.lines)[0] for entry in (winner, installed))
+    return installed if 100 * best > (100 - WORTH_A_CHANGE) * its else winner
 
 
 def is_optimal(question: Question, costs: Costs, alike: list[Origin]) -> bool:

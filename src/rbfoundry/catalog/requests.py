@@ -20,15 +20,11 @@ from rbfoundry.catalog import history, jobs, plan_answers, problems, runs, size_
 from rbfoundry.catalog.commands import Cancel, SaveOffers, Submit
 from rbfoundry.catalog.fronts import Fronts
 from rbfoundry.catalog.records import (
-    BACKGROUND_AUDIT,
     LiveJob,
     OffersJob,
-    Origin,
     Origins,
     ReproveJob,
     RequestRecord,
-    other_sizes,
-    task_id,
 )
 from rbfoundry.catalog.tables import EVERYONE, Tables, place
 from rbfoundry.core.errors import InputError
@@ -42,6 +38,15 @@ REVIEW_PAGE, REVIEW_BYTES = 256, 2 << 20
 class Answers(Protocol):
     """What differs between the answer for a size (size_answers.py) and on a network (plan_answers.py)."""
 
+    def origins(self, question: api.Question, given: Origins | None, /) -> Origins:
+        """Those of a new request. Raises InputError."""
+
+    def shelf(self, record: RequestRecord, /) -> str:
+        """Under which name it is listed while it is open."""
+
+    def note_asked(self, tables: Tables, record: RequestRecord, /) -> None:
+        """List in the atlas a new request that no theorem rules out."""
+
     def is_known(self, tables: Tables, fronts: Fronts, record: RequestRecord, /) -> bool:
         """Whether a new request needs no search."""
 
@@ -54,6 +59,12 @@ class Answers(Protocol):
     def live_jobs(self, tables: Tables, fronts: Fronts, record: RequestRecord, /) -> list[LiveJob]:
         """The runs that its answer needs, whether or not they have been made."""
 
+    def stays_open(self, tables: Tables, answer: RequestRecord, awaited: list[LiveJob], /) -> bool:
+        """Whether it may not close yet, given the runs that it awaits. It stores what that changes."""
+
+    def waiting_for(self, tables: Tables, fronts: Fronts, job: LiveJob | ReproveJob, /) -> str | None:
+        """An open request that cannot close before this job has ended."""
+
     def handed_out(
         self, tables: Tables, fronts: Fronts, record: RequestRecord, /
     ) -> tuple[RequestRecord, list[str]]:
@@ -65,10 +76,8 @@ class Answers(Protocol):
         """Adds the answer to the `request`'s view."""
 
 
-def answers_for(record: RequestRecord) -> Answers:
-    if record.question.is_on_network:
-        return plan_answers
-    return size_answers
+def answers_for(question: api.Question) -> Answers:
+    return plan_answers if question.is_on_network else size_answers
 
 
 def load(tables: Tables, request_id: str) -> RequestRecord:
@@ -84,7 +93,7 @@ def places(record: RequestRecord) -> list[str]:
 
 
 def _open_name(record: RequestRecord) -> str:
-    return f"{'network' if record.question.is_on_network else record.question.problem().id}/{record.id}"
+    return f"{answers_for(record.question).shelf(record)}/{record.id}"
 
 
 def save_ended(tables: Tables, record: RequestRecord) -> None:
@@ -127,7 +136,11 @@ def as_it_stands(tables: Tables, fronts: Fronts, record: RequestRecord) -> Reque
     """With the effort so far and the atlas's answer, unless its answer is fixed."""
     if record.state != "searching":
         return record
-    return answers_for(record).drawn(fronts, problems.with_effort(tables, record))
+    return answers_for(record.question).drawn(fronts, problems.with_effort(tables, record))
+
+
+def _awaited(record: RequestRecord, lacking: list[LiveJob]) -> list[LiveJob]:
+    return lacking if record.question.awaits_live_run else []
 
 
 class Requests:
@@ -145,26 +158,25 @@ class Requests:
             if (earlier.engineer, earlier.question) != (command.engineer, question):
                 raise api.Conflict(f"the id {command.id} already names a different request")
             return earlier
-        if question.is_on_network != bool(command.origins and command.origins.each):
-            raise InputError("expected origins for a question on a network, and for no other")
-        if not question.is_on_network:
-            question.models()  # It tests every field.
-        origins = command.origins or Origins((Origin(question.problem().id),))
-        number, origins = tables.counts.requests + 1, problems.begun(tables, origins)
+        answers, number = answers_for(question), tables.counts.requests + 1
+        origins = problems.begun(tables, answers.origins(question, command.origins))
         record = RequestRecord(
             command.id, number, command.engineer, question, origins, "searching", tables.now, batch=batch
         )
         is_known = False
         if command.impossible is not None:
-            record = replace(
-                record, state="done", finished=tables.now, outcome="impossible", reason=command.impossible
+            record = replace(record, outcome="impossible", reason=command.impossible)
+            record, _ = answers.handed_out(
+                tables, self._fronts, replace(record, state="done", finished=tables.now)
             )
-            record = plan_answers.with_fronts(self._fronts, record) if question.is_on_network else record
         else:
-            is_known = not question.offered and answers_for(record).is_known(tables, self._fronts, record)
+            is_known = not question.offered and answers.is_known(tables, self._fronts, record)
             answer = self._answer(record) if is_known else None
-            record = self._answered(answer, "done") if answer and self._is_run(answer) else self._open(record)
-            self._list_in_atlas(record)
+            if answer and not _awaited(answer, lacking := self._lacking(answer)):
+                record = self._answered(answer, "done", lacking)
+            else:
+                record = self._open(record)
+            answers.note_asked(tables, record)
         tables.counts.requests = number
         tables.requests.put(record.id, record)
         for name in places(record):
@@ -180,27 +192,6 @@ class Requests:
             return tables.requests[record.id]
         return record
 
-    def _list_in_atlas(self, record: RequestRecord) -> None:
-        """A size that a request has to wait for is also taken up by idle workers."""
-        tables = self._tables
-        if record.question.is_on_network:
-            return plan_answers.note_design(tables, record)
-        problem = record.question.problem()
-        tables.asked.put(problem.id, (tables.asked.get(problem.id) or 0) + 1)
-        if not record.closed:
-            problems.note_wanted(tables, problem.family)
-            self._resume(problem.id, other_sizes(problem.family), BACKGROUND_AUDIT)
-            # The scheduler hears of short texts only while a request waits.
-            if record.question.prefer == "simplest":
-                tables.touch("cell", problem.id)
-
-    def _resume(self, *subjects: str) -> None:
-        """Background work stays cancelled only until a request has to wait for it."""
-        for name in map(task_id, subjects):
-            if self._tables.cancelled.get(name) is not None:
-                self._tables.cancelled.delete(name)
-                self._tables.touch("cancelled", name)
-
     def _open(self, record: RequestRecord) -> RequestRecord:
         jobs.take_slot(self._tables, record.engineer)
         self._tables.open.put(_open_name(record), record.id)
@@ -214,34 +205,21 @@ class Requests:
         tables, record = self._tables, load(self._tables, request_id)
         if record.closed or (answer := self._answer(record)) is None:
             return
-        if record.state == "confirming" and (origins := plan_answers.reopened(tables, record)):
-            self._change(replace(record, state="searching", outcome=None, origins=origins))
-        elif self._is_run(answer):
-            self._close(answer, "done")
-        elif record.question.is_on_network:
-            (run,) = self._order_runs(answer)
-            self._resume(run)
-            self._change(replace(answer, state="confirming", origins=replace(answer.origins, run=run)))
+        lacking = self._lacking(answer)
+        if not answers_for(record.question).stays_open(tables, answer, _awaited(answer, lacking)):
+            self._close(answer, "done", lacking)
 
     def _answer(self, record: RequestRecord) -> RequestRecord | None:
         """The request with its answer, or None while a job may still improve that."""
         tables, fronts = self._tables, self._fronts
-        if record.offers_job or answers_for(record).has_untried(tables, fronts, record):
+        if record.offers_job or answers_for(record.question).has_untried(tables, fronts, record):
             return None
         return as_it_stands(tables, fronts, record)
 
-    def _is_run(self, record: RequestRecord) -> bool:
-        """Whether its answer has had the live runs that it waits for."""
-        if not record.question.awaits_live_run:
-            return True
-        return not any(runs.next_attempt(self._tables, job.key) for job in self._live_jobs(record))
-
-    def _live_jobs(self, record: RequestRecord) -> list[LiveJob]:
-        return answers_for(record).live_jobs(self._tables, self._fronts, record)
-
-    def _order_runs(self, record: RequestRecord) -> list[str]:
-        """Queue the live runs that an answer lacks. Returns the ids of their jobs."""
-        return [job.id for job in self._live_jobs(record) if runs.order(self._tables, job)]
+    def _lacking(self, record: RequestRecord) -> list[LiveJob]:
+        """The live runs of its answer that have no result yet."""
+        needed = answers_for(record.question).live_jobs(self._tables, self._fronts, record)
+        return [job for job in needed if runs.next_attempt(self._tables, job.key)]
 
     def review_answers(self) -> None:
         """Queue what the next page of answers lacks. Each dispute, withdrawal or restore starts a review.
@@ -256,13 +234,8 @@ class Requests:
             return
         page, meta.next_winner = tables.requests.page(meta.next_winner, REVIEW_PAGE, REVIEW_BYTES)
         for record in (record for record in page if record.closed):
-            self._order_runs(record)
+            runs.order(tables, self._lacking(record))
             plan_answers.price_again(tables, record)
-
-    def _change(self, record: RequestRecord) -> None:
-        if record != self._tables.requests[record.id]:
-            self._tables.requests.put(record.id, record)
-            self._tables.touch("request", record.id)
 
     def answer_first(self, problem_id: ProblemId) -> None:
         """Close what waited only for a first protocol, in the write that saves it, and so one write sooner.
@@ -286,28 +259,24 @@ class Requests:
         if record.offers_job:
             jobs.dequeue(self._tables, record.offers_job)
         record = as_it_stands(self._tables, self._fronts, record)
-        return self._close(replace(record, reason="the request was cancelled"), "cancelled")
+        return self._close(
+            replace(record, reason="the request was cancelled"), "cancelled", self._lacking(record)
+        )
 
     def waiting_for(self, job: LiveJob | ReproveJob) -> str | None:
         """An open request that cannot close before this job has ended."""
-        tables, problem = self._tables, job.problem
-        if not problem.is_threshold:
-            records = (tables.requests[request_id] for request_id in tables.open.values("network/"))
-            first = job.request if isinstance(job, LiveJob) else ""
-            return next((r.id for r in records if r.id == first or r.origins.run == job.id), None)
-        for name, request_id in tables.open.items():
-            is_alike = f"/{problem.n:02}/" in name and problem.faults[0] in name
-            if is_alike and size_answers.waits_for(tables, self._fronts, tables.requests[request_id], job):
-                return request_id
-        return None
+        answers: Answers = size_answers if job.problem.is_threshold else plan_answers
+        return answers.waiting_for(self._tables, self._fronts, job)
 
-    def _close(self, record: RequestRecord, state: api.RequestState) -> RequestRecord:
+    def _close(self, record: RequestRecord, state: api.RequestState, lacking: list[LiveJob]) -> RequestRecord:
         failures = (problems.failures(self._tables, name) for name in record.origins.by_problem())
-        record = self._answered(replace(record, failures=sum(failures, ())), state)
+        record = self._answered(replace(record, failures=sum(failures, ())), state, lacking)
         save_ended(self._tables, record)
         return record
 
-    def _answered(self, record: RequestRecord, state: api.RequestState) -> RequestRecord:
+    def _answered(
+        self, record: RequestRecord, state: api.RequestState, lacking: list[LiveJob]
+    ) -> RequestRecord:
         tables, fronts = self._tables, self._fronts
         gains = history.so_far(fronts, record) if record.effort.seconds else ()
         given_up = (
@@ -315,8 +284,8 @@ class Requests:
         )
         record = replace(record, state=state, finished=tables.now, history=gains, rigour=api.Rigour.FULL)
         record = replace(record, given_up=tuple(dict.fromkeys(given_up)))
-        record, keys = answers_for(record).handed_out(tables, fronts, record)
+        record, keys = answers_for(record.question).handed_out(tables, fronts, record)
         for key in dict.fromkeys(keys):
             tables.handed.put(f"{key}/{record.id}", record.id)
-        self._order_runs(record)
+        runs.order(tables, lacking)
         return record

@@ -43,12 +43,10 @@ def next_attempt(tables: Tables, key: str) -> int:
     return 0 if any(run.outcome != "inconclusive" for run in runs) else len(runs) + 1
 
 
-def order(tables: Tables, job: LiveJob) -> bool:
-    """Queue a run unless it has its result. Returns whether that is still to come."""
-    attempt = next_attempt(tables, job.key)
-    if attempt and tables.jobs.get(job.id) is None:
-        enqueue(tables, replace(job, attempt=attempt))
-    return attempt > 0
+def order(tables: Tables, lacking: Sequence[LiveJob]) -> None:
+    for job in lacking:
+        if tables.jobs.get(job.id) is None:
+            enqueue(tables, replace(job, attempt=next_attempt(tables, job.key)))
 
 
 def save(tables: Tables, command: SaveLive) -> str:

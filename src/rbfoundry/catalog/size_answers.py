@@ -6,28 +6,56 @@ from itertools import starmap
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import checked, problems, runs
+from rbfoundry.catalog import checked, jobs, problems, runs
 from rbfoundry.catalog.fronts import Fronts
 from rbfoundry.catalog.preferences import bounds, goals, winner_of
 from rbfoundry.catalog.proofs import latest_run
 from rbfoundry.catalog.records import (
+    BACKGROUND_AUDIT,
     Indexed,
     LiveJob,
+    Origin,
+    Origins,
     ReproveJob,
     RequestRecord,
     SearchRecord,
     aim_of,
+    other_sizes,
     text_digest,
 )
 from rbfoundry.catalog.resizing import needed_by, untried
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.catalog.withdrawals import reproof_id
+from rbfoundry.core.errors import InputError
 
 _RETRACTED = "what was found has since been disputed or withdrawn, or awaits a new proof: ask again"
 
 
 def admitted(fronts: Fronts, question: api.Question) -> list[Indexed]:
     return [entry for entry in fronts.front(question.problem().id) if question.admits(*entry.costs)]
+
+
+def origins(question: api.Question, given: Origins | None) -> Origins:
+    if given:
+        raise InputError("expected origins only for a question on a network")
+    question.models()  # It tests every field.
+    return Origins((Origin(question.problem().id),))
+
+
+def shelf(record: RequestRecord) -> str:
+    return record.question.problem().id
+
+
+def note_asked(tables: Tables, record: RequestRecord) -> None:
+    """A size that a request has to wait for is also taken up by idle workers."""
+    problem = record.question.problem()
+    tables.asked.put(problem.id, (tables.asked.get(problem.id) or 0) + 1)
+    if not record.closed:
+        problems.note_wanted(tables, problem.family)
+        jobs.resume(tables, problem.id, other_sizes(problem.family), BACKGROUND_AUDIT)
+        # The scheduler hears of short texts only while a request waits.
+        if record.question.prefer == "simplest":
+            tables.touch("cell", problem.id)
 
 
 def is_known(tables: Tables, fronts: Fronts, record: RequestRecord) -> bool:
@@ -77,7 +105,20 @@ def _proofs_of_simpler(tables: Tables, fronts: Fronts, question: api.Question) -
     return [job_id for job_id in simpler if tables.meta.reviewing or tables.jobs.get(job_id)]
 
 
-def waits_for(tables: Tables, fronts: Fronts, record: RequestRecord, job: LiveJob | ReproveJob) -> bool:
+def stays_open(tables: Tables, answer: RequestRecord, awaited: list[LiveJob]) -> bool:
+    """Nothing is stored. The scheduler has the winner run, and a cheaper one may yet take its place."""
+    return bool(awaited)
+
+
+def waiting_for(tables: Tables, fronts: Fronts, job: LiveJob | ReproveJob) -> str | None:
+    for name, request_id in tables.open.items():
+        is_alike = f"/{job.problem.n:02}/" in name and job.problem.faults[0] in name
+        if is_alike and _waits_for(tables, fronts, tables.requests[request_id], job):
+            return request_id
+    return None
+
+
+def _waits_for(tables: Tables, fronts: Fronts, record: RequestRecord, job: LiveJob | ReproveJob) -> bool:
     """A request that still has a `--time` to search for may get another winner, and so needs no run yet."""
     question = record.question
     if isinstance(job, ReproveJob):
@@ -102,6 +143,8 @@ def drawn(fronts: Fronts, record: RequestRecord) -> RequestRecord:
 
 def handed_out(tables: Tables, fronts: Fronts, record: RequestRecord) -> tuple[RequestRecord, list[str]]:
     """An answer names a checked file that beats it. Only one that is empty names the jobs that failed."""
+    if record.outcome == "impossible":
+        return record, []
     question, protocols = record.question, _found(fronts, record, *record.texts)
     if not protocols or question.preference == "cheapest":
         messages = protocols[0].messages if protocols else None

@@ -37,9 +37,10 @@ _Item = tuple[tuple[str | None, str], PlanStart | tuple[str, Models, bool] | Non
 def note_shown(tables: Tables, origins: Origins) -> None:
     """Alike origins share one entry of an index, and under another tariff each needs its own ranks."""
     for origin in origins.each:
-        shown = tables.shown_plans.get(name := _name(origin.problem_id, origin.nodes, origin.name)) or []
-        if origin.plan and (hint := (origin.plan.digest, origin.ranks)) not in shown:
-            tables.shown_plans.put(name, [hint, *shown][:SHOWN_PLANS])
+        if origin.plan:
+            shown = tables.shown_plans.get(name := _name(origin.problem_id, origin.nodes, origin.name)) or []
+            if (hint := (origin.plan.digest, origin.ranks)) not in shown:
+                tables.shown_plans.put(name, [hint, *shown][:SHOWN_PLANS])
 
 
 def _name(problem_id: ProblemId, nodes: Iterable[str], origin: str) -> str:

@@ -17,6 +17,7 @@ from rbfoundry.catalog.records import (
     KeyEntry,
     Lease,
     Meta,
+    Prepared,
     RecheckRecord,
     RequestRecord,
     SearchRecord,
@@ -147,6 +148,7 @@ class Tables:
     requests = Declared[RequestRecord]("request")
     open = Declared[str]("open")  # problem/id, or network/id: an open request
     waiting = Declared[str]("waiting")  # as `numbered`, for the open ones
+    prepared = Declared[Prepared]("prepared")  # by a digest of all that it depends on; no upgrade keeps these
     batches = Declared[BatchRecord]("batch")
     batched = Declared[bytes]("batched")  # batch/index: a digest of the question
     batch_open = Declared[str]("batch-open")  # batch/id: an open request

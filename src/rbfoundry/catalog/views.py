@@ -27,7 +27,7 @@ def view(tables: Tables, fronts: Fronts, record: RequestRecord) -> api.Request:
         offers=tuple(_offer_today(tables, result) for result in record.offers),
         history=history.shown(tables, fronts, record),
     )
-    request = requests.answers_for(record).view(tables, fronts, record, request)
+    request = requests.answers_for(question).view(tables, fronts, record, request)
     if record.given_up and (answer := request.answer):
         if record.outcome == "none-found":
             answer = replace(answer, reason=f"{answer.reason}. But {'; and '.join(record.given_up)}")
