@@ -24,8 +24,8 @@ from benchmarks.network_fleet import Group
 from benchmarks.scheduler.recording import plan_in, recording
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.origins import prepared_or_refused
 from rbfoundry.catalog.records import LiveJob, PrepareJob, SearchRecord, decode, encode
+from rbfoundry.catalog.requests.origins import prepared_or_refused
 from rbfoundry.core import adversary, network_file, problem
 from rbfoundry.ledger.application import Wait
 from rbfoundry.ledger.disk import Entry

@@ -39,7 +39,7 @@ DESIGNS = {
     ],
     # The scheduler closes a `--first` request, and not the write that saves its proof.
     "late-first": [
-        ("catalog/requests.py", "BY_A_PROOF = 8", "BY_A_PROOF = 0"),
+        ("catalog/requests/lifecycle.py", "BY_A_PROOF = 8", "BY_A_PROOF = 0"),
         ("coordinator/searches.py", "effort_is_due |= any(", "effort_is_due |= False and any("),
     ],
     # Every engineer gets the same share, however long their requests have run.
@@ -50,7 +50,7 @@ DESIGNS = {
         ("coordinator/serving/intake.py", "MOST_BATCHES = 2", "MOST_BATCHES = 999"),
     ],
     # Each command works out its fronts anew.
-    "no-memory": [("catalog/fronts.py", "MOST_REMEMBERED = 4096", "MOST_REMEMBERED = -1")],
+    "no-memory": [("catalog/atlas/fronts.py", "MOST_REMEMBERED = 4096", "MOST_REMEMBERED = -1")],
 }
 
 

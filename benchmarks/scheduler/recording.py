@@ -10,8 +10,8 @@ from typing import NamedTuple
 from benchmarks.network_fleet import write_fleet
 from rbfoundry import api
 from rbfoundry.catalog.commands import PlanListing
-from rbfoundry.catalog.origins import prepared_or_refused
 from rbfoundry.catalog.records import Evidence, costs_of, decode, encode
+from rbfoundry.catalog.requests.origins import prepared_or_refused
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.tariff import Limits
 from rbfoundry.net.messages import Find

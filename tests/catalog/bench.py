@@ -15,7 +15,7 @@ from rbfoundry.catalog.records import (
     text_digest,
     unpack_body,
 )
-from rbfoundry.catalog.runs import of_protocol
+from rbfoundry.catalog.requests.runs import of_protocol
 from rbfoundry.check import check
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem

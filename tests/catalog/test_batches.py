@@ -4,10 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import batches
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.origins import prepared_or_refused
 from rbfoundry.catalog.records import PrepareJob
+from rbfoundry.catalog.requests import batches
+from rbfoundry.catalog.requests.origins import prepared_or_refused
 from rbfoundry.ledger.application import Rejected
 from tests.catalog.bench import evidence
 from tests.coordinator.test_networks import FAULTS, PAIR

@@ -4,11 +4,13 @@ import pytest
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import changes, views, withdrawals
+from rbfoundry.catalog import changes
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import CheckJob, ReproveJob, encode
+from rbfoundry.catalog.requests import views
 from rbfoundry.catalog.tables import CHANGES_KEPT
 from rbfoundry.catalog.verdicts import standing
+from rbfoundry.catalog.work import withdrawals
 from rbfoundry.core.errors import InputError
 from rbfoundry.language.parse import MAX_SOURCE
 from tests.catalog.bench import LIAR, committee, evidence, proved, rebuilt

@@ -3,7 +3,7 @@
 import pytest
 
 from rbfoundry import api
-from rbfoundry.catalog.origins import submission
+from rbfoundry.catalog.requests.origins import submission
 from rbfoundry.language.plan_bounds import floors
 from rbfoundry.language.refusal import impossible_plans
 from testbed.networks.realistic import drawn_network

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.preferences import pareto
+from rbfoundry.catalog.atlas.preferences import pareto
 from rbfoundry.catalog.records import CheckJob, Indexed, Placed, unpack_body
 from rbfoundry.check import check
 from rbfoundry.coordinator.serving.service import _check_job

@@ -4,8 +4,8 @@ import pytest
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
+from rbfoundry.catalog.atlas.resizing import needed_by, resizes
 from rbfoundry.catalog.records import Indexed
-from rbfoundry.catalog.resizing import needed_by, resizes
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.cost import cost

@@ -6,10 +6,10 @@ import pytest
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import atlas as pages
 from rbfoundry.catalog import commands as c
+from rbfoundry.catalog.atlas import pages
 from rbfoundry.catalog.records import MOST_STEPS, Aim, CheckJob, ReproveJob
-from rbfoundry.catalog.views import completed
+from rbfoundry.catalog.requests.views import completed
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Verdict

@@ -1,8 +1,8 @@
 """Every answer's winner gets a live run that counts."""
 
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog import requests
 from rbfoundry.catalog.records import LiveJob
+from rbfoundry.catalog.requests import lifecycle
 from rbfoundry.language.resize import resized
 from tests.catalog.bench import LIAR, committee, evidence, proved
 
@@ -15,7 +15,7 @@ def queued(bench):
 
 
 def test_the_next_winner_is_run_once_the_first_is_disputed(bench, monkeypatch):
-    monkeypatch.setattr(requests, "REVIEW_PAGE", 2)
+    monkeypatch.setattr(lifecycle, "REVIEW_PAGE", 2)
     slow = next(way for way in resized(committee(4), 4, (LIAR,)) if way.steps == 3)
     bench.offer(cheap := proved(slow.source, LIAR))
     bench.offer(quick := evidence("imbs-raynal"))

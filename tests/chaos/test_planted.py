@@ -73,15 +73,15 @@ BUGS = {
 }
 ON_NETWORKS = {
     "answering before the run": Bug(
-        "catalog/requests.py",
-        "if not record.question.awaits_live_run:",
-        "if record.question.is_on_network or not record.question.awaits_live_run:",
+        "catalog/requests/lifecycle.py",
+        "if record.question.awaits_live_run else",
+        "if record.question.awaits_live_run and not record.question.is_on_network else",
         "kill",
         17,
         "that no run had confirmed",
     ),
     "running one origin": Bug(
-        "catalog/plan_answers.py",
+        "catalog/requests/plan_answers.py",
         "key, problem, texts,",
         "key, problem, texts[:1],",
         "kill",
@@ -97,19 +97,24 @@ ON_NETWORKS = {
         "it was taken",
     ),
     "forgetting the other tariffs": Bug(
-        "catalog/starts.py", "yield from _plans(tables, query, first)", "pass", "kill", 17, "has lost a plan"
+        "catalog/atlas/starts.py",
+        "yield from _plans(tables, query, first)",
+        "pass",
+        "kill",
+        17,
+        "has lost a plan",
     ),
     "keeping the plan of a disputed protocol": Bug(
         "catalog/verdicts/disputes.py",
-        "new = [twin.key for twin in twins if twin.key not in known]",
-        "new = []",
+        "    if earlier := tables.ties.get(plan):",
+        "    twins = Ties()\n    if earlier := tables.ties.get(plan):",
         "kill",
         16,
         "and shown at",
         4,
     ),
     "sharing the results of offers in a batch": Bug(
-        "catalog/views.py",
+        "catalog/requests/views.py",
         "encode((replace(record, number=0, **dict.fromkeys(_OWN + _OWN_IF_CLOSED)), question, fitting))",
         "encode((record.texts, record.searched, replace(question, offered=()), fitting))",
         "kill",
@@ -135,7 +140,7 @@ AFTER_SETBACKS = {
         guard=("live/script.py", "if placement.liars and not self._met_a_lie:", "if False:"),
     ),
     "reviving a withdrawn build's costs": Bug(
-        "catalog/fronts.py",
+        "catalog/atlas/fronts.py",
         " and set(entry.builds).isdisjoint(meta.withdrawn)",
         "",
         "kill",
@@ -143,7 +148,7 @@ AFTER_SETBACKS = {
         "after the withdrawal: the plan from a is said to be",
     ),
     "reviving them by a restore": Bug(
-        "catalog/fronts.py",
+        "catalog/atlas/fronts.py",
         "entry.era == meta.restored_at and ",
         "",
         "kill",
@@ -151,7 +156,7 @@ AFTER_SETBACKS = {
         "after the restore: the plan from a is said to be",
     ),
     "passing over plans that await a new proof": Bug(
-        "catalog/starts.py",
+        "catalog/atlas/starts.py",
         "key := text.proofs[0].key):",
         "key := text.proofs[0].key) and proofs.proof_of(tables, digest):",
         "kill",

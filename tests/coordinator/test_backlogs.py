@@ -4,8 +4,8 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.origins import submission
 from rbfoundry.catalog.records import encode
+from rbfoundry.catalog.requests.origins import submission
 from rbfoundry.coordinator.leading.succession import Succession
 from rbfoundry.coordinator.sizes.search import Search
 from tests.coordinator.test_closing import EVERYTHING, FAIR

@@ -6,8 +6,8 @@ import pytest
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.origins import prepared_or_refused
 from rbfoundry.catalog.records import ProveJob, TaskJob
+from rbfoundry.catalog.requests.origins import prepared_or_refused
 from rbfoundry.coordinator import policy
 from rbfoundry.net.messages import JobReport
 from tests.catalog.bench import committee

@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.origins import submission
 from rbfoundry.catalog.records import (
     LiveJob,
     ProveJob,
@@ -17,6 +16,7 @@ from rbfoundry.catalog.records import (
     in_order,
     plan_digest,
 )
+from rbfoundry.catalog.requests.origins import submission
 from rbfoundry.check import check
 from rbfoundry.coordinator import policy
 from rbfoundry.core.errors import InputError

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.origins import submission
 from rbfoundry.catalog.records import LiveJob, OffersJob, ProveJob, ResizeJob, encode, task_id
+from rbfoundry.catalog.requests.origins import submission
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
@@ -295,7 +295,7 @@ def test_a_plan_that_is_lost_after_a_spent_search_does_not_bar_later_searches(pr
 
 
 def test_a_group_that_was_answered_from_an_alike_one_keeps_its_plans_under_a_new_tariff(monkeypatch):
-    monkeypatch.setattr("rbfoundry.catalog.offers.LATEST_PLANS", 0)
+    monkeypatch.setattr("rbfoundry.catalog.atlas.offers.LATEST_PLANS", 0)
     (world := Networked()).solved()
     for name, network in ("alike", PAIR), ("r", tariff(30)):
         world.search(name, network.replace('"a1"', '"z"'), seconds=0)

@@ -108,7 +108,7 @@ def test_the_run_follows_an_answer_that_did_not_wait_and_is_repeated_after_a_res
 
 
 def test_the_atlas_lists_each_design_once_in_pages(monkeypatch):
-    monkeypatch.setattr("rbfoundry.catalog.atlas.NETWORKS_A_PAGE", 2)
+    monkeypatch.setattr("rbfoundry.catalog.atlas.pages.NETWORKS_A_PAGE", 2)
     world = Networked()
     key = world.solved().plans[0].key
     for number, tariff in enumerate((20, 21, 22)):
@@ -123,7 +123,7 @@ def test_the_atlas_lists_each_design_once_in_pages(monkeypatch):
 
 
 def test_a_key_never_loses_a_run_that_it_has_shown(monkeypatch):
-    monkeypatch.setattr("rbfoundry.catalog.runs.LISTED_RUNS", 1)
+    monkeypatch.setattr("rbfoundry.catalog.requests.runs.LISTED_RUNS", 1)
     world = Held()
     key = world.solved().plans[0].key
     world.end_run()

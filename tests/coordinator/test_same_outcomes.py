@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.origins import submission
 from rbfoundry.catalog.records import LiveJob, ProveJob, ReproveJob, ResizeJob
+from rbfoundry.catalog.requests.origins import submission
 from rbfoundry.coordinator.phases import Phase
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.cost import cost

@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog import tasks
 from rbfoundry.catalog.records import AuditJob, CheckJob, LiveJob, ProveJob, ReproveJob, ResizeJob
+from rbfoundry.catalog.work import cancels
 from rbfoundry.coordinator import policy, process
 from rbfoundry.coordinator.serving import service
 from rbfoundry.ledger.application import Rejected
@@ -37,7 +37,7 @@ def cancel(world, name, by=OPERATOR):
         standby = process.Coordinator(2, SimpleNamespace(credentials=None, coordinators=()))
     with patch.multiple(service, Tokens=DEFAULT, CatalogClient=DEFAULT):
         served = service.Service(standby)
-    with patch.object(served, "_call", call), patch.object(tasks, "PAGE_SUBJECTS", 1, create=True):
+    with patch.object(served, "_call", call), patch.object(cancels, "PAGE_SUBJECTS", 1, create=True):
         result = asyncio.run(served.cancel_task(by, name))
     world.run(TICK)
     return result

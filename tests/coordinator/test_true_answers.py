@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.origins import submission
 from rbfoundry.catalog.records import AuditJob, CheckJob, LiveJob, ProveJob, encode
+from rbfoundry.catalog.requests.origins import submission
 from rbfoundry.catalog.tables import Table
 from rbfoundry.coordinator.retries import MOST_DEATHS, Retries
 from rbfoundry.coordinator.serving.intake import Intake

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import AuditJob, task_id
-from rbfoundry.catalog.runs import live_job_id
+from rbfoundry.catalog.requests.runs import live_job_id
 from rbfoundry.core.model import Model
 from rbfoundry.ledger.application import Rejected
 from rbfoundry.net.messages import JobReport

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.preferences import beats
+from rbfoundry.catalog.atlas.preferences import beats
 from rbfoundry.catalog.records import CheckJob, LiveJob, PolishJob, ProveJob, ResizeJob, TaskJob
 from rbfoundry.coordinator.overview import overview
 from rbfoundry.coordinator.scheduler import Scheduler

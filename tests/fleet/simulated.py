@@ -2,7 +2,7 @@
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.origins import prepared_or_refused
+from rbfoundry.catalog.requests.origins import prepared_or_refused
 from rbfoundry.ledger.application import Rejected
 
 ADA = api.Engineer("ada")

@@ -106,8 +106,8 @@ def test_the_history_counts_the_installed_plans_that_are_kept(console, service):
 
 
 def test_the_atlas_fills_its_first_page_with_fault_models_and_networks(console, service, monkeypatch):  # noqa: F811
-    monkeypatch.setattr("rbfoundry.catalog.atlas.CELLS_A_PAGE", 1)
-    monkeypatch.setattr("rbfoundry.catalog.atlas.NETWORKS_A_PAGE", 1)
+    monkeypatch.setattr("rbfoundry.catalog.atlas.pages.CELLS_A_PAGE", 1)
+    monkeypatch.setattr("rbfoundry.catalog.atlas.pages.NETWORKS_A_PAGE", 1)
     monkeypatch.setattr("rbfoundry.web.console.ATLAS_ROWS", 3, raising=False)
     world = Networked()
     for number in range(1, 6):

@@ -8,9 +8,9 @@ import pytest
 from msgspec import structs
 
 from rbfoundry.catalog import commands as c
+from rbfoundry.catalog.atlas.resizing import resizes
 from rbfoundry.catalog.commands import Offer, Receipt
 from rbfoundry.catalog.records import Indexed, ResizeJob, Stamp
-from rbfoundry.catalog.resizing import resizes
 from rbfoundry.catalog.verdicts.admission import flaw_in_depth, require_fit_to_offer
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem

@@ -7,32 +7,19 @@ from typing import assert_never
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import (
-    atlas,
-    audits,
-    batches,
-    changes,
-    check_lists,
-    jobs,
-    leases,
-    offers,
-    proofs,
-    requests,
-    runs,
-    starts,
-    tasks,
-    views,
-    withdrawals,
-)
+from rbfoundry.catalog import changes, leases
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.fronts import Fronts
+from rbfoundry.catalog.atlas import offers, pages, proofs, starts
+from rbfoundry.catalog.atlas.fronts import Fronts
 from rbfoundry.catalog.records import Evidence, RequestRecord, decode, encode
-from rbfoundry.catalog.requests import Requests
+from rbfoundry.catalog.requests import batches, lifecycle, runs, views
+from rbfoundry.catalog.requests.lifecycle import Requests
 from rbfoundry.catalog.tables import META_KEY, VERSION_KEY, Tables
 from rbfoundry.catalog.verdicts import admission, sequence, standing
 from rbfoundry.catalog.verdicts.batches import save as save_verdicts
 from rbfoundry.catalog.verdicts.disputes import handed_after, latest_alarms
 from rbfoundry.catalog.verdicts.parcels import Vetted, wrap
+from rbfoundry.catalog.work import audits, cancels, checks, jobs, withdrawals
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import ProblemId
 from rbfoundry.ledger.application import Context, Reader, Rejected, Store, Wait
@@ -146,11 +133,11 @@ def _apply(tables: Tables, command: _Logged) -> object:
         case c.CancelBatch():
             return batches.cancel(tables, command)
         case c.SubmitCheck():
-            return jobs.submit_check(tables, command.job)
+            return checks.submit_check(tables, command.job)
         case c.CancelCheck():
-            return jobs.cancel_check(tables, command)
+            return checks.cancel_check(tables, command)
         case c.CancelTask():
-            return tasks.cancel(tables, command)
+            return cancels.cancel(tables, command)
         case c.StartAudit():
             return audits.start(tables, command.id, command.engineer)
         case c.Withdraw():
@@ -182,16 +169,16 @@ def _write(tables: Tables, command: _Write) -> c.Receipt:
                 proven=all(proven), version=tables.next_version, withdrawn=is_withdrawn, each=proven
             )
         case c.SaveOffers():
-            requests.save_offers(tables, command)
+            lifecycle.save_offers(tables, command)
         case c.SavePrepared():
             batches.save_prepared(tables, command)
         case c.SaveLive():
             request_id = runs.save(tables, command)
-            if request_id and requests.load(tables, request_id).state == "confirming":
+            if request_id and lifecycle.load(tables, request_id).state == "confirming":
                 Requests(tables, Fronts(tables)).decide(request_id)
             return c.Receipt(version=tables.next_version)
         case c.SaveCheck():
-            jobs.save_check(tables, command)
+            checks.save_check(tables, command)
         case c.SaveAudit():
             audits.save(tables, command)
         case _:
@@ -256,7 +243,7 @@ def _report(tables: Tables, command: c.Report) -> int:
 def _answer(tables: Tables, query: c.AnyQuery) -> object:
     match query:
         case c.GetRequest():
-            return views.view(tables, Fronts(tables), requests.load(tables, query.id))
+            return views.view(tables, Fronts(tables), lifecycle.load(tables, query.id))
         case c.GetBatch():
             return batches.read(tables, query)
         case c.AwaitBatch():
@@ -274,19 +261,19 @@ def _answer(tables: Tables, query: c.AnyQuery) -> object:
         case c.GetStarts():
             return starts.read(tables, query)
         case c.GetGroup():
-            return starts.group(tables, requests.load(tables, query.request), query.priced)
+            return starts.group(tables, lifecycle.load(tables, query.request), query.priced)
         case c.FindTask():
-            return tasks.find(tables, query)
+            return cancels.find(tables, query)
         case c.GetAtlas():
-            return atlas.page(tables, query.after)
+            return pages.page(tables, query.after)
         case c.GetCheck():
-            return jobs.view_check(tables, query.id)
+            return checks.view_check(tables, query.id)
         case c.ListChecks():
-            return check_lists.listed(tables, query)
+            return checks.listed(tables, query)
         case c.GetAudit():
             return audits.load(tables, query.id)
         case c.ShowKey():
-            return atlas.report(tables, query)
+            return pages.report(tables, query)
         case c.ListAlarms():
             return latest_alarms(tables, query.limit, query.before)
         case c.ListHanded():

@@ -11,11 +11,13 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from rbfoundry.api import OfferedProtocol
-from rbfoundry.catalog import audits, problems, runs
+from rbfoundry.catalog.atlas import problems
+from rbfoundry.catalog.atlas.fronts import Fronts
 from rbfoundry.catalog.commands import Changes, Cursor, GetChanges, ProblemState, Proven
-from rbfoundry.catalog.fronts import Fronts
 from rbfoundry.catalog.records import BACKGROUND_AUDIT, CheckJob, Indexed, LiveJob, Staff, encode
+from rbfoundry.catalog.requests import runs
 from rbfoundry.catalog.tables import CHANGES_KEPT, Table, Tables, place
+from rbfoundry.catalog.work import audits
 from rbfoundry.core.problem import FamilyId, Problem, ProblemId, is_on_network
 
 PAGE_BYTES = 1 << 20

@@ -11,8 +11,8 @@ from collections.abc import Collection, Iterable
 from msgspec.structs import replace
 
 from rbfoundry.api import Effort, Question
-from rbfoundry.catalog.preferences import is_beaten
-from rbfoundry.catalog.problems import current
+from rbfoundry.catalog.atlas.preferences import is_beaten
+from rbfoundry.catalog.atlas.problems import current
 from rbfoundry.catalog.records import Aim, Costs, Indexed, ProveJob, ResizeJob, SearchRecord, TaskJob
 from rbfoundry.coordinator import policy
 from rbfoundry.net import timing

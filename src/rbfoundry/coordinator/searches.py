@@ -12,7 +12,7 @@ from itertools import islice
 
 from rbfoundry.catalog.commands import Changes
 from rbfoundry.catalog.records import ProblemJob, RequestRecord, ResizeJob, SearchRecord
-from rbfoundry.catalog.runs import live_job_id
+from rbfoundry.catalog.requests.runs import live_job_id
 from rbfoundry.coordinator.backlog import Backlog, Want
 from rbfoundry.coordinator.networks.groups import Groups
 from rbfoundry.coordinator.phases import Moment, Phase, Request

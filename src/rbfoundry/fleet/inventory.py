@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from rbfoundry import api
-from rbfoundry.catalog.origins import refusal_of
+from rbfoundry.catalog.requests.origins import refusal_of
 from rbfoundry.controller.group import Member
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import MAX_NODES, Model

@@ -12,10 +12,12 @@ from typing import Any
 from msgspec.structs import asdict, replace
 
 from rbfoundry import api
-from rbfoundry.catalog import checked, jobs, plan_answers, requests, starts
 from rbfoundry.catalog import records as new
-from rbfoundry.catalog.fronts import name_of
+from rbfoundry.catalog.atlas import starts
+from rbfoundry.catalog.atlas.fronts import name_of
+from rbfoundry.catalog.requests import lifecycle, plan_answers
 from rbfoundry.catalog.tables import META_KEY, Tables
+from rbfoundry.catalog.work import checked, checks, jobs
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem, ProblemId
 from rbfoundry.language.theorems import impossible_together
@@ -120,7 +122,7 @@ def _convert_checks(before: old.Tables, after: Tables) -> None:
             checked.note(after, record)
     newest_first = sorted(numbered, key=lambda check: -check[0].number)
     for number, (asked, name) in enumerate(reversed(newest_first), 1):
-        jobs.number_check(after, before.checks[name].job, number, asked.at)
+        checks.number_check(after, before.checks[name].job, number, asked.at)
 
 
 def _job(job: old.StoredJob) -> new.AnyJob:
@@ -158,7 +160,7 @@ def _convert_requests(before: old.Tables, after: Tables) -> None:
     for record in settled:
         if record.offers_job:
             jobs.dequeue(after, record.offers_job)
-        requests.save_ended(after, replace(record, state="done", finished=after.now))
+        lifecycle.save_ended(after, replace(record, state="done", finished=after.now))
 
 
 def _request(before: old.Tables, record: old.RequestRecord) -> new.RequestRecord:

@@ -14,7 +14,7 @@ from aiohttp.web import HTTPNotFound, Request, Response, RouteDef, get
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog.atlas import NETWORKS
+from rbfoundry.catalog.atlas.pages import NETWORKS
 from rbfoundry.catalog.commands.queries import PlanPlace
 from rbfoundry.core.errors import InputError
 from rbfoundry.language.tariff import Charges

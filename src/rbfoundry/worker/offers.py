@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.origins import origins_of
 from rbfoundry.catalog.records import OffersJob, Proving
+from rbfoundry.catalog.requests.origins import origins_of
 from rbfoundry.core.errors import InputError
 from rbfoundry.language.offered import UselessError, Way, plans_from, protocols_from
 from rbfoundry.worker.indexing import Saved, index

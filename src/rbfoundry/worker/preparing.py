@@ -1,8 +1,8 @@
 """Prepares the questions of a batch, so that no coordinator has to."""
 
 from rbfoundry.catalog.commands import SavePrepared
-from rbfoundry.catalog.origins import prepared_or_refused
 from rbfoundry.catalog.records import Prepared, PrepareJob
+from rbfoundry.catalog.requests.origins import prepared_or_refused
 from rbfoundry.worker.offload import Offload
 from rbfoundry.worker.session import Session
 

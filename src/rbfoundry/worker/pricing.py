@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from rbfoundry.api import Question
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.preferences import rank_of
+from rbfoundry.catalog.atlas.preferences import rank_of
 from rbfoundry.catalog.records import Order, costs_of, in_order
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem

@@ -8,7 +8,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.preferences import beats
+from rbfoundry.catalog.atlas.preferences import beats
 from rbfoundry.catalog.records import PolishJob, Proving, ResizeJob, text_digest
 from rbfoundry.language.resize import resized
 from rbfoundry.net.messages import Find

@@ -11,7 +11,7 @@ import time
 from collections.abc import Callable
 
 from rbfoundry.api import Effort
-from rbfoundry.catalog.preferences import beats
+from rbfoundry.catalog.atlas.preferences import beats
 from rbfoundry.catalog.records import VerdictRecord, text_digest
 from rbfoundry.net.messages import Advice, Find, Policy, SearchOrder, Work
 from rbfoundry.search.goal import Found, Goal

@@ -17,8 +17,7 @@ from msgspec.structs import replace
 
 from rbfoundry.api import Effort
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.plan_answers import ranked
-from rbfoundry.catalog.preferences import is_optimal, rank_of
+from rbfoundry.catalog.atlas.preferences import is_optimal, rank_of
 from rbfoundry.catalog.records import (
     Evidence,
     Indexed,
@@ -29,6 +28,7 @@ from rbfoundry.catalog.records import (
     in_order,
     plan_digest,
 )
+from rbfoundry.catalog.requests.plan_answers import ranked
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem, ProblemId
 from rbfoundry.net.messages import Find, Turn

@@ -8,7 +8,7 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple, cast
 
 from rbfoundry.api import Effort, Question
-from rbfoundry.catalog.preferences import rank_of
+from rbfoundry.catalog.atlas.preferences import rank_of
 from rbfoundry.catalog.records import Costs, Part, costs_of
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.tariff import Charges

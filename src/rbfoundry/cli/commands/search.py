@@ -63,7 +63,10 @@ def command(
 
 def _refused(question: api.Question) -> api.Request | None:
     """The answer, if a theorem gives it, so that no cluster need start."""
-    from rbfoundry.catalog.origins import origins_of, submission  # A threshold request does without these.
+    from rbfoundry.catalog.requests.origins import (
+        origins_of,
+        submission,
+    )  # A threshold request does without these.
     from rbfoundry.language.refusal import impossible_plans
 
     if impossible_plans(origins_of(question, question.problem()), *question.limits) is None:

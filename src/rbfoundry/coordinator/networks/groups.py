@@ -16,8 +16,8 @@ from enum import IntEnum
 
 from msgspec.structs import replace
 
-from rbfoundry.catalog.plan_answers import ranked
 from rbfoundry.catalog.records import Part, ProveJob, RequestRecord, SearchRecord, TaskJob, in_order, proof_id
+from rbfoundry.catalog.requests.plan_answers import ranked
 from rbfoundry.coordinator import policy
 from rbfoundry.coordinator.backlog import Backlog, Want
 from rbfoundry.coordinator.networks.origins import Goal, Need, OriginSearch, Stake

@@ -13,7 +13,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from rbfoundry.api import Effort, Question
-from rbfoundry.catalog.preferences import is_optimal, rank_of
+from rbfoundry.catalog.atlas.preferences import is_optimal, rank_of
 from rbfoundry.catalog.records import Aim, Indexed, Origin, ProveJob, SearchRecord, aim_of
 from rbfoundry.coordinator import policy
 from rbfoundry.coordinator.progress import Progress

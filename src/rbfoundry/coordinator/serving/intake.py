@@ -10,7 +10,7 @@ from collections.abc import Awaitable, Callable
 from rbfoundry import api
 from rbfoundry.catalog.commands import Submit, SubmitAll, Submitted, error_of
 from rbfoundry.catalog.records import encode
-from rbfoundry.catalog.views import completed
+from rbfoundry.catalog.requests.views import completed
 
 MOST_IN_A_BATCH = 64
 BATCH_BYTES = 1 << 20

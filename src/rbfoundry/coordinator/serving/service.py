@@ -18,8 +18,8 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.commands.queries import PlanPlace
-from rbfoundry.catalog.origins import prepared_or_refused, submission
 from rbfoundry.catalog.records import TASK_PREFIX, CheckJob
+from rbfoundry.catalog.requests.origins import prepared_or_refused, submission
 from rbfoundry.catalog.verdicts.admission import is_costly
 from rbfoundry.catalog.verdicts.disputes import MAX_LISTED
 from rbfoundry.coordinator.process import Coordinator

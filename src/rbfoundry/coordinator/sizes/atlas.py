@@ -3,8 +3,8 @@
 import math
 from collections.abc import Container, Iterable, Iterator
 
+from rbfoundry.catalog.atlas.problems import RECENT_FAMILIES
 from rbfoundry.catalog.commands import Changes
-from rbfoundry.catalog.problems import RECENT_FAMILIES
 from rbfoundry.coordinator import policy
 from rbfoundry.coordinator.phases import Moment
 from rbfoundry.coordinator.queues import KeyedQueue

@@ -9,7 +9,7 @@ from collections import deque
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
-from rbfoundry.catalog.preferences import beats, is_beaten
+from rbfoundry.catalog.atlas.preferences import beats, is_beaten
 from rbfoundry.catalog.records import Indexed, ProveJob, text_digest
 from rbfoundry.net.messages import Find
 

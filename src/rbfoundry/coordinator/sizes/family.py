@@ -8,8 +8,8 @@ above its bound. Protocols are therefore resized between the sizes, and one sear
 from collections.abc import Collection, Iterator
 from functools import lru_cache
 
+from rbfoundry.catalog.atlas.resizing import Resize, resizes
 from rbfoundry.catalog.records import MOST_STEPS, Aim
-from rbfoundry.catalog.resizing import Resize, resizes
 from rbfoundry.coordinator import policy
 from rbfoundry.coordinator.sizes.search import Search
 from rbfoundry.core.model import MAX_NODES

@@ -23,11 +23,11 @@ from msgspec.structs import replace
 
 from rbfoundry.api import Effort, Question
 from rbfoundry.catalog import records as r
+from rbfoundry.catalog.atlas.preferences import bounds, goals, is_beaten, pareto, rank_of, winner_of
+from rbfoundry.catalog.atlas.resizing import Resize, needed_by, untried
 from rbfoundry.catalog.commands import ProblemState, Proven
-from rbfoundry.catalog.preferences import bounds, goals, is_beaten, pareto, rank_of, winner_of
 from rbfoundry.catalog.records import MOST_STEPS, Aim, Costs, Indexed, aim_of, task_id, text_digest
-from rbfoundry.catalog.resizing import Resize, needed_by, untried
-from rbfoundry.catalog.runs import of_protocol
+from rbfoundry.catalog.requests.runs import of_protocol
 from rbfoundry.coordinator import policy
 from rbfoundry.coordinator.phases import Moment, Phase, Waiter
 from rbfoundry.coordinator.progress import MOST_AIMS, Progress

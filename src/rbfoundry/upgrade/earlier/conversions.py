@@ -5,14 +5,14 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from rbfoundry.catalog.jobs import (
-    dequeue,
-)
-from rbfoundry.catalog.problems import note_wanted
+from rbfoundry.catalog.atlas.problems import note_wanted
 from rbfoundry.catalog.records import (
     BACKGROUND_AUDIT,
 )
 from rbfoundry.catalog.tables import EVERYONE, place
+from rbfoundry.catalog.work.jobs import (
+    dequeue,
+)
 from rbfoundry.language.theorems import impossible_together
 from rbfoundry.upgrade.earlier import protocols, requests, runs
 from rbfoundry.upgrade.earlier.protocols import Fronts

@@ -7,13 +7,15 @@ from typing import Any
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import audits, checked, leases, withdrawals
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.jobs import cancel_check, dequeue, finish_check
+from rbfoundry.catalog import leases
 from rbfoundry.catalog.records import Evidence, decode
 from rbfoundry.catalog.verdicts import batches
 from rbfoundry.catalog.verdicts.parcels import Vetted, wrap
 from rbfoundry.catalog.verdicts.standing import is_ruled_out
+from rbfoundry.catalog.work import audits, checked, withdrawals
+from rbfoundry.catalog.work.checks import cancel_check, finish_check
+from rbfoundry.catalog.work.jobs import dequeue
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem
 from rbfoundry.ledger.application import Context, Store

@@ -5,12 +5,12 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog import leases
-from rbfoundry.catalog.jobs import (
+from rbfoundry.catalog.tables import EVERYONE, place
+from rbfoundry.catalog.work.jobs import (
     free_slot,
     require_owner,
     take_slot,
 )
-from rbfoundry.catalog.tables import EVERYONE, place
 from rbfoundry.core.problem import Problem
 from rbfoundry.upgrade.earlier import jobs, requests, runs
 from rbfoundry.upgrade.earlier.protocols import Fronts

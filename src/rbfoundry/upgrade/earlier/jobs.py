@@ -5,15 +5,8 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import audits, checked
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.jobs import (
-    cancel_check,
-    dequeue,
-    is_doubted,
-    take_slot,
-)
-from rbfoundry.catalog.proofs import proof_of, proof_stands
+from rbfoundry.catalog.atlas.proofs import proof_of, proof_stands
 from rbfoundry.catalog.records import (
     BACKGROUND_AUDIT,
     CheckJob,
@@ -25,10 +18,17 @@ from rbfoundry.catalog.records import (
     unpack_verdict,
 )
 from rbfoundry.catalog.tables import EVERYONE, place
-from rbfoundry.catalog.tasks import require_one_meaning
 from rbfoundry.catalog.verdicts import sequence
 from rbfoundry.catalog.verdicts import standing as verdicts
 from rbfoundry.catalog.verdicts.disputes import MAX_LISTED, dispute, is_disputed
+from rbfoundry.catalog.work import audits, checked
+from rbfoundry.catalog.work.cancels import require_one_meaning
+from rbfoundry.catalog.work.jobs import (
+    cancel_check,
+    dequeue,
+    is_doubted,
+    take_slot,
+)
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Outcome

@@ -3,8 +3,8 @@
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import repeats
-from rbfoundry.catalog.proofs import proof_of
+from rbfoundry.catalog.atlas import repeats
+from rbfoundry.catalog.atlas.proofs import proof_of
 from rbfoundry.catalog.records import (
     encode,
     task_id,

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog.proofs import as_first_saved, proof_of, save_evidence
+from rbfoundry.catalog.atlas.proofs import as_first_saved, proof_of, save_evidence
 from rbfoundry.catalog.records import (
     Order,
     Text,
@@ -14,7 +14,7 @@ from rbfoundry.catalog.records import (
 )
 from rbfoundry.catalog.verdicts.batches import credit
 from rbfoundry.catalog.verdicts.disputes import pass_on
-from rbfoundry.catalog.withdrawals import Read
+from rbfoundry.catalog.work.withdrawals import Read
 from rbfoundry.core.network import MAX_NETWORK_NODES
 from rbfoundry.core.problem import ProblemId, family_of
 from rbfoundry.language.tariff import Charges

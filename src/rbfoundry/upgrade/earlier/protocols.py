@@ -8,8 +8,8 @@ from typing import NamedTuple, TypeVar
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog.preferences import bounds
-from rbfoundry.catalog.proofs import as_first_saved, proof_stands, save_evidence
+from rbfoundry.catalog.atlas.preferences import bounds
+from rbfoundry.catalog.atlas.proofs import as_first_saved, proof_stands, save_evidence
 from rbfoundry.catalog.records import (
     MOST_STEPS,
     Aim,

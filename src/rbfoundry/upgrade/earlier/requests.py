@@ -5,16 +5,9 @@ from itertools import islice, starmap
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import checked
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.jobs import (
-    dequeue,
-    free_slot,
-    require_owner,
-    take_slot,
-)
-from rbfoundry.catalog.preferences import bounds
-from rbfoundry.catalog.problems import note_wanted
+from rbfoundry.catalog.atlas.preferences import bounds
+from rbfoundry.catalog.atlas.problems import note_wanted
 from rbfoundry.catalog.records import (
     BACKGROUND_AUDIT,
     OffersJob,
@@ -23,6 +16,13 @@ from rbfoundry.catalog.records import (
     task_id,
 )
 from rbfoundry.catalog.tables import EVERYONE, place
+from rbfoundry.catalog.work import checked
+from rbfoundry.catalog.work.jobs import (
+    dequeue,
+    free_slot,
+    require_owner,
+    take_slot,
+)
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem

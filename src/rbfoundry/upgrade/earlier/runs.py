@@ -6,15 +6,15 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog.jobs import (
-    dequeue,
-)
 from rbfoundry.catalog.records import (
     Models,
     text_digest,
 )
 from rbfoundry.catalog.verdicts.disputes import dispute
 from rbfoundry.catalog.verdicts.standing import live_name
+from rbfoundry.catalog.work.jobs import (
+    dequeue,
+)
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem
 from rbfoundry.upgrade.earlier import plans, protocols

@@ -6,10 +6,11 @@ from itertools import starmap
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import checked, jobs, problems, runs
-from rbfoundry.catalog.fronts import Fronts
-from rbfoundry.catalog.preferences import bounds, goals, winner_of
-from rbfoundry.catalog.proofs import latest_run
+from rbfoundry.catalog.atlas import problems
+from rbfoundry.catalog.atlas.fronts import Fronts
+from rbfoundry.catalog.atlas.preferences import bounds, goals, winner_of
+from rbfoundry.catalog.atlas.proofs import latest_run
+from rbfoundry.catalog.atlas.resizing import needed_by, untried
 from rbfoundry.catalog.records import (
     BACKGROUND_AUDIT,
     Indexed,
@@ -23,9 +24,10 @@ from rbfoundry.catalog.records import (
     other_sizes,
     text_digest,
 )
-from rbfoundry.catalog.resizing import needed_by, untried
+from rbfoundry.catalog.requests import runs
 from rbfoundry.catalog.tables import Tables
-from rbfoundry.catalog.withdrawals import reproof_id
+from rbfoundry.catalog.work import checked, jobs
+from rbfoundry.catalog.work.withdrawals import reproof_id
 from rbfoundry.core.errors import InputError
 
 _RETRACTED = "what was found has since been disputed or withdrawn, or awaits a new proof: ask again"

@@ -5,10 +5,9 @@ from functools import cache, partial
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import problems, proofs, repeats, runs, starts
-from rbfoundry.catalog.fronts import Fronts, name_of, stands, still_stands
-from rbfoundry.catalog.jobs import enqueue, resume
-from rbfoundry.catalog.preferences import chosen
+from rbfoundry.catalog.atlas import problems, proofs, repeats, starts
+from rbfoundry.catalog.atlas.fronts import Fronts, name_of, stands, still_stands
+from rbfoundry.catalog.atlas.preferences import chosen
 from rbfoundry.catalog.records import (
     Indexed,
     LiveJob,
@@ -20,8 +19,10 @@ from rbfoundry.catalog.records import (
     task_id,
     text_digest,
 )
+from rbfoundry.catalog.requests import runs
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.catalog.verdicts.standing import is_ruled_out
+from rbfoundry.catalog.work.jobs import enqueue, resume
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem, ProblemId
 from rbfoundry.language.parse import is_signed

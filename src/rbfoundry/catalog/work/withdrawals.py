@@ -7,13 +7,13 @@ need a scan of the whole ledger, which is done a page at a time.
 from collections.abc import Iterator
 
 from rbfoundry import api
-from rbfoundry.catalog import audits, jobs
+from rbfoundry.catalog.atlas.fronts import name_of
+from rbfoundry.catalog.atlas.proofs import proof_of, proof_stands
 from rbfoundry.catalog.commands import Reliance, Withdraw
-from rbfoundry.catalog.fronts import name_of
-from rbfoundry.catalog.proofs import proof_of, proof_stands
 from rbfoundry.catalog.records import CheckRecord, ReproveJob, Text
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.catalog.verdicts.disputes import is_disputed, raise_alarm
+from rbfoundry.catalog.work import audits, checks, jobs
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
 
@@ -65,9 +65,9 @@ def review(tables: Tables) -> None:
             return
         size += _size(record)
         if isinstance(record, CheckRecord):
-            if jobs.is_doubted(tables, record):
+            if checks.is_doubted(tables, record):
                 tables.relied.put(name, _keys_by_build(tables, record))
-                jobs.reopen_check(tables, record)
+                checks.reopen_check(tables, record)
             continue
         if plan := record.proofs[0].problem:
             if not (proof_of(tables, name) or is_disputed(tables, record.proofs[0].key)):

@@ -9,7 +9,7 @@ from itertools import combinations
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import fronts, proofs, repeats
+from rbfoundry.catalog.atlas import fronts, proofs, repeats
 from rbfoundry.catalog.commands import Offer, PlanListing
 from rbfoundry.catalog.records import Indexed, ProofRecord, Text, costs_of, plan_digest, text_digest
 from rbfoundry.catalog.tables import Tables

@@ -10,8 +10,8 @@ from itertools import chain, groupby
 from operator import itemgetter
 
 from rbfoundry import api
-from rbfoundry.catalog.fronts import Fronts
-from rbfoundry.catalog.preferences import chosen, rank_of
+from rbfoundry.catalog.atlas.fronts import Fronts
+from rbfoundry.catalog.atlas.preferences import chosen, rank_of
 from rbfoundry.catalog.records import Indexed, RequestRecord
 from rbfoundry.catalog.tables import Tables
 

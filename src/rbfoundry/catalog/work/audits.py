@@ -6,11 +6,11 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog.commands import SaveAudit
-from rbfoundry.catalog.jobs import require_owner
 from rbfoundry.catalog.records import BACKGROUND_AUDIT, task_id
 from rbfoundry.catalog.tables import Tables, place
 from rbfoundry.catalog.verdicts import sequence, standing
 from rbfoundry.catalog.verdicts.disputes import MAX_LISTED, dispute, is_disputed
+from rbfoundry.catalog.work.jobs import require_owner
 from rbfoundry.core.errors import InputError
 
 MAX_OPEN = 16

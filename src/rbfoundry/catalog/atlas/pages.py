@@ -7,12 +7,13 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.api.questions import uniform_refusal
-from rbfoundry.catalog import plan_answers, problems
+from rbfoundry.catalog.atlas import problems
+from rbfoundry.catalog.atlas.fronts import Fronts, problems_after
+from rbfoundry.catalog.atlas.preferences import bounds
+from rbfoundry.catalog.atlas.proofs import key_of_plan
 from rbfoundry.catalog.commands import PlanPlace, ShowKey
-from rbfoundry.catalog.fronts import Fronts, problems_after
-from rbfoundry.catalog.preferences import bounds
-from rbfoundry.catalog.proofs import key_of_plan
 from rbfoundry.catalog.records import Indexed, RequestRecord, costs_of
+from rbfoundry.catalog.requests import plan_answers
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.catalog.verdicts import standing
 from rbfoundry.core.problem import Problem

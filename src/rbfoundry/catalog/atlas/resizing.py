@@ -7,7 +7,7 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from rbfoundry.api import Question
-from rbfoundry.catalog.preferences import bounds, is_beaten, winner_of
+from rbfoundry.catalog.atlas.preferences import bounds, is_beaten, winner_of
 from rbfoundry.catalog.records import Costs, Indexed
 from rbfoundry.core.problem import Problem
 

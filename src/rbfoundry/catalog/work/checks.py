@@ -1,75 +1,31 @@
-"""The queue of work that is no search, engineers' checks in it, and the limits on open work.
+"""Engineers' checks of their own files: saving, cancelling, showing and listing them."""
 
-A job stays in the queue until the command that saves its result takes it out, so none can be lost.
-"""
+import re
 
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import checked, proofs
-from rbfoundry.catalog.commands import CancelCheck, SaveCheck
+from rbfoundry.catalog.atlas import proofs
+from rbfoundry.catalog.commands import CancelCheck, CheckListing, ListChecks, SaveCheck
 from rbfoundry.catalog.records import (
-    AnyJob,
     CheckJob,
     CheckNumber,
     CheckRecord,
     VerdictRecord,
-    task_id,
     unpack_verdict,
 )
 from rbfoundry.catalog.tables import EVERYONE, Tables, place
 from rbfoundry.catalog.verdicts.disputes import is_disputed
+from rbfoundry.catalog.work import checked
+from rbfoundry.catalog.work.jobs import dequeue, enqueue, free_slot, require_owner, take_slot
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.verdict import Outcome, Reason
 from rbfoundry.language.tariff import Charges
 
-
-def enqueue(tables: Tables, job: AnyJob) -> None:
-    tables.jobs.put(job.id, job)
-    tables.touch("job", job.id)
-
-
-def dequeue(tables: Tables, job_id: str) -> None:
-    tables.jobs.delete(job_id)
-    tables.touch("job", job_id)
-
-
-def resume(tables: Tables, *subjects: str) -> None:
-    """Background work stays cancelled only until a request has to wait for it."""
-    for name in map(task_id, subjects):
-        if tables.cancelled.get(name) is not None:
-            tables.cancelled.delete(name)
-            tables.touch("cancelled", name)
-
-
-def require_slots(tables: Tables, engineer: str, count: int) -> None:
-    for whose, held, limit, advice in (
-        (
-            engineer,
-            tables.load.get(engineer) or 0,
-            api.MAX_OPEN_REQUESTS_EACH,
-            "wait for some, or cancel some",
-        ),
-        ("the cluster", tables.counts.open_requests, api.MAX_OPEN_REQUESTS, "try later"),
-    ):
-        if count and held + count > limit:
-            past = "the limit" if held >= limit else f"and {count:,} more would pass the limit of {limit:,}"
-            raise api.Overloaded(f"{whose} has {held:,} open requests, {past}: {advice}")
-
-
-def take_slot(tables: Tables, engineer: str, count: int = 1) -> None:
-    require_slots(tables, engineer, count)
-    free_slot(tables, engineer, -count)
-
-
-def free_slot(tables: Tables, engineer: str, count: int = 1) -> None:
-    tables.load.put(engineer, (tables.load.get(engineer) or 0) - count)
-    tables.counts.open_requests -= count
-
-
-def require_owner(caller: api.Engineer, owner: str, what: str) -> None:
-    if caller.name != owner and not caller.operator:
-        raise api.Forbidden(f"{what} belongs to {owner}: only they or an operator may cancel it")
+PAGE_BYTES = 4 << 20
+"""Of texts and verdicts that are read for one page."""
+_NAME = re.compile(r"(?:\A|[\r\n])[^\S\r\n]*protocol\s+([\w-]+)")
+"""The text was parsed when it was submitted, and parsing a page of them would hold up the leader."""
 
 
 def submit_check(tables: Tables, job: CheckJob) -> api.Check:
@@ -187,3 +143,36 @@ def load_check(tables: Tables, check_id: str) -> CheckRecord:
     if record is None:
         raise api.NotFound(f"there is no check {check_id[:80]!r}")
     return record
+
+
+def listed(tables: Tables, query: ListChecks) -> CheckListing:
+    newest, owner = tables.check_count.get("") or 0, f"{query.engineer or EVERYONE}/"
+    if query.before is not None:
+        load_check(tables, query.before)
+        newest = tables.check_numbers[query.before].number - 1
+    page, size = list[api.ListedCheck](), 0
+    for name in tables.numbered_checks.values(owner, owner + place(newest), reverse=True):
+        record = load_check(tables, name)
+        size += record.job.size + len(record.body)
+        page.append(_summary(view_check(tables, name), tables.check_numbers[name].at))
+        if len(page) >= query.limit or size > PAGE_BYTES:
+            return CheckListing(page[: query.limit], name)
+    return CheckListing(page, None)
+
+
+def _summary(check: api.Check, submitted: float | None) -> api.ListedCheck:
+    question, verdict = check.question, check.verdict or {}
+    return api.ListedCheck(
+        check.id,
+        check.engineer,
+        submitted,
+        name[1] if (name := _NAME.search(question.source)) else "",
+        question.n or 0,
+        " or ".join(question.faults),
+        check.state,
+        verdict.get("verdict"),
+        verdict.get("key") or None,
+        question.ranks[0] if question.ranks else None,
+        verdict.get("price"),
+        verdict.get("delay"),
+    )

@@ -5,12 +5,13 @@ from collections.abc import Iterator, Sequence
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import checked, history, requests, size_answers
+from rbfoundry.catalog.atlas.fronts import Fronts
 from rbfoundry.catalog.commands import Listing, ListRequests, Submitted
-from rbfoundry.catalog.fronts import Fronts
 from rbfoundry.catalog.records import RequestRecord, encode
+from rbfoundry.catalog.requests import history, lifecycle, size_answers
 from rbfoundry.catalog.tables import EVERYONE, Tables, place
 from rbfoundry.catalog.verdicts.standing import is_retracted
+from rbfoundry.catalog.work import checked
 from rbfoundry.core.caveats import RELIES_ON_SIGNATURES
 
 MOST_SCANNED = 1000
@@ -21,13 +22,13 @@ _OWN_IF_CLOSED = "effort", "failures"
 
 
 def view(tables: Tables, fronts: Fronts, record: RequestRecord) -> api.Request:
-    record, question = requests.as_it_stands(tables, fronts, record), record.question
+    record, question = lifecycle.as_it_stands(tables, fronts, record), record.question
     request = api.Request(
         **{name: getattr(record, name) for name in _OWN + _OWN_IF_CLOSED},
         offers=tuple(_offer_today(tables, result) for result in record.offers),
         history=history.shown(tables, fronts, record),
     )
-    request = requests.answers_for(question).view(tables, fronts, record, request)
+    request = lifecycle.answers_for(question).view(tables, fronts, record, request)
     if record.given_up and (answer := request.answer):
         if record.outcome == "none-found":
             answer = replace(answer, reason=f"{answer.reason}. But {'; and '.join(record.given_up)}")
@@ -95,7 +96,7 @@ def listed(tables: Tables, query: ListRequests) -> Listing:
 
 
 def _newest_first(tables: Tables, query: ListRequests) -> Iterator[RequestRecord]:
-    below = requests.load(tables, query.before).number if query.before else tables.counts.requests + 1
+    below = lifecycle.load(tables, query.before).number if query.before else tables.counts.requests + 1
     owner = f"{query.engineer or EVERYONE}/"
     index = tables.waiting if query.open_only else tables.numbered
     names = index.values(owner, owner + place(below - 1), reverse=True)

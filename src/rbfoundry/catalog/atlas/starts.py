@@ -8,7 +8,7 @@ unsigned twin has, and an unsigned one nothing that is signed.
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
-from rbfoundry.catalog import fronts, proofs
+from rbfoundry.catalog.atlas import fronts, proofs
 from rbfoundry.catalog.commands import GetStarts, Group, PlanStart, Proven, Starts
 from rbfoundry.catalog.records import (
     Bearings,

@@ -8,13 +8,13 @@ from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
-from rbfoundry.catalog import proofs
+from rbfoundry.catalog.atlas import proofs
 from rbfoundry.catalog.commands import SaveLive
-from rbfoundry.catalog.jobs import dequeue, enqueue
 from rbfoundry.catalog.records import LiveJob, Models, Origin, RunText, text_digest
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.catalog.verdicts.disputes import dispute
 from rbfoundry.catalog.verdicts.standing import live_name
+from rbfoundry.catalog.work.jobs import dequeue, enqueue
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem
 

@@ -10,10 +10,10 @@ from functools import cache
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import proofs
-from rbfoundry.catalog.preferences import is_beaten, pareto
+from rbfoundry.catalog.atlas import proofs
+from rbfoundry.catalog.atlas.preferences import is_beaten, pareto
+from rbfoundry.catalog.atlas.resizing import Resize, resizes
 from rbfoundry.catalog.records import Indexed, Models, Order
-from rbfoundry.catalog.resizing import Resize, resizes
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.catalog.verdicts.disputes import is_disputed
 from rbfoundry.core.problem import FamilyId, Problem, ProblemId, is_on_network, serving

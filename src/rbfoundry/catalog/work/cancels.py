@@ -12,9 +12,8 @@ from collections.abc import Iterator
 from typing import Protocol
 
 from rbfoundry import api
-from rbfoundry.catalog import audits, jobs
+from rbfoundry.catalog.atlas.fronts import Fronts
 from rbfoundry.catalog.commands import Cancel, CancelCheck, CancelTask, FindTask, TaskPage
-from rbfoundry.catalog.fronts import Fronts
 from rbfoundry.catalog.records import (
     BACKGROUND_AUDIT,
     CheckRecord,
@@ -24,9 +23,10 @@ from rbfoundry.catalog.records import (
     other_sizes,
     task_id,
 )
-from rbfoundry.catalog.requests import Requests
-from rbfoundry.catalog.runs import live_job_id
+from rbfoundry.catalog.requests.lifecycle import Requests
+from rbfoundry.catalog.requests.runs import live_job_id
 from rbfoundry.catalog.tables import Tables
+from rbfoundry.catalog.work import audits, checks, jobs
 from rbfoundry.core.model import MAX_NODES
 from rbfoundry.core.problem import Problem
 
@@ -92,7 +92,7 @@ def cancel(tables: Tables, command: CancelTask) -> api.Cancellation:
         ended = Requests(tables, Fronts.remembered(tables)).cancel(Cancel(name, by))
         return api.Cancellation(name, "request", ended.state == "cancelled")
     if check and (has_open_check or not has_other):
-        state = jobs.cancel_check(tables, CancelCheck(name, by)).state
+        state = checks.cancel_check(tables, CancelCheck(name, by)).state
         return api.Cancellation(name, "check", state == "cancelled")
     if audit and not (audit.done and subject):
         return api.Cancellation(name, "audit", audits.cancel(tables, audit, by).cancelled)

@@ -16,9 +16,9 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import history, jobs, plan_answers, problems, runs, size_answers
+from rbfoundry.catalog.atlas import problems
+from rbfoundry.catalog.atlas.fronts import Fronts
 from rbfoundry.catalog.commands import Cancel, SaveOffers, Submit
-from rbfoundry.catalog.fronts import Fronts
 from rbfoundry.catalog.records import (
     LiveJob,
     OffersJob,
@@ -26,7 +26,9 @@ from rbfoundry.catalog.records import (
     ReproveJob,
     RequestRecord,
 )
+from rbfoundry.catalog.requests import history, plan_answers, runs, size_answers
 from rbfoundry.catalog.tables import EVERYONE, Tables, place
+from rbfoundry.catalog.work import jobs
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import ProblemId
 

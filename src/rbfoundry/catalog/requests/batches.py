@@ -13,11 +13,12 @@ from msgspec import UNSET, to_builtins
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import jobs, requests, views
+from rbfoundry.catalog.atlas.fronts import Fronts
 from rbfoundry.catalog.commands import Cancel, CancelBatch, GetBatch, SavePrepared, Submit, SubmitBatch
-from rbfoundry.catalog.fronts import Fronts
 from rbfoundry.catalog.records import BatchRecord, Prepared, PrepareJob, encode, text_digest
+from rbfoundry.catalog.requests import lifecycle, views
 from rbfoundry.catalog.tables import Tables, place
+from rbfoundry.catalog.work import jobs
 from rbfoundry.core.errors import InputError
 
 QUESTIONS_A_JOB = 4
@@ -110,7 +111,7 @@ def _end_preparing(tables: Tables, job: PrepareJob, results: Iterable[Prepared |
 def _admit(
     tables: Tables, batch: str, items: Iterable[tuple[int, api.Question, Prepared | str | None]]
 ) -> None:
-    engineer, served = tables.batches[batch].engineer, requests.Requests(tables, Fronts.remembered(tables))
+    engineer, served = tables.batches[batch].engineer, lifecycle.Requests(tables, Fronts.remembered(tables))
     for index, question, prepared in items:
         name = api.batched_id(batch, index)
         with _refusing(tables, batch, index):
@@ -128,7 +129,7 @@ def _refusing(tables: Tables, batch: str, index: int) -> Iterator[None]:
     try:
         yield
     except InputError as error:
-        requests.note_end(tables, batch, index, str(error))
+        lifecycle.note_end(tables, batch, index, str(error))
 
 
 def cancel(tables: Tables, command: CancelBatch) -> api.Batch:
@@ -148,7 +149,7 @@ def cancel(tables: Tables, command: CancelBatch) -> api.Batch:
         if isinstance(job, PrepareJob):
             jobs.dequeue(tables, job.id)
             _end_preparing(tables, job, [CANCELLED] * len(job.questions))
-    served = requests.Requests(tables, Fronts.remembered(tables))
+    served = lifecycle.Requests(tables, Fronts.remembered(tables))
     for request_id in list(islice(tables.batch_open.values(f"{name}/"), CANCELLED_AT_ONCE)):
         served.cancel(Cancel(request_id, command.by))
     return _summary(tables, name)

@@ -1,0 +1,1 @@
+"""Requests and batches, from their questions to their answers and live runs."""
