@@ -10,9 +10,7 @@ from rbfoundry.catalog.records import (
     BACKGROUND_AUDIT,
 )
 from rbfoundry.catalog.tables import EVERYONE, place
-from rbfoundry.catalog.work.jobs import (
-    dequeue,
-)
+from rbfoundry.catalog.work.jobs import dequeue
 from rbfoundry.language.theorems import impossible_together
 from rbfoundry.upgrade.earlier import protocols, requests, runs
 from rbfoundry.upgrade.earlier.protocols import Fronts

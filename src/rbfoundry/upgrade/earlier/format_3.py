@@ -6,11 +6,7 @@ from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog import leases
 from rbfoundry.catalog.tables import EVERYONE, place
-from rbfoundry.catalog.work.jobs import (
-    free_slot,
-    require_owner,
-    take_slot,
-)
+from rbfoundry.catalog.work.jobs import free_slot, require_owner
 from rbfoundry.core.problem import Problem
 from rbfoundry.upgrade.earlier import jobs, requests, runs
 from rbfoundry.upgrade.earlier.protocols import Fronts
@@ -62,7 +58,7 @@ class Earlier:
             )
             record = self._advance(record, time_up=question.seconds == 0 or bool(spent))
         if not record.closed:
-            take_slot(tables, record.engineer)
+            requests.take_slot(tables, record.engineer)
             tables.open.put(f"{question.problem().id}/{record.id}", record.id)
         tables.old_requests.put(record.id, record)
         for owner in (EVERYONE, record.engineer):

@@ -23,12 +23,8 @@ from rbfoundry.catalog.verdicts import standing as verdicts
 from rbfoundry.catalog.verdicts.disputes import MAX_LISTED, dispute, is_disputed
 from rbfoundry.catalog.work import audits, checked
 from rbfoundry.catalog.work.cancels import require_one_meaning
-from rbfoundry.catalog.work.jobs import (
-    cancel_check,
-    dequeue,
-    is_doubted,
-    take_slot,
-)
+from rbfoundry.catalog.work.checks import cancel_check, is_doubted
+from rbfoundry.catalog.work.jobs import dequeue
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Outcome
@@ -51,7 +47,7 @@ def submit_check(tables: Tables, job: CheckJob) -> None:
         if earlier.job != job:
             raise api.Conflict(f"the id {job.id} already names a different check")
     else:
-        take_slot(tables, job.engineer)
+        requests.take_slot(tables, job.engineer)
         if tables.format >= 6:
             _number_check(tables, job)
         tables.checks.put(job.id, CheckRecord(job, "queued"))

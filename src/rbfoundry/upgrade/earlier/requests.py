@@ -17,12 +17,7 @@ from rbfoundry.catalog.records import (
 )
 from rbfoundry.catalog.tables import EVERYONE, place
 from rbfoundry.catalog.work import checked
-from rbfoundry.catalog.work.jobs import (
-    dequeue,
-    free_slot,
-    require_owner,
-    take_slot,
-)
+from rbfoundry.catalog.work.jobs import dequeue, free_slot, require_owner
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
@@ -41,6 +36,13 @@ from rbfoundry.upgrade.earlier.rows import (
 
 MOST_CLOSED_BY_A_PROOF = 8
 """How many of a problem's open requests the command that saves a proof looks at."""
+
+
+def take_slot(tables: Tables, engineer: str) -> None:
+    """What was refused under the limits of that time must be refused again."""
+    if (tables.load.get(engineer) or 0) >= 2_000 or tables.counts.open_requests >= 10_000:
+        raise api.Overloaded("too many requests were open")
+    free_slot(tables, engineer, -1)
 
 
 def load(tables: Tables, request_id: str) -> RequestRecord:

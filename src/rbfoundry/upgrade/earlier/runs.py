@@ -12,9 +12,7 @@ from rbfoundry.catalog.records import (
 )
 from rbfoundry.catalog.verdicts.disputes import dispute
 from rbfoundry.catalog.verdicts.standing import live_name
-from rbfoundry.catalog.work.jobs import (
-    dequeue,
-)
+from rbfoundry.catalog.work.jobs import dequeue
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem
 from rbfoundry.upgrade.earlier import plans, protocols
