@@ -2,7 +2,6 @@
 
 import types
 from collections import Counter
-from contextlib import asynccontextmanager
 
 from rbfoundry import api
 from rbfoundry.catalog.records import ProveJob, in_order
@@ -27,7 +26,7 @@ class ScriptedTask(Task):
     def __init__(self, world, worker, job):
         self.world, self.worker, self.tally, self.turns = world, worker, Counter(), None
         self._cpu_seconds = self._given = 0.0
-        self.has_searched = False
+        self.is_saving = False
         super().__init__(job, self, self, world.kept.setdefault(world.stamps[worker], {}))
         self._steps = self.run()
 
@@ -44,19 +43,8 @@ class ScriptedTask(Task):
         self.world.starts += origin.pages
         return origin
 
-    @asynccontextmanager
-    async def _in_turn(self):
-        """The first of its worker's queued tasks that has yet to search goes next."""
-        while self._job.is_queued and self._next() is not self:
-            await _later()
-        self._cpu_seconds *= not self._job.is_queued
-        yield
-        self.has_searched = True
-
-    def _next(self):
-        held = {order.handed for order in self.world.orders[self.worker].jobs}
-        tasks = (task for (*_, handed), task in self.world.under_way.items() if handed in held)
-        return next(task for task in tasks if task._job.is_queued and not task.has_searched)
+    def _note_saving(self):
+        self.is_saving = True
 
     def _now(self):
         return self.world.now
@@ -83,6 +71,8 @@ class ScriptedTask(Task):
         return self.world.ask(query)
 
     async def write_patiently(self, command):
+        while self.world.is_vetting:
+            await _later()
         return self.world.do(command)
 
     async def in_child(self, name, compute, kind):

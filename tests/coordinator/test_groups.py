@@ -12,7 +12,7 @@ from rbfoundry.coordinator import policy
 from rbfoundry.net.messages import JobReport
 from tests.catalog.bench import committee
 from tests.coordinator.scripted import STALL
-from tests.coordinator.test_networks import DEAR, FAULTS, GOOD, PAIR, Networked, everywhere, price
+from tests.coordinator.test_networks import DEAR, FAULTS, GOOD, LOCAL, PAIR, Networked, everywhere, price
 from tests.coordinator.test_outcomes_last import tariff
 from tests.coordinator.test_trouble import die
 from tests.coordinator.world import TICK
@@ -50,8 +50,7 @@ def test_under_a_backlog_a_group_is_one_task_and_one_write_of_its_last_plans():
     world, networks = Networked(2), [uneven(20 + number) for number in range(12)]
     names, writes, do = batch(world, networks), Counter(), world.do
     world.do = lambda command: writes.update([type(command)]) or do(command)
-    assert {job.request: len(job.parts) for job in world.tasks()} == dict.fromkeys(names[:4], 2)
-    assert [len(orders.jobs) for orders in world.orders.values()] == [2, 2]
+    assert {job.request: len(job.parts) for job in world.tasks()} == dict.fromkeys(names[:2], 2)
     for network in networks:
         world.find_plan(committee(9, core=4), FROM_A, network)
         find_both(world, network)
@@ -60,6 +59,26 @@ def test_under_a_backlog_a_group_is_one_task_and_one_write_of_its_last_plans():
     assert [tasks[name] for name in names[:10]] == [1] * 10 and writes[c.OfferAll] <= tasks.total()
     assert {find.source for find in world.chosen} == {committee(9)}
     assert all(len(world.prices(name)) == 9 for name in names)
+
+
+def test_a_worker_begins_its_next_task_while_a_write_waits_and_no_more_than_that():
+    world, networks = Networked(1), [tariff(20 + number) for number in range(6)]
+    names, world.is_vetting = batch(world, networks), True
+    for network in networks:
+        world.find_plan(GOOD, LOCAL, network)
+    world.run(6 * STALL)
+    assert [job.request for job in world.tasks()] == names[:2]
+    world.is_vetting = False
+    until_closed(world)
+
+
+def test_a_long_task_leaves_its_last_origins_to_others(monkeypatch):
+    monkeypatch.setattr("rbfoundry.worker.tasks.TASK_CPU", STALL)
+    (world := Networked(1)).search("r", UNEVEN)
+    find_both(world, UNEVEN)
+    until_closed(world)
+    assert [len(job.parts) for job in world.finished(TaskJob)] == [2, 1]
+    assert world.request("r").effort.cpu_seconds >= 2 * STALL and not world.request("r").unserved
 
 
 def test_a_lone_request_has_each_origin_searched_on_several_workers_with_different_seeds():

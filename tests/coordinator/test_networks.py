@@ -72,7 +72,7 @@ class Networked(World):
         self.release = {"ledger_format": 7}
         self.proofs, self.build, self.endless = 0, None, set()
         self.under_way, self.kept, self.searchers, self.priced, self.chosen = {}, {}, {}, [], []
-        self.starts = []
+        self.starts, self.is_vetting = [], False
         super().__init__(workers, quick=(ProveJob, LiveJob, Pricing, ReproveJob))
 
     def search(self, name, network=PAIR, engineer="ada", faults=FAULTS, **fields):
@@ -140,7 +140,7 @@ class Networked(World):
                 del self.under_way[own]
                 return JobReport(order.handed, True, "crashed", why=str(error))
         if task.turns is None:
-            return JobReport(order.handed, awaited=True)
+            return JobReport(order.handed, awaited=True, is_saving=task.is_saving)
         return self.done.setdefault(order, JobReport(order.handed, True, awaited=True, turns=task.turns))
 
     def save_run(self, job, outcome="confirmed", broken=()):

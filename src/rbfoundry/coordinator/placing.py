@@ -169,10 +169,7 @@ class Placing:
             yield from self._serve(self._backlog.lanes(Kind.AWAITED), places)
 
     def place_tasks(self, groups: Groups, given: Mapping[ProblemId, int]) -> Iterator[None]:
-        """A line runs as many tasks as it is `given` workers, and more on workers that have nothing else.
-
-        Under a backlog, each worker of a batch also holds its next task, so it searches while a write waits.
-        """
+        """A line runs as many tasks as it is `given` workers, and more on workers that have nothing else."""
         workers = self._workers
 
         def lightest(load: Load) -> tuple[object, ...]:
@@ -184,11 +181,7 @@ class Placing:
         def suits(line: Line) -> Callable[[Load], bool]:
             counted = line.tasks - len(line.extras) * (line.urgency is Urgency.OWED)
             if line.urgency is not Urgency.SPARE and counted < given[line.name]:
-                return lambda load: (
-                    load.tasks < MOST_TASKS and (load.lacks_next or not (line.is_bulk and load.tasks))
-                )
-            if groups.has_backlog(line, given[line.name]) and counted < 2 * given[line.name]:
-                return lambda load: is_spare(load) or load.lacks_next
+                return lambda load: load.tasks < MOST_TASKS
             return is_spare if line.urgency is Urgency.OWED else lambda load: load.is_idle
 
         lost = self._backlog.lanes(Kind.TASK)

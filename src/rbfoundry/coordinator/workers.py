@@ -32,9 +32,7 @@ class Load(NamedTuple):
     lent: bool
     seniority: Seniority
     tasks: int = 0
-    """A batch's tasks count as one, since they search one after the other."""
-    lacks_next: bool = False
-    """All that it has to search is one such task."""
+    """One that only waits for the ledger is not among them, so that the worker can begin its next."""
     reserved: bool = False
     """It has just been given a job that a request waits for."""
     computing: int = 0
@@ -215,14 +213,13 @@ class Workers(dict[str, WorkerRecord]):
 
     def _load(self, worker: WorkerRecord) -> Load:
         jobs = {name: order for name, order in worker.jobs.items() if not isinstance(order.job, TaskJob)}
-        queued = [order.job.is_queued for order in worker.jobs.values() if isinstance(order.job, TaskJob)]
-        tasks, lacks_next = queued.count(False) + any(queued), queued == [True] and not worker.seniority
-        load = Load(len(jobs), worker.lent_to is not None, worker.seniority, tasks, lacks_next)
+        tasks = len(worker.jobs) - len(jobs) - any(worker.report(name).is_saving for name in worker.jobs)
+        load = Load(len(jobs), worker.lent_to is not None, worker.seniority, tasks)
         if not jobs:
             return load
         computing = [order.job for name, order in jobs.items() if worker.report(name).phase != "sharded"]
         return Load(
-            *load[:5],
+            *load[:4],
             self.now < worker.job_at + SLOW_JOB_SECONDS and any(order.awaited for order in jobs.values()),
             len(computing),
             sum(not (job.id in self._awaited or isinstance(job, ProblemJob)) for job in computing),

@@ -129,6 +129,8 @@ class JobReport(Struct, array_like=True, frozen=True):
     rechecking: bool = False
     turns: tuple[Turn, ...] = ()
     is_proven: bool = False
+    is_saving: bool = False
+    """A batch's task has nothing left to compute, and waits for its write."""
     job: TaskJob | ProveJob | None = None
     """The work for a request on a network, which a new coordinator can learn of only from its worker."""
 

@@ -65,8 +65,6 @@ class Offload:
         self._turn = asyncio.Lock()
         self._executor = ThreadPoolExecutor(1)
         self._pressed_at = -math.inf
-        self.queue = asyncio.Lock()
-        """For work of many steps that gains nothing by sharing the thread with its like."""
 
     @property
     def is_pressed(self) -> bool:

@@ -7,7 +7,7 @@ it stands still. Each job's task has its own `Pace`, which whatever computes for
 import contextlib
 import mmap
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from typing import Any
 
@@ -36,8 +36,8 @@ class Gauge:
 
 
 class Pace:
-    def __init__(self, job: str = "", handed: int = 0) -> None:
-        self.job, self.handed = job, handed
+    def __init__(self, job: str = "", handed: int = 0, on_news: Callable[[], None] = lambda: None) -> None:
+        self.job, self.handed, self._on_news, self.is_saving = job, handed, on_news, False
         self.progress: dict[str, Any] = {}
         """Of the sharded check that it directs, if any."""
         self.gauge: Gauge | None = None
@@ -46,6 +46,11 @@ class Pace:
         self._ended = self._helped = 0.0
         self._advanced_at = time.monotonic()
         self._delegated = 0
+
+    def note_saving(self) -> None:
+        """The coordinator hears of it at once, and may hand out the next task."""
+        self.is_saving = True
+        self._on_news()
 
     def advance(self, seconds: float = 0.0) -> None:
         """It has got further, by `seconds` of computing that no child of this process did."""

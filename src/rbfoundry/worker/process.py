@@ -138,7 +138,7 @@ class _Job(NamedTuple):
         computed, still = self.pace.read()
         report = self.task.result() if self.task.done() else JobReport(0, computed=computed)
         report = replace(report, handed=self.order.handed, awaited=self.order.awaited, still=still)
-        report = replace(report, job=own_to_tell(self.order.job))
+        report = replace(report, job=own_to_tell(self.order.job), is_saving=self.pace.is_saving)
         if report.done:
             return report
         states, rechecking = self.pace.gauge.read() if self.pace.gauge else (None, False)
@@ -324,7 +324,7 @@ class _Shift:
             else:
                 task.cancel()
         for job_id, order in ordered.items():
-            its_pace = pace.Pace(job_id, order.handed)
+            its_pace = pace.Pace(job_id, order.handed, self._news.set)
             self._jobs[job_id] = _Job(order, self._tasks.create_task(self._do(order, its_pace)), its_pace)
 
     async def _do(self, order: JobOrder, its_pace: pace.Pace) -> JobReport:

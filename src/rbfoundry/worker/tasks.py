@@ -8,8 +8,8 @@ only of the end. So a task that is lost has left nothing half done, and another 
 import asyncio
 import logging
 import time
-from collections.abc import AsyncIterator, Iterator
-from contextlib import AsyncExitStack, asynccontextmanager, contextmanager
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -43,6 +43,8 @@ from rbfoundry.worker.turns import SLICE_SECONDS, OriginSearcher, Slice, Start
 MOST_KEPT = 16
 """The searches that were cut short, which a worker holds in memory."""
 MOST_UNPROVEN = 4
+TASK_CPU = 4.0
+"""A task that has searched for this long begins no further origin, and leaves those to other tasks."""
 YIELDING = 3
 """A batch's task rests for so many slices after each of its own, while other work wants the thread."""
 
@@ -77,7 +79,8 @@ class _Origin:
     unproven: list[Find] = field(default_factory=list)
     effort: Effort = field(default_factory=Effort)
     searcher: OriginSearcher | None = None
-    """While it has not ended by itself."""
+    has_stopped: bool = False
+    """Whether its search has ended by itself."""
 
 
 class Task:
@@ -95,11 +98,12 @@ class Task:
         origins = list(self._origins.values())
         await self._price(origins)
         searched = [origin for origin in origins if origin.part.cpu_seconds]
-        async with self._in_turn():
-            with self._stage("search"):
-                for done, origin in enumerate(searched):
-                    left = self._began + job.seconds - self._now()
-                    await self._search(origin, self._now() + left / (len(searched) - done))
+        with self._stage("search"):
+            for done, origin in enumerate(searched):
+                if sum(one.effort.cpu_seconds for one in searched) >= TASK_CPU:
+                    break
+                left = self._began + job.seconds - self._now()
+                await self._search(origin, self._now() + left / (len(searched) - done))
         while chosen := [(origin, one) for origin in origins for one in self._to_prove(origin)]:
             await self._price(await self._save(chosen))
         for origin in origins:
@@ -107,13 +111,8 @@ class Task:
         _log.info("a task is done", extra={"job": job.id, "stages": self._stages})
         return tuple(map(self._turn, origins))
 
-    @asynccontextmanager
-    async def _in_turn(self) -> AsyncIterator[None]:
-        async with AsyncExitStack() as stack:
-            with self._stage("next"), pace.current().delegated():
-                if self._job.is_queued:
-                    await stack.enter_async_context(self._offload.queue)
-            yield
+    def _note_saving(self) -> None:
+        pace.current().note_saving()
 
     def _now(self) -> float:
         return time.monotonic()
@@ -222,7 +221,7 @@ class Task:
                 searcher.restart()
             if shows_first and finds and not self._is_content(origin, searcher):
                 return
-        origin.searcher = None
+        origin.has_stopped = True
 
     def _searcher(self, origin: _Origin) -> OriginSearcher:
         """An earlier turn's goes on, unless another has done better or has a new start for it to try."""
@@ -269,7 +268,7 @@ class Task:
         return self._job.request, origin.part.problem_id, self._job.generation, origin.part.persists
 
     def _keep(self, origin: _Origin) -> None:
-        if origin.searcher and not origin.rejected:
+        if origin.searcher and not (origin.has_stopped or origin.rejected):
             self._kept[self._name_of(origin)] = origin.searcher
         for name in list(self._kept)[:-MOST_KEPT]:
             del self._kept[name]
@@ -318,6 +317,8 @@ class Task:
             c.Offer(session.stamp, evidence, plan=plan, arrival=candidate.arrival or None)
             for (_, candidate), (plan, evidence) in zip(chosen, proved, strict=True)
         )
+        if self._job.yields:
+            self._note_saving()
         with self._stage("save"):
             receipt = await session.write_patiently(c.OfferAll(session.stamp, offers))
         if receipt.withdrawn:
@@ -335,7 +336,7 @@ class Task:
         best, unchecked = self._best(origin.front), self._hopeful(origin)[:MOST_UNPROVEN]
         unproven = (*origin.unproven, *(candidate.find for candidate in unchecked))
         entry = replace(best.entry, digest="", builds=()) if best else None
-        return Turn(origin.part.problem_id, origin.effort, entry, origin.searcher is not None, unproven)
+        return Turn(origin.part.problem_id, origin.effort, entry, not origin.has_stopped, unproven)
 
 
 def prove_all(plans: list[tuple[Problem, Find, bool]]) -> list[Proved]:

@@ -1,6 +1,5 @@
 """Work for one worker that is no search, and the records of engineers' checks."""
 
-import math
 from functools import lru_cache
 from typing import Literal, assert_never
 
@@ -171,11 +170,6 @@ class TaskJob(Job, frozen=True):
     parts: tuple[Part, ...]
     seconds: float
     yields: bool
-
-    @property
-    def is_queued(self) -> bool:
-        """Whether it waits for its worker's other such tasks to end their searches."""
-        return self.yields and self.seconds == math.inf and any(part.cpu_seconds for part in self.parts)
 
 
 ProblemJob = ProveJob | ResizeJob | PolishJob

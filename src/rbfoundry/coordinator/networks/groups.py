@@ -385,11 +385,6 @@ class Groups:
     def is_searching(self) -> bool:
         return any(line.tasks or line.queue for line in self.lines.values())
 
-    def has_backlog(self, line: Line, workers: int) -> bool:
-        """Whether a batch has so much left that no worker would be idle while a task waits on another."""
-        is_untimed = self.open[line.queue.first].record.question.seconds is None
-        return line.is_bulk and is_untimed and len(line.owed) > line.turns / max(1, line.tasks) * workers
-
     def cut(self, line: Line, workers: int, familiar: Collection[ProblemId]) -> TaskJob | None:
         """The next task of a line that has so many `workers`, for one that has just searched the `familiar`.
 
