@@ -93,7 +93,7 @@ def forget() -> None:
 
 
 def a_live_report(accounts: Accounts, job: LiveJob, folder: Path) -> dict:
-    plans = [OriginPlan(one.ranks, accounts.ask("setup", c.GetText(one.digest))) for one in job.texts]
+    plans = [OriginPlan(one.ranks, *accounts.ask("setup", c.GetTexts((one.digest,)))) for one in job.texts]
     report = run_plans(plans, job.problem, slowest=5.0, seed=0, folder=folder, proven=True).to_json()
     return report | {"ledger_format": 8, "plans": ["0" * 16] * len(plans)}
 
@@ -124,8 +124,7 @@ def play(accounts: Accounts, questions: list[api.Question], recorded: dict, fold
             searches |= dict.fromkeys(problems, SearchRecord(api.Effort(1.0, 1.0, 1000, 10, 1)))
         accounts.do(c.Report(epoch, searches=searches, decided=tuple(names)))
         for job in accounts.new_jobs(LiveJob):
-            for digest in {text.digest for text in job.texts}:
-                accounts.ask("leader", c.GetText(digest))
+            accounts.ask("leader", c.GetTexts(tuple({text.digest for text in job.texts})))
             report = report or a_live_report(accounts, job, folder)
             run = api.LiveRun("confirmed", "worker", str(folder), time.time(), report)
             accounts.do(_saving(job, SimpleNamespace(stamp=stamp), run))

@@ -127,7 +127,7 @@ class Bench:
         return self.ask(c.GetRequest(request_id))
 
     def text_of(self, run):
-        return self.ask(c.GetText(run.texts[0].digest))
+        return self.ask(c.GetTexts((run.texts[0].digest,)))[0]
 
     def standing(self, key):
         return self.ask(c.ShowKey(key)).standing

@@ -140,7 +140,7 @@ class World(Bench):
         return self.offer(*(proved(text, model) for model in problem.models), grown=grown)
 
     def resize(self, job):
-        sources = *job.sources, *((self.ask(c.GetText(digest)), n) for digest, n in job.stored)
+        sources = *job.sources, *((self.ask(c.GetTexts((digest,)))[0], n) for digest, n in job.stored)
         grown = {text for text, _, is_grown in self.proved if is_grown and not self.round_trips}
         finds = _resize(
             replace(job, id="", bars=(), sources=tuple(one for one in sources if one[0] not in grown))

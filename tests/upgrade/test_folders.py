@@ -77,7 +77,9 @@ async def as_job_then(catalog: CatalogClient, job: AnyJob) -> StoredJob:
     if isinstance(job, LiveJob):
         (text,), (model,) = job.texts, job.problem.thresholds
         assert (text.key, text.ranks, job.request) == (job.key, (), "")
-        return rows.LiveJob(job.id, job.key, await catalog.query(c.GetText(text.digest)), model, job.attempt)
+        return rows.LiveJob(
+            job.id, job.key, *await catalog.query(c.GetTexts((text.digest,))), model, job.attempt
+        )
     return rows.ReproveJob(job.id, job.source, job.problem.thresholds) if isinstance(job, ReproveJob) else job
 
 

@@ -250,10 +250,8 @@ def _answer(tables: Tables, query: c.AnyQuery) -> object:
             return batches.has_news(tables, query.id, query.after)
         case c.ListRequests():
             return views.listed(tables, query)
-        case c.GetText():
-            if (text := tables.texts.get(query.digest)) is None:
-                raise api.NotFound(f"there is no text {query.digest[:64]!r}")
-            return text.source
+        case c.GetTexts():
+            return proofs.sources(tables, query.digests)
         case c.WhichTeach():
             return [proofs.teaches(tables, digest) for digest in query.digests]
         case c.IsProven():

@@ -5,6 +5,7 @@ It describes a settled group whose members all run. Sites are the unit, since th
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
+from functools import lru_cache
 from itertools import combinations, pairwise, permutations
 from typing import NamedTuple
 
@@ -14,6 +15,7 @@ from rbfoundry.controller.keys import SIGNATURE_BYTES
 from rbfoundry.controller.routes import cheapest_route
 from rbfoundry.controller.streams import wire
 from rbfoundry.controller.streams.batches import Line
+from rbfoundry.core.adversary import Adversary
 from rbfoundry.core.network import Network
 from rbfoundry.core.pairs import Pairs, pairs_of
 from rbfoundry.core.problem import Problem
@@ -65,7 +67,7 @@ def link_bytes(problem: Problem, plans: Sequence[OriginPlan]) -> list[LinkBytes]
     alarm = defaultdict[Sites, Volume](Volume)
     for sites, pairs in routes.items():
         alarm[sites] = Volume(0, 2 * pairs * (with_counts - heartbeat))
-    sent = {text: traffic(parse(text, problem.adversary)) for text in {plan.source for plan in plans}}
+    sent = {text: _sent_by(text, problem.adversary) for text in {plan.source for plan in plans}}
     frames, sizes = Counter[Sites](), Counter[Sites]()
     for plan in plans:
         places = [network.nodes.index(name) for name in plan.ranks]
@@ -75,6 +77,11 @@ def link_bytes(problem: Problem, plans: Sequence[OriginPlan]) -> list[LinkBytes]
     for sites, votes in frames.items():
         alarm[sites] = alarm[sites].plus(votes / len(plans), sizes[sites] / len(plans))
     return [LinkBytes(sites, alarm[sites], _idle_day(routes[sites])) for sites in sorted(routes)]
+
+
+@lru_cache(maxsize=256)
+def _sent_by(text: str, adversary: Adversary) -> dict[tuple[int, int], int]:
+    return traffic(parse(text, adversary))
 
 
 def idle_days_with_cuts(problem: Problem) -> dict[Sites, Volume]:

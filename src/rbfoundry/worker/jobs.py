@@ -146,7 +146,7 @@ async def _run_live(job: LiveJob, nice: int, session: Session, offload: Offload,
 
 
 async def _texts_of(job: LiveJob, session: Session) -> dict[str, str]:
-    return {digest: await session.query(c.GetText(digest)) for digest in {text.digest for text in job.texts}}
+    return await session.texts(text.digest for text in job.texts)
 
 
 def _saving(job: LiveJob, session: Session, run: api.LiveRun) -> c.SaveLive:

@@ -24,7 +24,8 @@ POLISH_SLACK = 5.0
 
 async def resize(job: ResizeJob, nice: int, session: Session, prover: Prover) -> tuple[int, tuple[Find, ...]]:
     """Returns the version of the catalog that holds its proofs, and the texts whose proofs need shards."""
-    sources = *job.sources, *[(await session.query(c.GetText(digest)), n) for digest, n in job.stored]
+    stored = await session.texts(digest for digest, _ in job.stored)
+    sources = *job.sources, *((stored[digest], n) for digest, n in job.stored)
     offered = await _offered(session, [text for text, _ in sources])
     write = partial(_resize, replace(job, sources=sources), offered)
     if job.quick and not nice:

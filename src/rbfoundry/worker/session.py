@@ -11,12 +11,12 @@ import math
 import random
 import time
 from collections import Counter, deque
-from collections.abc import Awaitable, Sequence
+from collections.abc import Awaitable, Iterable, Sequence
 from typing import TypeVar
 
 import zstandard
 
-from rbfoundry.catalog.commands import GetChanges, Query, Receipt, SaveVerdicts, Write
+from rbfoundry.catalog.commands import GetChanges, GetTexts, Query, Receipt, SaveVerdicts, Write
 from rbfoundry.catalog.records import Stamp, VerdictRecord, encode
 from rbfoundry.net import timing
 from rbfoundry.net.clients import CatalogClient
@@ -106,6 +106,12 @@ class Session:
 
     async def query(self, query: Query[R]) -> R:
         return await self._timed(self.catalog.query(query))
+
+    async def texts(self, digests: Iterable[str]) -> dict[str, str]:
+        wanted, sources = tuple(dict.fromkeys(digests)), list[str]()
+        while len(sources) < len(wanted):
+            sources += await self.query(GetTexts(wanted[len(sources) :]))
+        return dict(zip(wanted, sources, strict=True))
 
     async def _timed(self, call: Awaitable[R]) -> R:
         self._asked_at.append(since := time.monotonic())

@@ -15,6 +15,8 @@ from rbfoundry.catalog.verdicts.parcels import wrap
 from rbfoundry.core.adversary import Faults
 from rbfoundry.language.parse import is_signed
 
+PAGE_CHARACTERS = 1 << 20
+
 
 def save_evidence(tables: Tables, worker: str, evidence: Evidence) -> ProofRecord | None:
     """Save an admitted verdict with its re-check. Returns the proof that they make, if they make one."""
@@ -55,6 +57,17 @@ def proof_of(tables: Tables, digest: str) -> ProofRecord | None:
     """The first that stands. A plan needs only one, since its digest names its faults too."""
     text = tables.texts.get(digest) or Text("", ())
     return next((proof for proof in text.proofs if proof_stands(tables, proof)), None)
+
+
+def sources(tables: Tables, digests: tuple[str, ...]) -> list[str]:
+    page = list[str]()
+    for digest in digests:
+        if (text := tables.texts.get(digest)) is None:
+            raise api.NotFound(f"there is no text {digest[:64]!r}")
+        page.append(text.source)
+        if sum(map(len, page)) >= PAGE_CHARACTERS:
+            break
+    return page
 
 
 def key_of_plan(tables: Tables, digest: str) -> str:

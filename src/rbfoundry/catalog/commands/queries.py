@@ -57,8 +57,10 @@ class ListRequests(Query[Listing], frozen=True):
     outcome: api.Ending | None = None
 
 
-class GetText(Query[str], frozen=True):
-    digest: str
+class GetTexts(Query[list[str]], frozen=True):
+    """The first few of these, or as a rule all."""
+
+    digests: tuple[str, ...]
 
 
 class WhichTeach(Query[list[bool]], frozen=True):
@@ -320,7 +322,7 @@ AnyQuery = (
     | GetBatch
     | AwaitBatch
     | ListRequests
-    | GetText
+    | GetTexts
     | WhichTeach
     | IsProven
     | GetStarts
