@@ -18,7 +18,7 @@ import uvloop
 from rbfoundry.controller.certificates.files import pretty
 from rbfoundry.controller.group import Keys, Member, make_group
 from rbfoundry.core.network_file import parse_network
-from rbfoundry.fleet.inventory import ReadOptions, read_inventory
+from rbfoundry.fleet.inventory.reader import ReadOptions, read_inventory
 from rbfoundry.fleet.status.credential import write_credential
 from rbfoundry.system.processes import allow_many_files
 from testbed.stand_ins import StandIn

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from rbfoundry.controller.events import Delivery
 from rbfoundry.controller.node.client import NodeClient
-from rbfoundry.fleet.inventory import read_inventory
+from rbfoundry.fleet.inventory.reader import read_inventory
 
 PATH = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
 PATIENCE = 120

@@ -14,7 +14,7 @@ from rbfoundry import api
 from rbfoundry.cli import fleet_apply, fleet_dossier
 from rbfoundry.cli.commands import fleet
 from rbfoundry.cli.main import cli
-from rbfoundry.fleet import epochs
+from rbfoundry.fleet.rollout import epochs
 from rbfoundry.proof.prove import prove_plan
 from testbed.known import source
 from testbed.networks.bundles import CORE_OF_FOUR, SPOKES, THROUGH_THE_CORE

@@ -5,7 +5,7 @@ import zipfile
 
 import xlsxwriter
 
-from rbfoundry.fleet.inventory import ReadOptions, read_inventory
+from rbfoundry.fleet.inventory.reader import ReadOptions, read_inventory
 
 
 def read(tmp_path, content, **options):

@@ -9,13 +9,13 @@ from rbfoundry.controller.bundle import Bundle, Proof
 from rbfoundry.controller.certificates.keyring import Record
 from rbfoundry.controller.certificates.signing_keys import signing_key
 from rbfoundry.core.errors import InputError
-from rbfoundry.fleet import epochs
-from rbfoundry.fleet.differences import Provers
-from rbfoundry.fleet.inventory import ReadOptions, read_inventory
-from rbfoundry.fleet.orders import orders_for
-from rbfoundry.fleet.records import Applied, Stamp
-from rbfoundry.fleet.results import Result
-from rbfoundry.fleet.rollout import Rollout
+from rbfoundry.fleet.answers.results import Result
+from rbfoundry.fleet.inventory.reader import ReadOptions, read_inventory
+from rbfoundry.fleet.rollout import epochs
+from rbfoundry.fleet.rollout.differences import Provers
+from rbfoundry.fleet.rollout.orders import orders_for
+from rbfoundry.fleet.rollout.records import Applied, Stamp
+from rbfoundry.fleet.rollout.writer import Rollout
 from testbed.known import source
 from tests.web.staged import found
 

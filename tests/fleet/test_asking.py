@@ -4,7 +4,7 @@ import pytest
 
 from rbfoundry import api
 from rbfoundry.core.errors import InputError
-from rbfoundry.fleet.asking import Asking
+from rbfoundry.fleet.answers.asking import Asking
 from tests.catalog.bench import evidence
 from tests.coordinator.world import World
 from tests.fleet.simulated import Client

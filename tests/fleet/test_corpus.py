@@ -16,8 +16,8 @@ from unittest.mock import Mock
 import pytest
 
 from rbfoundry.core.errors import InputError
-from rbfoundry.fleet import statuses
-from rbfoundry.fleet.inventory import ReadOptions, read_inventory
+from rbfoundry.fleet.inventory import statuses
+from rbfoundry.fleet.inventory.reader import ReadOptions, read_inventory
 
 SHARES = 8
 ANSWERS = {  # by line

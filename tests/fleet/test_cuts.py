@@ -7,9 +7,9 @@ from msgspec.structs import replace
 
 from rbfoundry.core.network_file import parse_network
 from rbfoundry.core.problem import Problem
-from rbfoundry.fleet.cells import Unreadable
-from rbfoundry.fleet.installed import misfits
-from rbfoundry.fleet.kinds import failure_kind
+from rbfoundry.fleet.inventory.cells import Unreadable
+from rbfoundry.fleet.inventory.kinds import failure_kind
+from rbfoundry.fleet.rollout.installed import misfits
 from testbed.certificates import Operator
 from tests.controller.links.test_cut_links import CuttingRig
 from tests.controller.runtime.rig import until

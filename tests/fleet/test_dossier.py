@@ -17,9 +17,9 @@ from rbfoundry.cli import rollouts
 from rbfoundry.controller.bundle import Bundle, Proof
 from rbfoundry.controller.certificates.signing_keys import signing_key
 from rbfoundry.controller.keys import public_key
-from rbfoundry.fleet import epochs
-from rbfoundry.fleet.proposal import Refused
-from rbfoundry.fleet.seal import sealed, unsealed
+from rbfoundry.fleet.dossier.seal import sealed, unsealed
+from rbfoundry.fleet.rollout import epochs
+from rbfoundry.fleet.rollout.proposal import Refused
 from tests.fleet import desk as stand_in
 from tests.fleet.desk import certificate, desk, edit  # noqa: F401
 from tests.web.staged import found

@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from rbfoundry.fleet.inventory import ReadOptions, read_inventory
+from rbfoundry.fleet.inventory.reader import ReadOptions, read_inventory
 from tests.fleet.test_corpus import lines, wrongs
 
 __all__ = ["lines"]

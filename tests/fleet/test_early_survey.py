@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from rbfoundry.fleet import early_survey
+from rbfoundry.fleet.rollout import early_survey
 from rbfoundry.fleet.status.objections import Heard
 from testbed.rollout import PATIENCE
 from tests.fleet.desk import certificate, desk, edit  # noqa: F401

@@ -21,7 +21,7 @@ def test_a_dossier_whose_run_an_earlier_release_confirmed_has_a_gap(desk):
     edit("out/moor/record-1.json", "ledger_format", "drills")
     with (
         patch.object(api.LiveRun, "is_outdated", False),
-        patch("rbfoundry.fleet.dossier.version", return_value="0.6.0"),
+        patch("rbfoundry.fleet.dossier.page.version", return_value="0.6.0"),
     ):
         write(desk)
     said = check(desk, code=20)

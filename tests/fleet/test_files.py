@@ -8,7 +8,7 @@ from click.testing import CliRunner
 
 from rbfoundry.cli.main import cli
 from rbfoundry.core.errors import InputError
-from rbfoundry.fleet.questions import Question, load_answers, save_questions
+from rbfoundry.fleet.inventory.questions import Question, load_answers, save_questions
 from tests.fleet.inventories import keys, lines, read, sizes, workbook
 
 HEADER = "Group,Size,Kind,Budget"

@@ -12,9 +12,9 @@ from hypothesis import strategies as st
 from rbfoundry.cli.main import cli
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
-from rbfoundry.fleet import cells
-from rbfoundry.fleet.inventory import ReadOptions, read_inventory
-from rbfoundry.fleet.kinds import failure_kind, fault_models
+from rbfoundry.fleet.inventory import cells
+from rbfoundry.fleet.inventory.kinds import failure_kind, fault_models
+from rbfoundry.fleet.inventory.reader import ReadOptions, read_inventory
 
 DATA = Path(__file__).parent / "data"
 CONTROLLERS = (DATA / "controllers.csv").read_text()

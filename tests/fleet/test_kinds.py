@@ -4,8 +4,8 @@ from itertools import product
 
 import pytest
 
-from rbfoundry.fleet import cells
-from rbfoundry.fleet.kinds import failure_kind, fault_models
+from rbfoundry.fleet.inventory import cells
+from rbfoundry.fleet.inventory.kinds import failure_kind, fault_models
 
 
 def models(text):

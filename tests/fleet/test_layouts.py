@@ -2,7 +2,7 @@
 
 import pytest
 
-from rbfoundry.fleet.titles import sort_of
+from rbfoundry.fleet.inventory.titles import sort_of
 from tests.fleet.inventories import keys, lines, sizes, with_sheet, workbook
 from tests.fleet.inventories import read_confirmed as read
 

@@ -11,9 +11,9 @@ from click.testing import CliRunner
 
 from rbfoundry.cli.main import cli
 from rbfoundry.core.errors import InputError
-from rbfoundry.fleet.cells import reads
-from rbfoundry.fleet.kinds import failure_kind
-from rbfoundry.fleet.link_tables import Link
+from rbfoundry.fleet.inventory.cells import reads
+from rbfoundry.fleet.inventory.kinds import failure_kind
+from rbfoundry.fleet.inventory.link_tables import Link
 from tests.fleet.inventories import keys, lines, read
 
 EXAMPLES = Path(__file__).parents[2] / "examples/substations"

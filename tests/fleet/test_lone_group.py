@@ -4,7 +4,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from rbfoundry.fleet.solve import _lack
+from rbfoundry.fleet.answers.solve import _lack
 
 
 @pytest.mark.parametrize(("cpu_seconds", "is_starved"), [(6, True), (11.5, True), (15, False)])

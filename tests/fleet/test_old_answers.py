@@ -3,7 +3,7 @@
 import pytest
 
 from rbfoundry.core.errors import InputError
-from rbfoundry.fleet.questions import load_answers
+from rbfoundry.fleet.inventory.questions import load_answers
 from tests.fleet.inventories import keys, lines, read
 
 ANSWER = 'name."Carlton" = "Carlton"\n'

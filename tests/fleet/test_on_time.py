@@ -8,9 +8,9 @@ from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import LiveJob, ProveJob, ResizeJob
 from rbfoundry.core.problem import Problem
-from rbfoundry.fleet.asking import Asking
-from rbfoundry.fleet.inventory import Group
-from rbfoundry.fleet.solve import solve
+from rbfoundry.fleet.answers.asking import Asking
+from rbfoundry.fleet.answers.solve import solve
+from rbfoundry.fleet.inventory.reader import Group
 from tests.catalog.bench import committee
 from tests.coordinator.test_groups import FROM_A, UNEVEN
 from tests.coordinator.test_networks import DEAR, FAULTS, GOOD, PAIR, Networked

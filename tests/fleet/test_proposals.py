@@ -16,7 +16,7 @@ import pytest
 from rbfoundry.cli import rollouts
 from rbfoundry.controller.certificates.keyring import Record
 from rbfoundry.controller.keys import Keys
-from rbfoundry.fleet import epochs, proposal
+from rbfoundry.fleet.rollout import epochs, proposal
 from rbfoundry.fleet.status.objections import Heard
 from testbed.record_controllers import FIXTURES
 from tests.fleet import rollouts as earlier

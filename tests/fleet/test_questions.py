@@ -14,9 +14,10 @@ from hypothesis import strategies as st
 from rbfoundry.cli import inventories
 from rbfoundry.cli.commands import fleet
 from rbfoundry.core.errors import InputError
-from rbfoundry.fleet import cells, inventory, outside
-from rbfoundry.fleet.claims import Unbalanced
-from rbfoundry.fleet.questions import Question, load_answers, save_questions
+from rbfoundry.fleet.inventory import cells, outside
+from rbfoundry.fleet.inventory import reader as inventory
+from rbfoundry.fleet.inventory.claims import Unbalanced
+from rbfoundry.fleet.inventory.questions import Question, load_answers, save_questions
 from tests.fleet.inventories import keys, sizes, workbook
 from tests.fleet.inventories import read_confirmed as read
 

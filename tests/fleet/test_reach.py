@@ -6,7 +6,7 @@ import pytest
 from click.testing import CliRunner
 
 from rbfoundry.cli.main import cli
-from rbfoundry.fleet import cells
+from rbfoundry.fleet.inventory import cells
 from tests.fleet.inventories import keys, lines, read, sizes, workbook
 
 LISTED = "Group,Controller,Failure kind,Budget"

@@ -3,9 +3,9 @@
 import openpyxl
 import pytest
 
-from rbfoundry.fleet.inventory import Group, Inventory
-from rbfoundry.fleet.report import write_report
-from rbfoundry.fleet.results import Result
+from rbfoundry.fleet.answers.report import write_report
+from rbfoundry.fleet.answers.results import Result
+from rbfoundry.fleet.inventory.reader import Group, Inventory
 
 
 @pytest.mark.parametrize(

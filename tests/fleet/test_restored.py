@@ -11,7 +11,7 @@ import pytest
 
 from rbfoundry import api
 from rbfoundry.controller.keys import Keys
-from rbfoundry.fleet import epochs
+from rbfoundry.fleet.rollout import epochs
 from rbfoundry.fleet.status.objections import Heard
 from testbed.rollout import started
 from tests.fleet.desk import certificate, desk, edit  # noqa: F401

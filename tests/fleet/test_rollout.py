@@ -16,10 +16,10 @@ from rbfoundry.controller.bundle import load_bundle
 from rbfoundry.controller.certificates.signing_keys import signing_key
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.core.errors import InputError
-from rbfoundry.fleet import epochs
-from rbfoundry.fleet.addresses import file_name
-from rbfoundry.fleet.differences import trust_in
-from rbfoundry.fleet.inventory import ReadOptions, read_inventory
+from rbfoundry.fleet.inventory.addresses import file_name
+from rbfoundry.fleet.inventory.reader import ReadOptions, read_inventory
+from rbfoundry.fleet.rollout import epochs
+from rbfoundry.fleet.rollout.differences import trust_in
 from testbed.known import source
 from testbed.record_controllers import FIXTURES
 from tests.controller.certificates.commands import run

@@ -5,7 +5,7 @@ import signal
 import subprocess
 from contextlib import ExitStack, suppress
 
-from rbfoundry.fleet import epochs
+from rbfoundry.fleet.rollout import epochs
 from testbed.ports import reserved_ports
 from testbed.rollout import PATH
 from tests.docs.test_manual import blocks

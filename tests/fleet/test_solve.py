@@ -5,8 +5,8 @@ from unittest.mock import Mock
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.fleet.inventory import Group
-from rbfoundry.fleet.solve import ledger_first, solve
+from rbfoundry.fleet.answers.solve import ledger_first, solve
+from rbfoundry.fleet.inventory.reader import Group
 from testbed.known import source
 from tests.fleet.simulated import Batching
 from tests.web.staged import found

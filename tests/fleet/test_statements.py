@@ -14,8 +14,8 @@ from rbfoundry import api
 from rbfoundry.controller.certificates.signing_keys import signing_key
 from rbfoundry.controller.keys import Keys, public_key
 from rbfoundry.core.errors import InputError
-from rbfoundry.fleet.differences import cautions
-from rbfoundry.fleet.seal import sealed, unsealed
+from rbfoundry.fleet.dossier.seal import sealed, unsealed
+from rbfoundry.fleet.rollout.differences import cautions
 from rbfoundry.fleet.status.credential import read_credential
 from testbed.certificates import Operator
 from tests.fleet.desk import HEADER, NORTH, certificate, desk, edit  # noqa: F401

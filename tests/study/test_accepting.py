@@ -7,7 +7,7 @@ import pytest
 from xlsxwriter import Workbook
 
 from rbfoundry.core.errors import InputError
-from rbfoundry.fleet.inventory import read_inventory
+from rbfoundry.fleet.inventory.reader import read_inventory
 from rbfoundry.study.accepting import accept
 from rbfoundry.study.designs import variant_of
 from rbfoundry.study.what_ifs import read_what_if

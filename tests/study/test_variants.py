@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.network_file import parse_network
-from rbfoundry.fleet.kinds import failure_kind, fault_models
+from rbfoundry.fleet.inventory.kinds import failure_kind, fault_models
 from rbfoundry.language.milder import covers
 from rbfoundry.language.refusal import impossible_plans
 from rbfoundry.study import pruning

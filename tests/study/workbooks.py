@@ -5,7 +5,7 @@ import shutil
 from pathlib import Path
 
 from rbfoundry.core.problem import Problem
-from rbfoundry.fleet.inventory import read_inventory
+from rbfoundry.fleet.inventory.reader import read_inventory
 from rbfoundry.proof.prove import prove_plan
 from rbfoundry.study.designs import Design
 

@@ -17,12 +17,12 @@ from rbfoundry.client import Client
 from rbfoundry.core.caveats import RELIES_ON_SIGNATURES
 from rbfoundry.core.errors import InputError
 from rbfoundry.explain.words import counted, tally
-from rbfoundry.fleet.inventory import Group
-from rbfoundry.fleet.plan_report import Cell
-from rbfoundry.fleet.report import LINKS
-from rbfoundry.fleet.results import Result
-from rbfoundry.fleet.rollout import Change
-from rbfoundry.fleet.solve import solve
+from rbfoundry.fleet.answers.plan_report import Cell
+from rbfoundry.fleet.answers.report import LINKS
+from rbfoundry.fleet.answers.results import Result
+from rbfoundry.fleet.answers.solve import solve
+from rbfoundry.fleet.inventory.reader import Group
+from rbfoundry.fleet.rollout.writer import Change
 
 _ONLY_IN_THE_REPORT = (
     "Textbook protocol",

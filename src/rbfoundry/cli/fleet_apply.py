@@ -11,9 +11,9 @@ from rbfoundry.cli.connect import cluster_options, consulted
 from rbfoundry.cli.options import FILE, file_option, folder_option, json_option
 from rbfoundry.cli.terminal import print_json, status_line
 from rbfoundry.explain.words import counted, tally
-from rbfoundry.fleet import epochs
-from rbfoundry.fleet.proposal import Refused, decide_again, load_proposal, results_for
-from rbfoundry.fleet.questions import mapping_path
+from rbfoundry.fleet.inventory.questions import mapping_path
+from rbfoundry.fleet.rollout import epochs
+from rbfoundry.fleet.rollout.proposal import Refused, decide_again, load_proposal, results_for
 
 
 @click.command()

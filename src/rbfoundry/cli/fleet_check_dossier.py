@@ -14,9 +14,9 @@ from rbfoundry.controller.certificates.files import read_bytes
 from rbfoundry.controller.certificates.signing_keys import read_public_key
 from rbfoundry.core.errors import InputError
 from rbfoundry.explain.answers import moment
-from rbfoundry.fleet.differences import Provers
-from rbfoundry.fleet.dossier import Finding, compare_page, examine, prove_again, read_page
-from rbfoundry.fleet.proposal import Refused
+from rbfoundry.fleet.dossier.page import Finding, compare_page, examine, prove_again, read_page
+from rbfoundry.fleet.rollout.differences import Provers
+from rbfoundry.fleet.rollout.proposal import Refused
 
 MAX_DOSSIER_BYTES = 512 << 20
 

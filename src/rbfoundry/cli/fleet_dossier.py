@@ -18,10 +18,10 @@ from rbfoundry.client import Client
 from rbfoundry.controller.keys import public_key
 from rbfoundry.core.errors import InputError
 from rbfoundry.explain.words import counted
-from rbfoundry.fleet import epochs
-from rbfoundry.fleet.dossier import Finding, examine, gather, write_page
-from rbfoundry.fleet.inventory import ReadOptions
-from rbfoundry.fleet.questions import mapping_path
+from rbfoundry.fleet.dossier.page import Finding, examine, gather, write_page
+from rbfoundry.fleet.inventory.questions import mapping_path
+from rbfoundry.fleet.inventory.reader import ReadOptions
+from rbfoundry.fleet.rollout import epochs
 from rbfoundry.fleet.status.overview import fleet_status
 from rbfoundry.system.durable import write_file
 

@@ -7,7 +7,7 @@ import click
 from rbfoundry.cli.options import key_option
 from rbfoundry.cli.terminal import printable
 from rbfoundry.explain.words import counted
-from rbfoundry.fleet.locking import export
+from rbfoundry.fleet.rollout.locking import export
 
 
 @click.command()

@@ -11,9 +11,9 @@ from rbfoundry.cli.terminal import heading, paragraph, print_json, table
 from rbfoundry.core.errors import InputError
 from rbfoundry.explain.answers import moment
 from rbfoundry.explain.words import counted
-from rbfoundry.fleet.addresses import file_name
-from rbfoundry.fleet.epochs import groups_in, signers_of
-from rbfoundry.fleet.records import edited_runs, read_log
+from rbfoundry.fleet.inventory.addresses import file_name
+from rbfoundry.fleet.rollout.epochs import groups_in, signers_of
+from rbfoundry.fleet.rollout.records import edited_runs, read_log
 
 
 @click.command()

@@ -14,7 +14,7 @@ from rbfoundry.cli.options import FILE, file_option, folder_option, time_option
 from rbfoundry.cli.terminal import printable
 from rbfoundry.core.errors import InputError
 from rbfoundry.explain.words import counted
-from rbfoundry.fleet.proposal import Refused, load_proposal
+from rbfoundry.fleet.rollout.proposal import Refused, load_proposal
 from rbfoundry.study import review
 from rbfoundry.study.designs import Design, variant_of
 from rbfoundry.study.report import by_group

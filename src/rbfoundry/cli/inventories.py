@@ -15,13 +15,13 @@ from rbfoundry.cli.terminal import paragraph, printable, table
 from rbfoundry.controller.certificates.files import read_bytes
 from rbfoundry.core.errors import InputError
 from rbfoundry.explain.words import counted, tally
-from rbfoundry.fleet.addresses import file_name
-from rbfoundry.fleet.claims import in_words
-from rbfoundry.fleet.grid import fold, quoted
-from rbfoundry.fleet.groups import BETWEEN_NAMES, CONFIRMED
-from rbfoundry.fleet.inventory import Group, Inventory, ReadOptions, apply_theorems, read_inventory
-from rbfoundry.fleet.questions import Key, Question, load_answers, save_questions
-from rbfoundry.fleet.report import as_csv
+from rbfoundry.fleet.answers.report import as_csv
+from rbfoundry.fleet.inventory.addresses import file_name
+from rbfoundry.fleet.inventory.claims import in_words
+from rbfoundry.fleet.inventory.groups import BETWEEN_NAMES, CONFIRMED
+from rbfoundry.fleet.inventory.questions import Key, Question, load_answers, save_questions
+from rbfoundry.fleet.inventory.reader import Group, Inventory, ReadOptions, apply_theorems, read_inventory
+from rbfoundry.fleet.sheets.grid import fold, quoted
 from rbfoundry.system.durable import write_file
 
 Command = TypeVar("Command", bound=Callable[..., Any])

@@ -22,18 +22,18 @@ from rbfoundry.controller.certificates.locked_keys import StoredKeys
 from rbfoundry.controller.group import Group as Certified
 from rbfoundry.core.errors import InputError
 from rbfoundry.explain.words import counted
-from rbfoundry.fleet import epochs
-from rbfoundry.fleet.addresses import file_name
-from rbfoundry.fleet.deployed import as_found, as_plans
-from rbfoundry.fleet.differences import Provers, Trust, trust_in
-from rbfoundry.fleet.epochs import ARCHIVE, Signer
-from rbfoundry.fleet.installed import as_nodes
-from rbfoundry.fleet.inventory import Group
-from rbfoundry.fleet.orders import Orders
-from rbfoundry.fleet.proposal import Proposal, Refused
-from rbfoundry.fleet.records import Applied, Stamp, Step
-from rbfoundry.fleet.results import Result
-from rbfoundry.fleet.rollout import Change, Decision, Rollout
+from rbfoundry.fleet.answers.results import Result
+from rbfoundry.fleet.inventory.addresses import file_name
+from rbfoundry.fleet.inventory.reader import Group
+from rbfoundry.fleet.rollout import epochs
+from rbfoundry.fleet.rollout.deployed import as_found, as_plans
+from rbfoundry.fleet.rollout.differences import Provers, Trust, trust_in
+from rbfoundry.fleet.rollout.epochs import ARCHIVE, Signer
+from rbfoundry.fleet.rollout.installed import as_nodes
+from rbfoundry.fleet.rollout.orders import Orders
+from rbfoundry.fleet.rollout.proposal import Proposal, Refused
+from rbfoundry.fleet.rollout.records import Applied, Stamp, Step
+from rbfoundry.fleet.rollout.writer import Change, Decision, Rollout
 from rbfoundry.fleet.status.credential import usable_key
 from rbfoundry.fleet.status.objections import Ask, Heard, hear
 

@@ -8,14 +8,14 @@ from itertools import count
 from pathlib import Path
 
 from rbfoundry.core.errors import InputError
-from rbfoundry.fleet import cells
-from rbfoundry.fleet.addresses import file_name
-from rbfoundry.fleet.grid import Sheet, fold
-from rbfoundry.fleet.inventory import Group, Inventory
-from rbfoundry.fleet.kinds import failure_kind
-from rbfoundry.fleet.link_tables import Link
-from rbfoundry.fleet.networks import site_key
-from rbfoundry.fleet.reading import OUT, Entry, Table
+from rbfoundry.fleet.inventory import cells
+from rbfoundry.fleet.inventory.addresses import file_name
+from rbfoundry.fleet.inventory.kinds import failure_kind
+from rbfoundry.fleet.inventory.link_tables import Link
+from rbfoundry.fleet.inventory.networks import site_key
+from rbfoundry.fleet.inventory.reader import Group, Inventory
+from rbfoundry.fleet.inventory.reading import OUT, Entry, Table
+from rbfoundry.fleet.sheets.grid import Sheet, fold
 from rbfoundry.study.designs import Add, Buy, Design, Drop, Require, Variant, changed, is_dropped, next_name
 from rbfoundry.study.editing import Cells, Value, edited
 from rbfoundry.system.durable import write_file

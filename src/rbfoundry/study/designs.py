@@ -16,9 +16,9 @@ from rbfoundry import api
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.network_file import parse_network
 from rbfoundry.core.problem import Problem
-from rbfoundry.fleet.addresses import file_name
-from rbfoundry.fleet.inventory import Group
-from rbfoundry.fleet.link_tables import Link
+from rbfoundry.fleet.inventory.addresses import file_name
+from rbfoundry.fleet.inventory.link_tables import Link
+from rbfoundry.fleet.inventory.reader import Group
 
 Entry = dict[str, Any]
 """One of a network file's `links`."""

@@ -9,8 +9,8 @@ from xml.dom.minidom import Element, parseString
 from zipfile import ZIP_DEFLATED, ZipFile
 
 from rbfoundry.core.errors import InputError
-from rbfoundry.fleet.grid import Sheet, letter
-from rbfoundry.fleet.workbook import sheet_parts
+from rbfoundry.fleet.sheets.grid import Sheet, letter
+from rbfoundry.fleet.sheets.workbook import sheet_parts
 
 Value = str | int | Decimal
 Cells = dict[tuple[int, int], Value]

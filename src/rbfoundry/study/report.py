@@ -7,8 +7,8 @@ from pathlib import Path
 from rbfoundry.explain.pages import environment, stylesheet
 from rbfoundry.explain.plot import Plot, Series, scatter
 from rbfoundry.explain.words import counted, tally
-from rbfoundry.fleet.plan_report import Cell
-from rbfoundry.fleet.report import as_csv, as_xlsx
+from rbfoundry.fleet.answers.plan_report import Cell
+from rbfoundry.fleet.answers.report import as_csv, as_xlsx
 from rbfoundry.study.running import Row
 from rbfoundry.system.durable import write_file
 

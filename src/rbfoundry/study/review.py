@@ -9,13 +9,13 @@ from rbfoundry.controller.bundle import Bundle, Proof
 from rbfoundry.core.errors import InputError
 from rbfoundry.explain.pages import environment, stylesheet
 from rbfoundry.explain.textbook import Costs
-from rbfoundry.fleet import epochs, installed
-from rbfoundry.fleet.addresses import file_name
-from rbfoundry.fleet.briefs import appendix, brief_of, costs_of
-from rbfoundry.fleet.inventory import Group
-from rbfoundry.fleet.proposal import Proposal
-from rbfoundry.fleet.records import Step
-from rbfoundry.fleet.results import Result
+from rbfoundry.fleet.answers.results import Result
+from rbfoundry.fleet.dossier.briefs import appendix, brief_of, costs_of
+from rbfoundry.fleet.inventory.addresses import file_name
+from rbfoundry.fleet.inventory.reader import Group
+from rbfoundry.fleet.rollout import epochs, installed
+from rbfoundry.fleet.rollout.proposal import Proposal
+from rbfoundry.fleet.rollout.records import Step
 from rbfoundry.study.running import Row
 
 Coming = tuple[Step, Group, Bundle, Bundle | None]

@@ -11,8 +11,8 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.network_file import parse_network
-from rbfoundry.fleet.grid import fold
-from rbfoundry.fleet.inventory import Inventory
+from rbfoundry.fleet.inventory.reader import Inventory
+from rbfoundry.fleet.sheets.grid import fold
 from rbfoundry.study import pruning
 from rbfoundry.study.advice import Adviser, Changes
 from rbfoundry.study.asking import Asker, all_of

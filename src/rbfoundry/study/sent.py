@@ -6,8 +6,8 @@ from tempfile import TemporaryDirectory
 from msgspec import Struct
 
 from rbfoundry.core.errors import InputError
-from rbfoundry.fleet.inventory import ReadOptions, read_inventory
-from rbfoundry.fleet.questions import load_answers
+from rbfoundry.fleet.inventory.questions import load_answers
+from rbfoundry.fleet.inventory.reader import ReadOptions, read_inventory
 from rbfoundry.study.designs import Design
 from rbfoundry.study.running import designs_in
 

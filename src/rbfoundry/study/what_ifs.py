@@ -8,10 +8,10 @@ from itertools import islice, product
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.network_file import parse_network
-from rbfoundry.fleet.cells import Unreadable
-from rbfoundry.fleet.kinds import MAY_MEAN_A_SITE, failure_kind, fault_models
-from rbfoundry.fleet.link_tables import Link
-from rbfoundry.fleet.networks import site_key
+from rbfoundry.fleet.inventory.cells import Unreadable
+from rbfoundry.fleet.inventory.kinds import MAY_MEAN_A_SITE, failure_kind, fault_models
+from rbfoundry.fleet.inventory.link_tables import Link
+from rbfoundry.fleet.inventory.networks import site_key
 from rbfoundry.study.designs import AS_IT_IS, Add, Buy, Change, Design, Drop, Require, Variant, variant_of
 
 USUAL = ("buy each link", "drop each link")

@@ -21,17 +21,17 @@ from rbfoundry.cli.terminal import print_json, printable, status_line
 from rbfoundry.core.errors import InputError
 from rbfoundry.explain.steering import best_results
 from rbfoundry.explain.words import counted, tally
-from rbfoundry.fleet import epochs
-from rbfoundry.fleet.differences import relies_on_signatures
-from rbfoundry.fleet.early_survey import asking_early
-from rbfoundry.fleet.inventory import ReadOptions
-from rbfoundry.fleet.orders import orders_for
-from rbfoundry.fleet.plan_report import PlanFiles
-from rbfoundry.fleet.proposal import Places, propose, require_room
-from rbfoundry.fleet.questions import mapping_path
-from rbfoundry.fleet.report import write_report
-from rbfoundry.fleet.rollout import Decision
-from rbfoundry.fleet.solve import DEFAULT_SECONDS, ledger_first, needs_work
+from rbfoundry.fleet.answers.plan_report import PlanFiles
+from rbfoundry.fleet.answers.report import write_report
+from rbfoundry.fleet.answers.solve import DEFAULT_SECONDS, ledger_first, needs_work
+from rbfoundry.fleet.inventory.questions import mapping_path
+from rbfoundry.fleet.inventory.reader import ReadOptions
+from rbfoundry.fleet.rollout import epochs
+from rbfoundry.fleet.rollout.differences import relies_on_signatures
+from rbfoundry.fleet.rollout.early_survey import asking_early
+from rbfoundry.fleet.rollout.orders import orders_for
+from rbfoundry.fleet.rollout.proposal import Places, propose, require_room
+from rbfoundry.fleet.rollout.writer import Decision
 from rbfoundry.fleet.status.objections import Ask, hear
 from rbfoundry.system.pools import Background
 

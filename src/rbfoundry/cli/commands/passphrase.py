@@ -9,8 +9,8 @@ from rbfoundry.cli.options import FILE, folder_option
 from rbfoundry.cli.terminal import printable
 from rbfoundry.controller.certificates.signing_keys import public_path, signing_key, to_pem
 from rbfoundry.core.errors import InputError
-from rbfoundry.fleet.epochs import held
-from rbfoundry.fleet.locking import convert, is_signed_with
+from rbfoundry.fleet.rollout.epochs import held
+from rbfoundry.fleet.rollout.locking import convert, is_signed_with
 from rbfoundry.system.durable import remove_drafts, write_file
 
 

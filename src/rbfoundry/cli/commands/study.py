@@ -24,8 +24,8 @@ from rbfoundry.client.calls import naming
 from rbfoundry.client.leaving import LEAVING_SECONDS
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.network_file import read_network
-from rbfoundry.fleet.inventory import ReadOptions, read_inventory
-from rbfoundry.fleet.questions import load_answers, mapping_path
+from rbfoundry.fleet.inventory.questions import load_answers, mapping_path
+from rbfoundry.fleet.inventory.reader import ReadOptions, read_inventory
 from rbfoundry.study import report
 from rbfoundry.study.accepting import accept
 from rbfoundry.study.designs import Design, Variant, variant_of

@@ -13,7 +13,7 @@ from rbfoundry.controller.certificates.locked_keys import LockedKeys, StoredKeys
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.controller.upgrade.groups import is_current
 from rbfoundry.core.errors import InputError
-from rbfoundry.fleet import epochs
+from rbfoundry.fleet.rollout import epochs
 from rbfoundry.system.durable import write_file
 
 STATUS_KEY = "status.key"

@@ -10,7 +10,7 @@ import msgspec
 from rbfoundry.core.errors import InputError
 from rbfoundry.explain.pages import environment, stylesheet
 from rbfoundry.explain.words import counted
-from rbfoundry.fleet.addresses import file_name
+from rbfoundry.fleet.inventory.addresses import file_name
 from rbfoundry.fleet.status.assessment import GroupStatus, assess, by_urgency
 from rbfoundry.fleet.status.credential import read_credential
 from rbfoundry.fleet.status.survey import DEFAULT_SECONDS, survey_all

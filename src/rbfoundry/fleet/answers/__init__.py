@@ -1,0 +1,1 @@
+"""Answers an inventory's groups on a cluster, and writes the report."""

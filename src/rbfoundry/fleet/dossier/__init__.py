@@ -1,0 +1,1 @@
+"""The signed page with the evidence for every group."""

@@ -1,0 +1,1 @@
+"""Reads sheets into groups, and asks about whatever it does not understand."""

@@ -1,0 +1,1 @@
+"""Decides which groups get a new epoch, and writes their controllers' folders."""
