@@ -70,7 +70,11 @@ class Writer:
         """The id is unknown if a crash has come between a broadcast's sync and its `accepted`."""
         world, calls = self._world, self._device.run.folder.calls
         call = next((call for call in reversed(calls) if call.id == id), None)
-        if call is None or self._is_stale(call):
+        if call is None:
+            return
+        if self._is_stale(call):
+            if reason:
+                call.disowned.setdefault(self._device.run.folder, world.now)
             return
         if reason:
             call.unconfirmed_at = min(call.unconfirmed_at, world.now)

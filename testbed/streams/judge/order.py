@@ -78,6 +78,8 @@ def _may_overtake(record, later, seen, earlier):
     if record.is_beyond_the_model(earlier.epoch):
         return True
     is_own = earlier in later.run.folder.calls or earlier.run is later.run
+    if earlier.epoch < later.epoch and earlier.disowned.get(later.run.folder, inf) <= later.accepted_at:
+        is_own = False  # Only another folder knows it to be confirmed.
     if is_own and earlier.run.label not in record.liars:
         is_given_up = earlier.unconfirmed_at <= later.accepted_at and earlier.epoch < later.epoch
         return is_given_up and record.has_rival_folder(earlier, earlier.unconfirmed_at)

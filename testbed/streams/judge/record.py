@@ -104,6 +104,8 @@ class Call:
     confirmed_at: float = inf
     unconfirmed_at: float = inf
     given_up_by: Folder | None = None  # its own folder, or a copy of that
+    # When a folder called it unconfirmed, after a copy of that folder had given the verdict.
+    disowned: dict[Folder, float] = field(default_factory=dict)
     epoch: int = 0  # the one that its member ran when it was accepted
     by_a_fault: bool = False  # its member then counted as one
     heard: frozenset[str] = frozenset()  # the correct peers whose whole status its process had then had
