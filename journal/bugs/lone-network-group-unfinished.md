@@ -1,6 +1,6 @@
 # A lone group on a network is `unfinished` on two idle workers
 
-Status: the manual was wrong, and is corrected
+Status: fixed
 
 Rank 4. Found by the testing of the fixes for a fleet's outcomes.
 
@@ -14,4 +14,7 @@ Rank 4. Found by the testing of the fixes for a fleet's outcomes.
 
 **Tried and undone.** Asking for no more cores than the cluster has workers made [paused workers change an answer](paused-workers-give-none-found.md). `unfinished` is true of such a search, so the manual and the reason now state the rule, and the script still shows `unfinished`.
 
-**Test.** `tests/fleet/test_lone_group.py`.
+**Fix.** A group whose search had at least a core is no longer cut short, and is asked for again until each kind of origin has had its CPU time. So fewer cores cost time, and no answer.
+Asking for only one core was tried first, and would have brought back the bug with paused workers.
+
+**Test.** `tests/fleet/test_lone_group.py` and `tests/fleet/test_on_time.py`.

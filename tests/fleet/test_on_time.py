@@ -106,4 +106,6 @@ def test_a_group_with_more_kinds_of_origin_than_the_cluster_has_cores_can_be_non
     for ranks in (FROM_A, FROM_A[5:] + FROM_A[:5]) * has_plans:
         hold(world, committee(9, core=4), UNEVEN, ranks)
     tight = replace(group(9, 22), network=Problem.on_network(UNEVEN, FAULTS))
-    assert outcomes(Client(world), [tight]) == ["none-found"] and world.now < 2.5 * SECONDS
+    [result] = solve(Client(world), [tight], SECONDS)
+    assert result.outcome == "none-found" and world.now < 2.5 * SECONDS
+    assert result.request.effort.cpu_seconds >= 2 * api.WHOLE_CORE * SECONDS

@@ -115,7 +115,18 @@ def solve(
         unfinished |= {
             one: why for one in sized if one not in searched and (why := kin.get(_family(one), ""))
         }
-    (plans := Asking(client, networked, plan_seconds, progress, note)).answers()
+    latest = Asking(client, networked, plan_seconds, progress, note).answers()
+    plans = dict(latest)
+    # With fewer cores than kinds of origin, a group that nothing fits takes longer to have its search.
+    while short := [
+        question
+        for question, got in latest.items()
+        if _had_a_core(got) and any(results[group].outcome == "unfinished" for group in members[question])
+    ]:
+        latest = ask(short, plan_seconds)
+        for question, got in latest.items():
+            plans[question] = _after(plans[question], got)
+            note(question, plans[question])
     for _ in range(_MOST_REPEATS):
         answers |= ask(stale, min(seconds, AGAIN_SECONDS))
         # Read last, so that nothing is reported that has been disputed or beaten in the meantime.
@@ -124,7 +135,7 @@ def solve(
             break
     for question, answered in answers.items():
         note(question, answered)
-    requests = {question: got.request for question, got in plans.answers().items()}
+    requests = {question: got.request for question, got in plans.items()}
     # A search on a network limits no messages. The cheapest plans may fit a budget that these do not.
     if over := [
         g
@@ -209,9 +220,21 @@ def _lack(request: api.Request) -> str:
     effort, seconds = request.effort, request.question.seconds or 0
     if seconds <= AGAIN_SECONDS or request.unserved:
         return ""
-    is_optimal = request.plans and all(plan.optimal for plan in request.plans)
-    is_starved = effort.cpu_seconds < api.WHOLE_CORE * min(effort.seconds, seconds)
-    return _STARVED if is_starved and not is_optimal else ""
+    optimal = {plan.origin for plan in request.plans if plan.optimal}
+    searches = sum(optimal.isdisjoint(front.origins) for front in request.fronts) if request.plans else 1
+    return _STARVED if effort.cpu_seconds < searches * api.WHOLE_CORE * min(effort.seconds, seconds) else ""
+
+
+def _had_a_core(answered: Answered) -> bool:
+    effort, seconds = answered.request.effort, answered.request.question.seconds or 0
+    is_whole = answered.request.state == "done" and not answered.was_cut_short
+    return is_whole and 0 < api.WHOLE_CORE * min(effort.seconds, seconds) <= effort.cpu_seconds
+
+
+def _after(earlier: Answered, later: Answered) -> Answered:
+    """The later answer, with the CPU time of both."""
+    effort = later.request.effort + api.Effort(cpu_seconds=earlier.request.effort.cpu_seconds)
+    return later._replace(request=replace(later.request, effort=effort))
 
 
 def _label(groups: list[Group]) -> str:
