@@ -3,19 +3,17 @@
 python -m benchmarks.networks known [NAME...]     the example networks, against their best known plans
 python -m benchmarks.networks drawn FIRST LAST    drawn networks, against their lower bounds
 
-A team of searchers shares its finds, as the workers of a cluster do. They take turns on a few cores, and each
-has the same CPU time, so the seconds shown are those of a machine with one core for each searcher. Every plan
-that counts is proved again by both checkers. With RBFOUNDRY_POLICY=none they run on the tuned constants.
+Each distinct origin gets its part of the workers, which search it from different seeds, and the best plan
+counts. It is proved again by both checkers.
 """
 
 import json
-import multiprocessing
+import math
 import os
 import statistics
 import time
 from collections.abc import Iterator, Sequence
-from concurrent.futures import ProcessPoolExecutor
-from contextlib import ExitStack
+from multiprocessing import Pool
 from pathlib import Path
 from typing import NamedTuple
 
@@ -25,23 +23,16 @@ from rbfoundry.core.problem import Problem
 from rbfoundry.language.plan_bounds import lowest_price
 from rbfoundry.proof.prove import prove_plan
 from rbfoundry.search.goal import Found, Limits
-from rbfoundry.search.plans.searcher import PlanSearcher
-from rbfoundry.search.policy.weights import UNTRAINED
+from rbfoundry.search.plans import solving
+from rbfoundry.search.plans.solving import Budget
 from testbed.networks.known import FIGURES, FOLDER, NETWORKS, problem_of
 from testbed.networks.realistic import SHAPES, drawn_network
 
 PROOF_SECONDS = 10
-TURN = 0.25
-"""Seconds between exchanges of finds."""
-
-Finds = list[tuple[int, Found]]
-"""Each with the number of its origin among the distinct ones."""
-
-_SEARCHERS: list[tuple[int, PlanSearcher, list[float]]] = []  # in each process, with the seconds used
 
 
 class Result(NamedTuple):
-    """`history` has the seconds and the mean price, for each turn after every origin has a plan."""
+    """`history` has the seconds and the mean price, for each find after every origin has a plan."""
 
     history: list[tuple[float, float]]
     plans: list[Found | None]  # for each distinct origin
@@ -51,56 +42,31 @@ class Result(NamedTuple):
         return next((seconds for seconds, reached in self.history if reached <= price), None)
 
 
-def _enlist(members: Sequence[tuple[int, Problem, int]], limits: Limits) -> None:
-    policy = UNTRAINED if os.environ.get("RBFOUNDRY_POLICY") == "none" else None
-    _SEARCHERS[:] = [
-        (origin, PlanSearcher(problem, seed, policy=policy), [0.0]) for origin, problem, seed in members
-    ]
-    for _, searcher, _ in _SEARCHERS:
-        searcher.aim([limits])
-
-
-def _turn(until: float, news: Finds, is_last: bool) -> Finds:
-    finds: Finds = []
-    for origin, searcher, used in _SEARCHERS:
-        began = time.process_time() - used[0]
-        for source, found in news:
-            if source == origin:
-                searcher.raise_bar(found.charges)
-            searcher.add_seed(found.source, found.ranks)
-        harvests = []
-        while time.process_time() - began < until and not searcher.settled:
-            harvests.append(searcher.run(0))
-        harvests += [searcher.flush()] if is_last else []
-        finds += [(origin, found) for harvest in harvests for found in harvest.found + harvest.oversized]
-        used[0] = max(time.process_time() - began, until)
-    return finds
+def _finds(problem: Problem, limits: Limits, seconds: float, seed: int) -> list[tuple[float, Found]]:
+    began, harvests = (
+        time.process_time(),
+        solving.solve(problem, limits, seed, Budget(seconds, math.inf, seconds)),
+    )
+    return [(time.process_time() - began, one) for each in harvests for one in each.found + each.oversized]
 
 
 def solve(problem: Problem, limits: Limits, workers: int, seconds: float, seed: int, cores: int) -> Result:
     alike: dict[str, list[Problem]] = {}
     for origin in problem.origins():
         alike.setdefault(origin.digest, []).append(origin)
-    origins = [same[0] for same in alike.values()]
-    members = [(i % len(origins), origins[i % len(origins)], 1000 * seed + i) for i in range(workers)]
-    result, news = Result([], [None] * len(origins), []), []
-    with ExitStack() as stack:
-        context = multiprocessing.get_context("fork")
-        hosts = [
-            stack.enter_context(ProcessPoolExecutor(1, context, _enlist, (members[core::cores], limits)))
-            for core in range(min(cores, workers))
-        ]
-        for turn in range(1, (turns := round(seconds / TURN)) + 1):
-            running = [host.submit(_turn, turn * TURN, news, turn == turns) for host in hosts]
-            improved = {}
-            for origin, found in (find for one in running for find in one.result()):
-                if (best := result.plans[origin]) is None or found.charges < best.charges:
-                    result.plans[origin] = improved[origin] = found
-            news = list(improved.items())
-            if all(result.plans):
-                prices = [plan.charges.price for plan in result.plans]
-                mean = statistics.fmean(prices, [len(same) for same in alike.values()])
-                result.history.append((turn * TURN, mean))
+    origins, weights = [same[0] for same in alike.values()], list(map(len, alike.values()))
+    result, turns = Result([], [None] * len(origins), []), [at % len(origins) for at in range(workers)]
+    with Pool(cores) as pool:
+        runs = pool.starmap(
+            _finds, [(origins[one], limits, seconds, 1000 * seed + at) for at, one in enumerate(turns)]
+        )
+    finds = [(age, origin, found) for origin, run in zip(turns, runs, strict=True) for age, found in run]
+    for age, origin, found in sorted(finds, key=lambda find: find[0]):
+        result.plans[origin] = min(filter(None, [result.plans[origin], found]), key=lambda one: one.charges)
+        if all(result.plans):
+            result.history.append(
+                (age, statistics.fmean([plan.charges.price for plan in result.plans], weights))
+            )
     for plan in filter(None, result.plans):
         began = time.process_time()
         verdict, charges = prove_plan(plan.source, problem.ranked(plan.ranks), seconds=PROOF_SECONDS)

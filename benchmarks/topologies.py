@@ -7,6 +7,7 @@ once both checkers have proved it, and no theorem may rule it out. The search wa
 10,000. It exits with 1 if under 95% are answered. To see whether a miss has a plan, give it more --seconds.
 """
 
+import math
 import sys
 import time
 from collections import Counter
@@ -23,7 +24,7 @@ from rbfoundry.language.plan_bounds import lowest_price
 from rbfoundry.language.refusal import impossible_plans
 from rbfoundry.proof.prove import prove_plan
 from rbfoundry.search.goal import Limits
-from rbfoundry.search.plans.searcher import PlanSearcher
+from rbfoundry.search.plans.solving import Budget, solve
 from testbed.networks.topologies import drawn_request
 
 PROOF_STATES, TARGET = 20_000_000, 0.95
@@ -36,11 +37,9 @@ class Result(NamedTuple):
 
 
 def first_plan(problem: Problem, limits: Limits, seconds: float, seed: int) -> Result:
-    searcher, spent = PlanSearcher(problem, seed), 0.0
-    searcher.aim([limits])
-    while spent < seconds:
-        began, harvest = time.process_time(), searcher.run(0)
-        spent += time.process_time() - began
+    start = time.process_time()
+    for harvest in solve(problem, limits, seed, Budget(seconds, math.inf, seconds)):
+        spent = time.process_time() - start
         for plan in harvest.found + harvest.oversized:
             began, ranked = time.process_time(), problem.ranked(plan.ranks)
             verdict, charges = prove_plan(plan.source, ranked, seconds=None, max_states=PROOF_STATES)

@@ -30,12 +30,12 @@ import msgspec
 import psutil
 from msgspec.structs import replace
 
-from benchmarks import network_requests, threshold_requests
+from benchmarks import threshold_requests
 from benchmarks.ratios import by_family
 from rbfoundry import api
 from rbfoundry.client import Client
 from rbfoundry.explain.learning import advantage_in_words
-from rbfoundry.search.policy.families import network_family, threshold_family
+from rbfoundry.search.policy.families import threshold_family
 
 TRAINING_SECONDS = (1, 2, 1, 3)
 WORKERS_A_REQUEST = 2
@@ -64,15 +64,6 @@ Timings = dict[Case, dict[str, list[Timing]]]
 """By request and policy."""
 
 
-def on_network(kind: str, number: int) -> Case:
-    problem, limits = network_requests.drawn_request(kind, number)
-    question = api.Question(
-        problem.n, problem.faults, network=problem.network_text, origins=problem.ranks[:1]
-    )
-    limited = replace(question, max_delay=limits.max_delay, max_sends=limits.max_sends)
-    return Case(f"network, {kind}", network_family(problem.adversary), limited)
-
-
 def of_size(kind: str, number: int) -> Case:
     goal = threshold_requests.drawn_request(kind, number)
     question = api.Question(goal.n, tuple(one.fault for one in goal.models), api.MAX_BUDGET, goal.max_steps)
@@ -81,7 +72,6 @@ def of_size(kind: str, number: int) -> Case:
 
 Draw = Callable[[str, int], Case]
 SEARCHES: dict[str, tuple[Draw, tuple[str, ...]]] = {
-    "networks": (on_network, ("new networks", "new sizes", "new faults")),
     "thresholds": (of_size, ("new sizes", "new faults")),
 }
 

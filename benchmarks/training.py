@@ -8,12 +8,11 @@ from pathlib import Path
 
 import click
 
-from rbfoundry.search.policy import plan_heads, threshold_heads
+from rbfoundry.search.policy import threshold_heads
 from rbfoundry.search.policy.training import Trainer
 from rbfoundry.search.policy.weights import TABLES, UNTRAINED, Policy
 
 KINDS = {
-    "networks": ("benchmarks.network_policy", plan_heads.HEADS),
     "thresholds": ("benchmarks.threshold_policy", threshold_heads.HEADS),
 }
 

@@ -17,15 +17,16 @@ from types import SimpleNamespace
 import click
 from msgspec.structs import replace
 
-from benchmarks.network_requests import drawn_request
+from benchmarks.threshold_requests import drawn_request
 from benchmarks.trained_cluster import cluster, process_of
 from rbfoundry.catalog.commands import Join, SaveVerdicts
 from rbfoundry.catalog.records import VerdictRecord
 from rbfoundry.client import Client
+from rbfoundry.core.problem import Problem
 from rbfoundry.net.layout import Address, Layout
 from rbfoundry.net.messages import Advice, Policy, SearchOrder
-from rbfoundry.search.plans.searcher import PlanSearcher
 from rbfoundry.search.policy.notes import Note
+from rbfoundry.search.searcher import Searcher
 from rbfoundry.worker import session
 from rbfoundry.worker.training import Trainee
 from testbed.chaos.writers import connect
@@ -34,10 +35,10 @@ SEARCHES, SEARCH_SECONDS, TICK_SECONDS, AT_ONCE = 100, 2, 5, 16
 
 
 def stock_from(number: int) -> list[VerdictRecord]:
-    problem, limits = drawn_request("training", number)
-    searcher, order = PlanSearcher(problem, number), SearchOrder(0, problem.id, problem, None, 0, Advice())
+    goal = drawn_request("training", number)
+    problem = Problem.of_models(goal.models)
+    searcher, order = Searcher(goal, number), SearchOrder(0, problem.id, problem, None, 0, Advice())
     trainee, young = Trainee(order, number, session.Session(None, None, Counter())), Policy(is_young=True)
-    searcher.aim([limits])
     records, end = [], time.process_time() + SEARCH_SECONDS
     while time.process_time() < end and not searcher.settled:
         trainee.prepare(searcher, young)

@@ -49,6 +49,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 ## Search
 
 - [Annealing who hears whom](search/annealing-wirings.md)
+- [A library of proven shapes](search/shapes.md)
 - [Plans under dense fault models](search/committees.md)
 - [A plan wherever the links allow one](search/construction.md)
 - [The search's figures before the crowds and the annealer](search/figures-before-the-crowds.md)

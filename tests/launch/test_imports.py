@@ -11,7 +11,7 @@ import pytest
     [
         ("replica", {"numpy", "pysat", "psutil", "aiohttp"}),
         ("coordinator", {"numpy", "pysat", "psutil", "jinja2"}),
-        ("worker", {"aiohttp", "rbfoundry.live", "rbfoundry.search.plans.searcher"}),
+        ("worker", {"aiohttp", "rbfoundry.live", "rbfoundry.search.plans.solving"}),
     ],
 )
 def test_a_role_starts_without_the_modules_that_it_needs_late_or_never(role, spared):

@@ -1,11 +1,10 @@
 """The annealer over wirings, against both checkers on drawn networks."""
 
-from itertools import combinations_with_replacement, islice
+from itertools import combinations_with_replacement
 from random import Random
 
 import pytest
 
-from rbfoundry.check import check
 from rbfoundry.core.families import ONLY_EMPTY, family_of, sets_of, with_any
 from rbfoundry.core.problem import Problem
 from rbfoundry.core.protocol import ORIGIN
@@ -23,17 +22,7 @@ from rbfoundry.search.plans.wirings import blank, fitted, read
 from testbed.networks.drawing import draw_problem
 from testbed.networks.known import problem_of
 from testbed.networks.realistic import drawn_network
-
-
-def finished(steps):
-    with pytest.raises(StopIteration) as stop:
-        while True:
-            next(steps)
-    return stop.value.value
-
-
-def patient_check(*question, seconds, **options):
-    return check(*question, seconds=None, **options)
+from tests.search.test_plans import finished, patient_check
 
 
 def solvable(rng):
@@ -50,11 +39,11 @@ def anneal(problem, limits, rng, slices):
         finished(Voting(layout, rng).draw()),
     )
     start = Annealed(vote, fitted(blank(problem.n), vote.voters, layout, rng))
-    return annealer, finished(annealer.run(start, slices))
+    return annealer, finished(annealer.run(start, 2 * slices))
 
 
 def assert_proven(problem, annealer, annealed):
-    referee = PlanReferee(problem, patient_check)
+    referee = PlanReferee(problem, Limits(), patient_check)
     assert referee.judge(finished(annealer.net(annealed)))
     [found] = referee.harvest.found
     verdict, charges = prove_plan(found.source, problem.ranked(found.ranks))
@@ -97,22 +86,13 @@ def test_aiming_at_lateness_doubles_the_runs_that_keep_a_tight_limit():
     def timely_runs(cooling):
         for rng in map(Random, range(10)):
             annealer, vote = Annealer(layout, 0, cooling, rng), finished(Voting(layout, rng).draw(hubs))
-            ended = finished(annealer.run(Annealed(vote, fitted(blank(16), vote.voters, layout, rng)), 15))
+            ended = finished(annealer.run(Annealed(vote, fitted(blank(16), vote.voters, layout, rng)), 30))
             if ended.charges:
                 yield annealer, ended
 
     aimed, unaimed = list(timely_runs(Cooling())), list(timely_runs(Cooling(haste=0, near_miss=0)))
     assert len(aimed) > 2 * len(unaimed)
     assert limits.admit(assert_proven(problem, *aimed[0]))
-
-
-def test_a_run_is_dropped_when_another_workers_plan_overtakes_its_start():
-    annealer, start = anneal(problem_of("triangle-9"), Limits(), Random(1), 10)
-    prices = [start.energy]
-    steps = annealer.run(start, 100, 0.5, lambda: prices[-1])
-    assert len(list(islice(steps, 5))) == 5
-    prices.append(0.9 * start.energy)
-    assert not list(steps)
 
 
 def test_a_circuit_that_it_wrote_is_read_back_as_the_same_messages():
@@ -130,10 +110,10 @@ def test_an_improvement_that_the_checker_cannot_verify_is_not_handed_over():
 
     problem = problem_of("triangle-9")
     annealer, annealed = anneal(problem, Limits(), Random(1), 10)
-    net, referee = finished(annealer.net(annealed)), PlanReferee(problem, hasty_check)
+    net, referee = finished(annealer.net(annealed)), PlanReferee(problem, Limits(), hasty_check)
     assert referee.judge(net)
     assert len(referee.harvest.oversized) == 1
-    referee.points["another"] = Charges(5000, 100, 20)
+    referee.best = Charges(5000, 100, 20)
     assert not referee.judge(net)
     assert len(referee.harvest.oversized) == 1
 
@@ -149,7 +129,7 @@ def test_a_vote_that_is_too_large_costs_only_time():
 @pytest.mark.parametrize("seed", range(20))
 def test_quorums_meet_in_a_node_that_does_not_lie_and_a_correct_origin_gets_one(seed):
     layout = Layout(solvable(rng := Random(seed)))
-    voters, forgeries = finished(Voting(layout, rng).draw())
+    voters, forgeries, *_ = finished(Voting(layout, rng).draw())
     for liars in {liars for liars, _ in forgeries if liars & ORIGIN}:
         barred = [nodes for others, nodes in forgeries if others == liars]
         every = sets_of(with_any(ONLY_EMPTY, voters & ~liars, layout.n))

@@ -1,6 +1,6 @@
 """The committee annealer, against both checkers on drawn networks."""
 
-from itertools import islice
+import math
 from random import Random
 
 import pytest
@@ -16,25 +16,26 @@ from rbfoundry.search.plans.building import Builder
 from rbfoundry.search.plans.committees.annealer import CommitteeAnnealer
 from rbfoundry.search.plans.committees.cases import Committee
 from rbfoundry.search.plans.committees.choosing import dense_wirings
-from rbfoundry.search.plans.committees.search import Committees
+from rbfoundry.search.plans.ground import Ground
+from rbfoundry.search.plans.lines.committee import Committees
 from rbfoundry.search.plans.referee import PlanReferee
-from rbfoundry.search.plans.searcher import PlanSearcher
-from rbfoundry.search.plans.tactics import CommitteeTactics
+from rbfoundry.search.plans.tactics import CommitteeTactics, PlanTactics
 from rbfoundry.search.plans.voting import Voting
 from testbed.check.sharp import hard_case
 from testbed.networks.drawing import draw_problem
 from testbed.networks.known import problem_of
-from tests.search.test_annealer import finished, patient_check
-
-BRIEF = CommitteeTactics(first_slices=1, lengthening=1.2, fresh_share=0.1, alike_share=0.1, relaying_share=1)
+from tests.search.test_plans import finished, patient_check, searching, until
 
 
-def plans_of(problem, limits, rng, slices):
-    """Every plan that is the best so far for its committee, with the charges that the annealer claims."""
-    layout, plans = Layout(problem, limits.max_delay), []
-    committees = Committees(layout, limits.max_sends or 0, Voting(layout, rng), BRIEF, rng)
-    for _ in islice(committees.run(lambda: float("inf"), lambda *plan: not plans.append(plan)), slices):
-        pass
+def plans_of(problem, limits, rng, runs):
+    """The plans of some brief runs, with relayed votes and without, and the charges that they claim."""
+    committees, plans = Committees(Ground(problem, limits, rng.random(), PlanTactics())), []
+    for run in range(runs):
+        line = None if committees.is_spent else finished(committees.fresh())
+        for _ in range(2):
+            if line and (finished(line.run(2 + run, 1, math.inf)) or line.charges):
+                plans.append((finished(line.net()), line.charges))
+                line = finished(line.relaying())
     return plans
 
 
@@ -52,8 +53,8 @@ def test_every_plan_is_verified_and_costs_no_more_than_it_claims(seed):
         if not (any(problem.adversary.liar_sets) and lowest_price(problem)):
             continue
         limits = Limits(None, rng.choice([None, 4 * floors(problem).slowest.delay]), rng.choice([None, 12]))
-        for net, claimed in plans_of(problem, limits, rng, 60):
-            referee, proved = PlanReferee(problem, patient_check), proved + 1
+        for net, claimed in plans_of(problem, limits, rng, 3):
+            referee, proved = PlanReferee(problem, Limits(), patient_check), proved + 1
             assert referee.judge(net)
             charges = proven_charges(problem, *referee.harvest.found)
             assert limits.admit(charges)
@@ -82,9 +83,7 @@ def test_a_site_and_two_liars_get_a_plan_within_a_limit_on_sends():
     members = [f"{site} = {[f'{site}{i}' for i in range(size)]}" for site, size in sites.items()]
     text = "\n".join(["lan = { price = 1, delay = 1 }", f"links = [{', '.join(links)}]", "[sites]", *members])
     problem = Problem.on_network(text, ["outage:1@site,byzantine:2"])
-    searcher = PlanSearcher(problem, 0, checker=patient_check)
-    searcher.aim([Limits(max_sends=16)])
-    found = next(found for _ in range(400) for found in searcher.run(0).found)
+    found = until(searching(problem, Limits(max_sends=16), 0), bool, 800)[0]
     assert proven_charges(problem, found).most_sends <= 16
 
 
@@ -95,8 +94,8 @@ def one_site(nodes, absent, *faults):
 
 
 def assert_has_a_proven_plan(problem):
-    referee = PlanReferee(problem, patient_check)
-    assert referee.judge(plans_of(problem, Limits(), Random(0), 150)[0][0])
+    referee = PlanReferee(problem, Limits(), patient_check)
+    assert referee.judge(plans_of(problem, Limits(), Random(0), 4)[0][0])
     assert proven_charges(problem, *referee.harvest.found)
 
 
@@ -118,16 +117,16 @@ def test_a_start_that_lacks_links_is_mended_with_forwarders():
     assert annealer.lack
     finished(annealer.mend(20))
     assert not annealer.lack
-    finished(annealer.run(5, BRIEF))
-    assert PlanReferee(problem, patient_check).judge(finished(annealer.net()))
+    finished(annealer.run(5, CommitteeTactics()))
+    assert PlanReferee(problem, Limits(), patient_check).judge(finished(annealer.net()))
 
 
 def test_a_rule_that_another_implies_is_left_out_of_the_text():
     problem = one_site(4, [], "byzantine:1")
-    net, _ = plans_of(problem, Limits(), Random(0), 20)[0]
+    net, _ = plans_of(problem, Limits(), Random(0), 1)[0]
     [(least, signals)] = net.gates[delivery(1)][0].quorums
     stricter = (*net.gates[delivery(1)], Term((Quorum(least + 1, signals),)))
-    referees = [PlanReferee(problem, patient_check) for _ in range(2)]
+    referees = [PlanReferee(problem, Limits(), patient_check) for _ in range(2)]
     referees[0].judge(net)
     referees[1].judge(Net(net.size, {**net.gates, delivery(1): stricter}))
     plain, padded = (referee.harvest.found[0].source.count("deliver") for referee in referees)
@@ -138,6 +137,6 @@ def test_a_built_start_under_dense_faults_is_quick_to_prove(monkeypatch):
     monkeypatch.setattr("rbfoundry.check.local._LEAST_SWEPT", 0)
     monkeypatch.setattr("rbfoundry.search.plans.referee._CHECK_STATES", 40_000)
     problem = Problem.on_network(hard_case("site-and-two-liars", ".toml"), ["outage:1@site,byzantine:2"])
-    layout, rng, referee = Layout(problem), Random(0), PlanReferee(problem, patient_check)
+    layout, rng, referee = Layout(problem), Random(0), PlanReferee(problem, Limits(), patient_check)
     referee.judge(finished(Builder(layout, Voting(layout, rng), rng).build(50, hasty=False)).net)
     assert referee.harvest.found

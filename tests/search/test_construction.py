@@ -17,15 +17,15 @@ from rbfoundry.search.plans.voting import Voting
 from testbed.known import DATA
 from testbed.networks import cuts, drawing
 from testbed.networks.topologies import cloud_regions, graph, ring
-from tests.search.test_plans import assert_proven, patient_check, patient_searcher, until
+from tests.search.test_plans import assert_proven, patient_check, searching, until
 
 THREE_CRASH_OR_TWO_LIE = ["crash:3", "byzantine:2"]
 
 
 def first_plan(problem, limits):
-    searcher = patient_searcher(problem, 1)
-    searcher.aim([limits])
-    found = until(searcher, lambda found: found and limits.admit(found[-1].charges), steps=6000)[-1]
+    found = until(searching(problem, limits), lambda found: found and limits.admit(found[-1].charges), 6000)[
+        -1
+    ]
     assert_proven(problem, found)
     return found
 
@@ -35,7 +35,7 @@ def constructed(problem, max_delay=None, steps=5000):
     layout, random, found = Layout(problem, max_delay), Random(0), []
 
     def offer(rules):
-        referee = PlanReferee(problem, patient_check)
+        referee = PlanReferee(problem, Limits(), patient_check)
         assert referee.judge_rules(rules)
         found.extend(referee.harvest.found)
         assert_proven(problem, found[-1])

@@ -1,5 +1,6 @@
 """The search under routed paths and cut links. Every plan that it hands over is proved again."""
 
+from itertools import islice
 from random import Random
 
 import pytest
@@ -9,14 +10,13 @@ from rbfoundry.language.plan_bounds import lowest_price
 from rbfoundry.language.refusal import impossible_plans
 from rbfoundry.search.goal import Limits
 from testbed.networks.cuts import draw_problem, dual_hub, mesh, ring, routed_ring
-from tests.search.test_plans import assert_proven, patient_searcher, until
+from tests.search.test_plans import assert_proven, searching, until
 
 
 @pytest.mark.parametrize(("sites", "size", "fault"), [("abcd", 1, "cut:1"), ("abcdefgh", 2, "crash:1,cut:1")])
 def test_a_ring_gets_its_cheapest_plan(sites, size, fault):
     problem = Problem.on_network(ring(sites, size), [fault, "crash:0"])
-    searcher = patient_searcher(problem, 1)
-    found = until(searcher, lambda _: searcher.settled)[-1]
+    found = until(searching(problem))[-1]
     assert found.charges.price == lowest_price(problem)
     assert_proven(problem, found)
 
@@ -33,9 +33,9 @@ def test_a_ring_gets_its_cheapest_plan(sites, size, fault):
 )
 def test_realistic_networks_get_plans(text, faults, limits):
     problem = Problem.on_network(text, faults).origins()[-1]
-    searcher = patient_searcher(problem, 1)
-    searcher.aim([limits])
-    found = until(searcher, lambda found: found and limits.admit(found[-1].charges), steps=6000)[-1]
+    found = until(
+        searching(problem, limits), lambda found: found and limits.admit(found[-1].charges), steps=6000
+    )[-1]
     assert_proven(problem, found)
     assert impossible_plans([problem], *found.charges) is None
 
@@ -45,8 +45,7 @@ def test_what_it_finds_on_drawn_networks_is_right_and_no_theorem_rules_it_out():
     for _ in range(40):
         problem = draw_problem(rng, rng.randint(4, 7))
         if not impossible_plans([problem]):
-            searcher = patient_searcher(problem, 1)
-            for found in [one for _ in range(60) for one in searcher.run(0).found][-1:]:
+            for found in [one for harvest in islice(searching(problem), 120) for one in harvest.found][-1:]:
                 assert_proven(problem, found)
                 assert impossible_plans([problem], *found.charges) is None
                 planned += 1

@@ -3,7 +3,7 @@
 import pytest
 
 from rbfoundry.core.problem import Problem
-from rbfoundry.search.plans.searcher import PlanSearcher
+from tests.search.test_plans import searching, until
 
 
 @pytest.mark.parametrize(("n", "crashes"), [(3, 2), (4, 3), (6, 3), (8, 7)])
@@ -14,5 +14,4 @@ def test_a_group_of_which_half_or_more_may_crash_soon_has_a_plan(n, crashes):
     )
     for origin in Problem.on_network(network, (f"crash:{crashes}",), None).origins()[:2]:
         for seed in range(3):
-            searcher = PlanSearcher(origin, seed)
-            assert any(searcher.run(0).found for _ in range(500))
+            assert until(searching(origin, seed=seed), bool, 500)

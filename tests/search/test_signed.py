@@ -20,15 +20,15 @@ from rbfoundry.search.nodes import export
 from rbfoundry.search.nodes.tactics import Tactics
 from rbfoundry.search.nodes.walk import Group, Walk
 from rbfoundry.search.plans.referee import PlanReferee
-from rbfoundry.search.plans.searcher import PlanSearcher
 from rbfoundry.search.searcher import Searcher
 from testbed.networks.known import FIGURES, problem_of
 from tests.check.test_signed import ONE_LIAR
-from tests.search.support import first_found, gather
+from tests.search.support import first_found
 from tests.search.test_annealer import anneal, assert_proven, patient_check, solvable
 from tests.search.test_committees import plans_of, proven_charges
 from tests.search.test_crowds import finds
 from tests.search.test_nets import STARTS, proved_by, two_rounds
+from tests.search.test_plans import searching, until
 
 WITH_LIARS = [start for start in STARTS if "byzantine" in start[1]]
 
@@ -92,8 +92,8 @@ def test_what_the_annealer_proves_is_verified(seed):
 def test_every_plan_of_a_committee_is_verified(seed):
     rng, proved = Random(seed), 0
     while proved < 20:
-        for net, claimed in plans_of(problem := lying_problem(rng), Limits(), rng, 60):
-            referee, proved = PlanReferee(problem, patient_check), proved + 1
+        for net, claimed in plans_of(problem := lying_problem(rng), Limits(), rng, 3):
+            referee, proved = PlanReferee(problem, Limits(), patient_check), proved + 1
             assert referee.judge(net)
             assert (
                 lowest_price(problem)
@@ -105,10 +105,7 @@ def test_every_plan_of_a_committee_is_verified(seed):
 @pytest.mark.parametrize("name", ["pair-8", "triangle-9", "vendors-12", "mesh-12-outage"])
 def test_a_signed_plan_is_a_fifth_cheaper_than_the_best_unsigned_one(name):
     problem, most = problem_of(name).with_signature(), 0.8 * FIGURES[name]["best"]["price"]
-    searcher = PlanSearcher(problem, 1, checker=patient_check)
-    best = gather(searcher, lambda total: total.found and total.found[-1].charges.price <= most, 3000).found[
-        -1
-    ]
+    best = until(searching(problem), lambda found: found and found[-1].charges.price <= most)[-1]
     verdict, charges = prove_plan(best.source, problem.ranked(best.ranks))
     assert verdict.outcome == "verified" and charges.price <= most
 

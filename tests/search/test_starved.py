@@ -8,7 +8,7 @@ from rbfoundry.check import check
 from rbfoundry.language.parse import parse
 from rbfoundry.language.tariff import Charges
 from rbfoundry.search.plans.referee import PlanReferee
-from tests.search.test_plans import known_plans
+from tests.search.test_plans import ANY, known_plans
 
 
 @pytest.mark.parametrize("share", [1, 0.3, 0.02])
@@ -22,7 +22,7 @@ def test_only_the_cpu_time_of_its_check_decides_whether_a_plan_is_kept(share, ne
 
     monkeypatch.setattr("rbfoundry.search.plans.referee.time", SimpleNamespace(thread_time=lambda: used[0]))
     known = known_plans("pair-8")[0]
-    referee = PlanReferee(problem := known.problem, starved)
-    referee.points["dearer"] = Charges(10**6, 1, 1)
+    referee = PlanReferee(problem := known.problem, ANY, starved)
+    referee.best = Charges(10**6, 1, 1)
     referee.judge_plan(known.source, problem.ranks, parse(known.source, problem.adversary), is_new=True)
-    assert len(referee.harvest.found) == (needed < 0.7)
+    assert len(referee.harvest.found) == (needed < 2)

@@ -36,7 +36,8 @@ def chosen(published, searches=800, order=ORDER):
     for seed in range(searches):
         told, trainee = [], Trainee(order, seed, session_on(Ledger()))
         trainee.prepare(
-            SimpleNamespace(set_policy=told.append, take_notes=told.append), replace(published, is_young=True)
+            SimpleNamespace(sample_failures=id, set_policy=told.append, take_notes=told.append),
+            replace(published, is_young=True),
         )
         yield told[0], bool(told[1]), Finder.named_in(trainee.finder)
 
@@ -121,7 +122,9 @@ def test_problems_take_turns_to_be_studied_by_all_their_workers_but_not_under_a_
     for seed, order in enumerate(orders):
         trainee, periods = Trainee(order, seed, own), []
         for now in range(3200):  # noqa: B007
-            trainee.prepare(SimpleNamespace(set_policy=id, take_notes=periods.append), published)
+            trainee.prepare(
+                SimpleNamespace(sample_failures=id, set_policy=id, take_notes=periods.append), published
+            )
             trainee._owes_a_note = False
         assert Finder.named_in(trainee.finder).is_trained
         noting.append({second for second, period in enumerate(periods) if period})

@@ -60,6 +60,7 @@ _SECTIONS = {
         "audit": "Replay every saved trace, and re-check every saved pass.",
         "withdraw": "Take what a build decided out of answers, for good.",
         "ledger": "Format, inspect, attest, back up or restore the ledger, or move a replica.",
+        "train": "Train a library of shapes for the search on networks.",
     },
     "Run one role of a cluster": {
         "credentials": "Make a cluster's TLS credentials.",

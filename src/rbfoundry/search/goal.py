@@ -60,7 +60,8 @@ class Checked(Struct, frozen=True):
 class Found(Struct, frozen=True):
     """A protocol within the goal's bounds, with its key under each of the goal's models.
 
-    A plan also has its `ranks`, as the names of the problem's nodes, and its `charges`.
+    A plan also has its `ranks`, as the names of the problem's nodes, and its `charges`. Its `note`
+    is what a library can learn from it, once it is proved.
     """
 
     source: str
@@ -69,6 +70,7 @@ class Found(Struct, frozen=True):
     keys: tuple[str, ...]
     ranks: tuple[str, ...] = ()
     charges: Charges | None = None
+    note: bytes = b""
 
 
 class Harvest(Struct):

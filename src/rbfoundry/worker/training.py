@@ -4,24 +4,20 @@ import time
 from collections import Counter
 from functools import lru_cache
 from random import Random
-from typing import TYPE_CHECKING
 
 import msgspec
 from msgspec.structs import replace
 
-from rbfoundry.catalog.records import Placed, VerdictRecord
+from rbfoundry.catalog.records import VerdictRecord
 from rbfoundry.net import messages
 from rbfoundry.search.goal import Harvest
-from rbfoundry.search.policy.families import network_family, threshold_family
+from rbfoundry.search.policy.families import threshold_family
 from rbfoundry.search.policy.guard import ONE_CONTROL_IN, Finder
 from rbfoundry.search.policy.notes import NOTE_BYTES, Note
 from rbfoundry.search.policy.weights import UNTRAINED, Policy, shipped
 from rbfoundry.search.searcher import Searcher
 from rbfoundry.worker.proving import record_of
 from rbfoundry.worker.session import Session
-
-if TYPE_CHECKING:
-    from rbfoundry.search.plans.searcher import PlanSearcher
 
 NOTE_SECONDS = 0.25
 """The work that one note is drawn from."""
@@ -45,7 +41,7 @@ class Trainee:
         self._note: Note | None = None
         self._wasted, self.finder, self._lineage = 0, b"", ""
 
-    def prepare(self, searcher: "Searcher | PlanSearcher", published: messages.Policy) -> None:
+    def prepare(self, searcher: Searcher, published: messages.Policy) -> None:
         """Call it before each step. A note that was begun is finished, whatever the allowance."""
         if published is not self._published:
             self._published = published
@@ -56,8 +52,7 @@ class Trainee:
         was_noting, self._is_noting = self._is_noting, may_note and (self._owes_a_note or begins)
         self._owes_a_note, self._has_just_begun = self._is_noting, self._is_noting and not was_noting
         searcher.take_notes(NOTE_SECONDS if self._is_noting else None)
-        if isinstance(searcher, Searcher):
-            searcher.sample_failures(self._session.wants_failures or self._is_noting)
+        searcher.sample_failures(self._session.wants_failures or self._is_noting)
 
     def records(self, harvest: Harvest) -> list[VerdictRecord]:
         """Of that step's failures. Notes are gathered into one until there is a failure to carry it."""
@@ -67,9 +62,8 @@ class Trainee:
         records = []
         for one in harvest.checked:
             if self._note or self._session.wants_failures:
-                plan = Placed(self._problem.ranked(one.ranks), None) if one.ranks else None
                 note = self._note.to_bytes() if self._note else b""
-                records.append(record_of(one.source, one.verdict, note, plan))
+                records.append(record_of(one.source, one.verdict, note))
             if self._note:
                 self._note, self._wasted, self._owes_a_note = None, 0, False
         return records
@@ -83,9 +77,8 @@ class Trainee:
         if not published.trains:
             self._is_trained, self._note, self.finder = False, None, b""
             return UNTRAINED
-        problem, (policy, self._lineage) = self._problem, _decoded(published.tables)
-        is_threshold = problem.is_threshold
-        family = threshold_family(problem.thresholds) if is_threshold else network_family(problem.adversary)
+        policy, self._lineage = _decoded(published.tables)
+        family = threshold_family(self._problem.thresholds)
         self._is_trained = self._is_control == (family in policy.switched_off)
         if self._order.has_rival:
             self.finder = Finder(

@@ -93,8 +93,11 @@ class OriginSearcher:
     def _solve(self, limits: Limits, seconds_for_first: float, starts: Sequence[Start]) -> Iterator[Harvest]:
         from rbfoundry.search.plans.solving import Budget, solve  # A threshold request is spared its 15 ms.
 
-        budget = Budget(math.inf, math.inf if self._part.persists else 1.0, seconds_for_first)
-        return solve(self._problem, limits, self._seed(), budget, tuple(starts))
+        budget = Budget(
+            math.inf, math.inf if self._part.persists else 1.0, seconds_for_first, self._part.worth
+        )
+        bar = Charges(*self.best) if self.best else None
+        return solve(self._problem, limits, self._seed(), budget, tuple(starts), bar=bar)
 
     def _seed(self) -> int:
         if self._question.seed is None:
@@ -109,4 +112,4 @@ class OriginSearcher:
         )
         self.note(costs)
         self.starts = [(found.source, found.ranks), *self.starts[:15]]
-        return Find(found.source, costs, checked, False, order)
+        return Find(found.source, costs, checked, False, order, found.note)

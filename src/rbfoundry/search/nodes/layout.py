@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from functools import cached_property, reduce
-from operator import and_
+from operator import and_, or_
 from random import Random
 from typing import Any
 
@@ -43,6 +43,12 @@ class Layout:
         """The threshold model with as many liars, and as many faults, as any placement."""
         liars = max(map(int.bit_count, self.adversary.liar_sets))
         return Model(self.n, liars, max(map(int.bit_count, self.adversary.faulty_sets)) - liars)
+
+    @cached_property
+    def fellows(self) -> list[int]:
+        """For each node, itself and those that share a unit of failure with it."""
+        units = {unit for model in self.adversary.models for term in model.terms for unit in term.units}
+        return [reduce(or_, (unit for unit in units if unit >> j & 1), 1 << j) for j in range(self.n)]
 
     @cached_property
     def forgers(self) -> list[int]:

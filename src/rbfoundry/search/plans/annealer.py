@@ -5,8 +5,8 @@ is sent on whatever gives its sender that knowledge. native/annealer.h lists the
 """
 
 import math
-from collections.abc import Callable, Generator, Iterator, Sequence
-from functools import reduce
+from collections.abc import Generator, Iterator
+from functools import lru_cache, reduce
 from itertools import accumulate
 from operator import or_
 from random import Random
@@ -29,7 +29,7 @@ from rbfoundry.search.plans.terms import Product, products, table_of
 from rbfoundry.search.plans.voting import Vote
 from rbfoundry.search.plans.wirings import KINDS, Wiring
 
-_SLICE = 20_000  # of work, which takes about six milliseconds
+_SLICE = 10_000  # of work, which takes about three milliseconds
 _NO_PRICE = 1 << 30
 _RECENT_SLICES = 4
 
@@ -45,14 +45,9 @@ class Annealed(NamedTuple):
         return self.energy == _NO_PRICE
 
 
-Tries = Iterator[tuple[bytes, bool]]
-"""The features of a few edits or audits, and whether each succeeded."""
-
-
-class Advice(NamedTuple):
-    cooling: Cooling
-    tables: Sequence[NDArray[np.float32]] = ()  # the policy's weights for edits, audits and motifs
-    watch: Callable[[Tries, Tries], None] | None = None  # is shown some edits and audits of each slice
+Traces = NDArray[np.uint16]
+"""A row for each `Trace` of native/annealer.h."""
+TRACE_WORDS: int = ffi.sizeof("Trace") // 2
 
 
 class Annealer:
@@ -62,54 +57,48 @@ class Annealer:
         self._layout, self._unit, self._random = layout, usual_price(layout), random
         self._network, self._arrays = _network(layout, most_sends)
         self._tactics, self._progress = ffi.new("Tactics *"), ffi.new("Progress *")
-        self.slices = 0  # of the last run
-        self.refuted: Annealed | None = None  # the last that a slice ended on, while it was watched
-        self.motifs = np.zeros(lib.MOTIF_TRAITS * lib.TRAIT_VALUES, np.float32)  # its means, while it cooled
         native = lib.annealer_new(self._network, self._tactics, self._progress, random.getrandbits(64))
         if native == ffi.NULL:
             raise MemoryError("there is no room for an annealer")
         self._native = ffi.gc(native, lib.free)
-        self.take(Advice(cooling))
+        self.take(cooling)
 
-    def take(self, advice: Advice) -> None:
+    def take(self, cooling: Cooling) -> None:
         """For the runs from now on."""
-        self._advice, self._cooling, self._tactics[0] = advice, advice.cooling, _tactics(advice)[0]
-        self._steer(self._unit, advice.cooling.first_heat, 1)
+        self._cooling, self._tactics[0] = cooling, _tactics(cooling)[0]
+        self._steer(self._unit, cooling.first_heat, 1)
 
-    @property
-    def flaws_left(self) -> int:
-        return int(self._progress.flaws)
+    def traces(self, most: int) -> Traces:
+        """Of the scenarios that have stopped edits most lately."""
+        traces = np.zeros((most, TRACE_WORDS), np.uint16)
+        return traces[: lib.annealer_take_traces(self._native, ffi.from_buffer("Trace[]", traces), most)]
+
+    def give_traces(self, traces: Traces) -> None:
+        lib.annealer_give_traces(self._native, ffi.from_buffer("Trace[]", traces), len(traces))
 
     def flaws(self, annealed: Annealed) -> float:
         """How many of the known scenarios beat it."""
         return self._progress.flaws if self._load(annealed) else math.inf
 
     def run(
-        self, start: Annealed, slices: int, warmth: float = 1, bar: Callable[[], float] = lambda: math.inf
+        self, start: Annealed, slices: int, warmth: float = 1, bar: float = math.inf, enough: float = 0
     ) -> Generator[None, None, Annealed]:
         """Yields after each slice. With less `warmth` than 1, it leaves out the hottest part of the cooling.
 
-        A wiring with many flaws, or whose mends take it above the `bar`, is returned as it cooled. A run
-        whose start is soon overtaken returns that start, and counts no `slices`.
+        A wiring with many flaws, or whose mends take it above the `bar`, is returned as it cooled.
         """
         cooling, progress = self._cooling, self._progress
         unit = self._unit * self._random.lognormvariate(0, cooling.spread)
         self._steer(unit, cooling.first_heat, 1)
-        progress.best_price, self.slices, self.motifs[:] = _NO_PRICE, 0, 0
-        yield
+        progress.best_price = _NO_PRICE
         if not self._load(start):
+            yield
             return start
-        overtaken = 0 if start.is_new else min(bar(), start.energy) * (1 - cooling.overtaking)
         for left in range(slices, 0, -1):
-            if left > slices / 2 and bar() < overtaken:
-                self.slices = 0
-                return start
+            if progress.best_price <= enough:
+                return self._best(start.vote)
             heat = cooling.last_heat * (cooling.first_heat / cooling.last_heat) ** (warmth * left / slices)
             yield from self._slice(unit, heat, 1)
-            lib.annealer_count_motifs(self._native, ffi.from_buffer("float[]", self.motifs))
-            if self._advice.watch and progress.flaws > bool(self._network.limit or self._network.most_sends):
-                self.refuted = Annealed(start.vote, self._copy(progress.now))
-        self.motifs /= slices
         energy = progress.price * cooling.doubt + unit * cooling.flaw_price * progress.flaws
         cooled, ending = (
             Annealed(start.vote, self._copy(progress.now), energy),
@@ -119,12 +108,12 @@ class Annealer:
         for done in range(round(cooling.overtime * ending) if is_hopeful else 0):
             recent_price += (progress.price - recent_price) / _RECENT_SLICES
             is_mended = done >= ending and progress.best_price <= progress.price + unit
-            if is_mended or recent_price >= bar() * cooling.doubt:
+            if is_mended or progress.best_price <= enough or recent_price >= bar * cooling.doubt:
                 break
             yield from self._slice(unit, cooling.last_heat, cooling.pressure ** min((done + 1) / ending, 2))
         if progress.best_price == _NO_PRICE:
             return cooled
-        if progress.best_price < bar() * cooling.doubt:
+        if enough < progress.best_price < bar * cooling.doubt:
             self._load(self._best(start.vote))
             yield from self._quench(unit, 3 + round(cooling.quench * slices))
         return self._best(start.vote)
@@ -202,9 +191,6 @@ class Annealer:
     def _slice(self, unit: float, heat: float, pressure: float) -> Iterator[None]:
         self._steer(unit, heat, pressure)
         lib.annealer_run(self._native, _SLICE)
-        self.slices += 1
-        if self._advice.watch:
-            self._advice.watch(_taken(self._progress.tried), _taken(self._progress.audited))
         yield
 
     def _steer(self, unit: float, heat: float, pressure: float) -> None:
@@ -218,31 +204,20 @@ class Annealer:
         native.step_toll = cooling.step_toll * native.heat * (cooling.quench_toll if native.tidying else 1)
 
 
-def _taken(samples: Any) -> Tries:
-    kept, samples.seen = samples.kept[0 : min(samples.seen, lib.SAMPLES)], 0
-    return ((np.array(list(one.feature[0 : one.size]), "<u2").tobytes(), one.success) for one in kept)
-
-
-def _tactics(advice: Advice) -> Any:
-    cooling = advice.cooling
+def _tactics(cooling: Cooling) -> Any:
     running = list(accumulate(astuple(cooling.odds)))
     ends = [0] + [round(lib.ODDS_TABLE * odds / running[-1]) for odds in running]
     edits = [edit for edit in range(lib.EDIT_KINDS) for _ in range(ends[edit], ends[edit + 1])]
     names = "again starving decay promotion focus restraint haste haste_again near_miss hope proof_states"
     fields = {
         "edits": edits,
-        "stakes": astuple(cooling.stakes),
         "audit_states": round(cooling.audit_states),
         "reweigh_period": round(cooling.reweigh_period),
-        "edit_bar": [math.log(cooling.near_edit_odds), math.log(cooling.far_edit_odds)],
-        "audit_bar": math.log(cooling.audit_odds),
-        "sampling": advice.watch is not None,
     }
-    for name, table in zip(("edit_weights", "audit_weights", "motif_weights"), advice.tables, strict=False):
-        fields[name] = ffi.from_buffer("float[]", table) if table.any() else ffi.NULL
     return ffi.new("Tactics *", fields | {name: getattr(cooling, name) for name in names.split()})
 
 
+@lru_cache(maxsize=2)
 def _network(layout: Layout, most_sends: int) -> tuple[Any, Any]:
     """The native network, and the arrays that it points to."""
     n, placements = layout.n, Random(0).sample(layout.placements, len(layout.placements))

@@ -1,17 +1,12 @@
-"""Keeps the charges that have been reached, and takes the nets that improve on them to the checker.
-
-Writing and checking a plan takes as long as tens of thousands of edits, and each answer costs the cluster a
-proof. So an improvement that nobody awaits is held back, and for longer as the search gets older.
-"""
+"""Writes plans as texts, and takes those that improve on the best so far to the checker."""
 
 import math
 import time
 from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import replace
-from functools import cache, partial
+from functools import partial
 from itertools import permutations
-from typing import NamedTuple
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem
@@ -19,75 +14,31 @@ from rbfoundry.core.protocol import Action, Protocol, Rule
 from rbfoundry.core.verdict import Outcome, Reason, Verdict
 from rbfoundry.language.cost import cost, floodable
 from rbfoundry.language.parse import parse
-from rbfoundry.language.plan_bounds import lowest_price
 from rbfoundry.language.printer import render
-from rbfoundry.language.tariff import Charges, charges, undelayed
-from rbfoundry.search.base import BaseReferee
-from rbfoundry.search.goal import Found, Limits
+from rbfoundry.language.tariff import Charges, charges
+from rbfoundry.search.goal import Found, Harvest, Limits
 from rbfoundry.search.nodes.export import to_rules
 from rbfoundry.search.nodes.fitting import without_dead_gates
 from rbfoundry.search.nodes.net import Net
 from rbfoundry.search.tidy import arranged
 
-_LEAST_HOLD, _HOLD_SHARE, _MOST_HOLD = 0.03, 0.02, 2.0  # seconds of search, and a share of its age
-_PLACEMENT_HOLD = 0.0003  # more for each placement, since the check takes that much longer
-_CHECK_SECONDS, _CHECK_STATES = 0.7, 2_000_000
+_CHECK_SECONDS, _CHECK_STATES = 2.0, 5_000_000
 _MOST_STRETCH = 4  # of that time, from one try to the next on a busy machine
 _MANY_PLACEMENTS = 1000  # with more, even a plain plan may need longer
 
 
-class Candidate(NamedTuple):
-    """The charges are the walk's own estimate. `refuted` is called if the net proves wrong."""
+class PlanReferee:
+    """`best` is the cheapest plan within the limits on delay and sends, whatever the budget."""
 
-    charges: Charges
-    build: Callable[[], Net]
-    refuted: Callable[[], None]
+    def __init__(self, problem: Problem, limits: Limits, check: Callable[..., Verdict]) -> None:
+        self._problem, self._limits, self._check = problem, limits._replace(budget=None), check
+        self.harvest = Harvest()
+        self.best: Charges | None = None
+        self._least_oversized = math.inf
 
-
-class PlanReferee(BaseReferee[Charges]):
-    def __init__(self, problem: Problem, check: Callable[..., Verdict]) -> None:
-        super().__init__({}, Charges._make)
-        self._problem, self._check = problem, check
-        self._bound = cache(partial(lowest_price, problem))
-        self.targets = [Limits()]
-        self._held: dict[Limits, tuple[float, Candidate]] = {}  # the best for each target, and when it is due
-
-    def cheapest(self, limits: Limits) -> tuple[float, float]:
-        """The best price and delay that have been reached within the limits, whatever the budget."""
-        within = filter(limits._replace(budget=None).admit, self.points.values())
-        return min(map(_rank, within), default=(math.inf, math.inf))
-
-    def is_settled(self, limits: Limits) -> bool:
-        bound = self._bound(limits.max_delay, limits.max_sends)
-        return bound is None or self.cheapest(limits)[0] <= bound
-
-    def room(self, limits: Limits) -> float:
-        """How many times the lower bound the best plan costs. It is infinite until there is one."""
-        return self.cheapest(limits)[0] / (self._bound(limits.max_delay, limits.max_sends) or 1)
-
-    def is_met(self, limits: Limits) -> bool:
-        return any(map(limits.admit, self.points.values()))
-
-    def is_awaited(self, charged: Charges) -> bool:
-        """Whether it would be the first plan to meet some target."""
-        return any(limits.admit(charged) and not self.is_met(limits) for limits in self.targets)
-
-    def offer(self, candidate: Candidate) -> None:
-        least = _LEAST_HOLD + _PLACEMENT_HOLD * len(self._problem.adversary.placements)
-        hold = min(max(_HOLD_SHARE * self.clock, least), _MOST_HOLD)
-        for limits in self._improved_by(candidate.charges):
-            due, rival = self._held.get(limits, (self.clock + hold, candidate))
-            if _rank(candidate.charges) <= _rank(rival.charges):
-                first = limits.admit(candidate.charges) and not self.is_met(limits)
-                optimal = candidate.charges.price == self._bound(limits.max_delay, limits.max_sends)
-                self._held[limits] = (0 if first or optimal else due), candidate
-
-    def hand_over(self, *, everything: bool = False) -> None:
-        for limits, (due, held) in list(self._held.items()):
-            if everything or due <= self.clock:
-                del self._held[limits]
-                if self._improved_by(held.charges) and not self.judge(held.build()):
-                    held.refuted()
+    @property
+    def price(self) -> float:
+        return self.best.price if self.best else math.inf
 
     def judge(self, net: Net) -> Charges | None:
         """As `judge_plan`, for the text that the net is written as."""
@@ -117,15 +68,12 @@ class PlanReferee(BaseReferee[Charges]):
         first plan bars no other.
         """
         problem = self._problem.ranked(ranks)
-        price, _, most_sends = undelayed(protocol, problem.network)
-        if not is_new and (bars := [one for one in self.points.values() if one[::2] == (price, most_sends)]):
-            return bars[0]  # It is the plan that set this bar, and working out its delay again takes long.
         charged = charges(protocol, problem.adversary, problem.network)
-        if charged.delay is None or source in self._rejected or floodable(protocol, problem.adversary):
+        if charged.delay is None or floodable(protocol, problem.adversary):
             return None
-        if not (improved := self._improved_by(charged)):
+        if not self._limits.admit(charged) or (self.best and charged[:2] >= self.best[:2]):
             return charged
-        is_first = any(self.cheapest(limits)[0] == math.inf for limits in improved)
+        is_first = not self.best and charged.price < self._least_oversized
         messages, steps = reckoned = cost(protocol, problem.adversary)
         check = partial(self._check, protocol, problem.adversary, max_states=_CHECK_STATES, cost=reckoned)
         verdict = _within_cpu_time(check)
@@ -136,15 +84,10 @@ class PlanReferee(BaseReferee[Charges]):
         found = Found(source, messages, steps, (verdict.key,), ranks, charged)
         (self.harvest.found if is_verified else self.harvest.oversized).append(found)
         if is_verified or not is_first:
-            self.points[source] = charged
+            self.best = charged
+        else:
+            self._least_oversized = charged.price
         return charged
-
-    def _improved_by(self, charged: Charges) -> list[Limits]:
-        return [
-            limits
-            for limits in self.targets
-            if limits._replace(budget=None).admit(charged) and _rank(charged) < self.cheapest(limits)
-        ]
 
 
 def _within_cpu_time(check: Callable[..., Verdict]) -> Verdict:
@@ -156,10 +99,6 @@ def _within_cpu_time(check: Callable[..., Verdict]) -> Verdict:
         if verdict.reason is not Reason.TIME_LIMIT or stretch <= 1.3:
             return verdict
         seconds *= stretch
-
-
-def _rank(charged: Charges) -> tuple[float, float]:
-    return charged.price, charged.delay or 0
 
 
 def _without_repeats(rules: list[Rule]) -> list[Rule]:

@@ -1,240 +1,218 @@
-"""Decides what the walks try under one pair of limits: which line goes on, and where a new one starts."""
+"""Decides what one origin's search does next: repair another shape, go on with a line, or start afresh.
+
+Its clock counts steps, so a seed gives the same search on any machine.
+"""
 
 import math
-from collections import Counter, deque
-from collections.abc import Generator, Iterator
+from collections import deque
+from collections.abc import Callable, Iterator
 from functools import partial
-from random import Random
 
-from rbfoundry.core.protocol import ORIGIN, Protocol, Rule
+from msgspec.structs import replace
+
+from rbfoundry.core.protocol import Protocol, Rule
+from rbfoundry.core.verdict import Verdict
 from rbfoundry.language.tariff import Charges
-from rbfoundry.search.goal import Limits
 from rbfoundry.search.nodes.fitting import to_net
-from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.nodes.net import Net
-from rbfoundry.search.nodes.walk import Proved
-from rbfoundry.search.plans.annealing import Annealing
-from rbfoundry.search.plans.building import Builder, Built
-from rbfoundry.search.plans.committees.search import Committees
-from rbfoundry.search.plans.construction.search import Constructions
-from rbfoundry.search.plans.line import PlanLine
-from rbfoundry.search.plans.links import DENSE_WRITERS, fewest_writers
-from rbfoundry.search.plans.referee import Candidate, PlanReferee
-from rbfoundry.search.plans.sidelines import Sideline
-from rbfoundry.search.plans.steering import Steering
-from rbfoundry.search.plans.thresholds import Thresholds
-from rbfoundry.search.plans.voting import Voting
+from rbfoundry.search.plans.ground import Ground
+from rbfoundry.search.plans.lines.committee import CommitteeLine, Committees
+from rbfoundry.search.plans.lines.line import Line
+from rbfoundry.search.plans.lines.repairs import Repairs
+from rbfoundry.search.plans.lines.walk import WalkLine, net_shape
+from rbfoundry.search.plans.lines.wiring import WiringLine
+from rbfoundry.search.plans.links import DENSE_WRITERS
+from rbfoundry.search.plans.referee import PlanReferee
+from rbfoundry.search.plans.rescue import Rescue
+from rbfoundry.search.plans.shapes.library import Library
+from rbfoundry.search.plans.shapes.shape import Shape
 
-_BUILD_EFFORT = 60  # about what building a start takes, in the annealer's slices
-_STEP_EFFORT = 0.5  # and one step of that, or the upkeep of a walk's slice
-_OPENING = 30  # the most steps by which any policy can let the annealer hold up the first build
-_QUICK_BUILD = 6  # nodes, for which a build is over before even a short run
-_ROOM = 1.6  # times the lower bound
-_THRESHOLD_RESCUE = 0.25  # is enough, since that search has its quickest protocols almost at once
-_LINES = 8  # kept, at half a megabyte each
-_OLD, _BUILT, _ADAPTED = "old", "built", "adapted"  # the kinds of line that share the time
+_LINES = 6  # that are kept
+_HOPE = 1.03  # times the best price: a run that cannot end below this is given up
+_DOUBT = 1.15  # times its energy, which a line with flaws may well end at
+_GUESSED_SHARE = 0.3  # of the new starts, from another origin's plan
+_ALIKE_SHARE, _READ_SHARE = 0.4, 0.2  # of a committee's variants: one like it, and its plan as a wiring
 
 
 class PlanSearch:
-    def __init__(
-        self,
-        layout: Layout,
-        limits: Limits,
-        referee: PlanReferee,
-        steering: Steering,
-        thresholds: Thresholds,
-        random: Random,
-    ) -> None:
-        self._layout, self._limits, self._referee = layout, limits, referee
-        self.steering, self._tactics, self._random = steering, steering.tactics, random
-        voting = Voting(layout, random)
-        self._builder = Builder(layout, voting, random)
-        self._may_flood = not any(one.liars or one.uniform for one in layout.placements)
-        self._lines: list[PlanLine] = []
-        self._leader: tuple[int, Net] | None = (
-            None  # the cheapest seed within the limits, until it is taken up
-        )
-        self._follower: PlanLine | None = None  # the line that took up the last one
-        self._guesses: deque[Net] = deque(maxlen=_LINES)  # the other seeds, which need repair
-        self._slices: Counter[str] = Counter()
-        self._annealing = Annealing(layout, limits.max_sends or 0, voting, steering, random)
-        self._annealer_steps = self._annealing.run(
-            lambda: referee.cheapest(limits)[0], self._take_annealed, referee.is_awaited
-        )
-        self._committees = Committees(layout, limits.max_sends or 0, voting, self._tactics.committee, random)
-        self._committee_steps = self._committees.run(lambda: referee.cheapest(limits)[0], self._take_annealed)
-        self._committee_due = 0.0
-        self._sidelines = []
-        if thresholds.can_fit:
-            run = partial(thresholds.run, limits)
-            self._sidelines.append(Sideline(run, self._take_rules, _THRESHOLD_RESCUE, thresholds.promise))
-        if not self._may_flood and voting.can_vote((1 << layout.n) - 1 - ORIGIN):
-            constructions = Constructions(layout, voting, random)
-            self._sidelines.append(Sideline(constructions.run, self._take_rules, 1))
-        self._writers = fewest_writers(layout)
-        self._walk_steps = self._run()
-        is_quicker = self._tactics.first_slices <= _OPENING / 3 and layout.n > _QUICK_BUILD
-        self._opening = _OPENING * (self._tactics.anneals_first and is_quicker)
-        self._owed = 0.0  # the walks' work, in the annealer's slices, that the annealer has yet to match
-        self._idle = 0  # the annealer's slices since it, or another worker, last gained
-
-    def add_seed(self, net: Net, charges: Charges | None) -> None:
-        """It has `charges` if it is this origin's and is thought to be right."""
-        charges = charges if charges and self._limits.admit(charges) else None
-        self._idle *= not charges
-        self._annealing.add_seed(net, charges.price if charges else None)
-        self._add_start(net, charges)
-
-    def step(self) -> None:
-        """One slice of either annealer, of one walk, or of building a start, or one step of a sideline."""
-        if any(sideline.step() for sideline in self._sidelines):
-            return
-        for sideline in self._sidelines:
-            sideline.earn(self._referee.cheapest(self._limits)[0])
-        self._committee_due += self._committee_share()
-        if self._committee_due >= 1 and next(self._committee_steps, True) is None:
-            self._committee_due -= 1
-            return
-        if self._opening and not self._annealing.has_run and next(self._annealer_steps, True) is None:
-            self._opening -= 1
-            return
-        share = self._annealed_share()
-        if share * self._owed > 0 and next(self._annealer_steps, True) is None:
-            self._owed, self._idle = self._owed - (1 - share) / share, self._idle + 1
-        else:
-            next(self._walk_steps)
-            self._owed += _STEP_EFFORT * self._has_plan  # Until then, nothing interrupts a build.
-
-    def last_refuted(self) -> Net | None:
-        nets = (line.walk.last_refuted() for line in self._lines)
-        return self._annealing.last_refuted() or next(filter(None, nets), None)
+    def __init__(self, ground: Ground, library: Library, checker: Callable[..., Verdict]) -> None:
+        self._ground, self._tactics, self._random = ground, ground.tactics, ground.random
+        self.referee = PlanReferee(ground.problem, ground.limits, checker)
+        self._repairs, self._committees = Repairs(ground, library), Committees(ground)
+        self._rescue = Rescue(ground, checker, self._take_rules)
+        self._lines: list[Line] = []
+        self._seeds: deque[Net] = deque()  # that are thought to be right
+        self.guesses: Iterator[Net] = iter(())  # that are not
+        self._walked = math.inf  # the price of the last plan that was passed to a walk
+        self.clock = 0
 
     @property
-    def _has_plan(self) -> bool:
-        return self._referee.cheapest(self._limits)[0] < math.inf
+    def price(self) -> float:
+        """Of the cheapest plan within the limits, which the checker may not have seen yet."""
+        return min([self.referee.price, *(line.price for line in self._lines)])
+
+    @property
+    def is_far_off(self) -> bool:
+        """Whether a line with flaws promises a far cheaper plan than the best."""
+        return any(line.energy * _DOUBT < self.price for line in self._lines)
+
+    def add_seed(self, net: Net) -> None:
+        self._seeds.append(net)
+
+    def run(self) -> Iterator[bool]:
+        """Yields after each step, without end. It is True between two runs."""
+        tactics, length = self._tactics, self._tactics.first_steps * self._ground.difficulty
+        while True:
+            for _ in self._act(round(length) or 1):
+                for _ in range(1 + self._rescue.steps_due(self.price)):
+                    self.clock += 1
+                    yield False
+                    self._rescue.step()
+            self.clock, length = self.clock + 1, min(length * tactics.lengthening, tactics.most_steps)
+            yield True
+
+    def hand_over(self) -> Iterator[None]:
+        """Takes the cheapest plan to the checker, and the next for as long as they are refused.
+
+        A run that is under way may lose its place.
+        """
+        while (
+            self._lines and (line := min(self._lines, key=lambda one: one.price)).price < self.referee.price
+        ):
+            if net := (yield from line.net()):
+                self._judged(partial(self.referee.judge, net), partial(self._shape, line), line.parent)
+            if line.price < self.referee.price:
+                line.refuse()
+            yield
+
+    def _shape(self, line: Line) -> Shape:
+        """A net is hard to repair, so a wiring that is nearly as cheap makes a better shape."""
+        wirings = (
+            one for one in self._lines if isinstance(one, WiringLine) and one.price <= _HOPE * line.price
+        )
+        return min(wirings, key=lambda one: one.price, default=line).shape()
+
+    def _act(self, steps: int) -> Iterator[None]:
+        tactics, price, line = self._tactics, self.price, self._promising()
+        promise = self._repairs.promise(price)
+        if self._seeds:
+            return self._take_up(self._seeds.popleft(), steps, is_right=True)
+        if price == math.inf and self.clock and self._rescue.has_flood:
+            return self._build()
+        if self._repairs.count < tactics.opening and promise > 0.5:
+            return self._repair()
+        if line and line.price == price < math.inf and not line.idle and line.runs < tactics.eager_runs:
+            return self._go_on(line, steps)
+        odds: dict[Callable[[], Iterator[None]], float] = {
+            self._repair: tactics.shape_odds * promise,
+            partial(self._start_afresh, steps): tactics.fresh_odds
+            + tactics.rescue_odds * self._repairs.failing**2,
+            self._build: tactics.rescue_odds * (price == math.inf and self._rescue.may_build(self.clock)),
+        }
+        if line:
+            odds[partial(self._go_on, line, steps)] = 1
+            odds[partial(self._vary, line, steps)] = tactics.variant_odds * (price < math.inf)
+            odds[self._walk] = tactics.walk_odds * (price < self._walked)
+        return self._random.choices(list(odds), list(odds.values()))[0]()
+
+    def _standing(self, line: Line) -> float:
+        """A line with flaws is not trusted to beat the best plan, unless that is far dearer."""
+        return min(line.price, max(line.energy, min(_HOPE * self.price, _DOUBT * line.energy)))
+
+    def _promising(self) -> Line | None:
+        """The line that is cheap, and has not been tried in vain for long."""
+        least = min(map(self._standing, self._lines), default=math.inf)
+
+        def staleness(line: Line) -> float:
+            waited = line.idle if line.price < math.inf else line.runs
+            return math.log(waited + 1) + (self._standing(line) / least - 1) / self._tactics.tolerance
+
+        return min(self._lines, key=staleness) if least < math.inf else None
+
+    def _try(self, line: Line | None, steps: int, warmth: float, parent: bytes = b"") -> Iterator[None]:
+        if line:
+            line.parent = line.parent or parent
+            yield from line.run(steps, warmth, _HOPE * self.price)
+            self._lines = [one for one in dict.fromkeys([*self._lines, line]) if one.energy < math.inf]
+            self._lines = sorted(self._lines, key=lambda one: (one.price > self.price, self._standing(one)))[
+                :_LINES
+            ]
+
+    def _repair(self) -> Iterator[None]:
+        line = yield from self._repairs.next_line()
+        steps = self._tactics.repair_steps * self._ground.difficulty
+        yield from self._try(line, round(steps) or 1, self._tactics.repair_warmth)
+        self._repairs.ended(line)
+
+    def _go_on(self, line: Line, steps: int) -> Iterator[None]:
+        tactics = self._tactics
+        warmth = tactics.warmth * self._random.lognormvariate(0, tactics.warmth_spread)
+        return self._try(line, steps, min(warmth, 1) if line.idle else tactics.gaining_warmth)
+
+    def _start_afresh(self, steps: int) -> Iterator[None]:
+        if not self._committees.is_spent and self._random.random() < self._committee_share():
+            yield from self._try((yield from self._committees.fresh()), steps, 1)
+        elif self._random.random() < _GUESSED_SHARE and (guess := next(self.guesses, None)):
+            yield from self._take_up(guess, steps, is_right=False)
+        else:
+            yield from self._try((yield from WiringLine.fresh(self._ground)), steps, 1)
 
     def _committee_share(self) -> float:
-        """Under dense faults they are the quickest way to a first plan, and usually to the best.
+        """Under dense faults a committee is the quickest way to a first plan, and usually to the best."""
+        is_stuck = self.price == math.inf and self.clock > self._tactics.head_start / 4
+        if self._ground.is_dense:
+            return 0.7 if is_stuck else 1
+        return 0.3 if is_stuck or self._ground.writers >= DENSE_WRITERS - 1 else 0
 
-        Under others they wait until the annealer's first run has left room for them. Their cases
-        give every node the same messages, so they have no part under cuts.
-        """
-        if self._layout.adversary.cuts_links:
-            return 0
-        tactics, own = self._tactics, self._committees.cheapest
-        is_dense, is_thin = self._writers >= DENSE_WRITERS, self._writers < DENSE_WRITERS - 1
-        has_room = not self._has_plan if is_thin else self._referee.room(self._limits) > _ROOM
-        if not (self._layout.covering.liars and (is_dense or (has_room and self._annealing.has_run))):
-            return 0
-        if is_dense and self._committees.is_in_first_run:
-            return 1
-        share = tactics.dense_share if is_dense else tactics.sparse_share
-        share /= 1 + (self._committees.idle / tactics.committee_patience) ** 2
-        if own < math.inf:
-            behind = max(own / self._referee.cheapest(self._limits)[0] - 1, 0)
-            share *= math.exp(-behind / tactics.committee_tolerance)
-        return max(share, tactics.least_committee_share)
-
-    def _annealed_share(self) -> float:
-        """The walks are the surer way to a first plan, and the better one where wirings must be dense."""
-        tactics = self._tactics
-        if self._annealing.is_failing:
-            return tactics.failing_share
-        return (
-            tactics.idle_share
-            if self._idle > tactics.patience or not self._has_plan
-            else tactics.annealed_share
-        )
-
-    def _add_start(self, net: Net, charges: Charges | None) -> None:
-        if not charges:
-            self._guesses.append(net)
-        elif charges.price < min(self._bar, self._leader[0] if self._leader else math.inf):
-            self._leader = charges.price, net
-
-    @property
-    def _bar(self) -> float:
-        return min((line.standing for line in self._lines), default=math.inf)
-
-    def _run(self) -> Iterator[None]:
-        tactics, slices = self._tactics, self._slices
-        if self._may_flood and self._layout.adversary.cuts_links:  # It is right wherever any plan is.
-            self._take_annealed(flood := self._builder.flood(), self._referee.judge(flood))
-        while True:
-            if self._leader and self._leader[0] < self._bar:
-                yield from self._take_up(self._leader[1])
-            elif self._guesses and slices[_ADAPTED] <= tactics.adapted_share * slices.total():
-                yield from self._try_start(self._new_line(), self._guesses.pop(), _ADAPTED)
-            elif not self._lines or slices[_BUILT] < self._built_share() * slices.total():
-                built = yield from self._build()
-                if not self._has_plan and not any(built.flaws):
-                    self._referee.judge(built.net)
-                yield from self._try_start(self._new_line(), built.net, _BUILT)
+    def _vary(self, line: Line, steps: int) -> Iterator[None]:
+        """Other voters, another committee, or the wiring that is nearest to the plan of another engine."""
+        variant: Line | None = None
+        warmth, random = self._tactics.warmth, self._random
+        if isinstance(line, WiringLine):
+            variant = yield from line.revoted()
+        elif isinstance(line, CommitteeLine) and random.random() >= _READ_SHARE:
+            if line.committee.relays_votes or not line.charges or random.random() < _ALIKE_SHARE:
+                variant, warmth = (yield from self._committees.fresh(line.committee.members)), 1
             else:
-                bar = self._bar
-                yield from self._follow(min(self._lines, key=lambda line: line.staleness(bar)), _OLD)
+                variant = yield from line.relaying()
+        elif line.charges and (net := (yield from line.net())):
+            variant, warmth = (yield from WiringLine.reading(self._ground, net)), self._tactics.repair_warmth
+        yield from self._try(variant, steps, warmth, line.parent)
 
-    def _take_annealed(self, net: Net, charges: Charges | None) -> bool:
-        if charges:
-            if not (charges := self._referee.judge(net)):
-                return False
-            self._idle = 0
-        self._add_start(net, charges)
-        return True
+    def _walk(self) -> Iterator[None]:
+        """The walk can give a plan rules that neither annealer would derive."""
+        line, self._walked = min(self._lines, key=lambda one: one.price), self.price
+        if line.charges and not isinstance(line, WalkLine):
+            net = yield from line.net()
+            yield from self._try(WalkLine.started(self._ground, net, is_right=True), 0, 0, line.parent)
+
+    def _take_up(self, net: Net, steps: int, *, is_right: bool) -> Iterator[None]:
+        line = yield from WiringLine.reading(self._ground, net)
+        yield from self._try(line, steps, self._tactics.repair_warmth)
+        yield from self._try(WalkLine.started(self._ground, net, is_right=is_right), 0, 0)
+
+    def _build(self) -> Iterator[None]:
+        flaws, net = yield from self._rescue.built()
+        if not any(flaws):
+            self._judged(partial(self.referee.judge, net), None)
+        yield from self._try(WalkLine.started(self._ground, net, is_right=False), 0, 0)
 
     def _take_rules(self, rules: list[Rule]) -> Charges | None:
-        if not (charges := self._referee.judge_rules(rules)):
-            return None
-        if net := to_net(Protocol("plan", self._layout.n, (), (), tuple(rules))):
-            self.add_seed(net, charges)
-        return charges if self._limits.admit(charges) else None
+        ground, before = self._ground, self.price
+        net = to_net(Protocol("plan", ground.layout.n, (), (), tuple(rules)))
+        shape = (lambda: net_shape(ground, self.referee.best, net)) if net else None
+        charges = self._judged(partial(self.referee.judge_rules, rules), shape)
+        if net and charges and charges.price < before:  # It may be late, which a repair can mend.
+            self._seeds = deque([net])
+        return charges if charges and ground.limits._replace(budget=None).admit(charges) else None
 
-    def _build(self) -> Generator[None, None, Built]:
-        """The first net that has no flaw, or else the best of a few."""
-        tactics, tried = self._tactics, list[Built]()
-        while len(tried) < tactics.drafts and (not tried or any(tried[-1].flaws)):
-            hasty = bool(tried) or self._random.random() < tactics.hasty_share
-            tried.append((yield from self._builder.build(round(tactics.thinning), hasty)))
-            if self._may_flood and tried[-1].flaws[0] and not self._has_plan:
-                self._may_flood = False  # It may be over the limits.
-                return Built((0, 0), self._builder.flood())
-            self._owed += 0 if self._has_plan else _BUILD_EFFORT
-        return min(tried, key=lambda built: built.flaws)
-
-    def _built_share(self) -> float:
-        is_stuck = not self._lines[0].is_within_limits or self._lines[0].idle > self._tactics.stale
-        return self._tactics.stuck_share if is_stuck else self._tactics.built_share
-
-    def _new_line(self) -> PlanLine:
-        return PlanLine(self._layout, self._limits.max_sends or 0, self._tactics, self._random)
-
-    def _take_up(self, net: Net) -> Iterator[None]:
-        """Successive leaders are much alike, so one line's pool of attacks serves them all."""
-        self._follower, self._leader = self._follower or self._new_line(), None
-        yield from self._try_start(self._follower, net, _OLD)
-
-    def _try_start(self, line: PlanLine, net: Net, kind: str) -> Iterator[None]:
-        self._slices[kind] += 1
-        yield
-        if line.start(net, is_right=kind == _OLD):
-            yield from self._follow(line, kind)
-
-    def _follow(self, line: PlanLine, kind: str) -> Iterator[None]:
-        for found in line.excursion():
-            self._slices[kind] += 1
-            self._owed += line.effort
-            for proved in found:
-                self._offer(proved, line)
-            yield
-            if line.dropped or (self._leader and line is self._follower and self._leader[0] < line.standing):
-                break
-        kept = [one for one in dict.fromkeys([*self._lines, line]) if one.best and not one.dropped]
-        self._lines = sorted(kept, key=lambda one: one.standing)[:_LINES]
-
-    def _offer(self, proved: Proved, line: PlanLine) -> None:
-        charges = Charges(proved.messages, proved.steps * self._layout.tick, proved.most_sends)
-        self._referee.offer(Candidate(charges, proved.net, partial(self._drop, line)))
-
-    def _drop(self, line: PlanLine) -> None:
-        line.dropped = True
-        self._lines = [other for other in self._lines if other is not line]
+    def _judged(
+        self, judge: Callable[[], Charges | None], shape: Callable[[], Shape] | None, parent: bytes = b""
+    ) -> Charges | None:
+        """A plan that the checker passes gets a note. One that is far from the best possible has no shape."""
+        found, count = self.referee.harvest.found, len(self.referee.harvest.found)
+        charges = judge()
+        if len(found) > count:
+            kept = shape() if shape and not self.is_far_off else None
+            found[-1] = replace(found[-1], note=self._repairs.note(kept, parent, self.referee.price))
+        return charges

@@ -69,20 +69,10 @@ class EditOdds(Struct, frozen=True):
     forward: float = 1
 
 
-class Stakes(Struct, frozen=True):
-    """How much a scenario counts, by what its trace showed. In the order of native/annealer.h."""
-
-    one_left_out: float = 1
-    many_left_out: float = 1
-    one_delivers: float = 1
-    origin_correct: float = 1
-
-
 class Cooling(Struct, frozen=True):
     """Of one run of the annealer. Heats and weights are in *units*: the price of a message between sites."""
 
     odds: EditOdds = EditOdds()
-    stakes: Stakes = Stakes()
     again: float = 0.35
     spread: float = 0.15  # of a run's unit
     first_heat: float = 0.23
@@ -90,14 +80,6 @@ class Cooling(Struct, frozen=True):
     toll: float = 3  # times the heat, for each message, or cheap ones would crowd in
     flip_toll: float = 1.8
     step_toll: float = 0.7
-    warmth: float = 0.5  # the share of the cooling that a run from an old wiring goes through
-    warmth_spread: float = 0.4
-    overtaking: float = 0.04  # such a run is dropped in its first half if the best price falls by this share
-
-    # A trained policy seldom tries an edit with lower odds of being accepted, or an audit of finding a flaw.
-    near_edit_odds: float = 0.04
-    far_edit_odds: float = 0.015
-    audit_odds: float = 0.01
 
     # native/annealer.h explains these.
     weight: float = 0.35
@@ -135,69 +117,83 @@ class Cooling(Struct, frozen=True):
 class CommitteeTactics(Struct, frozen=True):
     """Heats and weights are in the units of `Cooling`."""
 
-    # Its runs grow longer. Each is for a new committee, for one like the best, or for a good one again.
-    first_slices: float = 25
-    lengthening: float = 1.06
-    most_slices: float = 300
-    fresh_share: float = 0.3
-    alike_share: float = 0.45  # of the others
-    repeat: float = 2.5  # times as long
-    tolerance: float = 0.05  # a committee that is dearer than the best by this share gets 1/e as many runs
-    relaying_share: float = 0.6  # of the repeats, with relayed votes
     mending: float = 3  # slices that gain little, after which a start that lacks links is given up
     most_late: float = 1.2  # times the limit on delay, for a start
 
+    warming: float = 1.5  # its runs are this many times as warm as those of wirings
     first_heat: float = 1.2
     last_heat: float = 0.1
     quench_heat: float = 0.01
-    toll: float = 0.6  # times the heat, for each message
+    toll: float = 0.8  # times the heat, for each message
     late_weight: float = 0.5  # at first, and it grows in each round that ends over a limit
     late_growth: float = 1.15
     patience: float = 6  # such rounds, after which it goes back to its best plan
 
 
+_LEARNED = Cooling(
+    EditOdds(1.4, 3.7, 3.7, 1.4, 0.9, 0.85, 1.35, 3.6, 0.42, 1.45, 0.38, 0.2, 1.0),
+    again=0.29,
+    first_heat=0.27,
+    last_heat=0.03,
+    toll=2.7,
+    flip_toll=2.4,
+    step_toll=0.5,
+    weight=0.33,
+    rise=0.04,
+    starving=0.22,
+    focus=0.18,
+    restraint=0.6,
+    audit_states=80,
+    least_ending=3,
+    overtime=8,
+    most_flaws=40,
+    quench=0.12,
+    quench_patience=3,
+)
+
+
 class PlanTactics(Struct, frozen=True):
-    """Lengths of time are in edits tried. A *unit* is the price that a walk counts as one message."""
+    """Lengths of time are in steps of about three milliseconds, or for a walk in edits tried."""
 
     walk: Tactics = _WALK
-    cooling: Cooling = Cooling()
+    cooling: Cooling = _LEARNED
+    stubborn: Cooling = Cooling(least_ending=10)  # for a line that its first run has left with flaws
     committee: CommitteeTactics = CommitteeTactics()
+    moves_traces: bool = True
 
-    # The committees' share of all the time while their plan is the best, under dense faults and under others.
-    dense_share: float = 0.85
-    sparse_share: float = 0.25
-    committee_tolerance: float = 0.15  # it is 1/e of that once their plan is dearer by this share
-    committee_patience: float = 400  # the slices without a gain that halve it
-    least_committee_share: float = 0.02
+    # The placer's tournament: how many shapes go into each round, and their edits.
+    rounds: tuple[tuple[int, int], ...] = ((80, 150), (16, 900))
+    scattered_rounds: tuple[tuple[int, int], ...] = ((120, 300), (16, 2000))  # if units cut across the sites
+    enough_shapes: int = 400  # with fewer, it also takes those of like faults
 
-    # The annealer and the walks share the time. The annealer has less once it has gained nothing for a while.
-    # With `anneals_first`, a run comes before any start is built, which saves easy requests the build. It is
-    # off since only a short run is quicker. The policy turns it on: journal/search/policy-on-networks.md.
-    anneals_first: bool = False
-    annealed_share: float = 0.88
-    idle_share: float = 0.5
-    patience: float = 300  # slices
-    failing_share: float = 0.2
-    failures: float = 5  # runs, with none proved
+    # The search opens with the repair of a few shapes. Its later runs grow longer.
+    opening: int = 3
+    repair_steps: float = 36
+    repair_warmth: float = 0.22
+    first_steps: float = 40
+    lengthening: float = 1.06
+    most_steps: float = 600
+    warmth: float = 0.4
+    gaining_warmth: float = 0.3
+    eager_runs: int = 4
+    warmth_spread: float = 0.4
+    tolerance: float = 0.03  # a line that is dearer than the best by this share gets 1/e as many runs
 
-    # The annealer's runs grow longer. Each is from a new start, or from one of the best wirings so far.
-    first_slices: float = 55
-    lengthening: float = 1.1
-    most_slices: float = 600
-    votes: int = 2  # new starts, before any other
-    ballots: float = 8  # votes that are drawn for a new start, if a trained policy can choose among them
-    fresh_share: float = 0.2
-    guessed_share: float = 0.5  # of the new starts, from a seed that needs repair
-    revote_share: float = 0.2  # of the others, with one voter replaced
-    lineage_tolerance: float = 0.04  # as `tolerance` below
+    # It ends no sooner than this, and then once it has gained nothing for a share of that.
+    least_steps: float = 180
+    calm: float = 0.4
 
-    # A wiring that has just gained has slack, which a brief run takes out in less time than a check needs.
-    brief_slices: int = 15  # doubled for each run from it that has gained nothing
-    brief_warmth: float = 0.4
-    brief_gain: float = 0.03  # the share by which a run must have gained, for another to go before the check
+    # The odds of what is done next, against 1 for another run of a good line.
+    shape_odds: float = 1.0
+    shape_tolerance: float = 0.06
+    fresh_odds: float = 0.05
+    variant_odds: float = 0.2
+    walk_odds: float = 0.15
+    rescue_odds: float = 1.0  # of a new start, while there is no plan or no shape
+    head_start: float = 200  # steps without a plan, after which starts are also built
 
     # Each excursion draws its own unit and heat.
-    unit: float = 0.35  # of the price of some link between sites
+    unit: float = 0.45  # of the price of some link between sites
     unit_spread: float = 0.5
     heat_spread: float = 0.3
     hurry: float = 10  # the unit is this many times greater until the line keeps the limits
@@ -212,16 +208,11 @@ class PlanTactics(Struct, frozen=True):
     keep: float = 3  # how many units dearer than its line's best an excursion may end, and be gone on from
     boldness: float = 0.25  # that and the kick grow with a line's idle excursions to this power
     repair: float = 40_000  # for a start to become right
-    stall: float = 8_000
+    stall: float = 5_500
     fine_unit: float = 0.2  # of the unit, for a last descent that tidies the cheap messages
     fine_stall: float = 0.33
 
-    # The choice of a line, and of a new line's start.
-    tolerance: float = 0.1  # a line that is dearer than the best by this share gets 1/e as many excursions
-    built_share: float = 0.1  # of the time, for the first excursions from built nets
-    stuck_share: float = 0.5  # in its place, once the best line has been idle for `stale` excursions
-    stale: float = 20
-    adapted_share: float = 0.05  # and from seeds that need repair
+    # A built start.
     hasty_share: float = 0.25
-    drafts: float = 6  # the most nets that are built for one start
-    thinning: float = 50
+    drafts: float = 3  # the most nets that are built for one start
+    thinning: float = 25

@@ -5,7 +5,6 @@ that deliver after two links in a row with few nodes, and it is the quickest whe
 """
 
 import math
-from collections import deque
 from collections.abc import Callable, Generator, Iterator
 from dataclasses import replace
 from functools import cached_property
@@ -25,18 +24,14 @@ from rbfoundry.search.searcher import Searcher
 
 _STEPS = (2, 3)  # the limits on steps that it seeks under a limit on delay
 _LEAST_LIKENESS = 0.25  # of the prices. With less, its early plans are dear, and mislead the other searches.
-_SEEDS_WAITING = 2
 _TRIES = 300  # at timing the ranks of one protocol
 
 
 class Thresholds:
-    """One for all of an origin's limits."""
-
     def __init__(self, problem: Problem, seed: int, checker: Callable[..., Verdict]) -> None:
         self._problem, self._random, self._checker = problem, Random(seed), checker
         self._goal = Goal(problem.n, _covering(problem), signed=problem.signed)
         self._finds: list[Found] = []
-        self._seeds: deque[str] = deque(maxlen=_SEEDS_WAITING)
 
     @cached_property
     def can_fit(self) -> bool:
@@ -59,18 +54,13 @@ class Thresholds:
         likeness = min(prices) / fmean(prices)
         return likeness**2 if is_exact and likeness >= _LEAST_LIKENESS else 0
 
-    def add_seed(self, source: str) -> None:
-        """Another worker's plan, from any origin."""
-        self._seeds.append(source)
-
-    @cached_property
-    def _searcher(self) -> Searcher:
-        return Searcher(self._goal, self._random.getrandbits(63), checker=self._checker)
-
     def run(self, limits: Limits, offer: Callable[[list[Rule]], object]) -> Iterator[None]:
         """Yields after each slice. It offers each find in the best ranks that it has seen, even if late."""
         steps, placed = self._steps(limits), set[str]()
+        searcher = Searcher(self._goal, self._random.getrandbits(63), checker=self._checker)
+        searcher.aim((UNLIMITED, most) for most in steps)
         while True:
+            self._finds += searcher.run(0).found
             for most in steps:
                 fitting = (one for one in self._finds if one.steps <= (most or math.inf))
                 best = min(fitting, key=lambda one: one.messages, default=None)
@@ -79,10 +69,6 @@ class Thresholds:
                     protocol = parse(best.source, self._goal.models[0], may_be_signed=self._goal.signed)
                     if rules := (yield from self._placed(protocol, limits.max_delay)):
                         offer(rules)
-            if self._seeds:
-                self._searcher.add_seed(self._seeds.pop(), self._goal.n)
-            self._searcher.aim((UNLIMITED, most) for most in steps)
-            self._finds += self._searcher.run(0).found
             yield
 
     def _steps(self, limits: Limits) -> list[int | None]:
@@ -117,8 +103,8 @@ class Thresholds:
 
         def at_best(nodes: list[int]) -> tuple[int, int, int]:
             missing = sum(not links[nodes[one]][nodes[other]] for one, other in used)
-            paid = ((links[nodes[one]][nodes[other]], count) for (one, other), count in messages.items())
-            return missing, 0, sum(link.price * count for link, count in paid if link)
+            paid = ((links[nodes[one]][nodes[other]], times) for (one, other), times in messages.items())
+            return missing, 0, sum(link.price * times for link, times in paid if link)
 
         def timed(nodes: list[int]) -> tuple[int, int, int]:
             missing, _, price = at_best(nodes)

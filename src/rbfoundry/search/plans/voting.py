@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Generator, Sequence
-from functools import cache, reduce
+from functools import cache
 from itertools import accumulate
 from operator import or_
 from random import Random
@@ -40,6 +40,8 @@ class Forgery(NamedTuple):
 class Vote(NamedTuple):
     voters: int
     forgeries: tuple[Forgery, ...]  # those in which the origin does not lie come first
+    order: tuple[int, ...] = ()  # with `by_units`, what `Voting.among` made it from
+    by_units: bool = False
 
 
 class Voting:
@@ -49,13 +51,12 @@ class Voting:
         self._honest = [0] if layout.signed else self._others  # the forgers under an origin that does not lie
         self._false = largest([liars for liars in layout.forgers if liars & ORIGIN], n)
         self._silent = subsets(silent := family_of(layout.silent_sets, n), n)
-        self._too_few = subsets(unions(unions(silent, family_of(self._false, n), n), silent, n), n)
-        units = {unit for model in layout.adversary.models for term in model.terms for unit in term.units}
-        self._fellows = [reduce(or_, (unit for unit in units if unit >> j & 1), 1 << j) for j in range(n)]
+        self.too_few = subsets(unions(unions(silent, family_of(self._false, n), n), silent, n), n)
+        self._fellows = layout.fellows
 
     def can_vote(self, voters: int) -> bool:
         """Whether any two sets of them that a correct origin can count on share a node that does not lie."""
-        return not has(self._too_few, voters)
+        return not has(self.too_few, voters)
 
     def smallest_committees(self) -> list[int]:
         """The sets without the origin that can vote, and of which no node can be spared.
@@ -65,7 +66,7 @@ class Voting:
         n, everyone = self._layout.n, (1 << self._layout.n) - 1
         hostile = family_of((one.faulty for one in self._layout.placements if one.faulty & ORIGIN), n)
         unsure = subsets(unions(unions(self._silent, hostile, n), family_of(self._others, n), n), n)
-        able = self._within(everyone - ORIGIN) & ~self._too_few
+        able = self._within(everyone - ORIGIN) & ~self.too_few
         return [everyone - rest for rest in largest(sets_of(complements(able & ~unsure or able, n)), n)]
 
     def fewest(self, order: Sequence[int]) -> list[int]:
@@ -134,7 +135,7 @@ class Voting:
                 break
             if index % 4 == 3:
                 yield
-        return Vote(voters, tuple(forgeries))
+        return Vote(voters, tuple(forgeries), tuple(order), by_units)
 
     def _losing(self, blocs: list[int]) -> list[int]:
         """The largest sets of voters that are no quorum. Of a set and the rest, at least one is none.

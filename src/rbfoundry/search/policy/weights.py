@@ -8,9 +8,9 @@ import msgspec
 from msgspec import UNSET, Struct, UnsetType, field
 
 from rbfoundry.core.errors import InputError
-from rbfoundry.search.policy import plan_heads, threshold_heads
+from rbfoundry.search.policy import threshold_heads
 
-HEADS = plan_heads.HEADS + threshold_heads.HEADS
+HEADS = threshold_heads.HEADS
 ONE = 1 << 14
 """A weight of 1."""
 TABLES = Path(__file__).with_name("tables")

@@ -15,7 +15,8 @@ from rbfoundry.search.plans.links import network_fields, usual_price
 from rbfoundry.search.plans.tactics import CommitteeTactics
 from rbfoundry.search.plans.voting import Vote
 
-_SLICE = 250_000  # of work, which takes about five milliseconds
+_SLICE = 150_000  # of work, which takes about three milliseconds
+_MENDING_SLICE = 250_000
 _NO_PRICE = 1 << 30
 _ROUNDS = 3  # in a slice, if there is a limit on delay
 _GAIN = 0.7  # of a lack
@@ -72,12 +73,17 @@ class CommitteeAnnealer:
     def start(self, wiring: Wiring) -> None:
         lib.annealer_start(self._native, ffi.new("Wiring *", wiring))
 
+    def resume(self) -> None:
+        """Goes back to the best plan, if there is one."""
+        if self.charges:
+            lib.annealer_resume(self._native)
+
     def mend(self, patience: float) -> Iterator[None]:
         """Edits the wiring until it has no lack, or so many slices have gained little."""
         progress, idle = self._progress, 0
         mark = progress.lack
         while progress.lack and idle < patience:
-            lib.annealer_mend(self._native, _SLICE)
+            lib.annealer_mend(self._native, _MENDING_SLICE)
             mark, idle = (progress.lack, 0) if progress.lack < _GAIN * mark else (mark, idle + 1)
             yield
 

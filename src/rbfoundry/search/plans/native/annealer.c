@@ -20,11 +20,12 @@
 #include "edits.h"
 #include "runs.h"
 
-#include "advice.h"
 #include "flaws.h"
-#include "motifs.h"
 
 #include "pool.h"
+
+#include "placer.h"
+#include "placing.h"
 
 /* The trace of the run in one lane. */
 static Flaw flaw_in(const Annealer *a, const Pool *pool, const Lanes *fired, int lane) {
@@ -42,65 +43,24 @@ static Flaw flaw_in(const Annealer *a, const Pool *pool, const Lanes *fired, int
                   correct & ~sent};
 }
 
-static void classify(Annealer *a, int place) {
-    Pool *pool = &a->pools[place / LANES];
-    replay(&pool->block, &a->circuit, &a->editor.wiring, pool->fired[a->current], &pool->trial);
-    Flaw flaw = flaw_in(a, pool, pool->fired[a->current], place % LANES);
-    entry_at(a, place)->sort = flaw.sent & BROADCAST          ? ORIGIN_CORRECT
-                               : size_of(flaw.starved) == 1   ? ONE_LEFT_OUT
-                               : size_of(flaw.witnesses) == 1 ? ONE_DELIVERS
-                                                              : MANY_LEFT_OUT;
-    add_up_penalty(a);
-}
-
 /* Whether the search of one placement ends within these states, and finds no flaw. */
 static bool passes(Annealer *a, int placement, int states) {
     a->refuter.states = states;
     bool is_refuted = refute(&a->refuter, a->network->placements[placement]);
     states -= a->refuter.states;
     a->progress->states += states, a->progress->work += STATE_WORK * states;
-    if (is_refuted) classify(a, remember(a, placement));
+    if (is_refuted) remember(a, placement), add_up_penalty(a);
     return !is_refuted && a->refuter.states >= 0;
-}
-
-static inline bool is_watched(const Tactics *tactics) {
-    return tactics->sampling || tactics->edit_weights || tactics->audit_weights;
-}
-
-/* Whether to try what scores this far above the bar. A few of the worst are tried too, to learn from. */
-static inline bool is_promising(Annealer *a, float margin) {
-    return margin >= 0 || rng_chance(&a->rng, margin < -2.3f ? 0.01f : expf(2 * margin));
-}
-
-/* The next placement, or the likeliest to have a flaw of the next few. -1 if that is not worth a search. */
-static int choose_audit(Annealer *a, Sample *chosen) {
-    const float *weights = a->tactics->audit_weights;
-    if (!is_watched(a->tactics)) return a->next_placement = (a->next_placement + 1) % a->network->hostile;
-    float best = -INFINITY, odds;
-    int placement = -1;
-    for (int left = weights ? AUDIT_CHOICES : 1; left--;) {
-        Sample sample = {0};
-        a->next_placement = (a->next_placement + 1) % a->network->hostile;
-        show_audit(&a->adviser, &a->circuit, a->next_placement, a->progress->flaws, &sample);
-        if ((odds = weights ? score(&sample, weights) : INFINITY) > best)
-            best = odds, placement = a->next_placement, *chosen = sample;
-    }
-    return is_promising(a, best - a->tactics->audit_bar) ? placement : -1;
 }
 
 /* A short search of one placement, unless that is known to fail. True if it finds a flaw. */
 static bool audit(Annealer *a) {
-    Sample sample;
-    int placement = choose_audit(a, &sample);
-    if (placement < 0) return false;
+    int placement = a->next_placement = (a->next_placement + 1) % a->network->hostile;
     for (Pool *pool = a->pools; pool < a->pools + pools_in_use(a); pool++)
         EACH_RUN (lane, pool->broken)
             if (pool->entry[lane].placement == placement) return false;
     prepare(&a->refuter);
-    bool is_hit = !passes(a, placement, a->tactics->audit_states) && a->refuter.states >= 0;
-    recall_audit(&a->adviser, a->network, placement, is_hit);
-    if (a->tactics->sampling) offer(&a->adviser, &a->progress->audited, &sample, is_hit);
-    return is_hit;
+    return !passes(a, placement, a->tactics->audit_states) && a->refuter.states >= 0;
 }
 
 /* The delay over all silent sets. If it is over the limit, the slowest of them takes a clock. */
@@ -218,66 +178,23 @@ static bool draw_lateness(Annealer *a, Flaw *flaw) {
     }
 }
 
-/* One of the runs that stopped the edit on trial, and that did not beat the wiring before it. */
-static bool draw_new_flaw(Annealer *a, Flaw *flaw) {
-    const Pool *pool = &a->pools[a->stopper / LANES];
-    Lanes fresh = pool->trial & ~pool->broken;
-    Rng rng = {a->progress->edits};
-    unsigned words = 0;
-    for (int word = 0; word < WORDS; word++)
-        words |= (fresh[word] != 0) << word;
-    if (!words) return false;
-    int word = rng_member(&rng, words);
-    *flaw = flaw_in(a, pool, pool->fired[!a->current], 64 * word + rng_member(&rng, fresh[word]));
-    return true;
-}
-
-/* Derives the edited wiring's rules, and keeps them if its penalty is within the limit. The policy does not
- * filter an edit that `hastens`. */
-static bool survives(Annealer *a, float limit, bool hastens) {
+/* Derives the edited wiring's rules, and keeps them if its penalty is within the limit. */
+static bool survives(Annealer *a, float limit) {
     const Tactics *tactics = a->tactics;
-    Progress *progress = a->progress;
-    float slack = (limit - a->penalty) / tactics->weight;
-    Sample sample;
-    bool is_far = is_watched(tactics) && show_edit(&a->adviser, &a->editor, progress, slack, &sample);
-    bool is_stuck = slack < 0 && a->penalty > STUBBORN * progress->flaws * tactics->weight;
-    if (tactics->edit_weights && !is_stuck && !hastens) {
-        progress->work += ADVICE_WORK;
-        if (!is_promising(a, score(&sample, tactics->edit_weights) - tactics->edit_bar[is_far])) return false;
-    }
     Version before = a->circuit.version;
-    progress->derived++, progress->work += DERIVE_WORK;
-    a->stopper = -1;
+    a->progress->derived++, a->progress->work += DERIVE_WORK, a->stopper = -1;
     bool fits = derive(&a->circuit, &a->editor.wiring, a->editor.edited);
     limit -= tactics->step_toll * (size_of_rules(&a->circuit.version) - size_of_rules(&before));
-    bool is_kept = fits && limit >= 0 && assess(a, limit) <= limit;
-    if (is_watched(tactics)) {
-        Flaw flaw;
-        bool is_traced = !is_kept && a->stopper >= 0 && draw_new_flaw(a, &flaw);
-        recall_edit(&a->adviser, &a->editor, progress, slack, is_kept, is_traced ? &flaw : NULL);
-        if (tactics->sampling) offer(&a->adviser, &progress->tried, &sample, is_kept);
-    }
-    if (is_kept) return true;
+    if (fits && limit >= 0 && assess(a, limit) <= limit) return true;
     if (a->stopper >= LANES && rng_chance(&a->rng, tactics->promotion)) promote(a, a->stopper);
     return a->circuit.version = before, false;
-}
-
-WIDE static float gain_in_worth(Annealer *a) {
-    const Wiring *old = &a->progress->now, *new = &a->editor.wiring;
-    Tally empty = {a->tactics->motif_weights};
-    Slots changed = 0;
-    EACH (node, a->editor.edited)
-        changed |= old->heard[node] ^ new->heard[node];
-    a->progress->work += ADVICE_WORK;
-    return tally_motifs(empty, &a->circuit, new, a->editor.edited, changed) -
-           tally_motifs(empty, &a->circuit, old, a->editor.edited, changed);
 }
 
 static bool try_edit(Annealer *a) {
     const Tactics *tactics = a->tactics;
     Progress *progress = a->progress;
     Wiring *old = &progress->now, *new = &a->editor.wiring;
-    Flaw *flaw = &a->adviser.flaw;
+    Flaw aim, *flaw = &aim;
     bool hastens =
         a->late && a->network->limit && rng_chance(&a->rng, tactics->haste) && draw_lateness(a, flaw);
     bool is_focused =
@@ -288,9 +205,7 @@ static bool try_edit(Annealer *a) {
     float limit = a->penalty - dearer - tolls_at(tactics, new, edited) + tolls_at(tactics, old, edited) -
                   tactics->heat * logf(rng_unit(&a->rng));
     float least = is_focused ? 0 : (1 - tactics->hope) * (a->penalty - a->late * a->late_weight);
-    if (tactics->motif_weights && limit + MOST_WORTH * tactics->heat >= least)
-        limit += tactics->heat * fminf(gain_in_worth(a), MOST_WORTH);
-    if (limit < least || !survives(a, limit, hastens)) return false;
+    if (limit < least || !survives(a, limit)) return false;
     copy_nodes(old, new, edited);
     progress->price += dearer, progress->accepted++;
     adopt(a), examine(a);
@@ -340,9 +255,61 @@ bool annealer_start(Annealer *a, const Wiring *wiring, const Forgery *forgeries,
     return true;
 }
 
-void annealer_count_motifs(const Annealer *a, float *counts) {
-    tally_motifs((Tally){.counts = counts}, &a->circuit, &a->progress->now, owners(a->circuit.all),
-                 a->circuit.all);
+static inline unsigned cut_nodes(const Placement *placement) {
+    unsigned nodes = 0;
+    for (int node = 0; node < NODES; node++)
+        nodes |= placement->cut[node];
+    return nodes;
+}
+
+static int by_use(const void *one, const void *other) {
+    int64_t gap = (*(Entry **)other)->useful - (*(Entry **)one)->useful;
+    return (gap > 0) - (gap < 0);
+}
+
+/* The scenarios with a faulty origin that have stopped edits most lately. */
+int annealer_take_traces(Annealer *a, Trace *traces, int most) {
+    Entry *entries[BLOCKS * LANES];
+    int count = 0;
+    for (int place = 0; place < a->filled; place++)
+        if (entry_at(a, place)->placement < a->network->hostile) entries[count++] = entry_at(a, place);
+    qsort(entries, count, sizeof *entries, by_use);
+    for (int index = 0; index < min(count, most); index++) {
+        const Scenario *s = &entries[index]->scenario;
+        const Placement *p = &s->placement;
+        Slots open = ~s->blocked & a->circuit.version.sent;
+        traces[index] = (Trace){p->liars,
+                                p->crashers,
+                                cut_nodes(p),
+                                {owners(open & of_kind(AUTHENTIC)), owners(open & of_kind(HEARD))},
+                                owners(s->eager)};
+        for (int node = 0; node < a->network->n; node++)
+            traces[index].helps[node] = owners(s->helps[node]) & (p->liars | p->crashers | p->cut[node]);
+    }
+    return min(count, most);
+}
+
+/* Each goes under the nearest placement of this network, so it is a run that can happen here. */
+void annealer_give_traces(Annealer *a, const Trace *traces, int count) {
+    const Placement *first = a->network->placements, *end = first + a->network->hostile;
+    for (const Trace *t = traces; t < traces + count && first < end && a->filled < BLOCKS * LANES; t++) {
+        Entry entry = {0};
+        int least = INT32_MAX;
+        for (const Placement *p = first; p < end && least; p++) {
+            int gap = 4 * size_of(t->liars & ~p->liars) +
+                      4 * size_of(t->crashers & ~p->liars & ~p->crashers) + size_of(p->liars & ~t->liars) +
+                      size_of(p->crashers & ~t->crashers);
+            if (gap < least && (gap += t->cut ? size_of(t->cut ^ cut_nodes(p)) : 0) < least)
+                least = gap, entry.placement = p - first;
+        }
+        Slots open =
+            (slots_of(t->open[AUTHENTIC]) & of_kind(AUTHENTIC)) | (slots_of(t->open[HEARD]) & of_kind(HEARD));
+        entry.scenario =
+            (Scenario){first[entry.placement], LOCKED & ~open, slots_of(t->eager) & of_kind(FINAL)};
+        for (int node = 0; node < NODES; node++)
+            entry.scenario.helps[node] = slots_of(t->helps[node]);
+        store(a, a->filled++, &entry, a->tactics->weight, false, 0);
+    }
 }
 
 const Condition *annealer_condition(const Annealer *a, int slot) {
@@ -380,8 +347,7 @@ Annealer *annealer_new(const Network *network, const Tactics *tactics, Progress 
     }
     if (network->sure_of_itself) a->editor.audible[0] = 0;
     for (int index = network->hostile; index < network->placement_count && a->pinned < LANES; index++) {
-        Entry entry = {
-            {network->placements[index], .blocked = LOCKED}, .placement = index, .sort = ORIGIN_CORRECT};
+        Entry entry = {{network->placements[index], .blocked = LOCKED}, .placement = index};
         store(a, a->filled++, &entry, 0, false, 0), a->pinned++;
     }
     EACH_TIME (lane)

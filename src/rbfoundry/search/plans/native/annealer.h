@@ -25,60 +25,12 @@ typedef struct {
     uint16_t liars, barred;
 } Forgery;
 
-/* What the trace of a scenario showed when it was found. */
-enum { ONE_LEFT_OUT, MANY_LEFT_OUT, ONE_DELIVERS, ORIGIN_CORRECT, SCENARIO_SORTS };
-
-/* The traits that advice.h and motifs.h show the policy. Those from a FIRST_TRACED on are read from
- * counterexamples. */
-enum { TRAIT_VALUES = 128, MOST_FEATURES = 64, SAMPLES = 3 };
-enum {
-    EDIT_KIND,
-    EDIT_ROOM,
-    EDIT_SLACK,
-    EDIT_FLAWS,
-    EDIT_MEMO,
-    CHANGE_OF_KIND,
-    CHANGE_OF_SENDER,
-    LOSS_SORT,
-    GAIN_SORT,
-    GAIN_NOVELTY,
-    LOSS_TRACES,
-    LOSS_REMEDIES,
-    GAIN_FLAW,
-    EDIT_TRAITS
-};
-enum { AUDIT_FAULTS, AUDIT_EDIT, AUDIT_CALM, AUDIT_RECORD, AUDIT_TRACE, AUDIT_TRAITS };
-enum {
-    MOTIF_MESSAGE,
-    MOTIF_FAR,
-    MOTIF_DOUBLES,
-    MOTIF_KINDS,
-    MOTIF_SOURCES,
-    MOTIF_FAN,
-    MOTIF_REPEATS,
-    MOTIF_SENDS,
-    MOTIF_TRAITS
-};
-enum { FIRST_TRACED_OF_EDITS = LOSS_TRACES, FIRST_TRACED_OF_AUDITS = AUDIT_RECORD };
-
-typedef struct {
-    int size;
-    bool success; /* the edit was accepted, or the audit found a flaw */
-    uint16_t feature[MOST_FEATURES];
-} Sample;
-
-typedef struct {
-    int seen; /* since Python last took them */
-    Sample kept[SAMPLES];
-} Samples;
-
 /* Heat and weights are prices. It may change between calls. */
 typedef struct {
     uint8_t edits[ODDS_TABLE];        /* an edit is drawn evenly from this table */
     float heat, again;                /* again: the odds of one more edit */
     float toll, flip_toll, step_toll; /* for each message, each exception, and each step of a rule */
     float weight, rise;               /* of a scenario: at first, and more for each period in which it wins */
-    float stakes[SCENARIO_SORTS];     /* that weight counts this many times */
     float late_weight, late_rise;     /* the same for each part by which a limit is missed */
     float near_miss;                  /* parts: with fewer missing, that weight rises ever faster */
     float growth, decay;      /* a share of a weight that it gains besides, and its return to the first */
@@ -90,18 +42,12 @@ typedef struct {
     bool tidying; /* a wiring is also better if it is as cheap, and has smaller rules */
     int audit_states, proof_states; /* for one placement: after any edit, and in a proof */
     int reweigh_period;             /* work */
-
-    /* The policy's weights, each NULL if it is untrained. The first two add up to logarithms of odds. */
-    const float *edit_weights, *audit_weights, *motif_weights;
-    float edit_bar[2], audit_bar; /* the scores below which few are tried; edits within sites come first */
-    bool sampling;
 } Tactics;
 
 typedef struct {
     Wiring now, best; /* the best is the cheapest that was proved within the limits */
     int price, best_price, best_delay, best_sends, best_size, flaws;
     int64_t edits, derived, accepted, proofs, refutations, states, replays, work;
-    Samples tried, audited;
 } Progress;
 
 /* A function of the signals that it reads. Bit p of the table is for those that p picks out, in order. */
@@ -109,13 +55,20 @@ typedef struct {
     uint64_t reads, table[TABLE_WORDS];
 } Condition;
 
+/* A scenario as sets of nodes, so that it can move to another network. `open` are the locks that stay free.
+ */
+typedef struct {
+    uint16_t liars, crashers, cut, open[2], eager, helps[NODES];
+} Trace;
+
 typedef struct Annealer Annealer;
 
 Annealer *annealer_new(const Network *network, const Tactics *tactics, Progress *progress, uint64_t seed);
 void free(void *memory);
 bool annealer_start(Annealer *annealer, const Wiring *wiring, const Forgery *forgeries, int honest,
                     int count);
+int annealer_take_traces(Annealer *annealer, Trace *traces, int most);
+void annealer_give_traces(Annealer *annealer, const Trace *traces, int count);
 void annealer_run(Annealer *annealer, int work);
-void annealer_count_motifs(const Annealer *annealer, float *counts);
 const Condition *annealer_condition(const Annealer *annealer, int slot);
 bool annealer_narrow(Annealer *annealer, int slot, const Condition *condition);

@@ -7,8 +7,6 @@ typedef struct {
     Slots audible[NODES];
     unsigned edited; /* nodes */
     int node, slot;  /* the message: this node hears that signal */
-    int kind,
-        edits; /* the first edit's place in EDITS, or beyond them for a repair; and how many were made */
 } Editor;
 
 typedef struct {
@@ -152,26 +150,19 @@ static bool mend(Editor *e, unsigned nodes, Slots wanted) {
 /* A node that the run leaves out hears more of it, or a node that delivers waits for more than it holds. */
 static bool repair(Editor *e, const Tactics *tactics, const Flaw *flaw) {
     bool restrains = flaw->witnesses && rng_chance(e->rng, tactics->restraint);
-    e->kind = EDIT_KINDS + restrains;
     return restrains ? mend(e, flaw->witnesses, flaw->unsent) : mend(e, flaw->starved, flaw->sent);
-}
-
-static bool edit_at_random(Editor *e, const Tactics *tactics) {
-    int kind = tactics->edits[rng_below(e->rng, ODDS_TABLE)];
-    if (!e->edits) e->kind = kind;
-    return EDITS[kind](e);
 }
 
 /* One edit, and perhaps more in the same site. False unless every node keeps the writers that it needs. */
 static bool edit(Editor *e, const Tactics *tactics, const Flaw *flaw) {
     const Network *network = e->circuit->network;
-    e->edited = e->edits = 0, e->node = rng_below(e->rng, network->n);
+    e->edited = 0, e->node = rng_below(e->rng, network->n);
     for (;; e->node = draw(e, rng_coin(e->rng) ? e->edited : network->near[e->node])) {
         if ((e->slot = draw(e, e->wiring.heard[e->node])) < 0) return false;
         bool repairs =
             flaw && (!e->edited || (flaw->is_lateness && rng_chance(e->rng, tactics->haste_again)));
-        if (!(repairs ? repair(e, tactics, flaw) : edit_at_random(e, tactics))) return false;
-        e->edits++;
+        if (!(repairs ? repair(e, tactics, flaw) : EDITS[tactics->edits[rng_below(e->rng, ODDS_TABLE)]](e)))
+            return false;
         if (!rng_chance(e->rng, tactics->again)) break;
     }
     EACH (node, e->edited) {

@@ -3,18 +3,15 @@
 enum {
     MOST_WEIGHTS = 20, /* first weights, beyond which a weight grows no faster */
     BLOCKS = 6,
-    MOST_WORTH = 8, /* heats, that an edit may gain by its motifs */
-    STUBBORN = 8, /* first weights, of a flaw that the likely edits have not mended, so that all are tried */
-    AUDIT_CHOICES = 3,
     EVICTION_DRAWS = 8
 };
 enum { SIGNAL_SIZE = 6, AUDITS = 8 }; /* in steps of a rule; and the most after one edit */
-enum { EDIT_WORK = 1, STATE_WORK = 2, DERIVE_WORK = 4, STORE_WORK = 10, ADVICE_WORK = 1 };
+enum { EDIT_WORK = 1, STATE_WORK = 2, DERIVE_WORK = 4, STORE_WORK = 10 };
 
 typedef struct {
     Scenario scenario;
     int64_t useful; /* the last edit that it beat */
-    int placement, sort;
+    int placement;
 } Entry;
 
 /* The first has the scenarios that have stopped edits lately, so that most edits need no other. */
@@ -43,7 +40,6 @@ struct Annealer {
     Circuit circuit;
     Editor editor;
     Refuter refuter;
-    Adviser adviser;
     Rng rng;
     const Network *network;
     const Tactics *tactics;
@@ -109,8 +105,7 @@ static inline int count_lack(const Annealer *a, const Pool *pool, const Lanes *f
 }
 
 static inline float weight_of(const Annealer *a, const Pool *pool, int side, int lane) {
-    return a->tactics->stakes[pool->entry[lane].sort] * pool->weight[lane] *
-           (1 + a->tactics->starving * pool->lack[side][lane]);
+    return pool->weight[lane] * (1 + a->tactics->starving * pool->lack[side][lane]);
 }
 
 /* The penalty of the edited wiring, or anything over `limit` once that is passed. */

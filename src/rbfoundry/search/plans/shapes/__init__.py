@@ -1,0 +1,1 @@
+"""The library of proven plans without names, and the ranker that places them on new networks."""
