@@ -98,7 +98,7 @@ ON_NETWORKS = {
     ),
     "forgetting the other tariffs": Bug(
         "catalog/atlas/starts.py",
-        "yield from _plans(tables, query, first)",
+        "yield from _plans(tables, query, first, known)",
         "pass",
         "kill",
         17,

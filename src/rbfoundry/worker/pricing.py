@@ -2,19 +2,22 @@
 
 from collections.abc import Collection, Iterator
 from contextlib import suppress
+from functools import lru_cache
 from typing import NamedTuple
 
 from rbfoundry.api import Question
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.atlas.preferences import rank_of
 from rbfoundry.catalog.records import Order, costs_of, in_order
+from rbfoundry.core.adversary import Adversary
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem
+from rbfoundry.core.protocol import Protocol
 from rbfoundry.language.canonical import KeyTooHard, key_of
 from rbfoundry.language.cost import floodable
 from rbfoundry.language.parse import parse
 from rbfoundry.language.printer import render
-from rbfoundry.language.tariff import Charges, charges, undelayed
+from rbfoundry.language.tariff import Charges, charges, missing_links, traffic
 from rbfoundry.net.messages import Find
 from rbfoundry.worker.plans import canonical_orders
 
@@ -37,7 +40,8 @@ class Pricing(NamedTuple):
 def best_start(pricing: Pricing) -> tuple[Find, str] | None:
     """The plan that the question prefers, or else the cheapest that is only over its budget, and its key.
 
-    A price is quick to work out and a delay is not, so each is first ranked as if it had no delay.
+    A price is quick to work out and a delay is not, so each is first ranked as if it had no delay. In a large
+    fleet there are hundreds, and only the few that could win are put in their ranks.
     """
     question, limits, priced = pricing.question, pricing.question.limits, []
 
@@ -45,17 +49,23 @@ def best_start(pricing: Pricing) -> tuple[Find, str] | None:
         return rank_of(question, costs_of(charged), len(source.splitlines()))
 
     notes = {start: b"" if teaches else None for start, teaches in _starts(pricing)}
+    problem, links = pricing.problem, pricing.problem.network.links
     for source, order, key in notes:
-        with suppress(InputError):  # It needs a link that this network lacks.
-            ranked = in_order(pricing.problem, order)
-            protocol = parse(source, ranked.adversary, may_be_signed=ranked.signed)
-            at_best = Charges(undelayed(protocol, ranked.network).price, 0, 0)
-            if source not in pricing.rejected:
-                priced.append((rank(at_best, source), source, order, key, ranked, protocol))
+        with suppress(InputError):
+            protocol, sent = _read(source, problem.n)
+            used = [
+                (links[order[sender]][order[receiver]], count) for (sender, receiver), count in sent.items()
+            ]
+            is_usable = all(link for link, _ in used) and (problem.signed or not protocol.signed)
+            if is_usable and source not in pricing.rejected:
+                at_best = Charges(sum(link.price * count for link, count in used if link), 0, 0)
+                priced.append((rank(at_best, source), source, order, key, protocol))
     bar, best = pricing.bar, None
-    for least, source, order, key, ranked, protocol in sorted(priced, key=lambda one: one[0]):
+    for least, source, order, key, protocol in sorted(priced, key=lambda one: one[0]):
         if bar and least >= bar:
             break
+        if missing_links(protocol, (ranked := in_order(problem, order)).network):
+            continue
         charged = charges(protocol, ranked.adversary, ranked.network)
         if not limits._replace(budget=None).admit(charged) or (bar and rank(charged, source) >= bar):
             continue
@@ -65,6 +75,12 @@ def best_start(pricing: Pricing) -> tuple[Find, str] | None:
                 find = Find(source, costs_of(charged), True, False, order, notes[source, order, key])
                 bar, best = rank(charged, source), (find, own_key)
     return best
+
+
+@lru_cache(maxsize=1024)
+def _read(source: str, n: int) -> tuple[Protocol, dict[tuple[int, int], int]]:
+    """A plan and its messages between ranks, which depend on no fault. A task's origins share most starts."""
+    return (protocol := parse(source, Adversary(n, ()))), traffic(protocol)
 
 
 def _starts(pricing: Pricing) -> Iterator[tuple[tuple[str, Order, str | None], bool]]:

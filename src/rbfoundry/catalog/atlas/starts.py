@@ -6,7 +6,9 @@ unsigned twin has, and an unsigned one nothing that is signed.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
+
+from msgspec.structs import replace
 
 from rbfoundry.catalog.atlas import fronts, proofs
 from rbfoundry.catalog.commands import GetStarts, Group, PlanStart, Proven, Starts
@@ -28,10 +30,11 @@ SHOWN_PLANS = 16
 """Of one origin, that are tried under a new tariff."""
 PAGE_BYTES, PAGE_FAMILIES = 2 << 20, 32
 LONGEST_SEED, SEED_BYTES = 32 << 10, 1 << 20
-"""The characters of a plan from which a search may start, and the bytes of all such plans of a problem."""
+"""The characters of a plan from which a search may start, and the bytes of all such plans of a request."""
 
 _Item = tuple[tuple[str | None, str], PlanStart | tuple[str, Models, bool] | None]
 """The `start` that asks for it, and a plan, a protocol, or nothing at the start of a family."""
+_Known = dict[str, PlanStart | None]
 
 
 def note_shown(tables: Tables, origins: Origins) -> None:
@@ -47,31 +50,34 @@ def _name(problem_id: ProblemId, nodes: Iterable[str], origin: str) -> str:
     return f"{family_of(problem_id)}/{origin}/{text_digest(' '.join(sorted(nodes)))}"
 
 
-def group(tables: Tables, record: RequestRecord, priced: Iterable[ProblemId]) -> Group:
-    proven, alike = fronts.Fronts(tables), record.origins.by_problem()
+def group(tables: Tables, record: RequestRecord, priced: Collection[ProblemId]) -> Group:
+    """Its problems share the room of one page, and as a rule most of their starts."""
+    proven, alike, known = fronts.Fronts(tables), record.origins.by_problem(), _Known()
     queries = (
         GetStarts(name, alike[name][0].nodes, tuple(one.name for one in alike[name])) for name in priced
     )
     return Group(
         record,
-        {name: tuple(seeds(tables, proven.front(name))) for name in alike},
-        {query.problem_id: read(tables, query) for query in queries},
+        {name: tuple(_seeds(tables, proven.front(name), SEED_BYTES // len(alike))) for name in alike},
+        {
+            query.problem_id: read(tables, query, 2 * PAGE_BYTES // max(2, len(priced)), known)
+            for query in queries
+        },
     )
 
 
-def seeds(tables: Tables, entries: list[Indexed]) -> Iterator[Proven]:
-    size = 0
+def _seeds(tables: Tables, entries: list[Indexed], room: int) -> Iterator[Proven]:
     for entry in entries:
         text = tables.texts[entry.digest]
-        source = text.source if len(text.source) <= LONGEST_SEED and size < SEED_BYTES else ""
-        size += len(source.encode())
+        source = text.source if len(text.source) <= LONGEST_SEED and room > 0 else ""
+        room -= len(source.encode())
         yield Proven(entry, source, (text.proofs[0].key,))
 
 
-def read(tables: Tables, query: GetStarts) -> Starts:
+def read(tables: Tables, query: GetStarts, room: int = 0, known: _Known | None = None) -> Starts:
     page, size = Starts([], [], None), 0
-    for start, item in _items(tables, query):
-        if size >= PAGE_BYTES:
+    for start, item in _items(tables, query, {} if known is None else known):
+        if size >= (room or PAGE_BYTES):
             return Starts(page.plans, page.protocols, start)
         size += len(encode(item)) if item else PAGE_BYTES // PAGE_FAMILIES
         if isinstance(item, PlanStart):
@@ -81,11 +87,11 @@ def read(tables: Tables, query: GetStarts) -> Starts:
     return page
 
 
-def _items(tables: Tables, query: GetStarts) -> Iterator[_Item]:
+def _items(tables: Tables, query: GetStarts, known: _Known) -> Iterator[_Item]:
     """Texts come in the order of their digests, which no write between two pages can change."""
     after, first = query.start
     if after is None:
-        yield from _plans(tables, query, first)
+        yield from _plans(tables, query, first, known)
         after = first = ""
     proven = fronts.Fronts(tables)
     while some := next(fronts.problems_after(tables, "", after), None):
@@ -101,7 +107,7 @@ def _items(tables: Tables, query: GetStarts) -> Iterator[_Item]:
         after, first = some.family, ""
 
 
-def _plans(tables: Tables, query: GetStarts, first: str) -> Iterator[_Item]:
+def _plans(tables: Tables, query: GetStarts, first: str, known: _Known) -> Iterator[_Item]:
     bearings, orders = defaultdict[str, list[Bearings]](list), defaultdict[str, list[Order]](list)
     names = defaultdict[str, list[tuple[str, ...]]](list)
     for problem_id in serving(query.problem_id):
@@ -114,8 +120,18 @@ def _plans(tables: Tables, query: GetStarts, first: str) -> Iterator[_Item]:
             if problem_id != query.problem_id or not fronts.stands(tables, problem_id, entry):
                 orders[entry.digest].append(entry.order)
     for digest in sorted(one for one in {*bearings, *names, *orders} if one >= first):
-        text = tables.texts[digest]
-        if not is_ruled_out(tables, key := text.proofs[0].key):
-            hinted = bearings[digest], names[digest], orders[digest]
-            marks = proofs.teaches(tables, digest), proofs.proof_of(tables, digest) is not None
-            yield (None, digest), PlanStart(text.source, key, *hinted, *marks)
+        if digest not in known:
+            known[digest] = _without_hints(tables, digest)
+        if plan := known[digest]:
+            yield (
+                (None, digest),
+                replace(plan, bearings=bearings[digest], names=names[digest], orders=orders[digest]),
+            )
+
+
+def _without_hints(tables: Tables, digest: str) -> PlanStart | None:
+    text = tables.texts[digest]
+    if not is_ruled_out(tables, key := text.proofs[0].key):
+        marks = proofs.teaches(tables, digest), proofs.proof_of(tables, digest) is not None
+        return PlanStart(text.source, key, [], [], [], *marks)
+    return None
