@@ -40,12 +40,13 @@ MILDER, TIGHTER = "survive byzantine:1", "within 40 ms"
 WHAT_IFS = "buy each link", "drop each link", "add a controller at North", MILDER, TIGHTER
 
 Pair = frozenset[str]
+Figures = tuple[int, int, int]  # price, delay and circuits
 
 
 class Group(NamedTuple):
     sites: dict[str, list[str]]
-    links: dict[Pair, tuple[int, int]]
-    offers: dict[Pair, tuple[int, int]]
+    links: dict[Pair, Figures]
+    offers: dict[Pair, Figures]
     faults: tuple[str, ...]
 
 
@@ -61,7 +62,7 @@ def design(number: int, prefix: str) -> Group:
     ring = [frozenset(pair) for pair in zip(names, names[1:] + names[:1], strict=True)]
     chords = [pair for pair in map(frozenset, combinations(names, 2)) if pair not in ring]
     figures = {
-        pair: (round(8 + 15 * length), round(3 + 10 * length))
+        pair: (round(8 + 15 * length), round(3 + 10 * length), 1)
         for pair in ring + rng.sample(chords, 6 - len(ring))
         for length in [math.dist(*map(places.get, pair))]
     }
@@ -83,7 +84,7 @@ def write_fleet(path: Path, count: int, seed: int) -> dict[str, Group]:
         groups[name := f"Group {at}"] = group = design(DESIGNS * seed + number, f"RTU-{at}")
         for site in rng.sample(list(group.sites), len(group.sites)):
             controllers += [(name, node, site, " or ".join(group.faults), 100) for node in group.sites[site]]
-        for pair, (price, delay) in (group.links | group.offers).items():
+        for pair, (price, delay, _) in (group.links | group.offers).items():
             status = "exists" if pair in group.links else "could be bought"
             links.append((name, *sorted(pair), price, delay, 30 * price + rng.randrange(200), status))
     with Workbook(path) as book:
@@ -99,10 +100,12 @@ def variant(group: Group, row: dict) -> tuple[Group, int]:
     """What the row's name means, and its limit on delay. Only new controllers' names come from the row."""
     sites, links, faults, limit = dict(group.sites), dict(group.links), group.faults, 100
     for words in row["variant"].split("; "):
-        if said := re.match(r"(buy|drop) (\w+) to (\w+)(?: at price (\d+), (\d+) ms)?$", words):
+        if said := re.match(
+            r"(buy|drop) (\w+) to (\w+)(?: at price (\d+), (\d+) ms(?:, (\d) circuits)?)?$", words
+        ):
             links.pop(pair := frozenset(said.group(2, 3)), None)
             if said[1] == "buy":
-                links[pair] = tuple(map(int, said.group(4, 5))) if said[4] else group.offers[pair]
+                links[pair] = tuple(map(int, said.groups("1")[3:])) if said[4] else group.offers[pair]
         elif said := re.match(r"add a controller at (\w+)", words):
             nodes = json.loads(re.search(rf'"{said[1]}" = (.*)', row["design"]["network"])[1])
             sites[said[1]] = [*sites[said[1]], nodes[len(sites[said[1]])]]
@@ -118,7 +121,8 @@ def flaws(group: Group, rows: list[dict], signed: bool) -> list[str]:
     for row in rows:
         its, limit = variant(group, row)
         links = (
-            f"{{ between = {sorted(pair)}, price = {p}, delay = {d} }}" for pair, (p, d) in its.links.items()
+            f"{{ between = {sorted(pair)}, price = {p}, delay = {d}, circuits = {c} }}"
+            for pair, (p, d, c) in its.links.items()
         )
         text = f"lan = {{ price = 1, delay = 1 }}\nlinks = [{', '.join(links)}]\n[sites]\n"
         problem = Problem.on_network(text + "\n".join(f"{s} = {n}" for s, n in its.sites.items()), its.faults)

@@ -4,7 +4,9 @@ import base64
 import json
 import re
 import shlex
+import signal
 import subprocess
+import time
 from contextlib import ExitStack
 from statistics import fmean
 
@@ -81,8 +83,8 @@ def test_a_sheet_of_links_goes_through_search_advice_and_a_rollout(cluster, tmp_
 
 def test_the_manual(cluster, page, tmp_path):  # noqa: F811
     (tmp_path / "examples").symlink_to(EXAMPLES.parent)
-    time = '$([ "$2" = apply ] || echo --time=0.5)'
-    local = f'rbfoundry() {{ command rbfoundry "$@" --cluster {cluster.address} {time}; }}'
+    effort = '$([ "$2" = apply ] || echo --time=0.5)'
+    local = f'rbfoundry() {{ command rbfoundry "$@" --cluster {cluster.address} {effort}; }}'
     script = "\n".join([local, *blocks("study.md", "sh")])
     run = subprocess.run(
         ["bash", "-euc", script], cwd=tmp_path, env=cluster.env, capture_output=True, text=True
@@ -177,6 +179,20 @@ def test_no_inversion_on_a_network_file_and_no_live_run(cluster, tmp_path):  # n
     for cheap, dear in [(milder, poorer), (milder, as_is), (as_is, tighter), (as_is, stronger)]:
         assert len(cheap) == 6 and all(one <= other for one, other in zip(cheap, dear, strict=False))
     assert not any(plan.proof.live for row in rows for plan in cluster.client.request(row["request"]).plans)
+
+
+def test_ctrl_c_cancels_the_requests(cluster, tmp_path):  # noqa: F811
+    (path := tmp_path / "interrupted.toml").write_text(ring([3, 3, 2], "").network)
+    command = ["rbfoundry", "study", path, "--fault=byzantine:2", "--time=600", "--cluster", cluster.address]
+
+    def asked():
+        return cluster.client.requests(open_only=True, text="study: interrupted")
+
+    with subprocess.Popen(command, cwd=tmp_path, env=cluster.env, stderr=subprocess.PIPE, text=True) as study:
+        while not asked() and study.poll() is None:
+            time.sleep(0.05)
+        study.send_signal(signal.SIGINT)
+        assert (study.wait(), asked()) == (130, []) and "Traceback" not in study.stderr.read()
 
 
 def http(cluster, method, path, body=None, status=200):  # noqa: F811

@@ -37,8 +37,10 @@ def covers(network: Network, strong: Sequence[str], mild: Sequence[str]) -> bool
     )
 
 
-def strongest(network: Network, faults: Faults, passes: Callable[[Faults], bool], most: int) -> list[Faults]:
-    """Those faults within these that pass and lie within no others that do, out of the `most` that it tests.
+def strongest(
+    network: Network, faults: Faults, passes: Callable[[Faults], bool], most: int
+) -> Iterator[Faults]:
+    """Faults within these that pass, out of the `most` that it tests. None lies within an earlier one.
 
     Each step replaces one model by all that are just milder, so no strong combination is stepped over.
     """
@@ -56,8 +58,8 @@ def strongest(network: Network, faults: Faults, passes: Callable[[Faults], bool]
     def tidy(models: Sequence[str]) -> Faults:
         kept = sorted(set(models))
         for model in kept[::-1]:
-            if others := [other for other in kept if other != model]:
-                kept = others if is_within((model,), tuple(others)) else kept
+            if any(is_within((model,), (other,)) for other in kept if other != model):
+                kept.remove(model)
         return tuple(kept) or NO_FAULTS
 
     found, waiting = list[Faults](), [tuple(sorted(faults))]
@@ -66,16 +68,16 @@ def strongest(network: Network, faults: Faults, passes: Callable[[Faults], bool]
         if any(is_within(models, other) for other in found):
             continue
         if is_passed(models):
-            found = [*(other for other in found if not is_within(other, models)), models]
+            found.append(models)
+            yield _speaking_of_nodes(models)
             continue
-        alone = [model for model in models if not is_passed((model, *NO_FAULTS))]
+        alone = [model for model in models if models[1:] and not is_passed((model, *NO_FAULTS))]
         for culprit in alone[:1] or models:
             (model,) = parse_models(network, [culprit])
             # A given model that another covers is kept, since it may outlast that one.
             rest = {*models, *(one for one in state if one in faults)} - {culprit}
             milder = tuple(sorted({*tidy([*rest, *_just_milder(model)]), *rest.intersection(faults)}))
             waiting += [milder] * (milder not in waiting)
-    return list(map(_speaking_of_nodes, found))
 
 
 def _speaking_of_nodes(models: Faults) -> Faults:

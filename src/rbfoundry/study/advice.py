@@ -45,16 +45,15 @@ class Adviser:
         goods = [item for kind in kinds for item in await self._compute(partial(kind, self._design))]
         failed: list[pruning.Purchase] = [()]
         for _ in range(MOST_TRIES):
-            if (
-                purchase := await self._compute(partial(pruning.cheapest, self._design, goods, failed))
-            ) is None:
+            purchase = await self._compute(partial(pruning.cheapest, self._design, goods, failed))
+            if purchase is None:
                 return []
             if await self._plans(purchase):
                 return [purchase]
             failed.append(purchase)
         # The theorems are no guide here. So buy every link, and give back all that can be spared.
         kept = list({frozenset(one.link.ends): one for one in goods[::-1] if isinstance(one, Buy)}.values())
-        if len(kept) == 0 or not await self._plans(kept):
+        if not (kept and await self._plans(kept)):
             return []
         for link in kept.copy():
             if (fewer := [one for one in kept if one != link]) and await self._plans(fewer):

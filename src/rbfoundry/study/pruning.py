@@ -135,11 +135,14 @@ def _weight(item: Buy | Add) -> int:
 
 
 def strongest_faults(design: Design, failed: Collection[Faults]) -> list[Faults]:
-    """Those within the design's that no theorem rules out, and that cover none that has `failed`."""
+    """Those within the design's that no theorem rules out, and cover none that has `failed`."""
     network = parse_network(design.network)
 
     def passes(faults: Faults) -> bool:
         is_new = not any(covers(network, faults, other) for other in failed)
         return is_new and is_possible(replace(design, faults=faults))
 
-    return [one for one in strongest(network, design.faults, passes, MOST_FAULTS) if one != NO_FAULTS]
+    found = [one for one in strongest(network, design.faults, passes, MOST_FAULTS) if one != NO_FAULTS]
+    return [
+        one for at, one in enumerate(found) if not any(covers(network, it, one) for it in found[at + 1 :])
+    ]

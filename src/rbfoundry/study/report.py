@@ -6,7 +6,7 @@ from pathlib import Path
 
 from rbfoundry.explain.pages import environment, stylesheet
 from rbfoundry.explain.plot import Plot, Series, scatter
-from rbfoundry.explain.words import counted, tally
+from rbfoundry.explain.words import counted, listed, tally
 from rbfoundry.fleet.answers.plan_report import Cell
 from rbfoundry.fleet.answers.report import as_csv, as_xlsx
 from rbfoundry.study.running import Row
@@ -34,7 +34,7 @@ def cells(row: Row) -> dict[str, Cell]:
 
 
 def note_on(row: Row) -> str:
-    served = f"only {', '.join(row.served)} can be served" if row.served and row.price is None else ""
+    served = f"broadcasts from {listed(row.served)} can be served" if row.served and row.price is None else ""
     return "; ".join(filter(None, (row.note, served)))
 
 
