@@ -42,6 +42,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [Listing and cancelling all that workers do](requests/tasks.md)
 - [What it costs that trouble never becomes an answer](requests/trouble-costs-time.md)
 - [What a request waits for once its search is over](requests/waiting-for-proofs.md)
+- [What one group costs the parts that there is only one of](requests/serial-costs.md)
 - [One pipeline for sizes and networks](requests/one-pipeline.md)
 - [Handing out whole groups as tasks](requests/whole-groups.md)
 - [When and where a winner is run](requests/winners-live-run.md)
