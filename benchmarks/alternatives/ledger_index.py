@@ -112,10 +112,10 @@ def measure(table: storage.RocksTable, kind: type, name_of: Callable[[bytes], by
 def main(keys: int, designs: tuple[str, ...]) -> None:
     for name in designs or DESIGNS:
         kind, tune, name_of = DESIGNS[name]
-        tune(options := storage._options())
+        tune(options := storage._row_options(1, False))
         with (
             tempfile.TemporaryDirectory() as folder,
-            mock.patch.object(storage, "_options", return_value=options),
+            mock.patch.object(storage, "_row_options", return_value=options),
         ):
             table = storage.RocksTable(Path(folder))
             print(f"{name}: {measure(table, kind, name_of, keys)}", flush=True)

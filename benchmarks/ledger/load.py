@@ -7,68 +7,38 @@ with what was acknowledged.
 """
 
 import asyncio
-import hashlib
 import itertools
-import lzma
-import math
 import multiprocessing
 import random
 import shutil
 import tempfile
 import time
-from collections import deque
-from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
 import click
-import msgspec
 import psutil
 import uvloop
-from msgspec.structs import replace
 
+from benchmarks.ledger import large
+from benchmarks.ledger.large import key_of, new_verdicts, real_verdicts, sample_of
 from rbfoundry.catalog import commands
 from rbfoundry.catalog.application import Catalog
-from rbfoundry.catalog.records import Stamp, VerdictRecord, decode, encode, pack_body, unpack_body
-from rbfoundry.catalog.verdicts.parcels import Vetted, wrap
-from rbfoundry.ledger.disk import Entry
-from rbfoundry.ledger.state import Command, State
-from rbfoundry.ledger.storage.table import RocksTable
+from rbfoundry.catalog.records import VerdictRecord, decode, encode
 from rbfoundry.net.clients import CatalogClient
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout
 from testbed.ledger.rig import ALL, Rig
 
-SAMPLES = Path(__file__).parents[1] / "data" / "verdicts.msgpack.xz"
 BATCH_SIZES = [16, 32, 64, 128, 128, 256]
 MEAN_BATCH = sum(BATCH_SIZES) / len(BATCH_SIZES)
-PRELOAD_BATCH, PRELOAD_SHARE = 250, 50_000
 
 
 class Batch(NamedTuple):
     due: float
     saved: float
     verdicts: int
-
-
-def real_verdicts() -> list[VerdictRecord]:
-    return decode(lzma.decompress(SAMPLES.read_bytes()), list[VerdictRecord])
-
-
-def key_of(writer: str, number: int) -> str:
-    return hashlib.sha256(f"{writer}/{number}".encode()).hexdigest()
-
-
-def sample_of(samples: list[VerdictRecord], key: str) -> VerdictRecord:
-    return samples[int(key[:8], 16) % len(samples)]
-
-
-def new_verdicts(writer: str, samples: list[VerdictRecord]) -> Iterator[VerdictRecord]:
-    bodies = {sample.key: unpack_body(sample.body) for sample in samples}
-    for number in itertools.count():
-        sample = sample_of(samples, key := key_of(writer, number))
-        yield replace(sample, key=key, body=pack_body(bodies[sample.key] | {"key": key}))
 
 
 def connect(layout: Layout, role: Role) -> CatalogClient:
@@ -108,67 +78,15 @@ def write(layout: Layout, writer: str, samples: list[VerdictRecord], count: int,
     return uvloop.run(run())
 
 
-def preload_findings(job: tuple[Stamp, str, list[VerdictRecord]]) -> list[bytes]:
-    stamp, writer, samples = job
-    verdicts = new_verdicts(writer, samples)
-    batches = (
-        tuple(itertools.islice(verdicts, PRELOAD_BATCH)) for _ in range(PRELOAD_SHARE // PRELOAD_BATCH)
-    )
-    return [encode(Vetted(stamp, wrap(batch, [None] * len(batch), compress=True))) for batch in batches]
-
-
-def preload(
-    rig: Rig, pool: ProcessPoolExecutor, samples: list[VerdictRecord], count: int, kept: Path
-) -> dict[str, int]:
-    """Give the replicas hard links to one table, so that 50 million need one machine's disk, not five.
-
-    The table and its samples are `kept` for the next run. Returns how many each pretended writer saved.
-    """
-    writers = [f"preload-{number}" for number in range(math.ceil(count / PRELOAD_SHARE))]
+def preload(rig: Rig, samples: list[VerdictRecord], count: int, kept: Path) -> dict[str, int]:
+    """The table and its samples are `kept` for the next run. Returns how many each pretended writer saved."""
     if not (kept / "samples").exists():
         shutil.rmtree(kept, ignore_errors=True)
-        fill(RocksTable(kept / "table"), pool, samples, writers)
+        large.build(kept, samples, [count], jobs=8)
         (kept / "samples").write_bytes(encode(samples))
     samples[:] = decode((kept / "samples").read_bytes(), list[VerdictRecord])
-    table = RocksTable(kept / "table")
-    for folder in rig.folders:
-        table.copy_to(folder / "state-0")
-    table.close()
-    return dict.fromkeys(writers, PRELOAD_SHARE)
-
-
-def fill(
-    table: RocksTable, pool: ProcessPoolExecutor, samples: list[VerdictRecord], writers: list[str]
-) -> None:
-    """Apply verdicts straight to a table, through the catalog."""
-    started, seconds = time.monotonic(), []
-    state = State(table, Catalog())
-
-    def apply(payload: bytes | None, findings: bytes) -> bytes:
-        op = state.applied.op
-        command = Command(b"preload", op, op, 0.0, "worker", payload, findings)
-        return state.apply(Entry(0, msgspec.msgpack.encode(command)))[0][0].unwrap()
-
-    join = encode(commands.Join("preload", "life"))
-    stamp = decode(apply(join, Catalog().vet(join)), Stamp)
-    jobs = (pool.submit(preload_findings, (stamp, writer, samples)) for writer in writers)
-    ahead = deque(itertools.islice(jobs, 16))
-    while ahead:
-        ahead.extend(itertools.islice(jobs, 1))
-        for findings in ahead.popleft().result():
-            before = time.monotonic()
-            if decode(apply(None, findings), commands.Receipt) != commands.Receipt():
-                raise RuntimeError("new verdicts were not all saved")
-            seconds.append(time.monotonic() - before)
-    table.flush(wait=True)
-    while table._db.property_int_value("rocksdb.num-running-compactions"):
-        time.sleep(0.1)
-    print(f"preloaded {table.size_bytes / 1e9:.1f} GB in {time.monotonic() - started:.0f} s")
-    print(
-        f"  applying {PRELOAD_BATCH}, in the last fifth: {percentiles(seconds[-len(seconds) // 5 :])}",
-        flush=True,
-    )
-    table.close()
+    large.install(kept / f"table-{count}", rig.folders)
+    return dict.fromkeys(large.writers(0, count), large.LOT)
 
 
 def percentiles(seconds: list[float]) -> str:
@@ -292,7 +210,7 @@ def main(
         bench = Bench(rig, pool, writers, samples)
         if preloaded:
             kept = Path(folder or rig.data) / f"preloaded-{preloaded}"
-            bench.written = preload(rig, pool, samples, preloaded, kept)
+            bench.written = preload(rig, samples, preloaded, kept)
         rig.start(*ALL)
         watching = asyncio.create_task(bench.watch_memory())
         await bench.load("flat out", verdicts, 0)

@@ -82,9 +82,7 @@ def flip(file: Path, place: int) -> None:
 def never_compact() -> None:
     """Compaction reads a file through the open table, and so would replace a rotten footer unnoticed."""
     keep_little_log()
-    options = table._options()
-    options.set_disable_auto_compactions(True)
-    table._options = lambda *_: options
+    table._FAMILIES["default"].set_disable_auto_compactions(True)
 
 
 def lead_until_set_aside(folder: Path, prepare) -> None:

@@ -8,9 +8,9 @@ from collections.abc import Sequence
 from dataclasses import asdict
 
 import msgspec
-import zstandard
 
 from rbfoundry.catalog.records import Record, Stamp, VerdictRecord, decode, encode, is_hex
+from rbfoundry.catalog.verdicts import packing
 
 PARCEL_VERDICTS = 48
 """More would hardly compress better, and a look-up opens a whole parcel."""
@@ -54,7 +54,7 @@ def wrap(verdicts: Sequence[VerdictRecord], flaws: Sequence[str | None], *, comp
             labels.setdefault(Label(one.outcome, one.build, one.note is not None), len(labels)) for one in own
         )
         content = encode([None if at in refused else _fields(one) for at, one in enumerate(own)])
-        content = zstandard.compress(content, 1) if compress else content
+        content = packing.pack(content, len(own)) if compress else content
         keys = [bytes.fromhex(one.key) if is_hex(one.key, 64) else b"" for one in own]
         parcels.append(Parcel(keys, numbers, list(labels), refused, content))
     return parcels
@@ -71,8 +71,7 @@ def _fields(verdict: VerdictRecord) -> tuple[object, ...]:
 
 def unwrap(content: bytes, unsaved: Sequence[int]) -> list[VerdictRecord]:
     """A parcel's verdicts, less those at the `unsaved` places, which must include every gap."""
-    plain = zstandard.decompress(content) if content.startswith(zstandard.FRAME_HEADER) else content
-    verdicts: list[VerdictRecord] = decode(plain, list[VerdictRecord | None])
+    verdicts: list[VerdictRecord] = decode(packing.unpack(content), list[VerdictRecord | None])
     for at in reversed(unsaved):
         del verdicts[at]
     return verdicts

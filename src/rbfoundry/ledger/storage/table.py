@@ -10,6 +10,7 @@ import contextlib
 import errno
 import os
 import re
+import resource
 import struct
 import weakref
 from collections.abc import Generator, Iterator, Mapping
@@ -22,7 +23,12 @@ import rocksdict
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.disk import DiskUnusable
 
-CACHE_BYTES = 512 << 20
+CACHE_BYTES, OPEN_FILES = 256 << 20, 512
+"""What a table holds at most, whatever its size. Its indexes and filters are in that cache too."""
+READING_SHARE = 16
+"""A table that is only read through gets this many times less of each."""
+MANIFEST_BYTES, DIARY_BYTES = 16 << 20, 4 << 20
+"""Either file is begun anew at this size. Each opening reads the manifest, and each copy includes it."""
 SYNC_BYTES = 1 << 20
 """A new file is synced this much at a time, since every log on the disk waits behind each of its syncs."""
 _BEYOND = b"\xff" * 64
@@ -47,27 +53,39 @@ _MANIFEST_HEADER = struct.Struct("<4xHB")  # after a checksum: body bytes, type
 _RECYCLABLE_TYPES = 5, 6, 7, 8, 11
 
 # The binding's RocksDB lacks sync_file_range, so it ignores bytes_per_sync unless that is made strict.
-_OPTIONS, _ = rocksdict.Options.load_latest(str(Path(__file__).with_name("options")))
+_OPTIONS, _FAMILIES = rocksdict.Options.load_latest(str(Path(__file__).with_name("options")))
 """Read once, since an installation may be moved or removed while its replicas run."""
 
 
-def _options(dense: bool = False) -> rocksdict.Options:
-    """Each table takes a copy as it opens, and has a cache of its own."""
-    blocks = rocksdict.BlockBasedOptions()
-    blocks.set_block_cache(rocksdict.Cache(CACHE_BYTES))
-    blocks.set_bloom_filter(16, False)  # Nearly every key is new, and each false hit unpacks a block.
-    blocks.set_block_size(16 << 10)
+def _options(share: int) -> rocksdict.Options:
+    """Each table takes a copy as it opens."""
     options = _OPTIONS
-    options.set_block_based_table_factory(blocks)
-    kinds = rocksdict.DBCompressionType
-    options.set_compression_type(kinds.zstd() if dense else kinds.lz4())
-    options.set_bottommost_compression_type(kinds.zstd())
-    options.set_bottommost_compression_options(-14, 1, 0, 0, True)  # zstd's fastest level
+    options.set_max_open_files(min(OPEN_FILES // share, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4))
+    options.set_table_cache_num_shard_bits(0)
+    options.set_skip_stats_update_on_db_open(True)  # Or it would open every file.
     options.set_max_file_opening_threads(1)
     options.set_bytes_per_sync(SYNC_BYTES)
     options.set_keep_log_file_num(1)
+    options.set_max_log_file_size(DIARY_BYTES)
+    options.set_max_manifest_file_size(MANIFEST_BYTES)
     options.set_manifest_preallocation_size(0)
     options.set_avoid_unnecessary_blocking_io(True)
+    return options
+
+
+def _row_options(share: int, dense: bool) -> rocksdict.Options:
+    """Each table has a cache of its own. Indexes and filters come in pieces, so that a miss reads little."""
+    blocks = rocksdict.BlockBasedOptions()
+    blocks.set_block_cache(rocksdict.Cache(CACHE_BYTES // share))
+    blocks.set_bloom_filter(16, False)  # Nearly every key is new, and each false hit unpacks a block.
+    blocks.set_block_size(16 << 10)
+    blocks.set_index_type(rocksdict.BlockBasedIndexType.two_level_index_search())
+    blocks.set_partition_filters(True)
+    blocks.set_cache_index_and_filter_blocks(True)
+    options, kinds = _FAMILIES["default"], rocksdict.DBCompressionType
+    options.set_block_based_table_factory(blocks)
+    options.set_compression_type(kinds.zstd() if dense else kinds.lz4())
+    options.set_bottommost_compression_type(kinds.zstd())
     return options
 
 
@@ -128,12 +146,13 @@ class RocksTable:
             os.listdir(folder)  # RocksDB reports a folder that it may not read as a missing one.
             current = (folder / "CURRENT").read_bytes()
         _refuse_endless_manifest(folder, current or b"")
-        options = _options(dense)
+        share = READING_SHARE if read_only else 1
+        options, families = _options(share), {"default": _row_options(share, dense)}
         options.create_if_missing(current is None)
         with _translating():
             # Unless the family is named, reopening takes the saved options, which lack the filter and cache.
             access = rocksdict.AccessType.read_only() if read_only else rocksdict.AccessType.read_write()
-            self._db: Any = rocksdict.Rdict(str(folder), options, {"default": options}, access)
+            self._db: Any = rocksdict.Rdict(str(folder), options, families, access)
 
     def get(self, key: bytes) -> bytes | None:
         try:
