@@ -42,7 +42,8 @@ def win_without_confirming(patch):
 
 
 def recover_from_two(patch):
-    patch.setattr(machine, "QUORUM", 2)
+    for part in machine.claiming, machine.electing:
+        patch.setattr(part, "QUORUM", 2)
 
 
 def start_cold_with_three(patch):
