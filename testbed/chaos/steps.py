@@ -12,7 +12,7 @@ from rbfoundry import api
 from rbfoundry.catalog.commands import Receipt
 from rbfoundry.core.errors import InputError
 from rbfoundry.net.ledger_client import LedgerUnavailable
-from rbfoundry.replica import admin as ledger_admin
+from rbfoundry.replica import backups
 from testbed.chaos.history import Recorder, Struck, WriteCall, follow
 from testbed.chaos.processes import NotRecovering
 from testbed.chaos.rig import REPLICAS, Rig
@@ -112,7 +112,7 @@ class Steps:
         async with self._owed("no backup had been made"):
             while not backup.exists():
                 with contextlib.suppress(LedgerUnavailable):
-                    await ledger_admin.back_up(self._rig.ledger, backup)
+                    await backups.back_up(self._rig.ledger, backup)
         self._rig.backups.append((backup, since, time.monotonic()))
 
     async def _answered(self, call: Callable[..., Answer], *arguments: object) -> Answer:

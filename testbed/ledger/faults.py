@@ -182,6 +182,14 @@ class Storm:
             process.applies_from = self._world.now + self._chance.uniform(0, 80)
             self._world.after(self._chance.expovariate(1 / 10), self._stall_applying)
 
+    def slow_down_leaders(self) -> None:
+        """They then hand over amid the other faults."""
+        world = self._world
+        leads = (self._raging and process.machine.leadership is not None for process in world.processes)
+        world.missed_ticks = [10 * is_leader for is_leader in leads]
+        if self._raging:
+            world.after(self._chance.expovariate(1 / 15), self.slow_down_leaders)
+
     def _clock_jump(self) -> None:
         process = self._chance.choice(self._world.processes)
         for _ in range(self._chance.randint(1, 2 * PATIENCE_TICKS + 1)):
@@ -221,11 +229,14 @@ def simulate(
     cramped: bool = False,
     follower_reads: bool = False,
     is_new: bool = False,
+    slow_leaders: bool = False,
 ) -> Counter[str]:
     """Run one seed, and return counts of what happened in it. Raises Violation."""
     world = World(seed, upgraded=upgraded, is_new=is_new)
     world.cramped, world.follower_reads = cramped, follower_reads
     storm = Storm(world, slow_appliers, twins, second_chances)
+    if slow_leaders:
+        storm.slow_down_leaders()
     world.run(STORM_TICKS)
     storm.end()
     return recover(world)
@@ -265,6 +276,32 @@ def simulate_slow_syncs(seed: int) -> Counter[str]:
         if world.now > deadline:
             raise Violation(f"the ledger had not recovered after {SLOW_SYNCS} of its slowest syncs")
         world.run(10)
+    return world.counts
+
+
+def simulate_slow_machines(seed: int) -> Counter[str]:
+    """The leader and any others become slow, and stay so. The lead moves if three are fast, and then rests."""
+    world = World(seed)
+    chance = world.chance
+    world.run(30)
+    first = next(process.machine.index for process in world.processes if process.machine.leadership)
+    slow, ticks = {first, *chance.sample(EVERYONE, chance.choice([0, 1, 1, 3, 5]))}, chance.uniform(10, 40)
+    for index in slow:
+        if seed % 2:
+            world.slow_syncs[index] = ticks * chance.uniform(1, 1.5)
+        else:
+            world.missed_ticks[index] = chance.randint(3, 6)
+    world.run(CALM_TICKS)
+    views, saved = len(world.promises.leaders), len(world.promises.tickets)
+    world.run(2 * CALM_TICKS)
+    (leader,) = (process.machine.index for process in world.processes if process.machine.leadership)
+    if len(world.promises.leaders) > views or len(world.promises.tickets) == saved:
+        raise Violation(f"the lead did not come to rest, with replicas {sorted(slow)} slow")
+    if len(slow) > MAX_BAD_DISKS and views > 1:
+        raise Violation(f"the lead moved, though replicas {sorted(slow)} are all slow")
+    if len(slow) <= MAX_BAD_DISKS and leader in slow:
+        raise Violation(f"replica {leader} leads, though only {sorted(slow)} are slow")
+    world.counts["hand-overs"] = views - 1
     return world.counts
 
 

@@ -166,7 +166,8 @@ class Sites(Events):
     def _copy_state(self, replica: Replica, process: Process) -> None:
         process.fetching, source = False, process.machine.snapshot_source
         lender = None if source is None else self.running.get(replica.book.route(source))
-        if lender and lender.process and lender.process.machine.leadership:
+        machine = lender.process.machine if lender and lender.process else None
+        if machine and (machine.leadership or machine.status is Status.RECOVERED):
             table = MemoryTable(lender.process.table.pairs)
             if process.accepts(table, lender.folder.disk.meta.identity):
                 self.counts["snapshots"] += 1

@@ -121,6 +121,8 @@ class World(Events):
             note_upgrade(disk.checkpoint, self.chance.randrange(4))
         self.slow_syncs = [0.0] * REPLICAS
         """How long each sync takes at least, on each replica's machine."""
+        self.missed_ticks = [0] * REPLICAS
+        """For how long each machine says that it was kept from running, at every tick."""
         self.cramped = False
         """Whether replicas often lack the room for a snapshot beside their own state."""
         self.follower_reads = False
@@ -252,7 +254,7 @@ class World(Events):
         if process.paused_until <= self.now:
             if self.chance.random() < 0.03:
                 process.checkpoint(self.chance.randrange(6))
-            self.give(process, process.machine.tick)
+            self.give(process, process.machine.tick, self.missed_ticks[process.machine.index])
 
     def _observe(self, process: Process) -> None:
         machine = process.machine
@@ -295,6 +297,7 @@ class World(Events):
     def _fetch_snapshot(self, process: Process, source: Process) -> None:
         table, identity = MemoryTable(source.table.pairs), source.disk.meta.identity
         position = applied_position(table)
+        self.counts["loans of followers"] += source.machine.leadership is None
 
         def install() -> None:
             process.fetching = False

@@ -55,7 +55,7 @@ BUGS = {
         "was acknowledged",
     ),
     "voting before recovery": Bug(
-        "ledger/machine.py",
+        "ledger/machine/member.py",
         "\n        self.status = Status.DOUBTFUL",
         "\n        self.status = Status.RECOVERED",
         "forgetful-voter",

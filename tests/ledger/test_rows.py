@@ -11,6 +11,7 @@ import pytest
 from rbfoundry.ledger.disk import START, Identity
 from rbfoundry.ledger.storage.table import RocksTable
 from rbfoundry.net.transport import Refused
+from rbfoundry.replica.drafts import Draft
 from rbfoundry.replica.rows import PIECE_BYTES, Rows, write_piece
 from rbfoundry.replica.snapshots import Borrower, Lender
 
@@ -54,7 +55,8 @@ def test_a_copy_from_rows_takes_no_more_room_than_its_loan_says(table, tmp_path,
         table._db.compact_range(None, None)
     lender = Lender(Mock(folder=tmp_path, table=table), pytest.fail)
     loan = lender.lend(Identity("ledger"), START, as_rows=True)
-    asyncio.run(Borrower(Mock(call=lambda fetch, *_: lender.read(fetch))).download(loan, tmp_path / "copy"))
+    (draft := Draft(tmp_path / "copy")).make_ready(loan, 0)
+    asyncio.run(Borrower(Mock(call=lambda fetch, *_: lender.read(fetch))).download(loan, draft))
     assert (
         0 < sum(file.stat().st_size for file in (tmp_path / "copy").glob("*.sst")) <= sum(loan.files.values())
     )

@@ -7,7 +7,7 @@ import pytest
 from rbfoundry.ledger.disk import DiskUnusable
 from rbfoundry.ledger.service import Read
 from rbfoundry.ledger.state import Command
-from testbed.ledger.faults import simulate, simulate_held_cuts, simulate_slow_syncs
+from testbed.ledger.faults import simulate, simulate_held_cuts, simulate_slow_machines, simulate_slow_syncs
 from testbed.ledger.promises import Violation
 from testbed.ledger.world import World
 from tests.ledger import plants
@@ -33,6 +33,16 @@ def test_seeds_pass_with_followers_that_apply_slowly():
 
 def test_a_leader_is_elected_and_serves_however_slow_the_syncs_stay():
     assert sum(map(simulate_slow_syncs, range(60)), Counter())["slow saves"] > 100
+
+
+def test_a_slow_leader_hands_over_to_three_fast_followers_and_to_no_fewer():
+    assert sum(map(simulate_slow_machines, range(24)), Counter())["hand-overs"] > 8
+
+
+def test_seeds_pass_with_leaders_that_hand_over_and_followers_that_lend():
+    counts = sum((simulate(seed, slow_leaders=True) for seed in range(75)), Counter())
+    assert counts["loans of followers"] > 10
+    assert counts["views"] > sum(simulate(seed)["views"] for seed in range(75))
 
 
 def test_three_that_hear_each_other_serve_however_the_other_links_stay_cut():

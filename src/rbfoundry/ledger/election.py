@@ -67,8 +67,8 @@ def _cold_rank(report: Report) -> tuple[Position, bool, bool, int]:
 def should_stand(own: Report, reports: Iterable[Report], *, defer: bool) -> bool:
     """Whether two others have lost their leader too, and would vote for this replica.
 
-    With `defer`, it leaves the election to any of them that is better placed. One that is not fit stands only
-    to hand its log on, to a fit one that cannot win without it.
+    With `defer`, it leaves the election to any of them that is faster or better placed. One that is not fit
+    stands only to hand its log on, to a fit one that cannot win without it.
     """
     willing = [r for r in _fellows(own, reports) if r.leaderless and may_vote(r.header, own.last)]
 
@@ -79,7 +79,8 @@ def should_stand(own: Report, reports: Iterable[Report], *, defer: bool) -> bool
     if not could_win(own):
         return False
     if own.fit:
-        return not (defer and any(_rank(report) > _rank(own) for report in recovered_witnesses(own, willing)))
+        rivals = recovered_witnesses(own, willing)
+        return not (defer and any((not r.slow, _rank(r)) > (not own.slow, _rank(own)) for r in rivals))
     heirs = [report for report in willing if report.fit]
     return not defer and bool(heirs) and not any(map(could_win, heirs))
 

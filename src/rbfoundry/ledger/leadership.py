@@ -10,8 +10,9 @@ import msgspec
 
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, Log, Position, Run, Ticket
 from rbfoundry.ledger.messages import Ack, Append, Header, Status
+from rbfoundry.ledger.pace import FASTER
 from rbfoundry.ledger.space import Room
-from rbfoundry.ledger.timing import GIVE_UP_TICKS, STALLED_TICKS
+from rbfoundry.ledger.timing import GIVE_UP_TICKS, IN_TOUCH_TICKS, STALLED_TICKS
 
 BATCH_BYTES = 1 << 20
 BATCHES_IN_FLIGHT = 8
@@ -35,6 +36,7 @@ class Follower(msgspec.Struct):
     room: Room = Room.BULK
     behind: bool = False
     fit: bool = False
+    slowness: float = 0.0
     due: bool = True
     """It gets an Append even if there are no entries for it."""
 
@@ -71,6 +73,7 @@ class Leadership:
             return
         follower.quiet_ticks = 0
         follower.room, follower.behind, follower.fit = ack.room, ack.behind, ack.fit
+        follower.slowness = ack.slowness
         if ack.synced > follower.synced:
             follower.synced, follower.stalled_ticks = ack.synced, 0
         if ack.header.status is Status.RECOVERED:
@@ -122,12 +125,26 @@ class Leadership:
     def in_touch(self, patience: int) -> list[int]:
         return [i for i, f in self.followers.items() if f.status is not None and f.quiet_ticks < patience]
 
-    def has_heir(self, patience: int) -> bool:
+    def _current(self) -> list[int]:
+        """The followers that could lead or lend their state at once."""
+        needed = max(self.opening, self._log.base.op)
+        return [
+            index
+            for index, f in self.followers.items()
+            if f.fit
+            and f.status is Status.RECOVERED
+            and f.quiet_ticks < IN_TOUCH_TICKS
+            and f.synced >= needed
+        ]
+
+    def has_heir(self) -> bool:
         """Whether a follower that is fit to lead could win the next election."""
-        holding = (f for f in self.followers.values() if f.synced >= self._log.last.op)
-        return bool(self.committed()) and any(
-            f.fit and f.status is Status.RECOVERED and f.quiet_ticks < patience for f in holding
-        )
+        holding = (self.followers[index].synced >= self._log.last.op for index in self._current())
+        return bool(self.committed()) and any(holding)
+
+    def is_outpaced(self, slowness: float) -> bool:
+        """Whether a whole quorum of much faster followers could go on without this leader."""
+        return sum(FASTER * self.followers[index].slowness <= slowness for index in self._current()) >= QUORUM
 
     def useless(self) -> list[int]:
         """The followers that have long been silent, or have long saved nothing of what they lack."""
@@ -144,15 +161,19 @@ class Leadership:
         return sum(f.behind and f.quiet_ticks < patience for f in self.followers.values()) > REPLICAS - QUORUM
 
     def oldest_needed(self, patience: int) -> int:
-        """The log should keep the entries after this op, for followers that are in touch."""
-        waiting = (f.synced for f in self.followers.values() if f.quiet_ticks < patience)
-        return min((op for op in waiting if op >= self._log.base.op), default=self._log.last.op)
+        """The log should keep the entries after this op, for followers that are in touch.
+
+        One that needs a snapshot will need what follows it, so all is kept, unless it is short of room.
+        """
+        waiting = (f for f in self.followers.values() if f.quiet_ticks < patience)
+        needed = (f.synced for f in waiting if f.synced >= self._log.base.op or f.room is Room.BULK)
+        return min(needed, default=self._log.last.op)
 
     def appends(
         self, header: Header, commit: int, basis: bytes, runs: tuple[Run, ...]
     ) -> Iterator[tuple[int, Append]]:
         log = self._log
-        head = log.last.op
+        head, lenders = log.last.op, self._current()
         for index, follower in self.followers.items():
             trimmed = follower.next_op <= log.base.op
             while True:
@@ -183,9 +204,5 @@ class Leadership:
                     follower.is_useless,
                     follower.ticket,
                 )
-                yield (
-                    index,
-                    Append(
-                        header, follower.incarnation, self.beat, *content, None if follower.synced else runs
-                    ),
-                )
+                advice = None if follower.synced else runs, next((i for i in lenders if i != index), None)
+                yield index, Append(header, follower.incarnation, self.beat, *content, *advice)

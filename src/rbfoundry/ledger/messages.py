@@ -69,6 +69,8 @@ class Report(_Message, frozen=True):
     tip: Tip | None = None
     """That of the sender's log, if it ends in run 0."""
     commit: int = 0
+    slow: bool = False
+    """The sender's machine is slow (`pace.py`), so it had better not lead."""
 
 
 class Elect(_Message, frozen=True):
@@ -111,6 +113,8 @@ class Append(_Message, frozen=True):
     """It seats `to_incarnation`, which cannot recover without one."""
     runs: tuple[Run, ...] | None = None
     """The leader's. They are left out once `to_incarnation` has acknowledged an entry."""
+    lender: Annotated[int, msgspec.Meta(ge=0, lt=REPLICAS)] | None = None
+    """The follower to ask for a snapshot, which spares the leader."""
 
 
 class Ack(_Message, frozen=True):
@@ -125,6 +129,7 @@ class Ack(_Message, frozen=True):
     """From one that must copy the leader's state. The leader's must get this far first."""
     fit: bool = True
     tenant: Tenant = Tenant()
+    slowness: float = 0.0
 
 
 Relayable = Probe | Report | Elect | Vote

@@ -54,7 +54,7 @@ PEER_MOVES_RETRY_SECONDS = 0.25
 TRANSFER_SECONDS = 30.0
 """How long a borrower waits for a snapshot to be made, or for the next piece of it."""
 REPLACED_SECONDS = 1.0
-"""How long it waits instead, once another replica leads."""
+"""How long it waits instead for a lender that does not lead. That grows with each try."""
 STALE_LOAN_SECONDS = 5.0
 """How long a borrower without room waits, before it asks whether a later snapshot outdoes its own state."""
 IDLE_LOAN_SECONDS = 60.0

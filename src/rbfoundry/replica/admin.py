@@ -1,6 +1,5 @@
-"""What an operator does to a ledger: attesting disks, taking a backup and restoring one."""
+"""What an operator does to a ledger: attesting disks, and restoring a backup."""
 
-import asyncio
 import os
 import secrets
 import time
@@ -11,10 +10,8 @@ from rbfoundry.catalog.commands import Restored
 from rbfoundry.catalog.records import encode
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger import runs
-from rbfoundry.ledger.application import FORMAT_VERSION
-from rbfoundry.ledger.disk import QUORUM, REPLICAS, DiskUnusable, Identity, Meta
+from rbfoundry.ledger.disk import QUORUM, REPLICAS, Identity
 from rbfoundry.ledger.health import (
-    Health,
     ReplicaStatus,
     coming_back,
     copied,
@@ -24,15 +21,13 @@ from rbfoundry.ledger.health import (
     mixed_releases,
     named,
 )
-from rbfoundry.ledger.state import LAST_APPLIED, Command
+from rbfoundry.ledger.state import Command
 from rbfoundry.ledger.storage import folder as layout
 from rbfoundry.ledger.storage import restore as restoring
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Role
 from rbfoundry.net.ledger_client import LedgerClient, LedgerUnavailable
 from rbfoundry.net.transport import Refused, Unreachable
-from rbfoundry.replica.snapshots import Borrower
-from rbfoundry.system.durable import new_folder
 from rbfoundry.upgrade import UpgradingCatalog
 
 PATIENCE_SECONDS = 30.0
@@ -147,59 +142,6 @@ def _require_three_originals(chosen: list[ReplicaStatus], replicas: list[Replica
             f"those disks may not be current: the folder at {named(copies)} is a copy, and may be old. "
             "Put the original back, or start the missing replicas"
         )
-
-
-async def back_up(client: LedgerClient, destination: Path) -> int:
-    """Copy everything saved so far into a new folder, while the ledger runs. Returns its last op.
-
-    It asks the leader first, and then the others, since a replica's disk may be full or damaged.
-    """
-    if destination.exists():
-        raise InputError(f"{destination} exists: expected the name of a new folder for the backup")
-    problems: dict[int, str] = {}
-    if not client.directory.is_told():
-        _require_this_release(await client.health())
-        client.credentials.require_ledger()
-    while True:
-        await client.ready(PATIENCE_SECONDS)
-        # Only a linearizable read knows how much has been saved: a new leader may have yet to apply it.
-        saved = int(await client.query(LAST_APPLIED, timeout=PATIENCE_SECONDS))
-        _require_this_release(health := await client.health())
-        untried = [r for r in health.replicas if r.recovered and r.number not in problems]
-        lenders = [
-            r for r in untried if (r.identity, r.format) == (main_identity(health.replicas), FORMAT_VERSION)
-        ]
-        if not lenders:
-            raise LedgerUnavailable(
-                f"no backup was made: {'; '.join(problems.values()) or health.explanation}"
-            )
-        lender = max(lenders, key=lambda replica: replica.number == health.leader).number
-        try:
-            with new_folder(destination) as draft:
-                return await _copy(Borrower(client.channels[lender - 1]), saved, draft)
-        except OSError as error:
-            raise InputError(f"{destination}: cannot write the backup ({error})") from error
-        except (Unreachable, Refused, DiskUnusable) as error:
-            problems[lender] = str(error)
-
-
-def _require_this_release(health: Health) -> None:
-    if health.leader is not None and health.replicas[health.leader - 1].format < FORMAT_VERSION:
-        raise InputError(
-            "the ledger runs an earlier release, which could not restore a backup made by this one. "
-            "Use that release's `ledger backup`, or stop the replicas and copy their folders"
-        )
-
-
-async def _copy(borrower: Borrower, saved: int, folder: Path) -> int:
-    loan = await borrower.borrow(saved)
-    meta = Meta(loan.identity, loan.position.view, blank=False, history=loan.history)
-    label = layout.Label(meta=meta, home=layout.NOWHERE)
-    layout.state_folder(folder, label).mkdir()
-    await borrower.download(loan, layout.state_folder(folder, label))
-    layout.write_floor(folder, loan.position.op)
-    layout.write_label(folder, label)
-    return await asyncio.to_thread(restoring.verify, folder)
 
 
 def restore(source: Path, data: Path) -> int:

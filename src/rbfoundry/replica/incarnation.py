@@ -25,11 +25,10 @@ from rbfoundry.ledger.messages import Message, Status
 from rbfoundry.ledger.service import Read, ReadIndex, Service
 from rbfoundry.ledger.space import Room, bulk_reserve
 from rbfoundry.ledger.state import Command, Outcome, State, basis
-from rbfoundry.ledger.storage.folder import dispensable
 from rbfoundry.ledger.storage.full import Overflow
 from rbfoundry.ledger.storage.segments import SyncJob
 from rbfoundry.ledger.storage.table import RocksTable
-from rbfoundry.ledger.storage.volume import COPY_BYTES, VERIFIED_AT_OPEN, Volume, require_at
+from rbfoundry.ledger.storage.volume import Volume
 from rbfoundry.ledger.timing import (
     GIVE_UP_TICKS,
     HOLD_SECONDS,
@@ -37,29 +36,27 @@ from rbfoundry.ledger.timing import (
     INSPECT_SECONDS,
     PATIENCE_TICKS,
     SILENT_SECONDS,
-    STALE_LOAN_SECONDS,
     TICK_SECONDS,
 )
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.directory import Directory
-from rbfoundry.net.transport import Channel, Refused, Unreachable
+from rbfoundry.net.transport import Channel, Refused
+from rbfoundry.replica.refill import Refill
 from rbfoundry.replica.scrubber import Scrubber, reread_the_rest
-from rbfoundry.replica.snapshots import Borrower, Lender
+from rbfoundry.replica.snapshots import Lender
 from rbfoundry.system.syncer import Syncer
 
 CHECKPOINT_TICKS = 40
 SCRUB_SECONDS = 24 * 3600
+MOST_FILES_A_LEADER_COPIES = 1000
+"""For a scrub. Copying and opening so many stops it for 25 ms."""
 MAX_BACKLOG = 20_000
 LAG_BYTES = {Lag.SOME: 1 << 20, Lag.MUCH: 8 << 20, Lag.HOPELESS: 256 << 20}
 """Where each begins. The last also takes a quarter of the state's size, and disk space for a second copy."""
 MAX_DEFERRED = 16
 
 _log = logging.getLogger(__name__)
-
-
-class NeedsOwnRoom(Exception):
-    """The leader's state fits only in the place of this replica's, which the others have outdone."""
 
 
 class Incarnation:
@@ -91,13 +88,13 @@ class Incarnation:
         self._ended = False
         self.failure: asyncio.Future[Exception] = self._loop.create_future()
         self._tasks: set[asyncio.Task[None]] = set()
-        self._turn_due = self._syncing = self._fetching = self._downloading = False
-        self._failed_loans = 0
+        self._turn_due = self._syncing = self._fetching = False
+        self._refill = Refill(self.machine, volume, self._connect, self._install)
+        self._scrub_at = time.monotonic() + SCRUB_SECONDS
         self._settle_due = True
         """A recovered replica's folder is the original. Noted often, as a chmod can look like a copy."""
         self._leader: int | None = None
         self.leader_changed: asyncio.Future[None] = self._loop.create_future()
-        self._short_of_room: str | None = None
         self._shown: tuple[str, int] | None = None
         self._ticked_at = time.monotonic()
         self._syncer = Syncer()
@@ -105,6 +102,7 @@ class Incarnation:
         self._spawn(self._scrub())
         self._spawn(Scrubber().run(volume))
         self._spawn(reread_the_rest(volume))
+        self._spawn(self.lender.end_idle_loans())
         self._ask_for_turn()
 
     # Calls from the network
@@ -202,6 +200,7 @@ class Incarnation:
             self.fail(error)
         identity, applied = self.volume.meta.identity, self._service.state.applied
         if identity is not None and applied.op >= borrow.through and not (self._ended or self._table.error):
+            self._scrub_at = 0  # If the borrower would find damage, so will this replica.
             with self._step():
                 return self.lender.lend(identity, applied, is_full)
         raise Refused(f"replica {self.machine.index + 1} has no snapshot through entry {borrow.through}")
@@ -229,7 +228,7 @@ class Incarnation:
             free_bytes=self._free_bytes,
             bulk_reserve=self._bulk_reserve,
             quorum_room=machine.quorum_room,
-            problem=self._short_of_room if machine.snapshot_source is not None else None,
+            problem=self._refill.short_of_room if machine.snapshot_source is not None else None,
             format=FORMAT_VERSION,
             follows=None if machine.leader is None else machine.leader + 1,
             serving=leading is not None
@@ -327,7 +326,7 @@ class Incarnation:
         if machine.leader not in (None, machine.index):
             if self._syncing and machine.commit - self._service.state.applied.op < MAX_DEFERRED:
                 return
-            if machine.diverged or (self._downloading and machine.snapshot_source is not None):
+            if machine.diverged or (self._refill.is_downloading and machine.snapshot_source is not None):
                 return  # This state is about to be replaced.
         try:
             if not self._ended and self._service.advance():
@@ -359,13 +358,15 @@ class Incarnation:
 
     async def _tick(self) -> None:
         for ticks in itertools.count(1):
+            worked = time.thread_time()
             await asyncio.sleep(TICK_SECONDS)
             if self._ended:
                 return
-            self._ticked_at = time.monotonic()
+            before, self._ticked_at = self._ticked_at, time.monotonic()
+            away = self._ticked_at - before - (time.thread_time() - worked)  # Any leader would be as busy.
             with self._step():
                 self.machine.lag = self._lag()
-                self.machine.tick()
+                self.machine.tick(max(round(away / TICK_SECONDS) - 1, 0))
                 if ticks % 4 == 0:
                     self._settle_due = True
                     self._measure_space()
@@ -374,14 +375,14 @@ class Incarnation:
                     self._checkpoint()
 
     async def _scrub(self) -> None:
-        due = time.monotonic() + SCRUB_SECONDS
         while not self._ended:
             await asyncio.sleep(TICK_SECONDS / 4 if self.volume.scrub() else 5 * TICK_SECONDS)
-            if time.monotonic() > due and self.machine.room is Room.BULK:
+            if time.monotonic() > self._scrub_at and self.machine.room is Room.BULK:
+                self._scrub_at = time.monotonic() + SCRUB_SECONDS
                 await self._flush()
                 if not self._ended:
-                    self.volume.begin_scrub()
-                due = time.monotonic() + SCRUB_SECONDS
+                    is_costly = self.volume.table.file_count > MOST_FILES_A_LEADER_COPIES
+                    self.volume.begin_scrub(in_place=is_costly and self.machine.leadership is not None)
 
     async def _flush(self) -> None:
         """Copying the table stops this loop until it is flushed, so most of that is done beforehand."""
@@ -406,98 +407,51 @@ class Incarnation:
         self.machine.room = Room.left(disk.free, self._bulk_reserve)
 
     def _checkpoint(self) -> None:
-        self.lender.end_idle_loans()
+        machine, position = self.machine, self._service.state.applied
+        has_caught_up = (
+            machine.is_current and position.view == machine.view and machine.snapshot_source is None
+        )
+        if has_caught_up and not self._fetching and self.volume.incoming.exists():
+            self._fetching = True
+            self._spawn(self._fetch_snapshot(None))
         if self._table.error is not None and self.machine.room is not Room.NONE:
             raise self._table.error  # There is room to open the table again.
         if self._table.error is not None or self.machine.quorum_room is Room.NONE:
             return
-        needed = applied = self._service.state.applied.op
+        needed = applied = position.op
         if self.machine.leadership is not None:
             needed = self.machine.leadership.oldest_needed(PATIENCE_TICKS)
         try:
-            self.volume.checkpoint(applied, self.lender.oldest_needed(needed))
+            self.volume.checkpoint(applied, needed)
         except OSError as error:
             self._table.begin(error)
 
-    async def _fetch_snapshot(self, source: int) -> None:
-        """A leader may be unable to lend, so the others take turns with it. Any applied state is saved."""
-        others = (index for index in range(REPLICAS) if index not in (source, self.machine.index))
-        lenders = [source] if self.machine.diverged else [source, *others]
-        lender = lenders[self._failed_loans % len(lenders)]
-        self._failed_loans += 1
-        # A connection of its own keeps heartbeats from queueing behind the files.
-        channel = Channel(self._channels[lender].address, self._credentials, Role.REPLICA, SILENT_SECONDS)
-        borrower = Borrower(channel, lambda: self.machine.snapshot_source not in (None, source))
+    async def _fetch_snapshot(self, source: int | None) -> None:
         try:
-            diverged = self.machine.diverged
-            loan = await borrower.borrow(self._service.state.applied.op + (not diverged), or_rows=diverged)
-            if loan.identity != self.volume.meta.identity:
-                raise Refused("its disk is not one of this ledger's")
-            folder = self.volume.incoming_folder()
-            await self._wait_for_room(loan)
-            self._downloading = True
-            try:
-                await borrower.download(loan, folder)
-            finally:
-                self._downloading = False
-            table = RocksTable(folder)
-            with contextlib.ExitStack() as unused:  # `install` takes it over, even if it fails.
-                unused.callback(table.close)
-                require_at(table, loan.position)
-                table.verify(b"", VERIFIED_AT_OPEN)
-                applied = self._service.state.applied.op
-                if not self._ended and self.machine.accepts_snapshot(
-                    loan.identity, loan.position.op, applied, basis(table)
-                ):
-                    unused.pop_all()
-                    self.machine.restoring(loan.position)
-                    self._install(table)
-                    self._failed_loans = 0
-        except (Unreachable, Refused, DiskUnusable) as error:
-            _log.warning("no snapshot from replica %d: %s", lender + 1, error)
-            await asyncio.sleep(HOLD_SECONDS)
+            if source is None:
+                await self._refill.give_up()
+            else:
+                await self._refill.fetch(source, self._service.state.applied.op)
         finally:
-            channel.close()
             self._fetching = False
 
-    async def _wait_for_room(self, loan: wire.Loan) -> None:
-        """A copy that filled the disk would end this incarnation, and the next would only begin it again."""
-        needed, stale_at = sum(loan.files.values()) + COPY_BYTES, time.monotonic() + STALE_LOAN_SECONDS
-        self._measure_space()
-        if self._free_bytes >= needed:
-            self._short_of_room = None
-            return
-        advice = (
-            f"it needs {(needed >> 20) + 1} MiB of free disk to copy the leader's state. "
-            "Free some space, for example by moving a set-aside folder to another disk"
-        )
-        while self._free_bytes < needed and self.machine.snapshot_source is not None and not self._ended:
-            damaged = dispensable(self.volume.folder, loan.identity)
-            held = self.volume.bytes_held() + sum(file.stat().st_size for file in damaged)
-            if self._free_bytes + held >= needed + COPY_BYTES:
-                if self.machine.is_outdone_by(loan.identity, loan.position):
-                    self._short_of_room = None  # It needs no operator.
-                    if not damaged:
-                        raise NeedsOwnRoom
-                    for file in damaged:
-                        file.unlink()
-                    raise Refused("it has first deleted its damaged state and log, to make room")
-                if time.monotonic() > stale_at:
-                    self._short_of_room = advice
-                    raise Refused("the disk has no room for it, and its own state is still needed")
-            else:
-                self._short_of_room = advice
-            await asyncio.sleep(HOLD_SECONDS)
-        self._short_of_room = None
-        raise Refused("the disk had no room for it")
+    def _connect(self, index: int) -> Channel:
+        return Channel(self._channels[index].address, self._credentials, Role.REPLICA, SILENT_SECONDS)
 
-    def _install(self, table: RocksTable) -> None:
+    def _install(self, loan: wire.Loan, table: RocksTable) -> bool:
+        machine, applied = self.machine, self._service.state.applied.op
+        if self._ended or not machine.accepts_snapshot(
+            loan.identity, loan.position.op, applied, basis(table)
+        ):
+            return False
         with self._step():
+            machine.restoring(loan.position)
             position = self.volume.install(table)
             self._table = Overflow(table)
             self._service.state = State(self._table, self._application)
-            self.machine.load(table)
-            _log.info("replica %d installed a snapshot at entry %d", self.machine.index + 1, position.op)
+            machine.load(table)
+            _log.info("replica %d installed a snapshot at entry %d", machine.index + 1, position.op)
+        return True
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
         def finished(task: asyncio.Task[None]) -> None:

@@ -41,8 +41,9 @@ from rbfoundry.net.telemetry import READY, READY_MEANS, Sample, serve_metrics
 from rbfoundry.net.transport import Channel, Peer, Refused, Server
 from rbfoundry.replica.admission import Admission
 from rbfoundry.replica.ballast import Ballast
-from rbfoundry.replica.incarnation import Incarnation, NeedsOwnRoom
+from rbfoundry.replica.incarnation import Incarnation
 from rbfoundry.replica.intake import Intake
+from rbfoundry.replica.refill import NeedsOwnRoom
 from rbfoundry.replica.relay import Relay
 from rbfoundry.replica.starts import Starts
 from rbfoundry.system.processes import allow_many_files

@@ -8,6 +8,7 @@ The log and the meta file have checksums of their own, and are read beside that.
 import asyncio
 import contextlib
 import errno
+import itertools
 import os
 import zlib
 from functools import partial
@@ -21,7 +22,10 @@ from rbfoundry.replica.threads import off_the_loop
 
 BYTES_A_SECOND = 2 << 20
 PIECE_BYTES = 1 << 20
+LEAST_PIECE_BYTES = 64 << 10
+"""A smaller piece costs as much to read."""
 REST_SECONDS = 1.0
+FILES_LISTED_A_SECOND = 100
 
 
 class _Sum(NamedTuple):
@@ -44,7 +48,7 @@ class Scrubber:
         """Raises DiskUnusable, or OSError if the disk cannot read."""
         sums = {}
         try:
-            for file in files_named(folder, r"MANIFEST-\d+", r"\d+\.sst"):
+            for file in await off_the_loop(partial(files_named, folder, r"MANIFEST-\d+", r"\d+\.sst")):
                 try:
                     sums[file] = await self._check(file, self._sums.get(file, _Sum()))
                 except FileNotFoundError:
@@ -64,11 +68,12 @@ class Scrubber:
 async def reread_the_rest(volume: Volume) -> None:
     """The meta file, the list of table files, and a little more of the log each time."""
     log, op = volume.log, 0
-    while True:
+    for turn in itertools.count():
         await asyncio.sleep(REST_SECONDS)
         with contextlib.suppress(OSError):  # The replica's own writes tell whether the disk works.
             read_label(volume.folder)
-            volume.table.require_files()
+            if turn % (1 + volume.table.file_count // FILES_LISTED_A_SECOND) == 0:
+                volume.table.require_files()
         op = op if log.base.op < op < log.synced else log.base.op
         if op < log.synced:
             op += len(log.read(op + 1, log.synced, SCRUB_BYTES))
@@ -79,7 +84,7 @@ async def _read_on(file: Path, so_far: _Sum, end: int) -> _Sum:
         before, so_far = so_far, await off_the_loop(partial(_add_piece, file, so_far, size))
         if so_far == before:
             break
-        await asyncio.sleep(size / BYTES_A_SECOND)
+        await asyncio.sleep(max(size, LEAST_PIECE_BYTES) / BYTES_A_SECOND)
     return so_far
 
 

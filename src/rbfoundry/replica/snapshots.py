@@ -1,6 +1,7 @@
 """Copying a replica's state over the network, for a replica that is far behind or for a backup.
 
-Owns both ends of the transfer. A snapshot holds committed entries only, so any replica may lend one.
+Owns both ends of the transfer. A snapshot holds committed entries only, so any replica may lend one. Making
+one stops that replica for a moment, so followers are asked first.
 """
 
 import asyncio
@@ -22,6 +23,7 @@ from rbfoundry.ledger.storage.volume import Volume
 from rbfoundry.ledger.timing import IDLE_LOAN_SECONDS, REPLACED_SECONDS, TICK_SECONDS, TRANSFER_SECONDS
 from rbfoundry.net.ledger_wire import ROWS, Borrow, Fetch, Loan
 from rbfoundry.net.transport import Channel, Refused, Unreachable
+from rbfoundry.replica.drafts import Draft
 from rbfoundry.replica.rows import Rows, write_piece
 from rbfoundry.replica.threads import off_the_loop
 from rbfoundry.system.durable import sync_path
@@ -42,19 +44,21 @@ class Lender:
         """`on_failure` is told if the replica's own table cannot be read."""
         self._volume, self._on_failure = volume, on_failure
         self._lent: dict[str, _Lent] = {}
+        self._ended: list[str] = []
 
     def lend(self, identity: Identity, applied: Position, as_rows: bool) -> Loan:
         if len(self._lent) >= MAX_LOANS:
             self._end(min(self._lent, key=lambda name: self._lent[name].used_at))
         folder = self._volume.folder / f"lent-{os.urandom(8).hex()}"
-        table = self._volume.table
+        table, written = self._volume.table, {}
         if as_rows:
             rows, files = Rows(table), {ROWS: (table.size_bytes + table.unflushed_bytes) * 11 // 10}
         else:
-            self._volume.begin_scrub()  # If the borrower would find damage, so will this replica.
             table.copy_to(folder)
-            rows, files = None, {file.name: file.stat().st_size for file in folder.iterdir()}
-        loan = Loan(folder.name, identity, applied, files, self._volume.meta.history)
+            found = {file.name: file.stat() for file in os.scandir(folder)}
+            rows, files = None, {name: stat.st_size for name, stat in found.items()}
+            written = {name: stat.st_mtime_ns for name, stat in found.items() if name.endswith(".sst")}
+        loan = Loan(folder.name, identity, applied, files, self._volume.meta.history, written)
         self._lent[loan.name] = _Lent(loan, time.monotonic(), rows)
         return loan
 
@@ -76,21 +80,25 @@ class Lender:
         except OSError as error:
             raise Refused(f"cannot read the snapshot: {error}") from error
 
-    def end_idle_loans(self) -> None:
-        now = time.monotonic()
-        for name in [name for name, lent in self._lent.items() if now - lent.used_at > IDLE_LOAN_SECONDS]:
-            self._end(name)
-
-    def oldest_needed(self, default: int) -> int:
-        """The op after which the borrowers will need the log."""
-        return min([default, *(lent.loan.position.op for lent in self._lent.values())])
+    async def end_idle_loans(self) -> None:
+        while True:
+            await asyncio.sleep(REPLACED_SECONDS)
+            now = time.monotonic()
+            for name in [name for name, lent in self._lent.items() if now - lent.used_at > IDLE_LOAN_SECONDS]:
+                self._end(name)
+            while self._ended:
+                await off_the_loop(partial(self._delete, self._ended.pop()))
 
     def close(self) -> None:
-        for name in list(self._lent):
-            self._end(name)
+        for name in (*self._lent, *self._ended):
+            self._delete(name)
+        self._lent.clear()
 
     def _end(self, name: str) -> None:
         del self._lent[name]
+        self._ended.append(name)
+
+    def _delete(self, name: str) -> None:
         shutil.rmtree(self._volume.folder / name, ignore_errors=True)
 
 
@@ -103,22 +111,34 @@ def _chunk(path: Path, offset: int) -> bytes:
 class Borrower:
     """Its calls raise Unreachable or Refused.
 
-    `is_replaced` says whether another replica should lend by now. The copy still goes on while pieces come,
-    or a large one would never end under leaders that change often.
+    While `has_choice` says that another replica could lend, a call is given up after `patience` seconds. The
+    copy goes on while pieces come, or a large one would never end under leaders that change often.
     """
 
-    def __init__(self, channel: Channel, is_replaced: Callable[[], bool] = lambda: False) -> None:
-        self._channel = channel
-        self._is_replaced = is_replaced
+    def __init__(
+        self,
+        channel: Channel,
+        has_choice: Callable[[], bool] = lambda: False,
+        patience: float = REPLACED_SECONDS,
+    ) -> None:
+        self._channel, self._patience = channel, patience
+        self._has_choice = has_choice
 
     async def borrow(self, through: int, *, or_rows: bool = False) -> Loan:
         loan: Loan = await self._call(Borrow(through, FORMAT_VERSION, or_rows), Loan)
         return loan
 
-    async def download(self, loan: Loan, folder: Path) -> None:
-        """Copy a loan's files into `folder` and sync them."""
-        await (self._download_rows if ROWS in loan.files else self._download_files)(loan, folder)
-        await asyncio.to_thread(sync_path, folder)
+    async def download(self, loan: Loan, draft: Draft) -> None:
+        """Copy what a draft that was made ready for this loan still lacks, and sync it."""
+        try:
+            if ROWS in loan.files:
+                await self._download_rows(loan, draft.folder)
+            for name in () if ROWS in loan.files else draft.missing:
+                await self._download_file(loan, name, draft)
+            await asyncio.to_thread(sync_path, draft.folder)
+        except OSError:  # A sync that has failed cannot be tried again.
+            await off_the_loop(draft.discard)
+            raise
 
     async def _download_rows(self, loan: Loan, folder: Path) -> None:
         with contextlib.closing(RocksTable(folder, dense=True)) as table:
@@ -129,16 +149,17 @@ class Borrower:
             while table.flushing:
                 await asyncio.sleep(TICK_SECONDS)
 
-    async def _download_files(self, loan: Loan, folder: Path) -> None:
-        for name, size in loan.files.items():
-            with (folder / name).open("wb") as file:
-                for offset in range(0, size, CHUNK_BYTES):
-                    chunk: bytes = await self._call(Fetch(loan.name, name, offset), bytes)
-                    await asyncio.to_thread(file.write, chunk)
-                if file.tell() != size:
-                    raise Refused(f"snapshot file {name} has {file.tell()} bytes, and should have {size}")
-                file.flush()
-                await asyncio.to_thread(os.fsync, file.fileno())
+    async def _download_file(self, loan: Loan, name: str, draft: Draft) -> None:
+        size = loan.files[name]
+        with (draft.folder / name).open("xb") as file:
+            for offset in range(0, size, CHUNK_BYTES):
+                chunk: bytes = await self._call(Fetch(loan.name, name, offset), bytes)
+                await asyncio.to_thread(file.write, chunk)
+            if file.tell() != size:
+                raise Refused(f"snapshot file {name} has {file.tell()} bytes, and should have {size}")
+            file.flush()
+            await asyncio.to_thread(os.fsync, file.fileno())
+        draft.note_synced(loan, name)
 
     async def _call(self, request: Borrow | Fetch, reply_type: type) -> Any:
         calling: asyncio.Task[Any] = asyncio.create_task(
@@ -146,11 +167,11 @@ class Borrower:
         )
         try:
             while True:
-                await asyncio.wait([calling], timeout=REPLACED_SECONDS)
+                await asyncio.wait([calling], timeout=self._patience)
                 if calling.done():
                     return calling.result()
-                if self._is_replaced():
-                    raise Unreachable("it is silent, and another replica leads now")
+                if self._has_choice():
+                    raise Unreachable("it is silent, and another replica can lend now")
         finally:
             if not calling.cancel():
                 calling.exception()  # If the caller was cancelled, asyncio need not report it.

@@ -117,12 +117,17 @@ def locked(folder: Path) -> Iterator[None]:
 def _filled(draft: Path, folder: Path) -> Iterator[Path]:
     try:
         yield draft
-        sync_tree(draft)
-        draft.rename(folder)
-        try:
-            sync_path(folder.parent)
-        except OSError:
-            folder.rename(draft)  # Or the next caller would find it, and take it for saved.
-            raise
+        publish(draft, folder)
     finally:
         shutil.rmtree(draft, ignore_errors=True)
+
+
+def publish(draft: Path, folder: Path) -> None:
+    """Sync a draft and give it the name `folder`. After an `OSError` the caller must discard the draft."""
+    sync_tree(draft)
+    draft.rename(folder)
+    try:
+        sync_path(folder.parent)
+    except OSError:
+        folder.rename(draft)  # Or the next caller would find it, and take it for saved.
+        raise

@@ -11,7 +11,7 @@ from pathlib import Path
 import zstandard
 
 FEW_VERDICTS = 8
-"""A larger parcel is compressed plainly. That takes a sixth of the time, and only a flood makes such parcels."""
+"""Only a flood makes larger parcels. They do without the dictionary, in a sixth of the time."""
 LEVEL = 6
 
 _PHRASES = (

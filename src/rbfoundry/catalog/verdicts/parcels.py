@@ -5,7 +5,7 @@ outside, so a replica opens a parcel only for a reader. Owns that form, and no r
 """
 
 from collections.abc import Sequence
-from dataclasses import asdict
+from dataclasses import fields
 
 import msgspec
 
@@ -62,11 +62,12 @@ def wrap(verdicts: Sequence[VerdictRecord], flaws: Sequence[str | None], *, comp
 
 def _fields(verdict: VerdictRecord) -> tuple[object, ...]:
     """It leaves out an absent plan and a false `signed`, as the rows from before those fields do."""
-    *fields, plan = msgspec.structs.astuple(verdict)
+    *plain, plan = msgspec.structs.astuple(verdict)
     if plan is None:
-        return tuple(fields)
-    problem = {name: value for name, value in asdict(plan.problem).items() if name != "signed" or value}
-    return *fields, (problem, plan.charges)
+        return tuple(plain)
+    stated = (field.name for field in fields(plan.problem) if field.name != "signed" or plan.problem.signed)
+    problem = {name: getattr(plan.problem, name) for name in stated}
+    return *plain, (problem, plan.charges)
 
 
 def unwrap(content: bytes, unsaved: Sequence[int]) -> list[VerdictRecord]:

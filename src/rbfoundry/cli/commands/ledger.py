@@ -16,7 +16,7 @@ from rbfoundry.ledger.storage.folder import NAME_FILE, format_ledger, read_name,
 from rbfoundry.net.credentials import AUTHORITY_FILE
 from rbfoundry.net.layout import Address
 from rbfoundry.net.ledger_client import LedgerClient
-from rbfoundry.replica import admin, moves
+from rbfoundry.replica import admin, backups, moves
 
 _data_option = folder_option(
     "--data", required=True, help="Where to make the folders replica-1 to replica-5."
@@ -126,7 +126,7 @@ def move(number: int, address: str, old_folder_is_gone: bool, **where: Any) -> N
 @ledger_options
 def backup(destination: Path, **where: Any) -> None:
     """Copy everything saved so far into the new folder DESTINATION, while the ledger runs."""
-    entries = as_operator(where, lambda client: admin.back_up(client, destination))
+    entries = as_operator(where, lambda client: backups.back_up(client, destination))
     click.echo(f"Backed up and verified the ledger through entry {entries} in {destination}")
 
 

@@ -25,6 +25,8 @@ from rbfoundry.ledger.timing import (
 class Electing(Member):
     def _on_probe(self, probe: Probe) -> None:
         sender = probe.header.sender
+        if (sender, probe.header.view) == (self.leader, self.view):  # A replica that leads asks nobody.
+            self._give_up()
         self._outbox.append((sender, self._report(probe.header.incarnation)))
         if not probe.returned and self._leaderless():
             _, known = self._reports.get(sender, (0, None))

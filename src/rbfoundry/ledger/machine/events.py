@@ -25,7 +25,6 @@ from rbfoundry.ledger.state import applied_position, basis
 from rbfoundry.ledger.timing import (
     GIVE_UP_TICKS,
     HEARTBEAT_TICKS,
-    IN_TOUCH_TICKS,
 )
 
 
@@ -83,15 +82,18 @@ class Machine(Claiming, Electing, Replicating):
                 self.commit = max(self.commit, min(message.commit, self.log.last.op))
                 self._seat_follower(self.leadership, message)
 
-    def tick(self) -> None:
+    def tick(self, missed: int = 0) -> None:
+        """`missed` ticks passed while the process was kept from running. No timeout counts them."""
         self._patience.tick()
+        self._pace.tick(missed)
         if self.leadership is not None:
             self.leadership.tick()
             if self._patience.now % HEARTBEAT_TICKS == 0:
                 self.leadership.call_roll()
                 self._write(self.seating.with_coordinators())
             self.leadership.caretaker &= self.lag > Lag.LITTLE
-            relieved = self.leadership.caretaker and self.leadership.has_heir(IN_TOUCH_TICKS)
+            relieved = self.leadership.caretaker and self.leadership.has_heir()
+            relieved |= self._pace.is_slow and self.leadership.is_outpaced(self._pace.slowness)
             if relieved or not self.leadership.has_support(GIVE_UP_TICKS):
                 self._give_up()
         elif self._leaderless():

@@ -19,6 +19,7 @@ from rbfoundry.ledger.messages import (
     Report,
     Status,
 )
+from rbfoundry.ledger.pace import Pace
 from rbfoundry.ledger.patience import Patience
 from rbfoundry.ledger.seating import Seating
 from rbfoundry.ledger.seats import Roster
@@ -76,6 +77,7 @@ class Member:
         self._membership = Membership(disk)
         self._tips = Tips(disk)
         self._patience = Patience()
+        self._pace = Pace(self.log)
         self._detours = Detours(index)
         self._reports: dict[int, tuple[int, Report]] = {}
         """Each replica's latest answer to this incarnation's probes, with the tick at which it came."""
@@ -186,7 +188,7 @@ class Member:
         known = self._answered_by(), self.basis, self.disk.meta.history
         seat = self.seating.tenant, self.seating.roster
         condition, saved = (self.log.last, blank, leaderless, fit), (self._tips.own, self.commit)
-        return Report(self._header(), to_incarnation, *condition, *known, *seat, *saved)
+        return Report(self._header(), to_incarnation, *condition, *known, *seat, *saved, self._pace.is_slow)
 
     def _answered_by(self) -> frozenset[int]:
         now = self._patience.now

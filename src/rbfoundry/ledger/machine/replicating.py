@@ -56,14 +56,15 @@ class Replicating(Member):
             # The leader had heard of this incarnation, so its log held all that an earlier one acknowledged.
             self._target = append.head
         following.beat = max(following.beat, append.beat)
+        lender = leader.sender if append.lender is None else append.lender
         if self.diverged:
             self.snapshot_source = leader.sender
             self._acknowledge(append.beat)
         elif (missing := following.missing_before(append, self.commit)) is not None:
-            self.snapshot_source = leader.sender if append.trimmed else None
+            self.snapshot_source = lender if append.trimmed else None
             self._acknowledge(append.beat, resend_from=missing)
         else:
-            self.snapshot_source = leader.sender if self.lag is Lag.HOPELESS else None
+            self.snapshot_source = lender if self.lag is Lag.HOPELESS else None
             if grew := following.take(append, self.commit):
                 self.seating.note(append.previous.op + 1, append.entries)
             self.commit = max(self.commit, min(append.commit, following.matched))
@@ -84,5 +85,7 @@ class Replicating(Member):
         held = self._following.acknowledged = self.held
         condition = self.room, self.lag >= Lag.MUCH, self.commit if self.diverged else 0
         fit = self.lag is Lag.LITTLE
-        ack = Ack(self._header(), beat, held, resend_from, *condition, fit, self.seating.tenant)
+        ack = Ack(
+            self._header(), beat, held, resend_from, *condition, fit, self.seating.tenant, self._pace.slowness
+        )
         self._outbox.append((election.leader_of(self.view), ack))

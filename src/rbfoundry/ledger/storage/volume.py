@@ -18,7 +18,7 @@ from rbfoundry.ledger.storage import full
 from rbfoundry.ledger.storage.segments import SegmentLog
 from rbfoundry.ledger.storage.table import RocksTable
 from rbfoundry.ledger.storage.watermark import Watermark
-from rbfoundry.system.durable import sync_path, write_file
+from rbfoundry.system.durable import move, sync_path, write_file
 
 VERIFIED_AT_OPEN = 96 << 20
 """Bytes checked before a table is used. `scrub` checks the rest."""
@@ -39,6 +39,8 @@ class Volume:
     def __init__(self, folder: Path) -> None:
         """Open a folder that the caller has locked. An empty one is a blank disk. Raises DiskUnusable."""
         self.folder = folder
+        self.incoming = folder / "incoming"
+        """Where a snapshot's files are gathered. It outlasts a restart, and is no part of the disk's data."""
         self._label = layout.Label()
         with contextlib.ExitStack() as undo:
             try:
@@ -170,17 +172,18 @@ class Volume:
         unflushed = self.log.bytes_after(max(self._durable, self.log.base.op))
         return shutil.disk_usage(self.folder).free >= COPY_BYTES + 2 * unflushed
 
-    def begin_scrub(self) -> None:
+    def begin_scrub(self, *, in_place: bool = False) -> None:
         """Open a copy of the table as a restart or a borrower would, and let `scrub` read that.
 
-        The open table would not do. It never reads its manifest or its files' footers again, and its cache
-        hides blocks that have rotted since. A scrub that is under way goes on from where it was.
+        A scrub `in_place` is second best. The open table never reads its manifest again, and its cache hides
+        blocks that have rotted since. A scrub that is under way goes on from where it was.
         """
         self._drop_scrubbed_copy()
-        self.table.copy_to(folder := self.folder / _SCRUBBED_COPY)
-        self._scrubbed_copy = RocksTable(folder, read_only=True)
-        require_at(self._scrubbed_copy, applied_position(self.table))
         self._scrub_from = self._scrub_from or b""
+        if not in_place:
+            self.table.copy_to(folder := self.folder / _SCRUBBED_COPY)
+            self._scrubbed_copy = RocksTable(folder, read_only=True)
+            require_at(self._scrubbed_copy, applied_position(self.table))
 
     def scrub(self, size: int = SCRUB_BYTES) -> bool:
         """Verify a little more of the table. Returns whether any is left."""
@@ -190,15 +193,18 @@ class Volume:
                 self._drop_scrubbed_copy()
         return self._scrub_from is not None
 
-    def incoming_folder(self) -> Path:
-        """An empty folder for a snapshot's files."""
-        incoming = layout.state_folder(self.folder, replace(self._label, state=self._label.state + 1))
-        shutil.rmtree(incoming, ignore_errors=True)
-        incoming.mkdir()
-        return incoming
+    def _vacate_next_state(self) -> Path:
+        state = layout.state_folder(self.folder, replace(self._label, state=self._label.state + 1))
+        shutil.rmtree(state, ignore_errors=True)
+        return state
+
+    def take_incoming(self) -> Path:
+        """Move a snapshot that is whole to where the next state belongs."""
+        move(self.incoming, state := self._vacate_next_state())
+        return state
 
     def install(self, table: RocksTable) -> Position:
-        """Switch to a table opened in `incoming_folder`. The old one stays good until the label is synced."""
+        """Switch to a table that `take_incoming` gave. The old one stays good until the label is synced."""
         try:
             sync_path(table.folder)
             applied = applied_position(table)
@@ -228,7 +234,7 @@ class Volume:
         self._watermark.note(START)
         os.pwrite(self._floor_file, layout.floor_record(0), 0)
         os.fsync(self._floor_file)
-        self.incoming_folder()
+        self._vacate_next_state().mkdir()
         self._relabel(replace(self._label, state=self._label.state + 1))
         self._drop_scrubbed_copy()
         self.table.close()
