@@ -280,7 +280,7 @@ def simulate_slow_syncs(seed: int) -> Counter[str]:
 
 
 def simulate_slow_machines(seed: int) -> Counter[str]:
-    """The leader and any others become slow, and stay so. The lead moves if three are fast, and then rests."""
+    """The leader and any others become slow, and stay so. The lead moves if three are fast, and rests."""
     world = World(seed)
     chance = world.chance
     world.run(30)

@@ -169,7 +169,7 @@ class Sites(Events):
         machine = lender.process.machine if lender and lender.process else None
         if machine and (machine.leadership or machine.status is Status.RECOVERED):
             table = MemoryTable(lender.process.table.pairs)
-            if process.accepts(table, lender.folder.disk.meta.identity):
+            if process.accepts(table, lender.folder.disk.meta):
                 self.counts["snapshots"] += 1
                 process.install(table)
 

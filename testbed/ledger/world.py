@@ -70,9 +70,9 @@ class Process:
         if generation == self.disk.log.generation:
             self.disk.log.synced = max(self.disk.log.synced, op)
 
-    def accepts(self, table: MemoryTable, identity: Identity) -> bool:
+    def accepts(self, table: MemoryTable, lender: Meta) -> bool:
         op, applied = applied_position(table).op, self.service.state.applied.op
-        return self.machine.accepts_snapshot(identity, op, applied, basis(table))
+        return self.machine.accepts_snapshot(lender.identity, lender.view, op, applied, basis(table))
 
     def install(self, table: MemoryTable) -> None:
         self.machine.restoring(position := applied_position(table))
@@ -295,8 +295,8 @@ class World(Events):
         return disks, self.bad - self._usurpers.keys()
 
     def _fetch_snapshot(self, process: Process, source: Process) -> None:
-        table, identity = MemoryTable(source.table.pairs), source.disk.meta.identity
-        position = applied_position(table)
+        table, lender = MemoryTable(source.table.pairs), source.disk.meta
+        position, identity = applied_position(table), lender.identity
         self.counts["loans of followers"] += source.machine.leadership is None
 
         def install() -> None:
@@ -310,7 +310,7 @@ class World(Events):
                 self.disks[index] = MemoryDisk(process.disk.meta)
                 self.promises.still_held(*self._holders())
                 self.restart(index)
-            elif identity and process.accepts(table, identity):
+            elif identity and process.accepts(table, lender):
                 self.counts["changed bases"] += basis(table) != process.machine.basis
                 self.counts["snapshots" if position.op > process.machine.commit else "overtaken logs"] += 1
                 process.install(table)

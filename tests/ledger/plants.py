@@ -91,6 +91,14 @@ def discard_whatever_it_holds(patch):
     patch.setattr(machine.Machine, "is_outdone_by", lambda self, _, snapshot: snapshot.view == self.view)
 
 
+def borrow_from_any_view(patch):
+    """It needs slow appliers, so it is not among the PLANTS."""
+    accepts = machine.Machine.accepts_snapshot
+    patch.setattr(
+        machine.Machine, "accepts_snapshot", lambda self, who, _, *rest: accepts(self, who, 0, *rest)
+    )
+
+
 def any_incarnation_is_an_elector(patch):
     patch.setattr(Header, "is_elector", True)
 

@@ -85,8 +85,8 @@ def never_compact() -> None:
     table._FAMILIES["default"].set_disable_auto_compactions(True)
 
 
-def lead_until_set_aside(folder: Path, prepare) -> None:
-    """Replica 1 wins the cold start, and no other stands before its disk is set aside, however slow it is."""
+def lend_until_set_aside(folder: Path, prepare) -> None:
+    """Replica 1 wins the cold start, and no other stands before the disk of its first lender is set aside."""
     prepare()
     should_stand = election.should_stand
 
@@ -99,30 +99,31 @@ def lead_until_set_aside(folder: Path, prepare) -> None:
 
 @pytest.mark.parametrize("first", ["rebuild", "backup"])
 @pytest.mark.parametrize("part", ["manifest", "footer"])
-def test_a_leader_whose_disk_has_rotted_heals_itself_and_warns(rig, part, first):
+def test_a_lender_whose_disk_has_rotted_heals_itself_and_warns(rig, part, first):
     @trial
     async def run(rig, client):
         prepare = never_compact if part == "footer" else keep_little_log
-        await start_settled(rig, client, *ALL, prepare=partial(lead_until_set_aside, rig.folders[0], prepare))
+        await start_settled(rig, client, *ALL, prepare=partial(lend_until_set_aside, rig.folders[1], prepare))
         saved = {}
         while any((folder / f"log-{1:020}").exists() for folder in rig.folders):
             saved |= await fill(client, f"{len(saved)}", 20, size=5000)
-        leader = await leader_of(client)
-        state = rig.folders[leader - 1] / "state-0"
+        assert await client.settle(PATIENCE)
+        state = rig.folders[(lender := 2) - 1] / "state-0"
         if part == "footer":
             flip(oldest := min(state.glob("*.sst")), oldest.stat().st_size - 3)
         for file in state.glob("MANIFEST-*") if part == "manifest" else ():
             flip(file, 20)
         if first == "rebuild":
-            rig.kill(empty := leader % len(ALL) + 1)
+            rig.kill(empty := 3)
             rig.wipe(empty)
             await start_settled(rig, client, empty)
         assert (result := await command("backup", rig.data / "backup", *rig.options)).exit_code == 0, result
+        await until(client, lambda _: any(rig.folders[lender - 1].glob("set-aside-*/reason.txt")))
         assert await client.settle(PATIENCE)
         assert await read(client, saved) == saved
         [warning] = [line for line in (await client.health()).warnings if "set aside" in line]
-        assert warning.startswith(f"replica {leader} ")
-        for aside in rig.folders[leader - 1].glob("set-aside-*"):
+        assert warning.startswith(f"replica {lender} ")
+        for aside in rig.folders[lender - 1].glob("set-aside-*"):
             shutil.rmtree(aside)
         assert not any("set aside" in line for line in (await client.health()).warnings)
 

@@ -1,8 +1,10 @@
-"""A leader that applies nothing hands its log on, beside a snapshot, attestation, restore or upgrade."""
+"""A leader that applies nothing or has a slow disk hands its log on, whatever else is under way."""
 
 import asyncio
+import os
 import shutil
 import signal
+import time
 from functools import partial
 from pathlib import Path
 
@@ -11,6 +13,7 @@ from msgspec.structs import replace
 
 from rbfoundry.ledger.storage import folder as layout
 from rbfoundry.ledger.storage.restore import restore
+from rbfoundry.ledger.storage.segments import SyncJob
 from rbfoundry.replica import incarnation as replica_incarnation
 from testbed.ledger.rig import ALL, read
 from tests.ledger.test_attesting import attest, running
@@ -116,3 +119,25 @@ def test_if_it_wins_the_cold_start(rig, after):
         await until(client, lambda health: health.margin == 2)
 
     run(rig)
+
+
+def obey_slow_disks(data: Path) -> None:
+    """While `data` holds a file slow-PID, each sync of that process's log takes a second."""
+    run = SyncJob.run
+
+    def slowly(job: SyncJob) -> None:
+        time.sleep((data / f"slow-{os.getpid()}").exists())
+        run(job)
+
+    SyncJob.run = slowly
+
+
+@trial
+async def test_a_leader_whose_disk_has_become_slow_hands_over(rig, client):
+    await start_settled(rig, client, *ALL, prepare=partial(obey_slow_disks, rig.data))
+    slow, saved = await leader_of(client), {}
+    (rig.data / f"slow-{rig.processes[slow].pid}").touch()
+    async with asyncio.timeout(PATIENCE):
+        while await leader_of(client) == slow:
+            saved |= await fill(client, f"{len(saved)}", 1)
+    await another_serves(client, slow, saved)

@@ -315,14 +315,17 @@ def cannot_lend_while_marked():
     volume.Volume.has_room_to_copy = lambda self: not (self.folder / "full").exists()
 
 
+@pytest.mark.parametrize("able", ["leader", "last follower"])
 @trial
-async def test_replacements_copy_a_followers_state_if_the_leader_cannot_lend(rig, client):
+async def test_replacements_copy_the_state_of_whoever_can_lend(rig, client, able):
     await start_settled(rig, client, *ALL, prepare=cannot_lend_while_marked)
     saved = {}
     while any((folder / f"log-{1:020}").exists() for folder in rig.folders):
         saved |= await fill(client, f"{len(saved)}", 20, size=50_000)
-    (rig.folders[(leader := await leader_of(client)) - 1] / "full").touch()
-    pair = [number for number in ALL if number != leader][:2]
+    leader = await leader_of(client)
+    *pair, one, other = (number for number in ALL if number != leader)
+    for number in {"leader": (one, other), "last follower": (leader, one)}[able]:
+        (rig.folders[number - 1] / "full").touch()
     rig.kill(*pair), rig.wipe(*pair)
     await start_settled(rig, client, *pair, prepare=keep_little_log)
     assert await read(client, saved) == saved

@@ -45,6 +45,13 @@ def test_seeds_pass_with_leaders_that_hand_over_and_followers_that_lend():
     assert counts["views"] > sum(simulate(seed)["views"] for seed in range(75))
 
 
+def test_a_follower_that_takes_the_snapshot_of_a_later_view_is_caught(monkeypatch):
+    plants.borrow_from_any_view(monkeypatch)
+    with pytest.raises(DiskUnusable, match="differs from the leader's"):
+        for seed in range(1000):
+            simulate(seed, slow_leaders=True, slow_appliers=True, upgraded=True)
+
+
 def test_three_that_hear_each_other_serve_however_the_other_links_stay_cut():
     assert sum(map(simulate_held_cuts, range(30)), Counter())["views"] > 40
 

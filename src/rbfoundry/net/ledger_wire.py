@@ -142,6 +142,8 @@ class Loan(_Wire, frozen=True):
     """The lender's, which a backup needs if it is ever put in place of a replica's folder."""
     written: dict[str, int] = {}
     """When each table file was written, in nanoseconds. Those files never change."""
+    view: int = 0
+    """The lender's."""
 
 
 ROWS = "rows"

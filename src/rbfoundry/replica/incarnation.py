@@ -441,7 +441,7 @@ class Incarnation:
     def _install(self, loan: wire.Loan, table: RocksTable) -> bool:
         machine, applied = self.machine, self._service.state.applied.op
         if self._ended or not machine.accepts_snapshot(
-            loan.identity, loan.position.op, applied, basis(table)
+            loan.identity, loan.view, loan.position.op, applied, basis(table)
         ):
             return False
         with self._step():

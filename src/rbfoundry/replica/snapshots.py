@@ -58,7 +58,8 @@ class Lender:
             found = {file.name: file.stat() for file in os.scandir(folder)}
             rows, files = None, {name: stat.st_size for name, stat in found.items()}
             written = {name: stat.st_mtime_ns for name, stat in found.items() if name.endswith(".sst")}
-        loan = Loan(folder.name, identity, applied, files, self._volume.meta.history, written)
+        meta = self._volume.meta
+        loan = Loan(folder.name, identity, applied, files, meta.history, written, meta.view)
         self._lent[loan.name] = _Lent(loan, time.monotonic(), rows)
         return loan
 

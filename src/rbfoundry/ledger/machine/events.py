@@ -123,10 +123,14 @@ class Machine(Claiming, Electing, Replicating):
         self.log.append([Entry(self.view, body)])
         return self.log.last.op
 
-    def accepts_snapshot(self, identity: Identity, op: int, applied: int, theirs: bytes) -> bool:
-        """`theirs` is the snapshot's basis."""
+    def accepts_snapshot(self, identity: Identity, view: int, op: int, applied: int, theirs: bytes) -> bool:
+        """`view` is the lender's, and `theirs` its basis.
+
+        What a later view has saved may differ from the log of this leader, which would look like damage.
+        """
         useful = op > applied if theirs == self.basis else op >= applied and theirs == self._following.basis
-        return self.leadership is None and identity == self.disk.meta.identity and useful
+        is_ours = identity == self.disk.meta.identity and view <= self.view
+        return self.leadership is None and is_ours and useful
 
     def is_outdone_by(self, identity: Identity, snapshot: Position) -> bool:
         """Whether the leader's snapshot shows that this disk's log and state may be deleted.
