@@ -34,7 +34,7 @@ def test_a_table_opens_few_of_its_files(tmp_path, monkeypatch):
     with closing(table.RocksTable(tmp_path)) as many:
         for number in range(100):
             many.write({b"%03d" % number: b""})
-            many.flush(wait=True)
+            many._db.compact_range(b"%03d" % number, None)
         assert (many.file_count, len(list(many.scan(b"")))) == (100, 100)
         assert sum(file.path.startswith(str(tmp_path)) for file in psutil.Process().open_files()) < 40
 
