@@ -86,8 +86,12 @@ def build(
     jobs: int,
     batch: int = 240,
     workers: int = 1,
+    held: int = 0,
 ) -> None:
-    """Make `folder`/table-N for each of the rising `counts`, which must be multiples of `LOT`."""
+    """Make `folder`/table-N for each of the rising `counts`, which must be multiples of `LOT`.
+
+    `folder`/building may have `held` some verdicts already.
+    """
     with (
         closing(RocksTable(folder / "building")) as table,
         ProcessPoolExecutor(jobs, multiprocessing.get_context("forkserver")) as pool,
@@ -95,7 +99,7 @@ def build(
         state, began = State(table, catalog := UpgradingCatalog()), time.monotonic()
         joins = (encode(commands.Join(f"machine-{number}-1", "life")) for number in range(workers))
         stamps = [decode(_apply(state, join, catalog.vet(join)), Stamp) for join in joins]
-        for start, end in itertools.pairwise([0, *counts]):
+        for start, end in itertools.pairwise([held, *counts]):
             lots = (pool.submit(_lot, stamps, writer, samples, batch) for writer in writers(start, end))
             ahead = deque(itertools.islice(lots, 2 * jobs))
             while ahead:
@@ -129,19 +133,10 @@ def install(kept: Path, replica_folders: Iterable[Path]) -> None:
 @click.option("--batch", default=1, show_default=True, help="The verdicts in one command.")
 @click.option("--workers", default=500, show_default=True, help="The workers that take turns to save them.")
 @click.option("--jobs", default=4, show_default=True, help="The processes that make them.")
-@click.option("--distinct", type=int, help="Use only so many samples. With few, a table takes less disk.")
-def main(
-    folder: Path,
-    counts: tuple[int, ...],
-    samples: str,
-    batch: int,
-    workers: int,
-    jobs: int,
-    distinct: int | None,
-) -> None:
+def main(folder: Path, counts: tuple[int, ...], samples: str, batch: int, workers: int, jobs: int) -> None:
     if any(count % LOT for count in counts):
         raise click.BadParameter(f"expected multiples of {LOT}", param_hint="COUNTS")
-    build(folder, real_verdicts(samples)[:distinct], sorted(counts), jobs, batch, workers)
+    build(folder, real_verdicts(samples), sorted(counts), jobs, batch, workers)
 
 
 if __name__ == "__main__":
