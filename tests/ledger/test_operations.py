@@ -71,7 +71,7 @@ def test_records_or_disks_are_lost_without_each_rule(plant, monkeypatch):
             try:
                 simulate_operations(seed)
             except Violation as violation:
-                if not re.search("had not recovered|had no seats", str(violation)):
+                if not re.search("had not recovered|had no seats|missed a move", str(violation)):
                     raise
 
 

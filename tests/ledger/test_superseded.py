@@ -13,10 +13,10 @@ __all__ = ["rig"]
 def three_are_superseded_once_marked(mark: Path) -> None:
     tick = Machine.tick
 
-    def unless_superseded(machine: Machine) -> None:
+    def unless_superseded(machine: Machine, missed: int) -> None:
         if machine.index < 3 and mark.exists():
             raise machine._register.superseded()
-        tick(machine)
+        tick(machine, missed)
 
     Machine.tick = unless_superseded
 
