@@ -45,7 +45,9 @@ def _rows(folder: Path, samples: list[VerdictRecord], ranges: int, start: int) -
         for parcel in wrap(verdicts, [None] * large.LOT, compress=True):
             for position, key in enumerate(parcel.keys, start):
                 keys[key[0] * ranges >> 8] += key + position.to_bytes(5)
-            sequence.append(tables, sequence.Row(start, start := position + 1, writer, parcel.content, [], []))
+            sequence.append(
+                tables, sequence.Row(start, start := position + 1, writer, parcel.content, [], [])
+            )
     for number, records in enumerate(keys):
         with (folder / f"{number}.keys").open("ab", buffering=0) as file:
             file.write(records)

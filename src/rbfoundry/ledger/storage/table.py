@@ -81,7 +81,9 @@ def _row_options(share: int, dense: bool) -> rocksdict.Options:
     blocks.set_block_size(16 << 10)
     blocks.set_index_type(rocksdict.BlockBasedIndexType.two_level_index_search())
     blocks.set_partition_filters(True)
+    blocks.set_metadata_block_size(32 << 10)
     blocks.set_cache_index_and_filter_blocks(True)
+    blocks.set_pin_l0_filter_and_index_blocks_in_cache(True)
     options, kinds = _FAMILIES["default"], rocksdict.DBCompressionType
     options.set_block_based_table_factory(blocks)
     options.set_compression_type(kinds.zstd() if dense else kinds.lz4())
