@@ -170,7 +170,7 @@ class Year:
 @click.command(help=__doc__)
 @click.argument("folder", type=click.Path(file_okay=False, exists=True, path_type=Path))
 @click.argument("counts", type=int, nargs=-1, required=True)
-@click.option("--look-ups", default=40_000, show_default=True)
+@click.option("--look-ups", default=10_000, show_default=True)
 @click.option("--copies/--no-copies", default=True, help="Also time a backup and a refill.")
 def main(folder: Path, counts: tuple[int, ...], look_ups: int, copies: bool) -> None:
     async def run(rig: Rig, count: int) -> None:

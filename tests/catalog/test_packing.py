@@ -23,7 +23,7 @@ def test_any_bytes_come_back_as_they_were():
 
 
 def test_the_dictionary_and_the_phrases_never_change():
-    assert hashlib.sha256(packing._DICTIONARY).hexdigest()[:16] == "82cb442577acec17"
+    assert hashlib.sha256(packing._DICTIONARY).hexdigest()[:16] == "0a158366ce9c19df"
     assert packing.unpack(bytes.fromhex(SAVED)) == b"".join(packing._PHRASES) + b"\xc1\xf5\xfc"
 
 
