@@ -271,4 +271,11 @@ _add("no earlier key proves a count", "an_image_takes_its_own_past_from_a_partne
      "pairs:_is_retired", "min(folder.closed, folder.settled[0])", "folder.closed")
 _add("a pair drains before it has settled", "a_liar_keeps_its_partner_from_settling_until_a_key_is_retired",
      _CHANGING + "_knows_its_earlier_keys", "", "return True")
+_add("a pair waits long for a liar", "a_silent_liar_does_not_hold_up_its_partners_alarms",
+     _SIGNING + "_pass", "not epoch.partner_may_lie", "True")
+_add("a pair waits for its own lost batch", "a_liar_has_kept_a_header_that_its_partner_has_lost",
+     _CONTEXT + "sure_count", "is_hearsay or ", "")
+_add("a key stays retired beside another folder",
+     "a_second_copy_hands_the_partner_what_a_retired_key_had_signed",
+     "pairs:_is_retired", "folder.rival[:2] < folder.settled", "True")
 # fmt: on

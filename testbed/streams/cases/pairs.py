@@ -4,6 +4,7 @@ from rbfoundry.controller.streams import wire
 from testbed.streams import lies
 from testbed.streams.cases.stage import A_WHILE, CRAMPED, SHARE, payloads, set_moods
 from testbed.streams.liar import payload_of
+from testbed.streams.tap import is_offer
 from testbed.streams.world import World
 
 
@@ -92,3 +93,41 @@ def an_image_takes_its_own_past_from_a_partner_that_may_lie():
     world.restore("a2", image)
     world.rest()
     assert world.missed("a2") and payloads(world, "a2")[-1] == calls[-1].payload
+
+
+def a_silent_liar_does_not_hold_up_its_partners_alarms():
+    world = World.running("lying-pair", liars="b", share=SHARE)
+    set_moods(world, lies.mute)
+    for _ in range(6):
+        assert world.who_has(world.send("a", SHARE // 4, urgent=True, wait=0.5).payload) == "a"
+
+
+def a_liar_has_kept_a_header_that_its_partner_has_lost():
+    """It never had the body, so it showed nothing of that batch while a recovered."""
+    world = World.running("lying-pair")
+    world.drop(lambda _sender, _receiver, message: is_offer(message))
+    lost = world.send("a", 3000, wait=0.1)
+    world.restore("a")
+    world.rest()
+    world.corrupt("b")
+    world.run(1)
+    header = world.tap.headers[bytes.fromhex(lost.id[:64])]
+    world["b"].say("a", wire.Counts(header.stream, False, 1, 1, 0, header))
+    world.run(1)
+    assert world.who_has(world.send("a", wait=A_WHILE).payload) == "a"
+
+
+def a_second_copy_hands_the_partner_what_a_retired_key_had_signed():
+    """The folder that stays has settled without that batch, and must still take it."""
+    world = World.running("lying-pair")
+    world.cut("a")
+    call = world.send("a", wait=1)
+    copy = world["a"].backup()
+    world.renew("a")
+    world.restore("a2")
+    world.rest()
+    world.cut(["a2"])
+    world.start_twin("a2", copy)
+    world.run(A_WHILE)
+    assert "b" in world.who_has(call.payload)
+    world.rest()

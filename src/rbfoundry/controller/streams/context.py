@@ -142,7 +142,9 @@ class Context:
         """
         now, epoch, counts = self.entered, self.epochs[row.stream.epoch], self.counts(row)
         lasting = now.reach(LASTING, counts, 0)
-        if self.may_be_split(row.stream):
+        # A liar may have kept a header, and no body, from a folder that this member has lost.
+        is_hearsay = now.partner_may_lie and row.lane.name == self.me.name and not self.folder.blank
+        if is_hearsay or self.may_be_split(row.stream):
             return lasting
         if not (has_ended := epoch.number < self.folder.closed):
             lasting = now.reach(SURVIVING, self.in_reach(counts), lasting)

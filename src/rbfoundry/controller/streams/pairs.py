@@ -40,16 +40,23 @@ def proven(context: Context, peer: Peer, row: Row, counts: Counts) -> Counts:
 
 
 def _is_retired(context: Context, peer: Peer, row: Row) -> bool:
-    """Whether the key may be a thief's by now, and this folder has had all that it signed in its time."""
+    """Whether the key may be a thief's by now, and this folder has had all that it signed in its time.
+
+    Another folder of its name may since have handed the partner more.
+    """
     stream, folder = row.stream, context.folder
     is_former = stream.name != peer.name and stream.origin.key != context.me.key
-    return is_former and stream.epoch < min(folder.closed, folder.settled[0])
+    return (
+        is_former
+        and stream.epoch < min(folder.closed, folder.settled[0])
+        and folder.rival[:2] < folder.settled
+    )
 
 
 def lost_until(lane: Lane) -> Place:
     """The end of the batches that the partner has proven and this folder lacks.
 
-    A folder that lacks one of its own name is the pair's one fault, so the partner's mark is true.
+    Only a lost folder can leave such a gap in its own name, so a mark up to there takes nothing away.
     """
     ends = (row.place(said.count) for row in lane.rows.values() for said in row.said.values())
     return max((end for end in ends if end.slot > lane.rows[end.order].at.held), default=NOWHERE)

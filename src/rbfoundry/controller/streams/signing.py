@@ -69,6 +69,7 @@ class _Queue:
         self.row: Row | None = None  # of the running stream
         self.unstable = _Backlog()
         self.unshared = _Backlog()  # the same, with those that a peer in step still lacks
+        self.light_at = 0.0  # when that last left half of the room
         self.slack = 0  # how much of that the origin does not wait for
 
     @property
@@ -81,6 +82,7 @@ class Signing:
     def __init__(self, context: Context, history: History, opening: Opening, confirming: Confirming) -> None:
         self._context, self._history, self._opening, self._confirming = context, history, opening, confirming
         self._queues = _Queue(), _Queue()
+        self._room = min(context.limits.window_bytes, context.share // 4)  # for each lane's backlog
         self._tickets = 0  # the highest that has been given out
         self._last_urgent = 0
         self._signed = 0  # the highest that has been signed
@@ -153,11 +155,17 @@ class Signing:
         """The origin also waits for connected peers that keep up, so that they miss nothing.
 
         In a pair it must, since it is a quorum alone. Elsewhere it waits only before their history would run
-        out, and never where a Byzantine peer could hold it back.
+        out, and never where a Byzantine peer could hold it back. A partner that may lie gets only a moment.
         """
         context, epoch, backlog = self._context, self._context.entered, queue.unshared
         count = row.at.stable
         queue.unstable.pass_to(count, context.now)
+        if 2 * backlog.weight < self._room or not epoch.partner_may_lie:
+            queue.light_at = context.now
+        elif context.now < (due := queue.light_at + context.timing.lag):
+            context.wake(due)
+        else:
+            backlog.pass_to(count, context.now)
         if backlog.base < count and (epoch.has_brief_quorums or not epoch.has_liars):
             queue.slack = (
                 0 if epoch.has_brief_quorums else context.limits.history_bytes // (4 * len(epoch.seats))
@@ -203,8 +211,7 @@ class Signing:
         return []
 
     def _sign(self, queue: _Queue, row: Row) -> bool:
-        context, unstable = self._context, queue.unstable
-        room = min(context.limits.window_bytes, context.share // 4)
+        context, unstable, room = self._context, queue.unstable, self._room
         # A writer gets its answers in order, so an alarm's waits for those of the lines that it passed.
         is_passed = not row.urgent and queue.waiting[0].line.counter < self._last_urgent
         if not (taken := self._take(queue, context.share * 3 // 4 if is_passed else room)):
