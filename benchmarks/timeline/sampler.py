@@ -41,8 +41,10 @@ def sample(root: psutil.Process) -> Sample:
             if named and (name := named[1].replace(" ", "-")) != role:
                 role, own[name] = name, times.user + times.system
             roles[process.pid] = role
-            if role:  # A command that started the cluster inherits the time of its roles when they end.
-                family[role] += sum(times[: 2 if role in _COMMANDS else 4])
+            if role in _COMMANDS:  # One that started the cluster inherits its roles, as they end.
+                family[role] = own[role]
+            elif role:
+                family[role] += sum(times[:4])
     sent = psutil.net_io_counters().bytes_sent
     return Sample(time.time(), psutil.cpu_times()._asdict(), sent, own, family)
 

@@ -104,7 +104,7 @@ def _use(machines: list[list[Sample]], start: float, end: float) -> Iterator[str
     """The states of the workers' cores. Idle time is charged to the central process that was saturated."""
     central = [_saturation(samples) for samples in machines]
     states, sent = Counter[str](), 0
-    for samples in (some for some in machines if any(role.startswith("worker") for role in some[-2].own)):
+    for samples in (some for some in machines if any("worker-1" in one.own for one in some)):
         for before, after in pairwise(samples):
             if start <= (middle := (before.time + after.time) / 2) <= end:
                 spent = {state: after.machine[state] - was for state, was in before.machine.items()}
