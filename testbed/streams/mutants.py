@@ -268,7 +268,8 @@ _add("a pair recovers at its partner's pace", "a_liar_never_serves_what_it_has_s
 _add("a retired key proves a count", "a_liar_passes_on_what_its_partners_retired_key_has_signed",
      "pairs:_is_retired", "", "return False")
 _add("no earlier key proves a count", "an_image_takes_its_own_past_from_a_partner_that_may_lie",
-     "pairs:_is_retired", "min(folder.closed, folder.settled[0])", "folder.closed")
+     "pairs:_is_retired", "min(folder.closed, folder.settled[0])", "folder.closed",
+     "pairs:_is_retired", "folder.rival[:2] < folder.settled", "True")
 _add("a pair drains before it has settled", "a_liar_keeps_its_partner_from_settling_until_a_key_is_retired",
      _CHANGING + "_knows_its_earlier_keys", "", "return True")
 _add("a pair waits long for a liar", "a_silent_liar_does_not_hold_up_its_partners_alarms",
