@@ -246,6 +246,9 @@ _add("4 a blank folder leaves its own slots", "a_copy_finishes_its_own_slot_besi
 _add("5 a held batch of an outranked stream is not vouched for",
      "a_batch_that_is_held_without_a_vote_goes_before_the_next_stream",
      _CONTEXT + "has_ended", "is_outranked or ", "")
+_add("5 a removed member vouches only after it has delivered",
+     "a_removed_member_votes_on_though_it_may_not_deliver",
+     _VOUCHING + "_passed", "", "return lower.at.done")
 _add("5 a stream ends in an epoch that may be closed", "a_retired_key_and_an_old_image_are_no_quorum",
      _CONTEXT + "has_ended", " and self.entered in self.trusted", "")
 

@@ -1,5 +1,6 @@
 """Changes of members and keys, and the closings that follow them."""
 
+from rbfoundry.controller.config import Limits
 from rbfoundry.controller.streams import wire
 from rbfoundry.controller.streams.batches import Batch
 from testbed.streams import lies
@@ -15,7 +16,7 @@ from testbed.streams.cases.stage import (
     listed_stream,
     set_moods,
 )
-from testbed.streams.designs import MAJORITY, mixed
+from testbed.streams.designs import BRACHA, MAJORITY, mixed
 from testbed.streams.liar import payload_of
 from testbed.streams.tap import is_offer, is_vote
 from testbed.streams.world import World
@@ -394,3 +395,23 @@ def a_batch_that_nobody_owes_is_not_confirmed():
     assert world.holders(call.payload) == {*"abe"} and not is_confirmed(world, call)
     world.rest()
     assert is_confirmed(world, call)
+
+
+def a_removed_member_votes_on_though_it_may_not_deliver():
+    """No lasting set runs, so d delivers nothing of e's first stream. The second needs its votes."""
+    world = World.running("liar-5", limits=Limits(slots=2), source=BRACHA)
+    world.crash("d")
+    world.send("e", wait=1)
+    world.restart("e")
+    world.run(1)
+    world.drop(all_data)
+    *_, call = [world.send("e", wait=0.1) for _ in range(5)]
+    world.crash("c")
+    world.change("abc", "two-crashes-3", via="a")
+    world.run(1)
+    world.start("d")
+    world.run(1)
+    world.drop(None)
+    world.run(3 * A_WHILE)
+    assert world.who_has(call.payload) == "ab"
+    world.rest()

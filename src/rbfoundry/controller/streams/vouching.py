@@ -44,7 +44,7 @@ class Vouching:
             self._vouch(row)
             if (skip_to := self._pulling.advance(row)) > at.count and self._may_skip(row):
                 self._skip(row, skip_to)
-        if is_due and at.done < at.count:
+        if at.done < at.count and self._is_due(row, delivers=True):
             self._deliver(row)
 
     def _unblock(self, row: Row) -> None:
@@ -71,20 +71,28 @@ class Vouching:
 
     # Rule 5.
 
-    def _is_due(self, row: Row) -> bool:
+    def _passed(self, lower: Row, delivers: bool) -> int:
+        """A removed member may be unable to deliver, and must still vouch, or it would soon stop voting."""
+        context = self._context
+        return lower.at.done if delivers or context.me in context.entered.bits else lower.at.count
+
+    def _is_due(self, row: Row, delivers: bool = False) -> bool:
         """Whether all that is known to be safe of the lane's lower streams is delivered."""
         if not row.at.count and not self._context.takes_in(row.stream):
             return False
-        lower = (each.stream.order for each in row.lane.unfinished if each.stream.order < row.stream.order)
+        lower = (
+            each.stream.order
+            for each, safe in row.lane.unfinished.items()
+            if each.stream.order < row.stream.order and self._passed(each, delivers) < safe
+        )
         return not self._waits_for(row, max(lower, default=None))
 
-    def _follows(self, row: Row, header: Header) -> bool:
+    def _follows(self, row: Row, header: Header, delivers: bool = False) -> bool:
         """Whether all that the batch comes after is delivered or missed. Nothing waits across force."""
         for order, slot in header.afters:
             lower = row.lane.rows.get(order)
-            if not (lower and lower.at.done >= slot) and not self._context.is_forced(
-                order.epoch, row.stream.epoch
-            ):
+            is_passed = lower and self._passed(lower, delivers) >= slot
+            if not is_passed and not self._context.is_forced(order.epoch, row.stream.epoch):
                 return not self._waits_for(row, order)
         return True
 
@@ -187,7 +195,7 @@ class Vouching:
                 continue
             record = self._history.held(row, at.done)
             is_decided = trusts_decision and self._voting.decision(row, at.done) == record.digest
-            if at.done >= limit and not is_decided:
+            if (at.done >= limit and not is_decided) or not self._follows(row, record.header, delivers=True):
                 break
             entry = self._log.add_batch(log_place(row, at.done), record.header.lines, signed_since)
             self._history.put_record(row, Record(record.digest, record.header, entry))
