@@ -5,7 +5,7 @@ It takes the steps of `core.step.Node`, on sets of drills. A test holds the two 
 
 from collections import defaultdict
 
-from rbfoundry.core.protocol import Action, Protocol, Test, ranks
+from rbfoundry.core.protocol import Action, Protocol, ranks
 from rbfoundry.core.step import LocalRule, Program
 from rbfoundry.live.drills.plans import Part
 
@@ -16,94 +16,87 @@ Message = tuple[int, int, int]  # type, value, and the drills in which it is sen
 
 class Player:
     def __init__(self, protocol: Protocol, me: int, part: Part, drills: int) -> None:
-        self._me, self._part = me, part
+        self._me, self._part, every = me, part, (1 << drills) - 1
         self._rules = Program(protocol, me).rules
-        self._honest = (1 << drills) - 1 ^ part.lying
-        self._phase = -1
-        self._news = False  # something has arrived, or a phase has begun, since the rules last ran
-        self._arrived: defaultdict[tuple[int, int, int], int] = defaultdict(int)  # by type, value and sender
-        self._fired: defaultdict[tuple[int, int], int] = defaultdict(int)  # by rule and value
-        self._sent: defaultdict[tuple[int, int, int], int] = defaultdict(int)  # by type, value and receiver
+        self._honest, self._phase = every ^ part.lying, -1
+        self._due: tuple[set[int], set[int]] = set(), set()  # by value: the rules that may have more to do
         self._locks = [[0, 0] for _ in protocol.types]  # by type and value
-        self._unsent = {  # by type, value and receiver: all its lies, at first
-            (kind, value, receiver): part.lying & drills
-            for kind, reach in enumerate(part.reach)
-            for receiver in reach.keys() - {me}
-            for value, drills in enumerate(reach[receiver])
-        }
+        # By type and senders, and by value: for each k from 0, the drills in which k or more have been heard.
+        self._heard: dict[tuple[int, int], tuple[list[int], list[int]]] = {}
+        self._testing = defaultdict[tuple[int, int], list[int]](list)  # the rules that read each of those
+        for number, rule in enumerate(self._rules):
+            for kind, count, senders in rule.tests:
+                self._testing[kind, senders].append(number)
+                for at_least in self._heard.setdefault((kind, senders), ([every], [every])):
+                    at_least += [0] * (count + 1 - len(at_least))
+        # By type, value and receiver. Its lies all leave at once.
+        self._unsent = defaultdict[tuple[int, int, int], int](int)
+        self._may_arrive: dict[tuple[int, int, int], int] = {}  # where it is neither lost nor sent already
+        for kind, reach in enumerate(part.reach):
+            for receiver, both in reach.items():
+                cut = part.cut[receiver]
+                lossy, alive = part.crashing | cut, every ^ cut & part.dead
+                for value, reached in enumerate(both):
+                    if receiver == me:
+                        self._may_arrive[kind, value, me] = every
+                    else:
+                        self._may_arrive[kind, value, receiver] = (every ^ lossy | reached) & alive
+                        self._unsent[kind, value, receiver] = part.lying & reached
 
     def enter(self, phase: int) -> None:
-        self._phase, self._news = phase, True
+        self._phase = phase
+        self._due[PHASES[phase]].update(range(len(self._rules)))
 
     def receive(self, sender: int, message: Message) -> None:
-        """It waits here until its phase."""
+        """It has no effect before its phase. A sender names each drill once for a type and a value."""
         kind, value, drills = message
-        self._arrived[kind, value, sender] |= drills
-        self._news |= self._phase >= 0 and value == PHASES[self._phase]
+        for (tested, senders), both in self._heard.items():
+            if tested == kind and senders >> sender & 1:
+                at_least = both[value]
+                for count in range(len(at_least) - 1, 0, -1):
+                    at_least[count] |= at_least[count - 1] & drills
+                self._due[value].update(self._testing[kind, senders])
 
     def run(self) -> dict[int, list[Message]]:
         """Take every send step of this phase. Returns the new messages by receiver."""
-        while self._news:
-            self._news = False
-            self._run_rules(PHASES[self._phase])
-        outgoing: defaultdict[int, list[Message]] = defaultdict(list)
-        for (kind, value, receiver), drills in self._unsent.items():
-            if fresh := drills & ~self._sent[kind, value, receiver]:
-                self._sent[kind, value, receiver] |= fresh
-                outgoing[receiver].append((kind, value, fresh))
-        self._unsent = {}
+        value = PHASES[self._phase]
+        while self._phase >= 0 and self._due[value]:
+            rule = self._rules[self._due[value].pop()]
+            if rule.action is not Action.DELIVER and rule.targets and (drills := self._holds(rule, value)):
+                locks = self._locks[rule.type]
+                unlocked = drills ^ drills & locks[1 - value]
+                locks[value] |= unlocked
+                self._send(rule, value, drills if rule.action is Action.RELAY else unlocked)
+        outgoing = defaultdict[int, list[Message]](list)
+        for (kind, carried, receiver), drills in self._unsent.items():
+            if drills:
+                outgoing[receiver].append((kind, carried, drills))
+        self._unsent.clear()
         return outgoing
 
     def deliver(self) -> tuple[int, int]:
         """After the last phase: the drills in which this node delivers 0, and those in which 1."""
         may = [0, 0]
-        for value in (0, 1):
-            counted: dict[tuple[int, int], list[int]] = {}
-            for rule in self._rules:
-                if rule.action is Action.DELIVER:
-                    may[value] |= self._holds(rule, value, counted)
+        for rule in self._rules:
+            for value in (0, 1) if rule.action is Action.DELIVER else ():
+                may[value] |= self._holds(rule, value)
         one = may[1] & (self._part.prefers_one | ~may[0])
         return may[0] & ~one, one
 
-    def _run_rules(self, value: int) -> None:
-        counted: dict[tuple[int, int], list[int]] = {}
-        for number, rule in enumerate(self._rules):
-            if rule.action is Action.DELIVER or not rule.targets:
-                continue
-            if fresh := self._holds(rule, value, counted) & ~self._fired[number, value]:
-                self._fired[number, value] |= fresh
-                locks = self._locks[rule.type]
-                unlocked = fresh & ~locks[1 - value]
-                locks[value] |= unlocked
-                self._send(rule.type, value, rule.targets, fresh if rule.action is Action.RELAY else unlocked)
-
-    def _send(self, kind: int, value: int, receivers: int, drills: int) -> None:
+    def _send(self, rule: LocalRule, value: int, drills: int) -> None:
         """A message that no rule counts is left out."""
-        part = self._part
-        for receiver in part.reach[kind].keys() & ranks(receivers):
-            if receiver == self._me:
-                self.receive(receiver, (kind, value, drills))
-            else:
-                cut = part.cut[receiver]
-                lost = (part.crashing | cut) & ~part.reach[kind][receiver][value] | cut & part.dead
-                key = kind, value, receiver
-                self._unsent[key] = self._unsent.get(key, 0) | drills ^ drills & lost
+        for receiver in ranks(rule.targets):
+            if fresh := drills & self._may_arrive.get(key := (rule.type, value, receiver), 0):
+                self._may_arrive[key] ^= fresh
+                if receiver == self._me:
+                    self.receive(receiver, (rule.type, value, fresh))
+                else:
+                    self._unsent[key] |= fresh
 
-    def _holds(self, rule: LocalRule, value: int, counted: dict[tuple[int, int], list[int]]) -> int:
+    def _holds(self, rule: LocalRule, value: int) -> int:
         drills = self._honest if rule.tests or value == 0 else 0
-        for test in rule.tests:
-            if (test.type, test.senders) not in counted:
-                counted[test.type, test.senders] = self._count(test, value)
-            at_least = counted[test.type, test.senders]
-            drills &= at_least[test.count] if test.count < len(at_least) else 0
+        for kind, count, senders in rule.tests:
+            drills &= self._heard[kind, senders][value][count]
+            if self._phase == 0:
+                drills &= self._part.early[kind]
         return drills
-
-    def _count(self, test: Test, value: int) -> list[int]:
-        """For each k from 0, the drills in which k or more of the test's senders have been heard."""
-        at_least = [self._part.early[test.type] if self._phase == 0 else self._honest]
-        for sender in ranks(test.senders):
-            if heard := self._arrived.get((test.type, value, sender)):
-                at_least.append(0)
-                for count in range(len(at_least) - 1, 0, -1):
-                    at_least[count] |= at_least[count - 1] & heard
-        return at_least
