@@ -28,8 +28,10 @@ class Play:
         self._false_starts: list[tuple[float, str]] = []
         self._lost_machine = False
 
-    async def perform(self, part: Callable[[Script], Awaitable[None]], rng: Random, deadline: float) -> None:
-        """Every try makes the same random choices."""
+    async def perform(
+        self, part: Callable[[Script], Awaitable[None]], rng: Random, deadline: float, *, keeps: bool
+    ) -> None:
+        """Every try makes the same random choices. If it `keeps` its processes, another play may use them."""
         for _ in range(_TRIES):
             self._stage = Stage(self._subject, self._seed, self._hosts, self._seconds)
             self.script, self.unfinished, spoiled = Script(self._stage, copy(rng)), "", False
@@ -37,7 +39,7 @@ class Play:
             try:
                 async with asyncio.timeout_at(deadline):
                     await part(self.script)
-                at_rest = not self.script.findings
+                at_rest = keeps and not self.script.findings
             except TimeoutError:
                 self.unfinished = f"the nodes were not quiet after {self._seconds:g} seconds"
             except (NodeLost, NodeFailed) as error:

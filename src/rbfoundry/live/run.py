@@ -162,9 +162,9 @@ async def _run(
                 (partial(Script.under_faults, placement=each, with_drills=number == 0), models)
                 for number, (each, models) in enumerate(drawn.items())
             ]
-        for part, models in parts:
+        for number, (part, models) in enumerate(parts, 1):
             plays.append(last := Play(subject, models, hosts or [local], seed, seconds))
-            await last.perform(part, rng, deadline)
+            await last.perform(part, rng, deadline, keeps=bool(hosts) or number < len(parts))
             if last.script.findings or last.unfinished:
                 break
     finally:
