@@ -90,9 +90,9 @@ def test_learning_changes_no_earlier_library_and_counts_a_shape_once():
 
 
 def test_a_withdrawn_verdict_leaves_no_shape_and_no_lesson():
-    problem = problem_of("triangle-9").from_origin("c1")
+    problem = ring([2, 3, 4], [SHELF])
     note = until(searching(problem, budget=BRIEF, library=taught("a1")))[-1].note
-    learned = taught("a1").learned("c1", note).with_shelves({}).shelf(SHELF).refitted()
+    learned = taught("a1").learned("c1", note).shelf(SHELF).refitted()
     before, after = taught("a1").shelf(SHELF), learned.without({"c1"})
     assert learned.lessons and learned.weights != before.weights
     assert [one.shape for one in after.entries] == [one.shape for one in before.entries]

@@ -197,7 +197,8 @@ class Annealer:
         cooling, native = self._cooling, self._tactics
         native.heat = unit * heat
         native.toll, native.flip_toll = cooling.toll * native.heat, cooling.flip_toll * native.heat
-        native.weight, native.late_weight = unit * cooling.weight, unit * cooling.late_weight
+        native.weight = unit * cooling.weight * pressure**cooling.firmness
+        native.late_weight = unit * cooling.late_weight
         native.rise, native.late_rise = unit * pressure * cooling.rise, unit * pressure * cooling.late_rise
         native.growth = cooling.growth * pressure
         native.tidying = heat == cooling.quench_heat

@@ -24,8 +24,15 @@ class Ground:
     def __init__(self, problem: Problem, limits: Limits, seed: int, tactics: PlanTactics) -> None:
         self.problem, self.limits, self.tactics, self.random = problem, limits, tactics, Random(seed)
         self.layout, self.most_sends = Layout(problem, limits.max_delay), limits.max_sends or 0
-        self.voting, self.unit = Voting(self.layout, self.random), usual_price(self.layout)
         self.enough = 0
+
+    @cached_property
+    def voting(self) -> Voting:
+        return Voting(self.layout, self.random)
+
+    @cached_property
+    def unit(self) -> float:
+        return usual_price(self.layout)
 
     @cached_property
     def sites(self) -> list[int]:

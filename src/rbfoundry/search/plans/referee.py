@@ -24,6 +24,7 @@ from rbfoundry.search.tidy import arranged
 
 _CHECK_SECONDS, _CHECK_STATES = 2.0, 5_000_000
 _MOST_STRETCH = 4  # of that time, from one try to the next on a busy machine
+_FAR_CHEAPER = 0.85  # times the best price: such a plan counts as a first one
 _MANY_PLACEMENTS = 1000  # with more, even a plain plan may need longer
 
 
@@ -73,7 +74,7 @@ class PlanReferee:
             return None
         if not self._limits.admit(charged) or (self.best and charged[:2] >= self.best[:2]):
             return charged
-        is_first = not self.best and charged.price < self._least_oversized
+        is_first = charged.price < _FAR_CHEAPER * min(self.price, self._least_oversized)
         messages, steps = reckoned = cost(protocol, problem.adversary)
         check = partial(self._check, protocol, problem.adversary, max_states=_CHECK_STATES, cost=reckoned)
         verdict = _within_cpu_time(check)

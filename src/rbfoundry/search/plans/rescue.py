@@ -42,11 +42,11 @@ class Rescue:
                 _Sideline(Constructions(ground.layout, ground.voting, ground.random).run, offer, 1)
             )
 
-    def steps_due(self, price: float) -> int:
+    def steps_due(self, price: float, is_far_off: bool) -> int:
         """Of the sidelines, now that the others have taken a step and this is the best price."""
         self._waited += 1
         is_needed = price == math.inf and self._waited > 2 * self._ground.tactics.head_start
-        for sideline in self._sidelines:
+        for sideline in () if is_far_off and price < math.inf else self._sidelines:
             sideline.due += _MOST_SHARE * sideline.share(price, is_needed)
         return sum(int(sideline.due) for sideline in self._sidelines)
 

@@ -5,7 +5,7 @@ Its clock counts steps, so a seed gives the same search on any machine.
 
 import math
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 
 from msgspec.structs import replace
@@ -25,24 +25,25 @@ from rbfoundry.search.plans.links import DENSE_WRITERS
 from rbfoundry.search.plans.referee import PlanReferee
 from rbfoundry.search.plans.rescue import Rescue
 from rbfoundry.search.plans.shapes.library import Library
+from rbfoundry.search.plans.shapes.placing import Kin
 from rbfoundry.search.plans.shapes.shape import Shape
 
 _LINES = 6  # that are kept
 _HOPE = 1.03  # times the best price: a run that cannot end below this is given up
 _DOUBT = 1.15  # times its energy, which a line with flaws may well end at
-_GUESSED_SHARE = 0.3  # of the new starts, from another origin's plan
 _ALIKE_SHARE, _READ_SHARE = 0.4, 0.2  # of a committee's variants: one like it, and its plan as a wiring
 
 
 class PlanSearch:
-    def __init__(self, ground: Ground, library: Library, checker: Callable[..., Verdict]) -> None:
+    def __init__(
+        self, ground: Ground, library: Library, kin: Sequence[Kin], checker: Callable[..., Verdict]
+    ) -> None:
         self._ground, self._tactics, self._random = ground, ground.tactics, ground.random
         self.referee = PlanReferee(ground.problem, ground.limits, checker)
-        self._repairs, self._committees = Repairs(ground, library), Committees(ground)
+        self._repairs, self._committees = Repairs(ground, library, kin), Committees(ground)
         self._rescue = Rescue(ground, checker, self._take_rules)
         self._lines: list[Line] = []
-        self._seeds: deque[Net] = deque()  # that are thought to be right
-        self.guesses: Iterator[Net] = iter(())  # that are not
+        self._seeds: deque[Net] = deque()
         self._walked = math.inf  # the price of the last plan that was passed to a walk
         self.clock = 0
 
@@ -64,7 +65,7 @@ class PlanSearch:
         tactics, length = self._tactics, self._tactics.first_steps * self._ground.difficulty
         while True:
             for _ in self._act(round(length) or 1):
-                for _ in range(1 + self._rescue.steps_due(self.price)):
+                for _ in range(1 + self._rescue.steps_due(self.price, self.is_far_off)):
                     self.clock += 1
                     yield False
                     self._rescue.step()
@@ -96,7 +97,7 @@ class PlanSearch:
         tactics, price, line = self._tactics, self.price, self._promising()
         promise = self._repairs.promise(price)
         if self._seeds:
-            return self._take_up(self._seeds.popleft(), steps, is_right=True)
+            return self._take_up(self._seeds.popleft(), steps)
         if price == math.inf and self.clock and self._rescue.has_flood:
             return self._build()
         if self._repairs.count < tactics.opening and promise > 0.5:
@@ -110,7 +111,7 @@ class PlanSearch:
             self._build: tactics.rescue_odds * (price == math.inf and self._rescue.may_build(self.clock)),
         }
         if line:
-            odds[partial(self._go_on, line, steps)] = 1
+            odds[partial(self._go_on, line, steps)] = 1 / (1 + line.idle) ** tactics.boredom
             odds[partial(self._vary, line, steps)] = tactics.variant_odds * (price < math.inf)
             odds[self._walk] = tactics.walk_odds * (price < self._walked)
         return self._random.choices(list(odds), list(odds.values()))[0]()
@@ -152,8 +153,6 @@ class PlanSearch:
     def _start_afresh(self, steps: int) -> Iterator[None]:
         if not self._committees.is_spent and self._random.random() < self._committee_share():
             yield from self._try((yield from self._committees.fresh()), steps, 1)
-        elif self._random.random() < _GUESSED_SHARE and (guess := next(self.guesses, None)):
-            yield from self._take_up(guess, steps, is_right=False)
         else:
             yield from self._try((yield from WiringLine.fresh(self._ground)), steps, 1)
 
@@ -186,23 +185,24 @@ class PlanSearch:
             net = yield from line.net()
             yield from self._try(WalkLine.started(self._ground, net, is_right=True), 0, 0, line.parent)
 
-    def _take_up(self, net: Net, steps: int, *, is_right: bool) -> Iterator[None]:
+    def _take_up(self, net: Net, steps: int) -> Iterator[None]:
         line = yield from WiringLine.reading(self._ground, net)
         yield from self._try(line, steps, self._tactics.repair_warmth)
-        yield from self._try(WalkLine.started(self._ground, net, is_right=is_right), 0, 0)
+        yield from self._try(WalkLine.started(self._ground, net, is_right=True), 0, 0)
 
     def _build(self) -> Iterator[None]:
         flaws, net = yield from self._rescue.built()
-        if not any(flaws):
+        yield from self._try(WalkLine.started(self._ground, net, is_right=not any(flaws)), 0, 0)
+        if not any(flaws) and self.price == math.inf:  # It has more signals than a walk allows.
             self._judged(partial(self.referee.judge, net), None)
-        yield from self._try(WalkLine.started(self._ground, net, is_right=False), 0, 0)
 
     def _take_rules(self, rules: list[Rule]) -> Charges | None:
+        """If it is the most promising plan, it is a seed even if it is late, since a repair can mend that."""
         ground, before = self._ground, self.price
         net = to_net(Protocol("plan", ground.layout.n, (), (), tuple(rules)))
         shape = (lambda: net_shape(ground, self.referee.best, net)) if net else None
         charges = self._judged(partial(self.referee.judge_rules, rules), shape)
-        if net and charges and charges.price < before:  # It may be late, which a repair can mend.
+        if net and charges and charges.price < min([before, *(_DOUBT * one.energy for one in self._lines)]):
             self._seeds = deque([net])
         return charges if charges and ground.limits._replace(budget=None).admit(charges) else None
 

@@ -105,6 +105,7 @@ class Cooling(Struct, frozen=True):
     least_ending: float = 7  # slices more
     overtime: float = 8  # the most endings
     pressure: float = 3  # by which the weights have grown after one
+    firmness: float = 0.6  # the power of that by which a new scenario's first weight has
     quench: float = 0.15
     quench_patience: int = 8  # slices, for which it goes on after a gain
     quench_heat: float = 0.01
@@ -157,13 +158,17 @@ class PlanTactics(Struct, frozen=True):
 
     walk: Tactics = _WALK
     cooling: Cooling = _LEARNED
-    stubborn: Cooling = Cooling(least_ending=10)  # for a line that its first run has left with flaws
+    stubborn: Cooling = Cooling(
+        weight=2.5, rise=0.15, focus=0.45, starving=0.6, most_flaws=200
+    )  # for a line that its first run has left with flaws
     committee: CommitteeTactics = CommitteeTactics()
     moves_traces: bool = True
 
     # The placer's tournament: how many shapes go into each round, and their edits.
     rounds: tuple[tuple[int, int], ...] = ((80, 150), (16, 900))
     scattered_rounds: tuple[tuple[int, int], ...] = ((120, 300), (16, 2000))  # if units cut across the sites
+    kin: int = 4  # plans of the network's other origins, which are shapes too
+    kin_bias: float = 0.95  # a factor in their forecasts
     enough_shapes: int = 400  # with fewer, it also takes those of like faults
 
     # The search opens with the repair of a few shapes. Its later runs grow longer.
@@ -184,9 +189,10 @@ class PlanTactics(Struct, frozen=True):
     calm: float = 0.4
 
     # The odds of what is done next, against 1 for another run of a good line.
+    boredom: float = 1  # the power of its idle runs by which those odds fall
     shape_odds: float = 1.0
     shape_tolerance: float = 0.06
-    fresh_odds: float = 0.05
+    fresh_odds: float = 0.1
     variant_odds: float = 0.2
     walk_odds: float = 0.15
     rescue_odds: float = 1.0  # of a new start, while there is no plan or no shape

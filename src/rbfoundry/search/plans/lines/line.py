@@ -78,7 +78,10 @@ def shape_of(
     voters: Sequence[int],
     rules: Rules,
 ) -> Shape:
-    nodes, slowness = range(ground.layout.n), ((charges and charges.delay) or 0) / ground.least_delay
+    nodes, slowness = (
+        range(ground.layout.n),
+        charges.delay / ground.least_delay if charges and charges.delay else 0,
+    )
     site = [next(at for at, site in enumerate(ground.sites) if site >> node & 1) for node in nodes]
     fellows = tuple(ground.layout.fellows)
     return Shape(

@@ -1,6 +1,7 @@
 """Turns the library's shapes into lines, the most promising first, and records what the ranker can learn."""
 
 import math
+from collections.abc import Sequence
 from functools import cached_property
 from typing import NamedTuple
 
@@ -11,7 +12,7 @@ from rbfoundry.search.plans.lines.walk import WalkLine
 from rbfoundry.search.plans.lines.wiring import WiringLine
 from rbfoundry.search.plans.shapes.faults import shelf_name
 from rbfoundry.search.plans.shapes.library import Library
-from rbfoundry.search.plans.shapes.placing import Placed, Placer
+from rbfoundry.search.plans.shapes.placing import Kin, Placed, Placer
 from rbfoundry.search.plans.shapes.shape import CommitteeRules, Lesson, Note, Shape, WiringRules
 
 _LESSONS = 8  # in one note
@@ -28,8 +29,8 @@ class _Repair(NamedTuple):
 
 
 class Repairs:
-    def __init__(self, ground: Ground, library: Library) -> None:
-        self._ground, self._waiting = ground, Placer(ground, library).ranked()
+    def __init__(self, ground: Ground, library: Library, kin: Sequence[Kin] = ()) -> None:
+        self._ground, self._waiting = ground, Placer(ground, library, kin).ranked()
         self._made: list[_Repair] = []
 
     @property

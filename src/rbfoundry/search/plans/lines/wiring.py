@@ -7,7 +7,7 @@ from operator import or_
 
 import numpy as np
 
-from rbfoundry.core.protocol import ranks
+from rbfoundry.core.protocol import mask, ranks
 from rbfoundry.language.tariff import Charges
 from rbfoundry.search.nodes.net import Net
 from rbfoundry.search.plans._native import lib
@@ -104,6 +104,13 @@ class WiringLine(Line):
             self._best, steps, warmth, min(bar, self.price), self._ground.enough
         )
         self._best = min(ended, self._best, key=lambda one: (not one.charges, one.energy))
+
+
+def wiring_shape(ground: Ground, net: Net) -> Shape:
+    """Of the wiring that is nearest to a net."""
+    heard, flipped = wiring = _with_near_flipped(read(net, ground.layout), ground)
+    voters = wiring.likely_voters()
+    return shape_of(ground, None, heard, mask(voters), voters, WiringRules(tuple(flipped), True, b""))
 
 
 def _with_near_flipped(wiring: Wiring, ground: Ground) -> Wiring:

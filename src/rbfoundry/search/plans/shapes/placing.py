@@ -4,10 +4,10 @@ It is a tournament. Every shape has its sites matched, and the best then have th
 briefly. Shapes come from the problem's own shelf, and from its nearest kin while that is thin.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,9 +19,9 @@ from rbfoundry.search.plans._native import ffi, lib
 from rbfoundry.search.plans.ground import Ground
 from rbfoundry.search.plans.shapes.faults import distance, shelf_name
 from rbfoundry.search.plans.shapes.library import Entry, Library
-from rbfoundry.search.plans.shapes.outlines import OUTLINE, SLOWNESS_STEPS
+from rbfoundry.search.plans.shapes.outlines import OUTLINE, SLOWNESS_STEPS, outline_of
 from rbfoundry.search.plans.shapes.ranker import MESSAGE_FEATURES, MISFITS, NODE_FEATURES
-from rbfoundry.search.plans.shapes.shape import ENGINES, CommitteeRules, Shape, unpacked_shape
+from rbfoundry.search.plans.shapes.shape import ENGINES, CommitteeRules, Shape, packed, unpacked_shape
 
 GONE: int = lib.GONE
 _PLACING = np.dtype(
@@ -32,6 +32,13 @@ _MOST_DISTANCE, _MOST_SHELVES = 3.5, 4
 _LOSSES = 5  # the first features of a message, which say that it is lost
 _DEAR = 2  # units
 _NO_LINK = 10  # units, for a new node's writers
+
+
+class Kin(NamedTuple):
+    """A shape from this very network, with the places at which its placing begins."""
+
+    shape: Shape
+    places: list[int]
 
 
 @dataclass
@@ -49,7 +56,7 @@ class Placed:
 
 
 class Placer:
-    def __init__(self, ground: Ground, library: Library) -> None:
+    def __init__(self, ground: Ground, library: Library, kin: Sequence[Kin] = ()) -> None:
         self._ground, own = ground, shelf_name(ground.problem)
         self._weights = np.array(library.shelf(own).weights)
         self._entries: list[Entry] = []
@@ -63,6 +70,12 @@ class Placer:
             )
             self._entries += shelf.entries
             outlines, distances = outlines + shelf.outlines, distances + [far] * len(shelf.entries)
+        self._kin = kin
+        self._entries += (Entry(b"", packed(one.shape)) for one in kin)
+        outlines, distances = (
+            outlines + b"".join(outline_of(one.shape) for one in kin),
+            distances + [0] * len(kin),
+        )
         self._outlines, self._distances = np.frombuffer(outlines, OUTLINE), np.array(distances)
 
     def ranked(self) -> Iterator[Placed]:
@@ -73,9 +86,10 @@ class Placer:
         waiting["shape"] = np.arange(len(waiting))
         is_apt = self._outlines["engine"] == ENGINES.index(CommitteeRules)
         is_apt = is_apt if self._ground.is_dense else ~is_apt | self._ground.suits_committees
-        if not len(waiting := waiting[is_apt | (self._distances == 0)]):
-            return
-        waiting = self._round(waiting, 0)
+        kin = waiting[len(waiting) - len(self._kin) :].copy()
+        for placing, (_, places) in zip(kin, self._kin, strict=True):
+            placing["place"][: len(places)] = places
+        waiting = np.concatenate([kin, self._round(waiting[is_apt | (self._distances == 0)], 0)])
         is_scattered = any(
             ours & ~site for ours, site in zip(self._ground.layout.fellows, self._mates, strict=True)
         )
@@ -84,12 +98,13 @@ class Placer:
             best = waiting
             for kept, edits in tactics.scattered_rounds if is_scattered else tactics.rounds:
                 best = self._round(best[:kept], edits)
+                best = best[np.sort(np.unique(best["shape"], return_index=True)[1])]
             yield from map(self._placed, best)
             waiting = waiting[~np.isin(waiting["shape"], best["shape"])]
 
     def _round(self, placings: NDArray[Any], edits: int) -> NDArray[Any]:
         """Places them further, and sorts them by their forecasts."""
-        parts, outlines = [], ffi.from_buffer("Outline[]", self._outlines)
+        parts, outlines = [placings[:0]], ffi.from_buffer("Outline[]", self._outlines)
         for engine, weights in enumerate(self._weights):
             if len(some := placings[self._outlines["engine"][placings["shape"]] == engine]):
                 seed = self._ground.random.getrandbits(64)
@@ -102,6 +117,9 @@ class Placer:
                     seed,
                 )
                 some["forecast"] += self._shape_features[some["shape"]] @ weights[_ENDS[-1] :]
+                some["forecast"][some["shape"] >= len(self._entries) - len(self._kin)] *= (
+                    self._ground.tactics.kin_bias
+                )
                 parts.append(some)
         placings = np.concatenate(parts)
         return placings[np.argsort(placings["forecast"], kind="stable")]
