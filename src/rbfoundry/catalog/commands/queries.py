@@ -87,7 +87,6 @@ class PlanStart(Record, frozen=True):
     names: list[tuple[str, ...]]
     orders: list[Order]
     teaches: bool
-    is_proven: bool = False
 
 
 class Starts(Record, frozen=True):
