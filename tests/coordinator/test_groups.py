@@ -106,6 +106,18 @@ def test_a_search_that_still_gains_when_its_turn_ends_gets_another():
     assert world.prices("r") == everywhere(price(GOOD)) and len(world.finished(TaskJob)) > 1
 
 
+def test_in_a_batch_that_turn_goes_on_with_the_same_search():
+    world, searchers = Networked(3), set()
+    name, *others = batch(world, [tariff(20 + number) for number in range(20)])
+    for number in range(len(others)):
+        world.find_plan(DEAR, LOCAL, tariff(21 + number))
+    for core in 6, 5, 4:
+        world.find_plan(committee(8, core=core))
+        world.run(STALL - TICK)
+        searchers.add(world.searchers[name, "a1"])
+    assert len(searchers) == 1 and [job.request for job in world.finished(TaskJob)].count(name) == 1
+
+
 def test_groups_of_one_design_are_searched_once():
     world = Networked(8)
     names = batch(world, [PAIR.replace('"b4"', f'"z{number}"') for number in range(3)])

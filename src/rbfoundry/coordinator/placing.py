@@ -192,9 +192,11 @@ class Placing:
             if (worker := next(workers.having(suits(line), lightest), None)) is None:
                 lines.remove(line)
                 continue
+            for holder in filter(None, map(workers.get, groups.holders(line))):
+                if holder.load and is_spare(holder.load):
+                    worker = holder
             width = max(given[line.name], line.tasks + workers.count(is_spare), 1)
-            if job := groups.cut(line, width, worker.familiar):
-                worker.familiar = tuple(part.problem_id for part in job.parts)
+            if job := groups.cut(line, width, worker.name):
                 self._give(worker, JobOrder(job, next(self._numbers), awaited=True))
                 self._backlog.start(job.id)
             yield

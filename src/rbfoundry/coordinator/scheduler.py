@@ -219,7 +219,7 @@ class Scheduler:
             self.placing.take(worker, job_id)
             return True
         if on_network := own_to_tell(job):
-            self.groups.reported(on_network, report, len(self.workers.usable))
+            self.groups.reported(on_network, report, worker.name, len(self.workers.usable))
             worker.checked += sum(turn.effort.checked for turn in report.turns)
         elif isinstance(job, ProblemJob):
             self.searches.reported(job, report)

@@ -74,8 +74,6 @@ class WorkerRecord:
     """When it was given that search."""
     seniority: Seniority = Seniority.NO_SEARCH
     jobs: dict[str, JobOrder] = field(default_factory=dict)
-    familiar: tuple[ProblemId, ...] = ()
-    """The problems of its last task, whose searches it may still have in memory."""
     job_at: float = -math.inf
     """When it was last given one that a request waits for."""
     lost_with: tuple[str, tuple[str, ...]] | None = None

@@ -317,7 +317,8 @@ class Task:
             c.Offer(session.stamp, evidence, plan=plan, arrival=candidate.arrival or None)
             for (_, candidate), (plan, evidence) in zip(chosen, proved, strict=True)
         )
-        if self._job.yields:
+        # A worker that can go on with a search stays free for that.
+        if self._job.yields and all(one.has_stopped for one in self._origins.values() if one.searcher):
             self._note_saving()
         with self._stage("save"):
             receipt = await session.write_patiently(c.OfferAll(session.stamp, offers))

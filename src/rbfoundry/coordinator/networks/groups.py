@@ -10,7 +10,7 @@ search does (shares.py), and runs as many tasks as it is given.
 
 import math
 from collections import Counter
-from collections.abc import Collection, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from enum import IntEnum
 
@@ -173,8 +173,8 @@ class Groups:
         for group in groups:
             self._review(group)
 
-    def reported(self, job: TaskJob | ProveJob, report: JobReport, workers: int) -> None:
-        """A job has advanced, or is done. The cluster has so many `workers`."""
+    def reported(self, job: TaskJob | ProveJob, report: JobReport, worker: str, workers: int) -> None:
+        """A worker's job has advanced, or is done. The cluster has so many `workers`."""
         if isinstance(job, ProveJob):
             if (search := self.searches.get(job.problem_id)) and (proof := search.proofs.get(job.id)):
                 was_large = proof.large
@@ -187,7 +187,7 @@ class Groups:
                 self._hear(group, job, turn)
             if report.undecided:
                 self._give_up(group, job, report.why)
-            self._end(group, job, turns if job.generation == self.generation else {})
+            self._end(group, job, turns if job.generation == self.generation else {}, worker)
             self._note_hopeless(group, workers)
             self._stir(job.request)
 
@@ -249,7 +249,7 @@ class Groups:
                 search.begin_turn(stake, self.clock)
                 group.line.turns += 1
 
-    def _end(self, group: Group, job: TaskJob, turns: dict[ProblemId, Turn]) -> None:
+    def _end(self, group: Group, job: TaskJob, turns: dict[ProblemId, Turn], worker: str = "") -> None:
         del group.tasks[job.id]
         group.line.tasks -= 1
         group.line.extras.discard(job.id)
@@ -260,7 +260,7 @@ class Groups:
             if part.cpu_seconds:
                 search.settle(self.clock)
                 was_ripe = search.aim(stake).ripe
-                search.end_turn(stake, turns.get(search.id))
+                search.end_turn(stake, turns.get(search.id), worker)
                 group.line.turns -= 1
                 its_round = search.rounds.get(stake.goal)
                 if (
@@ -385,8 +385,12 @@ class Groups:
     def is_searching(self) -> bool:
         return any(line.tasks or line.queue for line in self.lines.values())
 
-    def cut(self, line: Line, workers: int, familiar: Collection[ProblemId]) -> TaskJob | None:
-        """The next task of a line that has so many `workers`, for one that has just searched the `familiar`.
+    def holders(self, line: Line) -> Iterator[str]:
+        """The workers that could go on with a search of the line's first request."""
+        return (self.searches[name].holder for name in self.open[line.queue.first].needs)
+
+    def cut(self, line: Line, workers: int, worker: str) -> TaskJob | None:
+        """The next task of a line that has so many `workers`, for one of them.
 
         None if the line's first request has turned out to need none, or none as urgently.
         """
@@ -395,7 +399,11 @@ class Groups:
         wanted = [(name, need) for name, (its_own, need) in group.needs.items() if its_own <= urgency]
         searched = sorted(
             ((name, need) for name, need in wanted if need),
-            key=lambda one: (group.stakes[one[0]].turns, one[0] not in familiar, self._had(group, one[0])),
+            key=lambda one: (
+                group.stakes[one[0]].turns,
+                self.searches[one[0]].holder != worker,
+                self._had(group, one[0]),
+            ),
         )
         most = math.ceil((len(line.owed) + line.turns) / workers) if urgency is Urgency.OWED else 1
         chosen = [*searched[: max(1, most)], *((name, need) for name, need in wanted if need is None)]

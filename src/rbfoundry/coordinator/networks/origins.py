@@ -99,9 +99,12 @@ class OriginSearch:
     proofs: dict[str, Proof] = field(default_factory=dict)
     proved: set[str] = field(default_factory=set)
     """The proofs that have ended, so that none is ordered twice."""
+    holder: str = ""
+    """The worker whose turn was cut short in the lead, and which can go on with it."""
     timed: int = 0
     """The requests with a `--time` that have had a worker. Their clock runs on while they wait for one."""
     streams: int = 0
+    """The turns that have begun."""
 
     @property
     def record(self) -> SearchRecord:
@@ -140,13 +143,15 @@ class OriginSearch:
         self.timed += stake.goal.is_timed and not stake.has_begun
         stake.has_begun = True
 
-    def end_turn(self, stake: Stake, turn: Turn | None) -> None:
+    def end_turn(self, stake: Stake, turn: Turn | None, worker: str) -> None:
         """A turn is None if it was dropped, or its plans may since have gone."""
         its_round = self.rounds[goal := stake.goal]
         its_round.running -= 1
         stake.turns -= 1
-        if turn and turn.best:
-            its_round.leader = min(its_round.leader, (rank_of(stake.question, turn.best.costs), turn.is_cut))
+        if turn and turn.effort.cpu_seconds:
+            rank = rank_of(stake.question, turn.best.costs) if turn.best else Round(0.0).leader[0]
+            if (rank, turn.is_cut) <= its_round.leader:
+                its_round.leader, self.holder = (rank, turn.is_cut), worker * turn.is_cut
         aim, is_default = self.aim(stake), not (goal.first or goal.is_timed)
         is_last = not (its_round.running or self.lacks_seeds(stake))
         if is_last:
@@ -204,10 +209,10 @@ class OriginSearch:
         )
 
     def lacks_seeds(self, stake: Stake) -> bool:
-        """Whether its round is owed more turns, because many groups would gain by a cheaper plan."""
-        its_round, goal = self.rounds[stake.goal], stake.goal
+        """Whether it is owed more turns, because many groups would gain by a cheaper plan."""
+        goal = stake.goal
         is_settled = goal.first or goal.is_timed or self.aim(stake).ripe or self.is_content(stake)
-        return not is_settled and its_round.started < policy.seeds_for(self.worth)
+        return not is_settled and self.streams < policy.seeds_for(self.worth)
 
     def need(self, stake: Stake) -> Need | None:
         """The stopping rule. None once the request has had its search."""
