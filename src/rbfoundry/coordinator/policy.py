@@ -45,8 +45,8 @@ TURN, FIRST_TURN = 3.0, 0.5
 """The most CPU time for which a task searches one origin. The turns of a `--time` grow from the first."""
 MOST_PLAN_CPU = 20.0
 """A search that has a plan and still gains ends after this much, times the seeds that it is owed."""
-MOST_SEEDS = 8
-"""The workers that begin a search together, each with its own seed."""
+MOST_SEEDS, MOST_OWED_SEEDS = 16, 4
+"""The workers that begin a search together, each with its own seed: if they are idle, and in any case."""
 SEEDS_A_SECOND = 2
 """A search that goes on may have so many more workers for each CPU-second that it has had."""
 
@@ -122,7 +122,7 @@ def _is_gaining(aim: Aim) -> bool:
 
 def seeds_for(worth: float) -> int:
     """How many searches an origin is owed that serves so many groups."""
-    return min(max(1, math.isqrt(round(worth))), MOST_SEEDS)
+    return min(max(1, math.isqrt(round(worth))), MOST_OWED_SEEDS)
 
 
 def most_turns(aim: Aim) -> int:

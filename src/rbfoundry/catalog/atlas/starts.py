@@ -132,6 +132,5 @@ def _plans(tables: Tables, query: GetStarts, first: str, known: _Known) -> Itera
 def _without_hints(tables: Tables, digest: str) -> PlanStart | None:
     text = tables.texts[digest]
     if not is_ruled_out(tables, key := text.proofs[0].key):
-        marks = proofs.teaches(tables, digest), proofs.proof_of(tables, digest) is not None
-        return PlanStart(text.source, key, [], [], [], *marks)
+        return PlanStart(text.source, key, [], [], [], proofs.teaches(tables, digest))
     return None

@@ -145,7 +145,7 @@ class Part(Record, frozen=True):
     """What a task does for one problem. If it `prices`, it first tries what the atlas holds.
 
     It then searches for at most `cpu_seconds`, and if it `persists`, for all of them. The problem serves
-    `worth` groups for each of its seeds, and has been `searched` for so many seconds. No two parts have the
+    `worth` groups, and has been `searched` for so many seconds. No two parts have the
     same `stream`.
     """
 

@@ -431,7 +431,7 @@ class Groups:
             prices=not (stake.is_priced or stake.is_pricing),
             cpu_seconds=need.cpu_seconds if need else 0.0,
             persists=need is not None and need.seconds < math.inf,
-            worth=max(stake.share, search.worth / policy.seeds_for(search.worth)),
+            worth=max(stake.share, search.worth),
             stream=search.streams,
             searched=search.record.effort.seconds,
         )
