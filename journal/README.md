@@ -113,6 +113,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [Routed paths and cut links](networks/cut-links.md)
 - [Requests on networks, in one scheduler and one ledger](networks/requests.md)
 - [Lower bounds and refusals on a network](networks/theorems.md)
+- [Studies, advice, and the approver's page](networks/studies.md)
 
 ## Ledger
 
