@@ -189,6 +189,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [Networks from a sheet of links](live/inventory-links.md)
 - [Reading an inventory without guessing](live/inventory-reading.md)
 - [Drills side by side, one to a bit](live/live-drills-side-by-side.md)
+- [Keeping a live run's processes](live/kept-processes.md)
 - [What a live run costs](live/live-run-cost.md)
 - [A run that loses a node during the drills](live/live-run-lost-drills.md)
 - [Live runs on a controller that mends wrong protocols](live/live-runs-on-hash-chains.md)

@@ -38,4 +38,4 @@ A run at n=12 takes 1.2 CPU-seconds, but only 0.45 with all its nodes as tasks o
 was the 33,000 page faults of new processes, and that nodes which serve run after run would save a third.
 
 They saved 12%: 1.18 against 1.35 CPU-seconds, over 20 runs of each at the same time, of which 19 reused their nodes. Page faults fell to 8,300 and the kernel's time by half, but the time in Python did not fall.
-A burst could reuse at most two thirds of its nodes, and would keep hundreds of idle processes, so this was dropped. The code is in `benchmarks/alternatives/reused_nodes.patch`.
+A burst could reuse at most two thirds of its nodes, and would keep hundreds of idle processes, so this was dropped. [Fleets later made it worthwhile](../live/kept-processes.md).

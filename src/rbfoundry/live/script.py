@@ -254,10 +254,9 @@ class Script:
         for node in stage.crashers:
             given[node] += (self._order_to_broadcast(node, 1) for _ in range(_CRASHER_ALARMS))
             self._note(f"node {node} may lose some of its votes")
-        flooder, other = rng.choice(self._talkers()), rng.choice(self._talkers())
         for node in self._talkers() if self._subject.network else ():
-            if node not in (flooder, other):
-                given[node].append(self._order_to_broadcast(node, 1))
+            given[node].append(self._order_to_broadcast(node, 1))
+        flooder, other = rng.choice(self._talkers()), rng.choice(self._talkers())
         given[other].append(self._order_to_broadcast(other, 0, rng.randbytes(2000)))
         given[flooder].append(self._order_to_broadcast(flooder, 1, b"twice", b"twice", b""))
         given[flooder].append(self._order_to_broadcast(flooder, WINDOW - 3))
