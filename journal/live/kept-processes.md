@@ -89,15 +89,15 @@ The patches are in `benchmarks/alternatives`.
 |---|---|---|
 | `wrong --blind --each 10` | 110 of 110 | 110 |
 | `unseen --blind --runs 300 --seed 81` | 298 of 300 | 298 |
-| `traces --runs 100` | 100 of 100 | TRACES |
-| `benchmarks.live_plans 80`: wrong plans caught, and right ones confirmed | 115 of 115, 205 of 205 | PLANS |
+| `traces --runs 100` | 100 of 100 | 100 |
+| `benchmarks.live_plans 80`: wrong plans caught, and right ones confirmed | 115 of 115, 205 of 205 | 115, 205 |
 | The same wrong plans with the drills' judge taken out | 82 | 89 |
 | The tests' 16 planted bugs of the runtime and of signatures, 8 seeds in one or two groups | 208 of 208 | 208 |
 | Planted: votes are not repeated on a new connection | 18 of 32 | 17 |
 | The same on two networks | 6 of 48 | 14 |
 | Planted, on two networks: two alarms are swapped | 46 of 48 | 48 |
 
-The drills' results are the same bit for bit, on a third of the known answers. Two hosts made 1,119 runs of 17 right protocols and plans on kept processes. All were confirmed, and no process gained files or over 5 MB.
+The drills' results are the same bit for bit, on a third of the known answers. Two hosts made 1,119 runs of 17 right protocols and plans on kept processes. All were confirmed, and at the end no process held over 43 MB or 21 files.
 
 ## What went wrong
 
