@@ -118,6 +118,9 @@ describes the code as it was when the entry was written. The [manual](../README.
 ## Ledger
 
 - [Nothing that the ledger does grows with what it holds](ledger/bounded-replies.md)
+- [A year of verdicts: files, memory and copies](ledger/a-year-of-verdicts.md)
+- [The bytes of a verdict](ledger/bytes-of-a-verdict.md)
+- [A slow leader hands over](ledger/slow-leader.md)
 - [Damage that nobody reads](ledger/continuous-scrub.md)
 - [Followers answer the costly queries](ledger/follower-reads.md)
 - [Keeping batches off the leader](ledger/ledger-bulk.md)

@@ -27,14 +27,15 @@ from rbfoundry.ledger.state import Command, State
 from rbfoundry.ledger.storage.table import RocksTable
 from rbfoundry.upgrade import UpgradingCatalog
 
-DATA = Path(__file__).parents[1] / "data"
+ROOT = Path(__file__).parents[2]
+SAMPLES = {"verdicts": "benchmarks/data/verdicts.msgpack.xz", "failures": "testbed/data/failures.msgpack.xz"}
 LOT = 50_000
 """The verdicts of one pretended writer."""
 
 
 def real_verdicts(name: str = "verdicts") -> list[VerdictRecord]:
     """The "verdicts" are nearly all passes. The "failures" are those that the searches of 0.7.0 save."""
-    return decode(lzma.decompress((DATA / f"{name}.msgpack.xz").read_bytes()), list[VerdictRecord])
+    return decode(lzma.decompress((ROOT / SAMPLES[name]).read_bytes()), list[VerdictRecord])
 
 
 def key_of(writer: str, number: int) -> str:
@@ -129,7 +130,7 @@ def install(kept: Path, replica_folders: Iterable[Path]) -> None:
 @click.command(help=__doc__)
 @click.argument("folder", type=click.Path(file_okay=False, exists=True, path_type=Path))
 @click.argument("counts", type=int, nargs=-1, required=True)
-@click.option("--samples", type=click.Choice(["verdicts", "failures"]), default="failures", show_default=True)
+@click.option("--samples", type=click.Choice(list(SAMPLES)), default="failures", show_default=True)
 @click.option("--batch", default=1, show_default=True, help="The verdicts in one command.")
 @click.option("--workers", default=500, show_default=True, help="The workers that take turns to save them.")
 @click.option("--jobs", default=4, show_default=True, help="The processes that make them.")

@@ -1,14 +1,17 @@
 """Saved verdicts take little room, and come back as they were under every later release."""
 
 import hashlib
+import lzma
 import random
+from pathlib import Path
 
 import pytest
 
-from benchmarks.ledger.large import real_verdicts
+from rbfoundry.catalog.records import VerdictRecord, decode
 from rbfoundry.catalog.verdicts import packing
 from rbfoundry.catalog.verdicts.parcels import unwrap, wrap
 
+FAILURES = Path(__file__).parents[2] / "testbed" / "data" / "failures.msgpack.xz"
 SAVED = "28b52ffd22419c0e710000f5f6f7f8f9fafbfcc100c101c108"
 
 
@@ -29,7 +32,7 @@ def test_the_dictionary_and_the_phrases_never_change():
 
 @pytest.mark.parametrize("together", [1, packing.FEW_VERDICTS, packing.FEW_VERDICTS + 1])
 def test_real_failures_come_back_whole_and_are_small_even_alone(together):
-    failures = real_verdicts("failures")[::4]
+    failures = decode(lzma.decompress(FAILURES.read_bytes()), list[VerdictRecord])[::4]
     batches = [failures[at : at + together] for at in range(0, len(failures), together)]
     contents = [wrap(batch, [None] * len(batch), compress=True)[0].content for batch in batches]
     assert [unwrap(content, ()) for content in contents] == batches

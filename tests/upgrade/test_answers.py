@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.records import decode, encode
+from rbfoundry.catalog.records import Lease, Stamp, decode, encode
 from rbfoundry.language.theorems import impossible_together
 from rbfoundry.ledger.disk import Entry
 from rbfoundry.ledger.state import Command, State
@@ -74,3 +74,12 @@ def test_it_answers_as_before_both_before_and_after_its_first_command(format):
         assert [answer(state, encode(query)) for query, _ in asked] == before, name
         assert {key: row for key, row in table.pairs.items() if key.startswith(NEVER_REWRITTEN)} == kept
     assert count >= 6
+
+
+def test_an_ended_lease_is_deleted_and_one_that_lasts_is_kept():
+    _, table = next(iter(ledgers(7, UpgradingCatalog())))
+    ended, lasting = Stamp("gone", "life", 1), Stamp("here", "life", 2)
+    table.write({b"lease/gone": encode(Lease(ended, expired=True)), b"lease/here": encode(Lease(lasting))})
+    first = Command(b"upgrade", 0, 0, 2e9, "operator", encode(c.Revoke("token")))
+    State(table, UpgradingCatalog()).apply(Entry(1, first.body()))
+    assert (table.get(b"lease/gone"), table.get(b"lease/here")) == (None, encode(Lease(lasting)))

@@ -47,8 +47,6 @@ def converted(store: Reader) -> Transaction:
         for key, _ in caught_up.scan(prefix):
             rows.delete(key)
     after = Tables(rows)
-    for worker in (worker for worker, lease in before.leases.items() if lease.expired):
-        after.leases.delete(worker)
     after.meta = new.Meta(**_fields(before.meta, without="upgraded"))
     after.counts = after.meta.counts
     # Plans were numbered by the version, and every new entry must have a higher number.
@@ -63,6 +61,8 @@ def converted(store: Reader) -> Transaction:
         after.jobs.put(job.id, _job(job))
     _convert_requests(before, after)
     after.meta.winners_reviewed = None  # That review orders the live runs that no longer count.
+    for worker in (worker for worker, lease in before.leases.items() if lease.expired):
+        after.leases.delete(worker)
     rows.put(META_KEY, new.encode(after.meta))
     caught_up.write(rows.changes)
     return caught_up
