@@ -42,7 +42,7 @@ A sweep of 25,000 further seeds of this group failed 7, for three reasons. Each 
 
 | Hole | Mend |
 |---|---|
-| A silent liar held an alarm up for ten seconds, since an origin waited that long for a partner that lagged by a quarter share | It waits 0.2 seconds for a partner that may lie |
+| A silent liar held an alarm up for ten seconds, since an origin waited that long for a partner that lagged by a quarter share | A partner that may lie gets 0.2 seconds to pass half of that |
 | A partner had kept a header without its body, from a folder that was then lost. It turned, showed the header, and the member's later broadcasts waited for ever. | Only a blank folder waits for its own past |
 | A second copy handed the partner a retired key's batch, which the first had settled without and so refused for ever | No key counts as retired while another folder's stream is above the settled one |
 
@@ -51,3 +51,4 @@ A sweep of 25,000 further seeds of this group failed 7, for three reasons. Each 
 - I first took the partner's mark when its counts arrived, before the stream that they proved was listed. An image then never skipped a deleted stream of a closed epoch. One seed in about 300 of this group showed it.
 - I first sent headers for as long as the group had ever been such a pair. It would have paid for them after growing to sixteen.
 - I took such a header to prove that the partner is correct *now*. It may be of a batch that never arrived whole, and outlast the fault.
+- I first gave the partner 0.2 seconds to bring the backlog *below* half. A correct one that kept up with a burst never did, and broadcasts were `unconfirmed` in 2 seeds of 11,000.

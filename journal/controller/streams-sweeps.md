@@ -57,6 +57,7 @@ A seed costs half again as much as a plain one. These counts are too small for a
 The known holes had more to do with who was absent.
 
 On the mended machine they found that `attest` ended when a peer's blank folder made the member open a new stream, although the manual promises it for the epoch.
+They also found that a removed member stopped voting in an open epoch while no lasting set ran: it could not deliver, so it did not vouch, and its window stood still. It now vouches without delivering.
 Another failure was the simulator's. It dropped a folder's `unconfirmed` because a running copy had confirmed that broadcast, and then held the folder to its order. The judge now treats that pair of broadcasts as from two folders.
 
 ## The size

@@ -37,6 +37,11 @@ def test_the_seeds_that_sweeps_have_failed(seed):
     assert simulate(seed)["delivery"]
 
 
+@pytest.mark.parametrize("seed", [204015, 207795])
+def test_a_partner_that_may_lie_is_waited_for_while_it_keeps_up(seed):
+    assert simulate(seed, group="lying-pair")["bursts"]
+
+
 def test_a_removed_liar_that_serves_nothing_is_not_asked_for_ever():
     assert simulate(5052349)["changes"]
 

@@ -47,6 +47,7 @@ class _Backlog:
         self.base = self.lines = self.weight = 0
         self.batches: deque[tuple[int, int]] = deque()  # the lines and the weight of each, from `base` on
         self.moved_at = 0.0
+        self.passed = 0  # the weight of all before those
 
     def add(self, lines: int, weight: int, now: float) -> None:
         if not self.batches:
@@ -58,7 +59,7 @@ class _Backlog:
         while self.batches and self.base < count:
             lines, weight = self.batches.popleft()
             self.base, self.lines, self.weight = self.base + 1, self.lines - lines, self.weight - weight
-            self.moved_at = now
+            self.moved_at, self.passed = now, self.passed + weight
 
 
 class _Queue:
@@ -69,7 +70,7 @@ class _Queue:
         self.row: Row | None = None  # of the running stream
         self.unstable = _Backlog()
         self.unshared = _Backlog()  # the same, with those that a peer in step still lacks
-        self.light_at = 0.0  # when that last left half of the room
+        self.eased = 0.0, 0  # when that last left or freed half of the room, and its `passed` then
         self.slack = 0  # how much of that the origin does not wait for
 
     @property
@@ -160,9 +161,10 @@ class Signing:
         context, epoch, backlog = self._context, self._context.entered, queue.unshared
         count = row.at.stable
         queue.unstable.pass_to(count, context.now)
-        if 2 * backlog.weight < self._room or not epoch.partner_may_lie:
-            queue.light_at = context.now
-        elif context.now < (due := queue.light_at + context.timing.lag):
+        eased_at, passed = queue.eased
+        if not epoch.partner_may_lie or not backlog.passed - passed < self._room / 2 <= backlog.weight:
+            queue.eased = context.now, backlog.passed
+        elif context.now < (due := eased_at + context.timing.lag):
             context.wake(due)
         else:
             backlog.pass_to(count, context.now)
