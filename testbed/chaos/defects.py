@@ -34,7 +34,7 @@ def suffer(defect: str, conditions: Path) -> None:
     if defect == "faulty build":
         _halve_delays()
         run = Pool.run  # A pool's processes are new interpreters, of the same build.
-        Pool.run = lambda pool, compute: run(pool, partial(_as_faulty, compute))  # type: ignore[method-assign]
+        Pool.run = lambda pool, compute: run(pool, partial(_as_faulty, compute))  # type: ignore[assignment]
     elif defect == "failing pricing":
         _replace(best_start, _fail)
     else:
