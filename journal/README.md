@@ -100,6 +100,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [How shards share the work](proof/shard-exchange.md)
 - [Sharded checks, as measured on release 0.3.0](proof/shard-figures.md)
 - [Recovering a lost shard](proof/shard-recovery.md)
+- [Checkpoints for sharded checks](proof/shard-checkpoints.md)
 - [Checking protocols that rest on the origin's signature](proof/signed-protocols.md)
 - [Rules and traces for another implementation](proof/portable-rules-and-traces.md)
 

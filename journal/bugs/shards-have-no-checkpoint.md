@@ -1,6 +1,6 @@
 # A sharded check that loses all its workers starts again
 
-Status: open
+Status: fixed, by [checkpoints with marks in the streams](../proof/shard-checkpoints.md). The rest of this note is from before that.
 
 Rank 2. Found by a reading of the project's own records.
 
@@ -31,7 +31,7 @@ The check gives no wrong answer, and ends once it has the peace for one pass. Th
 
 **Tests.**
 
-- `test_a_check_keeps_its_progress_when_all_its_workers_restart` in [test_keeping_on.py](../../tests/shard/test_keeping_on.py), expected to fail
+- `test_a_check_keeps_its_progress_when_all_its_workers_restart` in [test_keeping_on.py](../../tests/shard/test_keeping_on.py), which was expected to fail
 
 ## In 0.6.0
 

@@ -5,17 +5,22 @@ Every message goes through the wire encoding. A test plants a bug by passing its
 
 from __future__ import annotations
 
+import errno
 import heapq
 import itertools
+import math
 import random
+from collections import defaultdict
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
+from functools import partial
 
 import msgspec
 
 from rbfoundry.check.conclude import conclude
 from rbfoundry.core.verdict import Verdict
 from rbfoundry.language.parse import parse
+from rbfoundry.shard.checkpoints import Checkpoints
 from rbfoundry.shard.director import Director
 from rbfoundry.shard.holding import SLICE_BYTES, Holding
 from rbfoundry.shard.host import Host
@@ -24,7 +29,8 @@ from rbfoundry.shard.messages import Job, Message, Outgoing, Timing, ToDirector
 from rbfoundry.shard.plan import Split
 from rbfoundry.shard.shard import Shard
 
-TIMING = Timing(silence=0.5, gather=0.3, resend=0.1, abandon=10.0)
+TIMING = Timing(silence=0.5, gather=0.3, resend=0.1, abandon=10.0, save=0.5)
+SAVING_OFTEN = replace(TIMING, save=0.05)
 STEP_SECONDS = 0.005
 LIMIT_SECONDS = 600.0
 
@@ -33,6 +39,38 @@ _decode = msgspec.msgpack.Decoder(Message).decode
 
 class Relaying(Shard):
     GRID_FROM = 3
+
+
+class MemoryDisk(dict):
+    """The files of one check on one worker, in at most `room` bytes. A write that does not fit is torn."""
+
+    room = math.inf
+
+    def names(self):
+        return list(self)
+
+    def size(self, name):
+        return len(self.get(name, b""))
+
+    def read(self, name, offset, size):
+        if name not in self:
+            raise FileNotFoundError(name)
+        return bytes(self[name][offset : offset + size])
+
+    def write(self, name, offset, data):
+        file = self.setdefault(name, bytearray())
+        del file[offset:]
+        left = len(data) if self.room == math.inf else max(self.room - sum(map(len, self.values())), 0)
+        file += data[:left]
+        if left < len(data):
+            raise OSError(errno.ENOSPC, name)
+
+    def replace(self, name, data):
+        self.write("new", 0, data)
+        self[name] = self.pop("new")
+
+    def remove(self, name):
+        self.pop(name, None)
 
 
 @dataclass
@@ -59,6 +97,9 @@ class World:
     key: bytes = b""
     timing: Timing = TIMING
     even: bool = False
+    saves: bool = True
+    refuses: bool = False
+    """Whether a killed worker's machine refuses connections. Otherwise it is silent."""
     shard_class: type[Shard] = Shard
     holding_class: type[Holding] = Holding
     intercept: Callable[[str, str, Message], list[Message]] = lambda sender, address, message: [message]
@@ -73,7 +114,9 @@ class World:
         self._numbers = itertools.count(1)
         self._flying: list[tuple[float, int, str, bytes]] = []
         self._triggers: list[tuple[Callable[[], bool], Callable[[], object]]] = []
-        self.hosts = {address: Host(self._open_shard, self.timing) for address in self.addresses}
+        self.disks: dict[str, dict[str, MemoryDisk]] = defaultdict(lambda: defaultdict(MemoryDisk))
+        """By address and subject. They outlast their hosts."""
+        self.hosts = {address: self._host(address) for address in self.addresses}
         self.start_director()
 
     @property
@@ -99,7 +142,15 @@ class World:
 
     def restart(self, address: str) -> None:
         self.kill(address)
-        self.hosts[address] = Host(self._open_shard, self.timing)
+        self.hosts[address] = self._host(address)
+
+    def replace(self, address: str) -> None:
+        """Another machine, with an empty disk, takes this address."""
+        self.disks.pop(address, None)
+        self.restart(address)
+
+    def disk(self, address: str) -> MemoryDisk:
+        return self.disks[address][self.job.subject]
 
     def pause(self, address: str, seconds: float) -> None:
         self.paused.setdefault(address, [])
@@ -159,14 +210,28 @@ class World:
                 self._send(address, host.turn(self.now))
         for address, director in list(self.directors.items()):
             if address not in self.paused:
+                director.refusing = set(self.addresses) - self.hosts.keys() if self.refuses else ()
                 self._send(address, director.tick(self.now))
                 if director.ending is not None and director is not self.director:
                     self._send(address, self.directors.pop(address).dismiss())
 
-    def _open_shard(self, job: Job) -> Shard:
+    def _host(self, address: str) -> Host:
+        return Host(
+            partial(self._open_shard, address),
+            lambda subject: self.disks[address].pop(subject, None),
+            self.timing,
+        )
+
+    def _open_shard(self, address: str, job: Job) -> Shard:
         incarnation = self.random.getrandbits(63)
         holding = self.holding_class(
-            incarnation, open_space(job), self.max_bytes, self.slice_states, self.reserve, self.slice_bytes
+            incarnation,
+            open_space(job),
+            self.max_bytes,
+            self.slice_states,
+            self.reserve,
+            self.slice_bytes,
+            checkpoints=Checkpoints(self.disks[address][job.subject], job.name) if self.saves else None,
         )
         return self.shard_class(job.name, incarnation, holding, self.timing, self.max_backlog)
 

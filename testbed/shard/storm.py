@@ -6,7 +6,8 @@ from functools import partial
 
 from rbfoundry.core.accounts import Tally
 from rbfoundry.shard.shard import Shard
-from testbed.shard.simulator import TIMING, Relaying, Weather, World
+from testbed.shard.damage import DAMAGE
+from testbed.shard.simulator import SAVING_OFTEN, TIMING, Relaying, Weather, World
 from testbed.shard.spaces import key_of, map_of
 
 
@@ -52,10 +53,27 @@ def storm(job, seed, key=b""):
                 world.cut(world.addresses, [world.director_address], seconds)
 
     states = len(map_of(job).successors)
+    _spoil_disks(world, states, random.Random(f"disks {seed}"))
     for _ in range(rng.randint(1, 6)):
         stored, delay = rng.uniform(0, states), rng.choice([0, 0, rng.uniform(0, 1.5)])
         world.when(lambda at=stored: world.stored >= at, lambda delay=delay: world.after(delay, strike))
     return world
+
+
+def _spoil_disks(world, states, rng):
+    """Some storms save no checkpoint. Others damage disks, and restart several workers at once."""
+
+    def spoil():
+        for address in rng.sample(world.addresses, rng.randint(1, world.workers)):
+            if damage := rng.choice([None, *DAMAGE.values()]):
+                damage(world.disk(address), rng)
+            if address in world.hosts and rng.random() < 0.7:
+                world.restart(address)
+
+    world.saves, world.timing = rng.random() < 0.85, rng.choice([TIMING, TIMING, SAVING_OFTEN])
+    for _ in range(rng.choice([0, 0, 1, 2])):
+        stored = rng.uniform(0, states)
+        world.when(lambda at=stored: world.stored >= at, spoil)
 
 
 def keyed_storm(job, seed):

@@ -42,7 +42,7 @@ def search_by_ranges(space, ranges, stores, rng, key=b""):
         if shard.violation:
             return shard.violation
         for incarnation, batch in shard.take_batches(flush=rng.sample(incarnations, rng.randint(0, stores))):
-            shards[incarnation].insert(batch)
+            shards[incarnation].take(shards.index(shard), batch)
     return add_up(
         plan, {incarnation: shards[incarnation].counters() for incarnation in incarnations}, space.reduce
     )

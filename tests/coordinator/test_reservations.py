@@ -280,6 +280,9 @@ def test_a_check_that_kills_host_after_host_is_given_up():
 
 def test_hosts_that_die_do_not_count_against_a_check_that_grows_or_is_small():
     assert kill_hosts(lending(3, "ada"), growth=2) == ""
+    assert kill_hosts(lending(3, "ada"), growth=1.002) == "", (
+        "on many hosts, deaths come after little progress"
+    )
     small = lending(3, "ada")
     small.size = 1 << 20
     assert kill_hosts(small) == ""

@@ -36,7 +36,7 @@ def work(held):
     """The states of one slice, and the bytes of their successors."""
     done, made = held.work(), held.unsent_bytes
     for _, batch in held.take_batches(flush=[1]):
-        held.insert(batch)
+        held.take(1, batch)
     return done, made
 
 
@@ -155,17 +155,16 @@ def test_a_check_that_is_never_lent_a_host_stops_and_says_so():
     assert verdict.reason is Reason.LOST and "no worker has held a shard" in verdict.detail
 
 
-def test_a_check_whose_workers_all_restart_begins_again_and_ends_as_a_calm_one():
+def test_a_check_that_loses_all_its_workers_and_disks_begins_again_and_ends_as_a_calm_one():
     world, calm = World(GRAPH, 3, slice_states=1), alone(GRAPH)
     while world.stored < calm.states // 2:
         world.step()
     for address in world.addresses:
-        world.restart(address)
+        world.replace(address)
     assert not world.stored
     assert_like_one_process(world)
 
 
-@pytest.mark.xfail(strict=True, reason="shards keep no checkpoint, so a check that loses all starts again")
 def test_a_check_keeps_its_progress_when_all_its_workers_restart():
     world = World(GRAPH, 3, slice_states=1)
     while world.stored < alone(GRAPH).states // 2:
@@ -173,6 +172,6 @@ def test_a_check_keeps_its_progress_when_all_its_workers_restart():
     before = world.stored
     for address in world.addresses:
         world.restart(address)
-    while not world.stored:
+    while not world.stored or any(one.holding.is_starting for one in world.shards.values()):
         world.step()
     assert world.stored > before // 2

@@ -18,6 +18,7 @@ from rbfoundry.shard.messages import Assign, Batch, Poll, Report
 from rbfoundry.shard.partition import Partition
 from rbfoundry.shard.router import LABEL_BYTES
 from rbfoundry.shard.shard import Shard
+from rbfoundry.shard.streams import Streams
 from testbed.shard.simulator import World
 from testbed.shard.spaces import RARE, key_of, map_of, split
 
@@ -56,7 +57,7 @@ class Aim:
         return [(r[:LABEL_BYTES], r[LABEL_BYTES:]) for r in split(batch, LABEL_BYTES + self.map.width)]
 
     def hits(self, batch):
-        return any(state == self.target for _, state in self.records(batch))
+        return isinstance(batch, bytes) and any(state == self.target for _, state in self.records(batch))
 
     def partition_of(self, holding):
         """The partition that has the target in its frontier."""
@@ -137,7 +138,7 @@ def test_a_batch_that_the_network_drops_is_sent_again(aim):
     dropped = set()
 
     def drop_once(sender, address, message):
-        if isinstance(message, Batch) and message.states and (sender, address, message.number) not in dropped:
+        if isinstance(message, Batch) and message.parcel and (sender, address, message.number) not in dropped:
             dropped.add((sender, address, message.number))
             return []
         return [message]
@@ -215,19 +216,24 @@ def test_a_recovery_that_resets_counters_instead_of_regenerating(aim, reset, cha
     class Resetting(Holding):
         def assign(self, plan):
             super().assign(plan)
-            self.owed = 0
             moved = [index for index, tenure in enumerate(plan.tenures) if tenure]
             for partition in self.partitions.values() if moved else ():
-                partition.debts.clear()
-                partition.struck[:] = 0
+                streams = partition.streams
+                streams.grant = partial(grant_without_debt, streams)
+                streams.go_back = lambda *_: None
                 if reset == "the lost ranges":
-                    partition.generated[moved] = 0
+                    streams.generated[moved] = streams.received[moved] = 0
                 elif reset == "every counter":
-                    partition.generated[:] = partition.received[:] = 0
+                    streams.generated[:] = streams.received[:] = 0
                     partition.store.native.counters = ffi.new("Counters *")[0]
 
     strike = World.kill if change == "lost" else partial(move_the_target, aim)
-    assert_caught(strike_at_target(aim, strike, holding_class=Resetting))
+    assert_caught(strike_at_target(aim, strike, holding_class=Resetting, saves=False))
+
+
+def grant_without_debt(streams, targets, asked, border):
+    streams.marks = dict.fromkeys(streams.marks, border)
+    return Streams.grant(streams, targets, asked, border)
 
 
 def move_the_target(aim, world, address):
@@ -246,7 +252,7 @@ def test_a_moved_range_that_held_the_way_to_the_violation(aim):
 
 def test_a_border_that_is_not_remembered(aim, monkeypatch):
     monkeypatch.setattr(Partition, "_add_to_border", lambda *_: None)
-    assert_caught(strike_at_target(aim, World.kill))
+    assert_caught(strike_at_target(aim, World.kill, saves=False))
 
 
 def test_a_successor_dropped_inside_its_range(aim):
@@ -346,14 +352,14 @@ def test_a_shard_that_takes_an_old_epochs_batch_in_place_of_a_new_one(aim):
     class Confused(Shard):
         """It counts what the heirs send as a repeat of what the fenced shard sent."""
 
-        def _insert(self, states):
-            if not (self._fenced and aim.hits(states)):
-                super()._insert(states)
+        def _take(self, sender, parcel):
+            if not (self._fenced and aim.hits(parcel)):
+                super()._take(sender, parcel)
 
         def work(self, now):
             return [] if not self._fenced and aim.waits_in(self.holding) else super().work(now)
 
-    world = aim.world(shard_class=Confused)
+    world = aim.world(shard_class=Confused, saves=False)
     world.when(lambda: aim.holder(world), lambda: world.kill(aim.holder(world)))
     assert_caught(world)
 

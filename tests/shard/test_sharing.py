@@ -120,7 +120,7 @@ def packed_partition():
     world.run()
     (holding,) = holdings(world)
     partition = next(partition for partition in holding.partitions.values() if partition.packed)
-    return holding, partition, bytes(4) + zstandard.decompress(partition.packed[0])[: holding.space.width]
+    return holding, partition, bytes(4) + zstandard.decompress(partition.packed[-1])[-holding.space.width :]
 
 
 def test_a_packed_state_is_still_a_duplicate():
@@ -140,7 +140,7 @@ def test_a_packed_range_takes_no_more_memory_than_it_is_charged():
     partition.unpack()
     tracemalloc.start()
     try:
-        partition.pack(128)
+        partition.pack()
         kept = tracemalloc.get_traced_memory()[0]
     finally:
         tracemalloc.stop()
@@ -211,7 +211,11 @@ def test_a_loss_that_alone_holds_the_check_up_is_fenced_early():
     def note(action=lambda: None):
         return lambda: (times.append(world.now), action())
 
-    world.when(lambda: world.stored > 0.99 * alone(LARGER).states, note(lambda: world.kill("worker-3")))
+    def others_are_done():
+        busy = {address for address, shard in world.shards.items() if shard.holding.has_work}
+        return world.stored > 0.99 * alone(LARGER).states and busy <= {"worker-3"}
+
+    world.when(others_are_done, note(lambda: world.kill("worker-3")))
     world.when(lambda: world.director.progress().fenced, note())
     assert_like_one_process(world)
     assert times[1] - times[0] < TIMING.silence / 2

@@ -18,8 +18,8 @@ MOST_CRASHES = 2
 SUSPECT_DEATHS, MOST_DEATHS = 2, 8
 LONGEST_REST_SECONDS = 30.0
 """A suspect job rests a second for each death, and this long once it has had the most."""
-GROWTH = 1.05
-"""Each time that a sharded check passes its most states by this factor, one death is forgiven."""
+GROWTH = 1.001
+"""Each time that a sharded check expands this many times its most states, one death is forgiven."""
 TOGETHER_SECONDS = 1.0
 """Hosts that come back within this of each other were lost to one fault."""
 TROUBLED_SECONDS = 3.0
@@ -99,7 +99,7 @@ class Retries:
                 )
 
     def grew(self, job: str, states: int) -> None:
-        """Its sharded check has that many states."""
+        """Its sharded check has expanded that many states."""
         if states > GROWTH * self._most_states.get(job, 0):
             self._most_states[job] = states
             if history := self._jobs.get(job):

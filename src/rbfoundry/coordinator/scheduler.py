@@ -211,7 +211,7 @@ class Scheduler:
             return False
         job = worker.jobs[job_id].job
         if states := report.progress.get("states"):
-            self.placing.retries.grew(job_id, states)
+            self.placing.retries.grew(job_id, states - report.progress.get("frontier", 0))
         if report.setback:
             self.placing.hand_back(worker, job_id, report)
             return True

@@ -2,8 +2,8 @@
 
 It may fill a shard, but that is believed only if it happens again without moves.
 
-A range that moves starts again, and every shard must expand its border again for it. So ranges move only when
-borders are thin, and mostly before they are begun.
+A range that moves in this way has no checkpoint at its new shard. It starts again, and every shard must
+expand its whole border for it. So this is only for thin borders, and mostly for ranges that are not begun.
 """
 
 import statistics

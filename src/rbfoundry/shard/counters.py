@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from rbfoundry.core.accounts import Accounts, RangeAccount, Reduction, Tally, range_bounds
-from rbfoundry.shard.plan import Plan, name_ranges
+from rbfoundry.shard.plan import NOBODY, Plan, name_ranges
 
 Tallies = NDArray[np.uint64]
 """A row for each range: a count of states and the sum of their hashes. Both wrap round."""
@@ -39,6 +39,8 @@ class Counters(msgspec.Struct, frozen=True, array_like=True):
 
 def add_up(plan: Plan, counters: Mapping[int, Counters], reduction: Reduction) -> Accounts:
     """Raises ValueError if a shard's counters do not fit the plan, or its own totals."""
+    if waiting := plan.ranges_of(NOBODY):
+        raise ValueError(f"no shard holds {name_ranges(waiting)}")
     ranges = len(plan.owners)
     owners = np.array(plan.owner_incarnations())
     generated = new_tallies(ranges)

@@ -1,12 +1,12 @@
 """The director of one sharded check: it gathers shards, fences lost ones, moves ranges and sees the end.
 
 It holds nothing that its shards do not. A new director invites the same workers, adopts the latest
-plan that any of them follows, and carries on under a higher term. It only collects the counters; whether
-they prove anything is for `core.accounts` to say.
+plan that any of them follows, or else the layout of their checkpoints, and carries on under a higher term.
+It only collects the counters; whether they prove anything is for `core.accounts` to say.
 """
 
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -17,6 +17,7 @@ from rbfoundry.core.accounts import Accounts
 from rbfoundry.core.verdict import Reason
 from rbfoundry.shard.balance import borders_are_thin, choose_moves, in_step, is_lopsided
 from rbfoundry.shard.counters import Counters, add_up
+from rbfoundry.shard.dealer import Dealer, hand_over
 from rbfoundry.shard.messages import (
     Assign,
     End,
@@ -32,7 +33,9 @@ from rbfoundry.shard.messages import (
     ToDirector,
 )
 from rbfoundry.shard.plan import (
+    LEAST_RANGES_PER_SHARD,
     MAX_RANGES,
+    NOBODY,
     WHOLE_STATE,
     Epoch,
     Member,
@@ -44,7 +47,7 @@ from rbfoundry.shard.plan import (
 )
 from rbfoundry.shard.progress import Progress
 
-MAX_SHARDS = MAX_RANGES // 4
+MAX_SHARDS = MAX_RANGES // LEAST_RANGES_PER_SHARD
 SECONDS_BETWEEN_POLLS_PER_MEMBER = 0.0015
 SECONDS_BETWEEN_MOVES = 0.1
 MAX_TENURES = 250
@@ -79,6 +82,8 @@ class _Audit:
 class Director:
     """`workers` may be replaced at any time, and a member that stays out of them is let go.
 
+    `refusing` may be too: it has the addresses at which nothing listens.
+
     `identity` is unique, and higher for a later appointment. `split` is for the first plan. A check
     that is already running keeps its own. If it is `even`, no range moves to a faster shard, and all keep in
     step. It then takes about the memory that it would on equal workers.
@@ -96,6 +101,7 @@ class Director:
         even: bool = False,
     ) -> None:
         self.workers = workers
+        self.refusing: Container[str] = ()
         self.plan: Plan | None = None
         self.ending: Accounts | bytes | Stopped | None = None
         """The accounts of an exhausted search, a violating state, or why there is neither."""
@@ -109,6 +115,7 @@ class Director:
         self._offers: dict[str, Offer] = {}
         self._refusals: dict[str, Refusal] = {}
         self._watches: dict[int, _Watch] = {}
+        self._dealer = Dealer(timing)
         self._founders: set[int] = set()
         self._fenced: set[int] = set()
         self._lost: set[int] = set()
@@ -116,8 +123,9 @@ class Director:
         """Pairs of addresses that could not reach each other. Neither joins while the other answers."""
         self._short: set[str] = set()
         """The addresses that have lacked memory, and are not invited again."""
+        self._invited: set[str] = set()
         self._polls = 0
-        self._is_deserted = False
+        self._is_deserted = self._goes_back = False
         self._begin_by = timing.gather
         self._audit: _Audit | None = None
         self._now: float | None = None
@@ -131,6 +139,10 @@ class Director:
                 self._meet_rival(epoch)
             case Offer():
                 self._offers[message.address] = message
+                self._goes_back |= (
+                    bool(self.plan) and not self._even and self._dealer.is_far_ahead(message.stock)
+                )
+                self._dealer.note(message.incarnation, message.stock)
                 self._heard_at = self._clock
             case Refusal():
                 self._refusals[message.address] = message
@@ -165,18 +177,20 @@ class Director:
         if self.ending is None:
             self.ending = Stopped(reason, detail)
 
-    def move(self, moves: Mapping[int, int]) -> Outgoing:
-        """Start each of these ranges again, with the member whose incarnation is given."""
-        return self._announce(list(self.plan.members), [], moves) if self.plan and moves else []
+    def move(self, moves: Mapping[int, int], heirs: Mapping[int, int] | None = None) -> Outgoing:
+        """Give ranges to the members whose incarnations are given: now, or to `heirs` once they are ready."""
+        if self.plan is None or not (moves or heirs):
+            return []
+        return self._announce(list(self.plan.members), [], moves, heirs)
 
     def dismiss(self) -> Outgoing:
         """Let the workers drop their shards. Those that a later director has taken over ignore this."""
         if self._is_deserted:  # They may be alive and out of its reach, and the next director wants them.
             return []
         members = [member.address for member in self.plan.members] if self.plan else []
-        return [
-            (address, End(self._check, self._epoch)) for address in dict.fromkeys([*self.workers, *members])
-        ]
+        goes_on = isinstance(self.ending, Stopped) and self.ending.reason in (Reason.CANCELLED, Reason.LOST)
+        end = End(self._check, self._epoch, "" if goes_on else self._job.subject)
+        return [(address, end) for address in dict.fromkeys([*self.workers, *members])]
 
     def progress(self) -> Progress:
         members = self.plan.members if self.plan else ()
@@ -195,16 +209,18 @@ class Director:
         )
 
     def _invite(self) -> Outgoing:
-        if self._clock < self._invite_at:
+        if self._clock >= self._invite_at:
+            self._invite_at, self._invited = self._clock + self._timing.resend, set()
+        elif self._invited.issuperset(self.workers):
             return []
-        self._invite_at = self._clock + self._timing.resend
+        invited, self._invited = self._invited, {*self._invited, *self.workers}
         members = (
             {m.address for m in self.plan.members if m.incarnation not in self._lost} if self.plan else set()
         )
         return [
             (address, Invite(self._check, self._job, address, self._address))
             for address in self.workers[:MAX_SHARDS]
-            if address not in members and address not in self._short
+            if address not in members and address not in self._short and address not in invited
         ]
 
     def _begin(self) -> Outgoing:
@@ -233,12 +249,18 @@ class Director:
         members = list(self.plan.members) if self.plan else []
         newcomers, outcasts = self._sort_offers(members)
         self._founders = {member.incarnation for member in members or newcomers}
+        if not (self.plan or self._even) and (layout := self._dealer.saved_layout(newcomers)):
+            self.plan = Plan(self._epoch, (), (NOBODY,) * layout.ranges, bytes(layout.ranges), layout.key)
         return self._announce(members + newcomers, outcasts)
 
     def _replan(self) -> Outgoing:
         if self.plan is None or self._clock < self._replan_at:
             return []
         self._replan_at = self._clock + self._poll_interval
+        if self._goes_back:  # It began without the workers that have the checkpoints.
+            members, end = self.plan.members, End(self._check, self._epoch)
+            self._gather_again(self._epoch.term)
+            return [(member.address, end) for member in members]
         recalled = self._recalled(self.plan)
         ends: Outgoing = [(member.address, End(self._check, self._epoch)) for member in recalled]
         lost = (
@@ -270,23 +292,38 @@ class Director:
             self._lost = lost
             return [(offer.address, End(self._check, self._epoch)) for offer in outcasts]
         if not lost and not newcomers:
-            return self._cast_out(plan, outcasts)
+            return self._cast_out(plan, outcasts) + self._rebalance(plan)
         self._fenced |= lost
+        self._invited -= {member.address for member in plan.members if member.incarnation in lost}
         return self._announce(survivors + newcomers, outcasts)
 
     @property
     def _reports(self) -> list[Report]:
-        """Those made under the present plan."""
-        return [w.report for w in self._watches.values() if w.report and w.report.epoch == self._epoch]
+        """Those made under the present plan, by shards that have started all their ranges."""
+        reports = (watch.report for watch in self._watches.values())
+        return [
+            report for report in reports if report and report.epoch == self._epoch and not report.starting
+        ]
+
+    def _deal(self, plan: Plan, members: Sequence[Member]) -> dict[int, int]:
+        return self._dealer.deal(plan, members, borders_are_thin(self._reports), self._clock)
 
     def _rebalance(self, plan: Plan) -> Outgoing:
         if self._clock < self._move_at:
             return []
+        if NOBODY in plan.owners:
+            return self.move(self._deal(plan, plan.members))
         reports = self._reports
-        if is_lopsided(plan, reports):
+        if len(reports) == len(plan.members) and is_lopsided(plan, reports):
             self.plan = replace(plan, key=WHOLE_STATE)
             return self.move(dict(enumerate(plan.owner_incarnations())))
-        return [] if self._even else self.move(choose_moves(plan, reports))
+        if self._even or not reports:
+            return []
+        if moves := hand_over(plan, reports):
+            return self.move(moves)
+        if borders_are_thin(reports):
+            return self.move(choose_moves(plan, reports))
+        return self.move({}, self._dealer.choose_heirs(plan, reports, self._clock))
 
     def _silent_for(self, seconds: float) -> set[int]:
         return {
@@ -298,15 +335,17 @@ class Director:
     def _silent(self) -> set[int]:
         """When most shards fall silent together, the director is the likelier one to be cut off.
 
-        When all the others are waiting for a few whose ranges are cheap to fill again, it waits less.
+        It does not wait for a worker at which nothing listens. When all the others are waiting for a few
+        whose ranges are cheap to start again, it waits less.
         """
-        silent_for = self._silent_for
-        most = 2 * len(silent_for(self._timing.silence / 2)) > len(self._watches)
-        silent = silent_for(self._timing.silence * (4 if most else 1))
+        silent_for, members = self._silent_for, self.plan.members if self.plan else ()
+        dead = {member.incarnation for member in members if member.address in self.refusing}
+        most = 2 * len(dead | silent_for(self._timing.silence / 2)) > len(self._watches)
+        silent = silent_for(4 * self._timing.silence) if most else dead | silent_for(self._timing.silence)
         quiet = silent_for(self._timing.silence / 4)
-        others = self._watches.keys() - quiet
-        if 0 < len(quiet) < len(others) and all(map(self._is_idle, others)):
-            silent = quiet if borders_are_thin(self._reports) else silent
+        others = [watch.report for one, watch in self._watches.items() if one not in quiet]
+        if 0 < len(quiet) < len(others) and all(r and r.waits and r.epoch == self._epoch for r in others):
+            silent |= quiet if borders_are_thin(self._reports) else set()
         return set() if len(silent) == len(self._watches) else silent
 
     def _cut_off(self, plan: Plan) -> set[int]:
@@ -339,11 +378,16 @@ class Director:
         return fresh[: MAX_SHARDS - len(members)], outcasts
 
     def _announce(
-        self, members: list[Member], outcasts: list[Offer], moves: Mapping[int, int] | None = None
+        self,
+        members: list[Member],
+        outcasts: list[Offer],
+        moves: Mapping[int, int] | None = None,
+        heirs: Mapping[int, int] | None = None,
     ) -> Outgoing:
         self._epoch = Epoch(self._epoch.term, self._epoch.director, self._epoch.change + 1)
         if self.plan:
-            plan = next_plan(self.plan, self._epoch, members, moves or {})
+            moves = {**self._deal(self.plan, members), **(moves or {})}
+            plan = next_plan(self.plan, self._epoch, members, moves, heirs or {})
         else:
             plan = first_plan(self._epoch, members, self._split)
         if hopeless := [index for index, tenure in enumerate(plan.tenures) if tenure > MAX_TENURES]:
@@ -358,6 +402,7 @@ class Director:
             m.incarnation: self._watches.get(m.incarnation) or _Watch(self._clock, 0.0, self._clock)
             for m in members
         }
+        self._dealer.follow(plan, list(moves or ()), self._clock)
         for watch in self._watches.values():
             watch.assigned_at = self._clock
         assigned: Outgoing = [
@@ -400,7 +445,7 @@ class Director:
         return outgoing
 
     def _is_idle(self, incarnation: int) -> bool:
-        report = self._watches[incarnation].report
+        report = self._watches[incarnation].report if incarnation != NOBODY else None
         return report is not None and report.idle and report.epoch == self._epoch
 
     def _leaves_out(self, incarnation: int) -> bool:
@@ -426,6 +471,7 @@ class Director:
             where = name_ranges(self.plan.ranges_of(report.incarnation))
             self.ending = Stopped(Reason.MEMORY_LIMIT, f"the shard of {where} is full: {report.problem}")
         watch.report = report
+        self._dealer.note(report.incarnation, report.stock)
         if self.ending is None and self._max_states is not None:
             # A report under another plan may count a range that has moved since.
             reports = (other.report for other in self._watches.values() if other.report)
@@ -442,8 +488,12 @@ class Director:
         """
         if epoch.director > self._epoch.director:
             self.ending = Stopped(Reason.CANCELLED, "another director has taken this check over")
-            return
-        self.plan, self._audit, self._epoch = None, None, Epoch(epoch.term, self._epoch.director)
+        else:
+            self._gather_again(epoch.term)
+
+    def _gather_again(self, term: int) -> None:
+        self.plan, self._audit, self._epoch = None, None, Epoch(term, self._epoch.director)
+        self._goes_back = False
         self._watches.clear()
         self._offers.clear()
         self._lost.clear()
@@ -463,7 +513,12 @@ class Director:
                     self.ending = Stopped(Reason.UNBALANCED, f"the accounts do not balance: {error}")
             return
         self._audit = None
-        if report.idle and all(map(self._is_idle, self._watches)):
+        if (
+            report.idle
+            and all(map(self._is_idle, self._watches))
+            and self.plan
+            and NOBODY not in self.plan.owners
+        ):
             activity = {
                 incarnation: watch.report.activity
                 for incarnation, watch in self._watches.items()

@@ -33,11 +33,16 @@ class NotReadyError(Exception):
 
 
 class Host:
-    """`open_shard` makes a shard with an incarnation never used before. It may raise NotReadyError."""
+    """`open_shard` makes a shard with an incarnation never used before. It may raise NotReadyError.
 
-    def __init__(self, open_shard: Callable[[Job], Shard], timing: Timing) -> None:
+    `erase` removes the checkpoints of a subject.
+    """
+
+    def __init__(
+        self, open_shard: Callable[[Job], Shard], erase: Callable[[str], object], timing: Timing
+    ) -> None:
         self.shard: Shard | None = None
-        self._open_shard = open_shard
+        self._open_shard, self._erase = open_shard, erase
         self._timing = timing
         self._directed_at = 0.0
         self._relay = Relay()
@@ -76,6 +81,8 @@ class Host:
         if isinstance(message, End):
             if shard and not shard.epoch.outranks(message.epoch):
                 self.shard, self._ended = None, {shard.incarnation: message.epoch}
+            if message.erase and message.erase != self.subject:
+                self._erase(message.erase)
             return []
         if shard is None or shard.incarnation != message.incarnation:
             if not isinstance(message, Poll):
@@ -128,4 +135,4 @@ class Host:
                 return Refusal(invite.check, invite.address, str(error), for_now=False)
         if self.shard.plan is None:
             self._directed_at = now
-        return Offer(invite.check, invite.address, self.shard.incarnation, self.shard.plan)
+        return Offer(invite.check, invite.address, self.shard.incarnation, self.shard.plan, self.shard.stock)

@@ -6,6 +6,8 @@ A link knows nothing of states or accounts. If it ever fails at its job, the acc
 from collections import deque
 from itertools import islice
 
+from rbfoundry.shard.messages import Note, Parcel
+
 WINDOW = 8
 """Batches in flight to one peer. The rest wait at the sender, whose backlog holds back its expansion."""
 
@@ -17,9 +19,11 @@ class Link:
         self.accepted = 0
         self.has_lost = False
         """Whether a batch has had to be sent twice, in either direction."""
-        self._ahead: dict[int, bytes] = {}
+        self.backlog = 0
+        """The bytes that are not acknowledged yet. Notes are few, and hold nothing back."""
+        self._ahead: dict[int, Parcel] = {}
         self._announced = 0
-        self._unacknowledged: deque[bytes] = deque()
+        self._unacknowledged: deque[Parcel] = deque()
         self._first = 0
         self._in_flight = 0
         self._sent_at = 0.0
@@ -38,27 +42,28 @@ class Link:
     def acknowledgements_due(self) -> int:
         return self.accepted - self._announced
 
-    def queue(self, states: bytes, now: float) -> None:
+    def queue(self, parcel: Parcel, now: float) -> None:
         if self.drained:
             self._advanced_at = self._sent_at = now
-        self._unacknowledged.append(states)
+        self._unacknowledged.append(parcel)
+        self.backlog += _weight(parcel)
 
-    def release(self) -> list[tuple[int, bytes]]:
+    def release(self) -> list[tuple[int, Parcel]]:
         """The numbered batches that the window now lets out."""
         batches = islice(self._unacknowledged, self._in_flight, WINDOW)
         released = list(enumerate(batches, self._first + self._in_flight))
         self._in_flight += len(released)
         return released
 
-    def acknowledge(self, accepted: int, now: float) -> int:
-        """Forget the batches before number `accepted`, and return their size in bytes."""
+    def acknowledge(self, accepted: int, now: float) -> None:
+        """Forget the batches before number `accepted`."""
         count = min(accepted - self._first, len(self._unacknowledged))
         if count <= 0:
-            return 0
+            return
         self._first += count
         self._in_flight = max(0, self._in_flight - count)
         self._advanced_at = self._sent_at = now
-        return sum(len(self._unacknowledged.popleft()) for _ in range(count))
+        self.backlog -= sum(_weight(self._unacknowledged.popleft()) for _ in range(count))
 
     def rewind_if_silent(self, now: float, seconds: float) -> None:
         """Let the whole window out again when nothing was acknowledged for `seconds`."""
@@ -69,12 +74,12 @@ class Link:
     def stalled_for(self, now: float) -> float:
         return 0.0 if self.drained else now - self._advanced_at
 
-    def accept(self, number: int, states: bytes) -> list[bytes]:
+    def accept(self, number: int, parcel: Parcel) -> list[Parcel]:
         """The batches whose turn has now come. After a repeat, the peer is told again where we stand."""
         if number < self.accepted:
             self._announced, self.has_lost = min(self._announced, self.accepted - 1), True
         elif number < self.accepted + WINDOW:
-            self._ahead[number] = states
+            self._ahead[number] = parcel
         due = []
         while self.accepted in self._ahead:
             due.append(self._ahead.pop(self.accepted))
@@ -86,6 +91,6 @@ class Link:
         self._announced = self.accepted
         return self.accepted
 
-    def abandon(self) -> int:
-        """Forget everything meant for a lost peer, and return its size in bytes."""
-        return self.acknowledge(self._first + len(self._unacknowledged), self._sent_at)
+
+def _weight(parcel: Parcel) -> int:
+    return 0 if isinstance(parcel, Note) else len(parcel)

@@ -6,13 +6,14 @@ from shard to shard.
 
 import hashlib
 from dataclasses import dataclass
+from typing import Literal
 
 import msgspec
 
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.adversary import Faults
 from rbfoundry.shard.counters import Counters
-from rbfoundry.shard.plan import Epoch, Plan, Split
+from rbfoundry.shard.plan import Epoch, Layout, Plan, Split
 
 
 @dataclass(frozen=True, slots=True)
@@ -27,6 +28,8 @@ class Timing:
     """An unanswered invitation, plan or batch is sent again after this long."""
     abandon: float = 60.0
     """Shards wait this long for a new director, and a director this long for any shard."""
+    save: float = 0.5
+    """The least time between two checkpoints of a shard."""
 
 
 class Job(msgspec.Struct, frozen=True):
@@ -50,6 +53,56 @@ class Job(msgspec.Struct, frozen=True):
     def subject(self) -> str:
         """The name that it had before its orders were chosen, which may have taken a minute."""
         return msgspec.structs.replace(self, orders=()).name
+
+
+class Stock(msgspec.Struct, frozen=True, array_like=True):
+    """The work in a worker's checkpoint of each range, and for how long the check has been at work."""
+
+    layout: Layout = Layout(b"", 0)
+    seconds: float = 0.0
+    works: dict[int, int] = {}
+    in_step: frozenset[int] = frozenset()
+    """The backups that have caught up with their present owners."""
+
+
+NoteKind = Literal["ask", "grant", "mark"]
+
+
+class Note(msgspec.Struct, frozen=True, tag=True, array_like=True):
+    """What some ranges say to some others about their streams. `Streams` explains the kinds."""
+
+    kind: NoteKind
+    pairs: bytes
+
+    def __len__(self) -> int:
+        return len(self.pairs)
+
+
+class Piece(msgspec.Struct, frozen=True, tag=True, array_like=True):
+    """Part of a checkpoint's body, for its backup. The last part comes with the head."""
+
+    index: int
+    tenure: int
+    offset: int
+    data: bytes
+    head: bytes
+
+    def __len__(self) -> int:
+        return len(self.data) + len(self.head) + 1
+
+
+class Gap(msgspec.Struct, frozen=True, tag=True, array_like=True):
+    """A backup could not take a piece, and has only `size` bytes of the body."""
+
+    index: int
+    size: int
+
+    def __len__(self) -> int:
+        return 1
+
+
+Parcel = bytes | Note | Piece | Gap
+"""What a link carries. Plain bytes are labelled states."""
 
 
 class _Message(msgspec.Struct, frozen=True, tag=True, array_like=True):
@@ -81,6 +134,7 @@ class Offer(_Message, frozen=True):
     address: str
     incarnation: int
     plan: Plan | None
+    stock: Stock = Stock()
 
 
 class Refusal(_Message, frozen=True):
@@ -114,6 +168,8 @@ class Report(_Message, frozen=True):
 
     `queue` has the ranges with states waiting, in the order of their turns, each with its number of states.
     `speed` is in states expanded a second, and `roomy` is whether the shard has memory for more ranges.
+    It is `starting` while it loads or seeds ranges, and `waits` if it has no states to expand.
+    It has `preloaded` the ranges that it could take over at once.
     """
 
     incarnation: int
@@ -133,6 +189,10 @@ class Report(_Message, frozen=True):
     violation: bytes | None = None
     problem: str | None = None
     counters: Counters | None = None
+    starting: bool = False
+    waits: bool = False
+    stock: Stock = Stock()
+    preloaded: frozenset[int] = frozenset()
 
 
 class Gone(_Message, frozen=True):
@@ -143,18 +203,25 @@ class Gone(_Message, frozen=True):
 
 
 class End(_Message, frozen=True):
+    """Ends the shard. If the check is over too, `erase` is its subject, and its checkpoints go."""
+
     epoch: Epoch
+    erase: str = ""
 
 
 class Batch(_Message, frozen=True):
-    """Labelled states for their owner, and an acknowledgement. With no states it is only that."""
+    """A parcel and an acknowledgement. With an empty parcel it is only that.
+
+    Backups and asks go aside, on a second link, so that they do not wait behind states.
+    """
 
     sender: int
     incarnation: int
     epoch: Epoch
     acknowledged: int
     number: int
-    states: bytes
+    parcel: Parcel
+    is_aside: bool = False
 
 
 class Bundle(_Message, frozen=True):

@@ -1,19 +1,20 @@
 """Who owns which hash range in one epoch, and how ranges change hands.
 
-Each change begins a new *tenure* of the range, which starts empty. States travel labelled with tenures, so
-one that was sent under an earlier plan is valid exactly when neither of its two ranges has changed hands.
+Each change begins a new *tenure* of the range. States travel labelled with tenures, so one that was sent
+under an earlier plan is valid exactly when neither of its two ranges has changed hands.
 """
 
-from collections import Counter
-from collections.abc import Mapping, Sequence
-from itertools import cycle
+from collections.abc import Iterator, Mapping, Sequence
+from itertools import cycle, islice
 from typing import Self
 
 import msgspec
 
-RANGES_PER_SHARD = 16
+LEAST_RANGES_PER_SHARD, RANGES_PER_SHARD = 4, 16
 MAX_RANGES = 4096
 WHOLE_STATE = b""
+NOBODY = -1
+"""In place of a member's position or incarnation."""
 
 
 class Split(msgspec.Struct, frozen=True):
@@ -21,6 +22,13 @@ class Split(msgspec.Struct, frozen=True):
 
     key: bytes = WHOLE_STATE
     ranges_per_shard: int = RANGES_PER_SHARD
+
+
+class Layout(msgspec.Struct, frozen=True, array_like=True):
+    """What decides a state's range. A checkpoint is of use only under the same layout."""
+
+    key: bytes
+    ranges: int
 
 
 class Member(msgspec.Struct, frozen=True, array_like=True):
@@ -46,6 +54,9 @@ class Plan(msgspec.Struct, frozen=True):
     """The members of an epoch, and for each range the position of its owner among them.
 
     A state's range is a hash of its bits under the mask `key`, or of all of them if that is empty.
+    A range has no owner while it waits for a worker that has its checkpoint. `backups` has the position of
+    the member that keeps a second copy of each checkpoint. A range that is `leaving` will move to that
+    member, which loads it beforehand. `losses` counts the members that have left.
     """
 
     epoch: Epoch
@@ -53,11 +64,14 @@ class Plan(msgspec.Struct, frozen=True):
     owners: tuple[int, ...]
     tenures: bytes
     key: bytes
+    backups: tuple[int, ...] = ()
+    leaving: frozenset[int] = frozenset()
+    losses: int = 0
 
     def __post_init__(self) -> None:
         if not 1 <= len(self.owners) <= MAX_RANGES:
             raise ValueError(f"a plan has 1 to {MAX_RANGES} ranges, not {len(self.owners)}")
-        if min(self.owners) < 0 or max(self.owners) >= len(self.members):
+        if min(roles := self.owners + self.backups) < NOBODY or max(roles) >= len(self.members):
             raise ValueError("a plan gives a range to a shard that is not a member")
         if len(self.tenures) != len(self.owners):
             raise ValueError(f"a plan has {len(self.tenures)} tenures for {len(self.owners)} ranges")
@@ -65,6 +79,10 @@ class Plan(msgspec.Struct, frozen=True):
     @property
     def split(self) -> Split:
         return Split(self.key, max(len(self.owners) // len(self.members), 1))
+
+    @property
+    def layout(self) -> Layout:
+        return Layout(self.key, len(self.owners))
 
     def continues(self, earlier: Self) -> bool:
         """Whether every range is in a later tenure, or in the same one with the same owner and key."""
@@ -82,7 +100,10 @@ class Plan(msgspec.Struct, frozen=True):
 
     def owner_incarnations(self) -> list[int]:
         """The incarnation that owns each range."""
-        return [self.members[owner].incarnation for owner in self.owners]
+        return self._incarnations(self.owners)
+
+    def backup_incarnations(self) -> list[int]:
+        return self._incarnations(self.backups or (NOBODY,) * len(self.owners))
 
     def settled_incarnations(self) -> set[int]:
         """Those that own a range which has changed hands least."""
@@ -96,38 +117,59 @@ class Plan(msgspec.Struct, frozen=True):
     def ranges_of(self, incarnation: int) -> list[int]:
         return [index for index, owner in enumerate(self.owner_incarnations()) if owner == incarnation]
 
+    def _incarnations(self, positions: Sequence[int]) -> list[int]:
+        incarnations = [*(member.incarnation for member in self.members), NOBODY]
+        return [incarnations[position] for position in positions]
+
 
 def first_plan(epoch: Epoch, members: Sequence[Member], split: Split) -> Plan:
     ranges = min(MAX_RANGES, split.ranges_per_shard * len(members))
     owners = tuple(index % len(members) for index in range(ranges))
-    return Plan(epoch, tuple(members), owners, bytes(ranges), split.key)
+    return Plan(epoch, tuple(members), owners, bytes(ranges), split.key, _back_up(members, owners, {}))
 
 
-def next_plan(plan: Plan, epoch: Epoch, members: Sequence[Member], moves: Mapping[int, int]) -> Plan:
-    """Give the ranges in `moves` to the incarnations that it names, and deal out those whose owners are lost.
+def next_plan(
+    plan: Plan, epoch: Epoch, members: Sequence[Member], moves: Mapping[int, int], heirs: Mapping[int, int]
+) -> Plan:
+    """Give ranges to the incarnations in `moves`, and have `heirs` prepare for theirs.
 
-    Each member takes one before any takes two: an adopter must catch up on all that was ever
-    destined for its new ranges, so handing many to one empty newcomer would make everyone wait for it.
+    Any other range of a lost member has no owner.
     """
-    positions = {member.incarnation: position for position, member in enumerate(members)}
+    positions = {member.incarnation: position for position, member in enumerate(members)} | {NOBODY: NOBODY}
     incarnations, tenures = plan.owner_incarnations(), bytearray(plan.tenures)
-    load = Counter(incarnations)
-    adopters = cycle(sorted(positions, key=lambda incarnation: load[incarnation]))
-    dealt = {
-        index: next(adopters)
-        for index, incarnation in enumerate(incarnations)
-        if incarnation not in positions
+    lost = {index: NOBODY for index, incarnation in enumerate(incarnations) if incarnation not in positions}
+    wanted = {**dict(enumerate(plan.backup_incarnations())), **heirs}
+    leaving = {
+        index for index in plan.leaving.union(heirs).difference(lost, moves) if wanted[index] in positions
     }
-    for index, incarnation in {**moves, **dealt}.items():
+    for index, incarnation in {**lost, **moves}.items():
         incarnations[index] = incarnation
         tenures[index] += 1
-    return Plan(
-        epoch,
-        tuple(members),
-        tuple(positions[incarnation] for incarnation in incarnations),
-        bytes(tenures),
-        plan.key,
-    )
+    owners = tuple(positions[incarnation] for incarnation in incarnations)
+    backups = _back_up(members, owners, {index: positions.get(one, NOBODY) for index, one in wanted.items()})
+    losses = plan.losses + sum(member.incarnation not in positions for member in plan.members)
+    return Plan(epoch, tuple(members), owners, bytes(tenures), plan.key, backups, frozenset(leaving), losses)
+
+
+def _back_up(members: Sequence[Member], owners: Sequence[int], wanted: Mapping[int, int]) -> tuple[int, ...]:
+    """The backups that are not `wanted` anywhere go round the members, on other machines if there are any.
+
+    So the ranges of a lost member go to many, which load them side by side.
+    """
+    machines = [member.address.rpartition(":")[0] for member in members]
+
+    turns: dict[int, Iterator[int]] = {}
+    backups = [wanted.get(index, NOBODY) for index in range(len(owners))]
+    for index, owner in enumerate(owners):
+        if owner != NOBODY and backups[index] in (NOBODY, owner):
+            if owner not in turns:
+                others = [*range(owner + 1, len(members)), *range(owner)]
+                others = (
+                    [other for other in others if machines[other] != machines[owner]] or others or [NOBODY]
+                )
+                turns[owner] = islice(cycle(others), index // len(members) % len(others), None)
+            backups[index] = next(turns[owner])
+    return tuple(backups)
 
 
 def name_ranges(ranges: Sequence[int]) -> str:

@@ -12,14 +12,13 @@ from numpy.typing import NDArray
 
 from rbfoundry.check._native import ffi, lib
 from rbfoundry.check.store import Sink, Store, drain
-from rbfoundry.shard.plan import Plan
+from rbfoundry.shard.plan import NOBODY, Plan
 
 LABEL_BYTES: int = ffi.sizeof("Label")
 """Each state in a batch follows a label: the range that made it, that range's tenure, and its own range's."""
 MIN_BATCH_BYTES = 64 << 10
 MAX_BATCH_BYTES = 256 << 10
 OUTBOX_BYTES = 8 << 20
-_DROP = -1
 
 
 class Router:
@@ -35,7 +34,6 @@ class Router:
         )
         self._owners = np.array(plan.owners, np.int32)
         self._route = self._owners.copy()
-        self._served: int | None = None
         self._outboxes = ffi.new("Buffer[]", len(self._incarnations))
         weakref.finalize(self, _free_buffers, self._outboxes).atexit = False
         self.sizes: NDArray[np.uintp] = np.frombuffer(ffi.buffer(self._outboxes), np.uintp)[1::3]
@@ -60,14 +58,9 @@ class Router:
     def range_of(self, state: bytes) -> int:
         return int(lib.router_range(self._native, state, self._width))
 
-    def serve(self, ranges: int | None) -> None:
-        """From now on drop the successors outside `ranges`, which has a bit for each. None is all of them."""
-        if ranges == self._served:
-            return
-        self._served, self._route[:] = ranges, self._owners
-        if ranges is not None:
-            bits = np.frombuffer(ranges.to_bytes(len(self._route) // 8 + 1, "little"), np.uint8)
-            self._route[np.unpackbits(bits, count=len(self._route), bitorder="little") == 0] = _DROP
+    def serve(self, ranges: NDArray[np.bool_]) -> None:
+        """From now on drop the successors outside these ranges."""
+        self._route[:] = np.where(ranges, self._owners, NOBODY)
 
     def take_batches(self, flush: Container[int]) -> list[tuple[int, bytes]]:
         """Empty the full outboxes, and those of the incarnations in `flush`, as (incarnation, batch)."""

@@ -4,13 +4,29 @@ It knows nothing of sockets or clocks, and never decides a verdict.
 """
 
 import math
+from collections.abc import Iterator
+from contextlib import contextmanager
+from itertools import chain
 from typing import Self
 
 from rbfoundry.check.space import Space
 from rbfoundry.check.store import NO_MEMORY, StoreFullError
+from rbfoundry.shard.checkpoints import Checkpoints
 from rbfoundry.shard.holding import SLICE_BYTES, Holding
 from rbfoundry.shard.link import WINDOW, Link
-from rbfoundry.shard.messages import Batch, Bundle, Outgoing, Poll, Report, Timing
+from rbfoundry.shard.messages import (
+    Batch,
+    Bundle,
+    Gap,
+    Note,
+    Outgoing,
+    Parcel,
+    Piece,
+    Poll,
+    Report,
+    Stock,
+    Timing,
+)
 from rbfoundry.shard.plan import Epoch, Plan
 from rbfoundry.shard.relay import ARRIVED, corner
 
@@ -20,6 +36,14 @@ SECONDS_PER_SMALL_BATCH = 0.0003
 """A shard would otherwise spend its peers' time on messages that hold a few states each."""
 SECONDS_BETWEEN_ROUNDS_PER_LINK = 0.002
 SPEED_MEMORY_SECONDS = 3.0
+SAVES_PER_AGE = 50
+"""Checkpoints are this share of the check's age apart, so a loss costs about that share of a shard's work."""
+LONGEST_SAVE = 20
+"""But they are at most this many times `Timing.save` apart."""
+RANGES_PER_SAVE, LAYOUT_PER_SAVE = 32, 512
+"""A shard that has more ranges, or a check that has, saves less often: each checkpoint has a row for each."""
+MOST_HASTE = 4
+"""Where shards have been lost more will be, so the others save up to this many times as often."""
 SLICE_SECONDS = 0.02
 """A state may take a microsecond or half a second, and a shard answers polls only between slices."""
 
@@ -60,33 +84,55 @@ class Shard:
         self.incarnation = incarnation
         self.holding = holding
         self.plan: Plan | None = None
-        self.backlog = 0
         self._timing = timing
         self._max_backlog = max_backlog
         self._links: dict[int, Link] = {}
+        self._side_links: dict[int, Link] = {}
         self._addresses: dict[int, str] = {}
         self._relays: dict[int, str] = {}
         self._fenced: set[int] = set()
-        self._early: dict[tuple[int, int], Batch] = {}
+        self._early: dict[tuple[int, bool, int], Batch] = {}
         self._activity = 0
         self._up_to: int | None = None
         self._flush_at = self._round_at = 0.0
+        self._saved_at, self._activity_saved, self._save_seconds = math.inf, 0, 0.0
         self._speedometer = _Speedometer()
         self._problem: str | None = None
 
     @classmethod
-    def within(cls, max_bytes: int, check: str, incarnation: int, space: Space, timing: Timing) -> Self:
+    def within(
+        cls,
+        max_bytes: int,
+        check: str,
+        incarnation: int,
+        space: Space,
+        timing: Timing,
+        checkpoints: Checkpoints | None = None,
+    ) -> Self:
         """A shard whose states and unacknowledged batches together fit in about `max_bytes`."""
         max_backlog = min(max_bytes // 8, MAX_BACKLOG_BYTES)
         slice_bytes = min(max_backlog, SLICE_BYTES)
         holding = Holding(
-            incarnation, space, max_bytes - max_backlog, slice_bytes=slice_bytes, slice_seconds=SLICE_SECONDS
+            incarnation,
+            space,
+            max_bytes - max_backlog,
+            slice_bytes=slice_bytes,
+            slice_seconds=SLICE_SECONDS,
+            checkpoints=checkpoints,
         )
         return cls(check, incarnation, holding, timing, max_backlog)
 
     @property
     def epoch(self) -> Epoch:
         return self.plan.epoch if self.plan else Epoch()
+
+    @property
+    def backlog(self) -> int:
+        return sum(link.backlog for link in self._links.values())
+
+    @property
+    def stock(self) -> Stock:
+        return self.holding.checkpoints.stock if self.holding.checkpoints else Stock()
 
     @property
     def can_work(self) -> bool:
@@ -114,7 +160,7 @@ class Shard:
 
     def follow(self, plan: Plan, now: float) -> Outgoing:
         """Enter a later epoch, which `can_follow` has allowed."""
-        self.plan = plan
+        self.plan, self._saved_at = plan, min(self._saved_at, now)
         self._addresses = {
             member.incarnation: member.address
             for member in plan.members
@@ -123,14 +169,13 @@ class Shard:
         self._relays = self._relays_in(plan) if len(plan.members) >= self.GRID_FROM else {}
         for incarnation in self._links.keys() - self._addresses.keys():
             self._fenced.add(incarnation)
-            self.backlog -= self._links.pop(incarnation).abandon()
+            del self._links[incarnation], self._side_links[incarnation]
         for incarnation in self._addresses.keys() - self._links.keys():
-            self._links[incarnation] = Link()
+            self._links[incarnation], self._side_links[incarnation] = Link(), Link()
         self._activity += 1
-        try:
+        with self._noting_problems():
             self.holding.assign(plan)
-        except MemoryError as error:
-            self._problem = _problem_of(error)
+        self._pace_saves(plan)
         early, self._early = self._early, {}
         return [message for key in sorted(early) for message in self.take(early[key], now)]
 
@@ -141,15 +186,15 @@ class Shard:
         If the sender can follow the new director, it sends the batch again.
         """
         if batch.epoch > self.epoch:
-            self._early[batch.sender, batch.number] = batch  # at most a window from each peer
+            self._early[batch.sender, batch.is_aside, batch.number] = batch  # at most a window a link
             return []
-        link = self._links.get(batch.sender)
+        link = (self._side_links if batch.is_aside else self._links).get(batch.sender)
         if link is None or self.epoch.outranks(batch.epoch):
             return []
-        self.backlog -= link.acknowledge(batch.acknowledged, now)
-        for states in link.accept(batch.number, batch.states) if batch.states else ():
-            self._insert(states)
-        return self._transmit(batch.sender, acknowledge_from=WINDOW // 2)
+        link.acknowledge(batch.acknowledged, now)
+        for parcel in link.accept(batch.number, batch.parcel) if batch.parcel else ():
+            self._take(batch.sender, parcel)
+        return self._transmit(batch.sender, link, acknowledge_from=1 if batch.is_aside else WINDOW // 2)
 
     def work(self, now: float) -> Outgoing:
         """Expand one slice of states, and send the batches that fill up."""
@@ -157,23 +202,51 @@ class Shard:
             self._speedometer.rest()
             return []
         self._activity += 1
-        try:
+        with self._noting_problems():
             self._speedometer.begin(now, self.holding.work())
-        except MemoryError as error:
-            self._problem = _problem_of(error)
         return self._ship(self.holding.take_batches(flush=()), now)
 
     def tick(self, now: float) -> Outgoing:
-        """Send what has waited long enough: part-filled batches, acknowledgements and repeats."""
+        """Save if it is time, and send what is due: backups, part-filled batches, receipts and repeats."""
+        self._save(now)
         if not self._running:
             return []
-        outgoing = self._flush(now) if now >= self._flush_at and self.holding.unsent_bytes else []
+        outgoing = self._back_up(now)
+        outgoing += self._flush(now) if now >= self._flush_at and self.holding.unsent_bytes else []
         if now >= self._round_at:
             interval = SECONDS_BETWEEN_ROUNDS_PER_LINK * len(self._links)
             self._round_at = now + min(interval, self._timing.resend / 4)
-            for incarnation, link in self._links.items():
+            for incarnation, link in self._all_links():
                 link.rewind_if_silent(now, self._timing.resend)
-                outgoing += self._transmit(incarnation, acknowledge_from=1)
+                outgoing += self._transmit(incarnation, link, acknowledge_from=1)
+        return outgoing
+
+    def _all_links(self) -> Iterator[tuple[int, Link]]:
+        return chain(self._links.items(), self._side_links.items())
+
+    def _save(self, now: float) -> None:
+        if now - self._saved_at < self._save_seconds or not (self._running and self.plan):
+            return
+        with self._noting_problems():
+            if (checkpoints := self.holding.checkpoints) and self.holding.save():
+                checkpoints.age((now - self._saved_at) * (self._activity != self._activity_saved))
+                self._saved_at, self._activity_saved = now, self._activity
+                self._pace_saves(self.plan)
+
+    def _pace_saves(self, plan: Plan) -> None:
+        size = max(1, len(self.holding.partitions) / RANGES_PER_SAVE, len(plan.owners) / LAYOUT_PER_SAVE)
+        by_age = min(self.stock.seconds / SAVES_PER_AGE, LONGEST_SAVE * self._timing.save)
+        self._save_seconds = max(size * self._timing.save, by_age) / min(1 + plan.losses, MOST_HASTE)
+
+    def _back_up(self, now: float) -> Outgoing:
+        """Each backup has its own allowance, so a slow one holds up neither the others nor the search."""
+        outgoing: Outgoing = []
+        most, checkpoints = SLICE_BYTES // max(len(self._links), 1), self.holding.checkpoints
+        while self.plan and checkpoints and checkpoints.has_pieces:
+            ready = {incarnation for incarnation, link in self._side_links.items() if link.backlog < most}
+            if (piece := checkpoints.next_piece(self.plan.tenures, ready)) is None:
+                break
+            outgoing += self._ship([piece], now)
         return outgoing
 
     def _flush(self, now: float) -> Outgoing:
@@ -188,7 +261,8 @@ class Shard:
 
     def report(self, poll: Poll, now: float) -> Report:
         holding, self._up_to = self.holding, poll.up_to
-        idle = self._running and not (holding.has_work or holding.unsent_bytes or self.backlog)
+        is_drained = all(link.drained for _, link in self._all_links())
+        idle = self._running and is_drained and not (holding.has_work or holding.unsent_bytes)
         patience = 3 * self._timing.silence
         return Report(
             self.check,
@@ -206,46 +280,65 @@ class Shard:
             speed=self._speedometer.speed,
             roomy=2 * holding.room.used < holding.room.size,
             unreachable=tuple(
-                incarnation for incarnation, link in self._links.items() if link.stalled_for(now) > patience
+                {incarnation for incarnation, link in self._all_links() if link.stalled_for(now) > patience}
             ),
             violation=holding.violation,
             problem=self._problem,
             counters=holding.counters() if idle and poll.counters_at == self._activity else None,
+            starting=holding.is_starting,
+            waits=not holding.has_work,
+            stock=self.stock,
+            preloaded=holding.preloaded,
         )
 
-    def _insert(self, states: bytes) -> None:
-        if not self._running:
-            return
-        self._activity += 1
-        try:
-            self.holding.insert(states)
-        except MemoryError as error:
-            self._problem = _problem_of(error)
+    def _take(self, sender: int, parcel: Parcel) -> None:
+        if self._running:
+            self._activity += isinstance(parcel, bytes) or (
+                isinstance(parcel, Note) and parcel.kind != "mark"
+            )
+            with self._noting_problems():
+                self.holding.take(sender, parcel)
 
-    def _ship(self, batches: list[tuple[int, bytes]], now: float) -> Outgoing:
+    @contextmanager
+    def _noting_problems(self) -> Iterator[None]:
+        try:
+            yield
+        except MemoryError as error:
+            self._problem = str(error) if isinstance(error, StoreFullError) else NO_MEMORY
+
+    def _ship(self, batches: list[tuple[int, Parcel]], now: float) -> Outgoing:
         outgoing: Outgoing = []
-        for incarnation, states in batches:
+        for incarnation, parcel in batches:
             if incarnation == self.incarnation:
-                self._insert(states)
+                self._take(incarnation, parcel)
             else:
-                self._links[incarnation].queue(states, now)
-                self.backlog += len(states)
-                outgoing += self._transmit(incarnation, acknowledge_from=WINDOW // 2)
+                is_ask = isinstance(parcel, Note) and parcel.kind == "ask"
+                link = (self._side_links if is_ask or isinstance(parcel, Piece | Gap) else self._links)[
+                    incarnation
+                ]
+                link.queue(parcel, now)
+                outgoing += self._transmit(incarnation, link, acknowledge_from=WINDOW // 2)
         return outgoing
 
-    def _transmit(self, incarnation: int, acknowledge_from: int) -> Outgoing:
+    def _transmit(self, incarnation: int, link: Link, acknowledge_from: int) -> Outgoing:
         """The batches that may go to a peer, or else a bare acknowledgement if enough are due."""
-        link = self._links[incarnation]
         batches = link.release()
         if not batches and link.acknowledgements_due >= acknowledge_from:
             batches = [(-1, b"")]
         outgoing: Outgoing = []
         address, relay = self._addresses[incarnation], self._relays.get(incarnation)
-        for number, states in batches:
+        for number, parcel in batches:
             batch = Batch(
-                self.check, self.incarnation, incarnation, self.epoch, link.announce(), number, states
+                self.check,
+                self.incarnation,
+                incarnation,
+                self.epoch,
+                link.announce(),
+                number,
+                parcel,
+                link is self._side_links[incarnation],
             )
-            if relay is None or link.has_lost or len(states) > MAX_RELAYED_BYTES:
+            if relay is None or link.has_lost or len(parcel) > MAX_RELAYED_BYTES:
                 outgoing.append((address, batch))
             else:
                 outgoing.append(
@@ -260,7 +353,3 @@ class Shard:
         return {
             to.incarnation: members[corner(own, at, len(members))].address for at, to in enumerate(members)
         }
-
-
-def _problem_of(error: MemoryError) -> str:
-    return str(error) if isinstance(error, StoreFullError) else NO_MEMORY

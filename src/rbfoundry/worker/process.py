@@ -54,7 +54,7 @@ _log = logging.getLogger(__name__)
 
 
 class Worker:
-    """`folder` gets the logs of its live runs. One that is not wanted drains, and then `run` returns.
+    """`folder` gets its checkpoints and logs. One that is not wanted drains, and then `run` returns.
 
     `count` gives the number of workers that its command is meant to run.
     """
@@ -82,7 +82,7 @@ class Worker:
             CatalogClient(self.layout, credentials),
             CoordinatorClient(self.layout, credentials),
         )
-        host = ShardHost(credentials, max_bytes=shard_bytes)
+        host = ShardHost(credentials, max_bytes=shard_bytes, folder=self.folder / "shards" / self.name)
         host.nodes = NodeHost(self.folder / "nodes", advertise, shard_listener.getsockname()[0])
         coordinator.connect()
         await host.serve(shard_listener, advertise)

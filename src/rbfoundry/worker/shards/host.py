@@ -17,6 +17,7 @@ import time
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 from msgspec.structs import replace
@@ -32,6 +33,7 @@ from rbfoundry.core.verdict import Outcome, Reason, Verdict
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Address, listen
 from rbfoundry.net.transport import Channel, Peer, Refused, Server
+from rbfoundry.shard.checkpoints import Checkpoints
 from rbfoundry.shard.director import Director
 from rbfoundry.shard.host import Host, NotReadyError
 from rbfoundry.shard.job import draft_job, open_space
@@ -39,9 +41,13 @@ from rbfoundry.shard.messages import Found, Invite, Job, Message, Outgoing, Seek
 from rbfoundry.shard.progress import Progress
 from rbfoundry.shard.shard import Shard
 from rbfoundry.shard.start import Start, prepare
+from rbfoundry.system.tasks import beside as alongside
 from rbfoundry.worker.placement import LiveCall, NodeHost
+from rbfoundry.worker.shards.disk import KEEP_SECONDS, Folder
 
 DEFAULT_MAX_BYTES = 2 << 30
+DISK_PER_MEMORY = 2
+"""A worker has the checkpoints of its own ranges, and about as many backups."""
 TICK_SECONDS = 0.004
 PROGRESS_SECONDS = 0.5
 KEEP_CONNECTIONS_SECONDS = 10.0
@@ -124,7 +130,7 @@ def _from_text(text: str) -> Verdict:
 
 
 class ShardHost:
-    """`max_bytes` bounds the shard."""
+    """`max_bytes` bounds the shard. Without a `folder` it saves no checkpoints."""
 
     def __init__(
         self,
@@ -132,13 +138,15 @@ class ShardHost:
         *,
         max_bytes: int = DEFAULT_MAX_BYTES,
         timing: Timing | None = None,
+        folder: Path | None = None,
     ) -> None:
         self.address = ""
         self.nodes: NodeHost | None = None  # live runs reach a worker at the same port
         self._credentials = credentials
         self._max_bytes = max_bytes
         self._timing = timing or Timing()
-        self._machine = Host(self._open_shard, self._timing)
+        self._machine = Host(self._open_shard, self._erase, self._timing)
+        self._folder = Folder(folder, DISK_PER_MEMORY * max_bytes) if folder else None
         self._directors: dict[str, Director] = {}
         self._sought: dict[str, asyncio.Future[Found]] = {}
         self._building: tuple[Job, asyncio.Future[Space]] | None = None
@@ -172,7 +180,7 @@ class ShardHost:
     async def serve(self, listener: socket.socket, advertise: str) -> str:
         self.address = str(Address(advertise, Address.of(listener).port))
         await self._server.start(listener)
-        self._pumping = asyncio.create_task(self._pump())
+        self._pumping = asyncio.create_task(alongside(self._pump(), self._sweep()))
         return self.address
 
     async def failure(self) -> None:
@@ -182,11 +190,13 @@ class ShardHost:
 
     def drop(self, subject: str) -> None:
         """Its job has ended. Until the next call, a director that has not heard so is not answered."""
-        self._dropped = subject
+        is_news, self._dropped = subject != self._dropped, subject
         if self._invite and self._is_dropped(self._invite):
             self._invite = None
         if subject == self._machine.subject:
             self._machine.shard = None
+        if is_news:
+            self._erase(subject)
 
     def close(self) -> None:
         if self._pumping:
@@ -294,6 +304,7 @@ class ShardHost:
         try:
             while director.ending is None:
                 now = time.monotonic()
+                director.refusing = {at for at, channel in self._channels.items() if channel.is_refused}
                 self._send(director.tick(now))
                 if deadline.left < 0:
                     director.stop(Reason.TIME_LIMIT, f"stopped at the limit of {deadline.seconds:g} s")
@@ -325,7 +336,20 @@ class ShardHost:
             raise NotReadyError
         if space.exception():
             self._building = None
-        return Shard.within(self._max_bytes, job.name, secrets.randbits(63), space.result(), self._timing)
+        saved = Checkpoints(self._folder.open(job.subject), job.name) if self._folder else None
+        return Shard.within(
+            self._max_bytes, job.name, secrets.randbits(63), space.result(), self._timing, saved
+        )
+
+    def _erase(self, subject: str) -> None:
+        if self._folder:
+            self._folder.erase(subject)
+
+    async def _sweep(self) -> None:
+        while True:
+            await asyncio.sleep(KEEP_SECONDS / 6)
+            if self._folder:
+                self._folder.sweep(self._machine.subject)
 
     def _answer_again(self, _: object) -> None:
         if self._invite and not (self._pumping and self._pumping.cancelling()):
