@@ -257,6 +257,9 @@ class Groups:
             search, stake = self.searches[part.problem_id], group.stakes[part.problem_id]
             if part.prices:
                 stake.is_pricing, stake.is_priced = False, stake.is_priced or search.id in turns
+                search.progress.is_unsaved = (
+                    True  # The ledger closes no request without its problems' records.
+                )
             if part.cpu_seconds:
                 search.settle(self.clock)
                 was_ripe = search.aim(stake).ripe
