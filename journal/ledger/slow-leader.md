@@ -32,3 +32,8 @@ Twenty seconds of each fault, on real processes:
 | Three followers' syncs, 0.3 s | 0.51 s | 0.51 s | 0 |
 
 `simulate_slow_machines` slows the leader and up to four others. In 200 seeds the lead ended at a fast replica whenever three were fast, never moved otherwise, and always came to rest.
+
+## Still open
+
+`python -m testbed.ledger.sweep slow-syncs 0 300` fails in seeds 92, 109, 118, 121, 132 and 163, with or without these changes. The test suite runs only the first 60. In the two that I traced, all five start cold while three or more disks
+take 12 s for each sync. The winner gives up after 2.4 s without a quorum, apparently because its followers are blocked in saving `meta`, and the election repeats. Nothing is lost, and nothing is saved either.
