@@ -126,7 +126,8 @@ class PlanSearch:
 
         def staleness(line: Line) -> float:
             waited = line.idle if line.price < math.inf else line.runs
-            return math.log(waited + 1) + (self._standing(line) / least - 1) / self._tactics.tolerance
+            excess = self._standing(line) / least - 1 - self._tactics.youth * (not line.idle)
+            return math.log(waited + 1) + excess / self._tactics.tolerance
 
         return min(self._lines, key=staleness) if least < math.inf else None
 

@@ -176,12 +176,13 @@ class PlanTactics(Struct, frozen=True):
     repair_steps: float = 36
     repair_warmth: float = 0.22
     first_steps: float = 40
-    lengthening: float = 1.06
-    most_steps: float = 600
+    lengthening: float = 1.03
+    most_steps: float = 400
     warmth: float = 0.4
     gaining_warmth: float = 0.3
     eager_runs: int = 4
     warmth_spread: float = 0.4
+    youth: float = 0.04  # a line that has just gained counts as cheaper by this share
     tolerance: float = 0.03  # a line that is dearer than the best by this share gets 1/e as many runs
 
     # It ends no sooner than this, and then once it has gained nothing for a share of that.
@@ -190,12 +191,12 @@ class PlanTactics(Struct, frozen=True):
 
     # The odds of what is done next, against 1 for another run of a good line.
     boredom: float = 1  # the power of its idle runs by which those odds fall
-    shape_odds: float = 1.0
+    shape_odds: float = 2
     shape_tolerance: float = 0.06
-    fresh_odds: float = 0.1
-    variant_odds: float = 0.2
-    walk_odds: float = 0.15
-    rescue_odds: float = 1.0  # of a new start, while there is no plan or no shape
+    fresh_odds: float = 0.03
+    variant_odds: float = 0.07
+    walk_odds: float = 0.5
+    rescue_odds: float = 0.7  # of a new start, while there is no plan or no shape
     head_start: float = 200  # steps without a plan, after which starts are also built
 
     # Each excursion draws its own unit and heat.

@@ -47,9 +47,10 @@ class Repairs:
         return next(self._waiting, None)
 
     def promise(self, price: float) -> float:
-        """From 0 to 1, by how the next shape's forecast compares with the best price. 0 if there is none."""
+        """From 0 to 1, by how the next shape's forecast compares with the first's and with the best price."""
         if not self._next:
             return 0
+        price = max(price, self._made[0].placed.forecast if self._made else 0)
         return math.exp(-max(self._next.forecast / price - 1, 0) / self._ground.tactics.shape_tolerance)
 
     def next_line(self) -> Steps[Line | None]:
