@@ -100,6 +100,8 @@ class PlanSearch:
             return self._take_up(self._seeds.popleft(), steps)
         if price == math.inf and self.clock and self._rescue.has_flood:
             return self._build()
+        if line and line.runs == 1 and line.price == math.inf and self.is_far_off and self._repairs.count > 1:
+            return self._go_on(line, steps)
         if self._repairs.count < tactics.opening and promise > 0.5:
             return self._repair()
         if line and line.price == price < math.inf and not line.idle and line.runs < tactics.eager_runs:

@@ -169,6 +169,7 @@ class PlanTactics(Struct, frozen=True):
     scattered_rounds: tuple[tuple[int, int], ...] = ((120, 300), (16, 2000))  # if units cut across the sites
     kin: int = 4  # plans of the network's other origins, which are shapes too
     kin_bias: float = 0.95  # a factor in their forecasts
+    likeness: int = 3  # a placed shape is left out unless its traffic differs from each earlier one's by more
     enough_shapes: int = 400  # with fewer, it also takes those of like faults
 
     # The search opens with the repair of a few shapes. Its later runs grow longer.
@@ -197,7 +198,7 @@ class PlanTactics(Struct, frozen=True):
     variant_odds: float = 0.07
     walk_odds: float = 0.5
     rescue_odds: float = 0.7  # of a new start, while there is no plan or no shape
-    head_start: float = 200  # steps without a plan, after which starts are also built
+    head_start: float = 350  # steps without a plan, after which starts are also built
 
     # Each excursion draws its own unit and heat.
     unit: float = 0.45  # of the price of some link between sites

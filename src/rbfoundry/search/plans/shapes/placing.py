@@ -30,6 +30,7 @@ _PLACING = np.dtype(
 _ENDS = np.cumsum([len(MESSAGE_FEATURES), len(NODE_FEATURES), len(MISFITS)])
 _MOST_DISTANCE, _MOST_SHELVES = 3.5, 4
 _LOSSES = 5  # the first features of a message, which say that it is lost
+_MOST_BARREN = 3  # tournaments in a row that give nothing new
 _DEAR = 2  # units
 _NO_LINK = 10  # units, for a new node's writers
 
@@ -48,6 +49,7 @@ class Placed:
     forecast: float
     price: float  # of those of its messages that have a link here
     features: tuple[float, ...]
+    traffic: NDArray[np.int64]  # its messages from each site to each other, and each site's nodes of the core
     fits: bool  # it is from the problem's own shelf, and has lost no message and gained no node
 
     @cached_property
@@ -79,7 +81,10 @@ class Placer:
         self._outlines, self._distances = np.frombuffer(outlines, OUTLINE), np.array(distances)
 
     def ranked(self) -> Iterator[Placed]:
-        """The most promising first. When those are used up, the tournament is held among the rest."""
+        """The most promising first, without those that are much like an earlier one.
+
+        When the winners are used up, the tournament is held among the rest.
+        """
         if not self._entries or self._ground.layout.n == 1:
             return
         waiting = np.zeros(len(self._entries), _PLACING)
@@ -93,13 +98,18 @@ class Placer:
         is_scattered = any(
             ours & ~site for ours, site in zip(self._ground.layout.fellows, self._mates, strict=True)
         )
-        tactics = self._ground.tactics
-        while len(waiting):
-            best = waiting
+        tactics, seen = self._ground.tactics, list[NDArray[np.int64]]()
+        barren = 0
+        while len(waiting) and barren < _MOST_BARREN:
+            best, barren = waiting, barren + 1
             for kept, edits in tactics.scattered_rounds if is_scattered else tactics.rounds:
                 best = self._round(best[:kept], edits)
                 best = best[np.sort(np.unique(best["shape"], return_index=True)[1])]
-            yield from map(self._placed, best)
+            for placed in map(self._placed, best):
+                if all(abs(placed.traffic - other).sum() > tactics.likeness for other in seen):
+                    seen.append(placed.traffic)
+                    barren = 0
+                    yield placed
             waiting = waiting[~np.isin(waiting["shape"], best["shape"])]
 
     def _round(self, placings: NDArray[Any], edits: int) -> NDArray[Any]:
@@ -144,12 +154,21 @@ class Placer:
         features = np.concatenate(
             [of_messages, of_nodes, placing["misfits"], self._shape_features[placing["shape"]]]
         )
+        site, traffic = (
+            [mates.bit_length() for mates in self._mates] + [0] * (GONE + 1),
+            np.zeros((GONE + 1, GONE + 1), int),
+        )
+        pairs = [(site[one], site[other]) for _, one, other in messages if site[one] != site[other]]
+        for pair in pairs + [(site[places[node]],) * 2 for node in ranks(core)]:
+            traffic[pair] += 1
         entry, forecast = self._entries[placing["shape"]], unit * float(placing["forecast"])
         fits = (
             not (any(of_messages[:_LOSSES]) or of_nodes.any() or self._distances[placing["shape"]])
             and GONE not in places
         )
-        return Placed(entry, places, forecast, unit * float(price), tuple(features.round(2).tolist()), fits)
+        return Placed(
+            entry, places, forecast, unit * float(price), tuple(features.round(2).tolist()), traffic, fits
+        )
 
     @cached_property
     def _mates(self) -> list[int]:

@@ -5,6 +5,7 @@ from concurrent.futures import FIRST_COMPLETED, ProcessPoolExecutor, wait
 from contextlib import ExitStack
 from itertools import islice
 from pathlib import Path
+from random import Random
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -18,8 +19,21 @@ from rbfoundry.search.plans.solving import Budget, solve
 from rbfoundry.search.plans.tactics import PlanTactics
 from rbfoundry.system.durable import locked, write_file
 
-_BUDGET = Budget(seconds=8, patience=2, seconds_for_first=4)
-_TACTICS = PlanTactics(fresh_odds=0.15, variant_odds=0.3)  # A library must not stay with what it found first.
+# A library must not stay with what it found first, so training runs warmer, and now and then far longer.
+_BRIEF = Budget(8, 1.6, 5), PlanTactics(opening=2, warmth=0.55, fresh_odds=0.1, variant_odds=0.25)
+_DEEP = (
+    Budget(12, 12, 5),
+    PlanTactics(
+        opening=2,
+        first_steps=200,
+        warmth=0.65,
+        gaining_warmth=0.4,
+        shape_odds=1,
+        fresh_odds=0.5,
+        variant_odds=0.4,
+    ),
+)
+_DEEP_SHARE = 0.15
 _SHRINKING = 0.95  # of each shelf, for as long as an export is too large
 _LEVEL = 15  # of compression
 
@@ -33,8 +47,11 @@ class Served(NamedTuple):
 
 
 def serve(folder: Path, name: str, faults: Mapping[str, float]) -> Served:
-    (problem, limits), seed = drawn_request(name, faults), int.from_bytes(name.encode())
-    harvests = solve(problem, limits, seed, _BUDGET, library=Library(folder), tactics=_TACTICS)
+    (problem, limits), random = drawn_request(name, faults), Random(f"search {name}")
+    budget, tactics = _DEEP if random.random() < _DEEP_SHARE else _BRIEF
+    harvests = solve(
+        problem, limits, random.getrandbits(63), budget, library=Library(folder), tactics=tactics
+    )
     finds = [found for harvest in harvests for found in harvest.found]
     if not finds or not finds[-1].charges:
         return Served(name, b"", 0)
