@@ -1,4 +1,4 @@
-"""Draws the network requests that the policy is trained on, and those that are held out from training."""
+"""Draws the network requests on which the search is tuned and timed. The library is never trained on them."""
 
 import json
 import math

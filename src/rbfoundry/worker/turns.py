@@ -20,9 +20,6 @@ SLICE_SECONDS = 0.025
 FASTER_SECONDS = 2.0
 """The CPU time in which a plan with a lower delay must be found."""
 
-PATIENT_WORTH, MOST_PATIENCE = 5, 8
-"""An origin that serves more groups than this waits longer for a gain. One long search beats many short."""
-
 Start = tuple[str, tuple[str, ...]]
 """A text with its ranks, as names."""
 
@@ -96,10 +93,7 @@ class OriginSearcher:
     def _solve(self, limits: Limits, seconds_for_first: float, starts: Sequence[Start]) -> Iterator[Harvest]:
         from rbfoundry.search.plans.solving import Budget, solve  # A threshold request is spared its 15 ms.
 
-        patience = (
-            math.inf if self._part.persists else min(max(1, self._part.worth / PATIENT_WORTH), MOST_PATIENCE)
-        )
-        budget = Budget(math.inf, patience, seconds_for_first, self._part.worth)
+        budget = Budget(math.inf, math.inf if self._part.persists else 1, seconds_for_first, self._part.worth)
         bar = Charges(*self.best) if self.best else None
         return solve(self._problem, limits, self._seed(), budget, tuple(starts), bar=bar)
 

@@ -62,14 +62,14 @@ class PlanSearch:
 
     def run(self) -> Iterator[bool]:
         """Yields after each step, without end. It is True between two runs."""
-        tactics, length = self._tactics, self._tactics.first_steps * self._ground.difficulty
+        tactics, first = self._tactics, self._tactics.first_steps * self._ground.difficulty
         while True:
-            for _ in self._act(round(length) or 1):
+            for _ in self._act(math.ceil(min(first + tactics.lengthening * self.clock, tactics.most_steps))):
                 for _ in range(1 + self._rescue.steps_due(self.price, self.is_far_off)):
                     self.clock += 1
                     yield False
                     self._rescue.step()
-            self.clock, length = self.clock + 1, min(length * tactics.lengthening, tactics.most_steps)
+            self.clock += 1
             yield True
 
     def hand_over(self) -> Iterator[None]:

@@ -6,7 +6,8 @@ from typing import NamedTuple
 from rbfoundry.search.plans.ground import Ground
 
 _GAIN = 0.005  # the share by which a price must fall to count
-_USUAL_WORTH, _WORTH_POWER, _MOST_WORTH = 0.25, 0.5, 6  # and the most factor that worth gives
+_USUAL_WORTH, _WORTH_POWER = 0.25, 0.62
+_LEAST_WORTH, _MOST_WORTH = 0.7, 24  # of the factor that worth gives
 _FAR_OFF = 5  # times the patience, while a far cheaper plan seems within reach
 _FIRST_CHECK, _CHECK_GROWTH, _LEAST_CHECK_GAP = 700, 1.3, 40
 
@@ -30,7 +31,7 @@ class Stopping:
     """Writing and checking a plan takes as long as dozens of steps, so a search that will end soon waits."""
 
     def __init__(self, ground: Ground, budget: Budget) -> None:
-        worth = min((budget.worth / _USUAL_WORTH) ** _WORTH_POWER, _MOST_WORTH)
+        worth = min(max((budget.worth / _USUAL_WORTH) ** _WORTH_POWER, _LEAST_WORTH), _MOST_WORTH)
         self._least = ground.tactics.least_steps * ground.difficulty * worth * budget.patience
         self._calm = ground.tactics.calm * self._least
         self._price, self._gained_at = math.inf, 0

@@ -169,7 +169,7 @@ class PlanTactics(Struct, frozen=True):
     scattered_rounds: tuple[tuple[int, int], ...] = ((120, 300), (16, 2000))  # if units cut across the sites
     kin: int = 4  # plans of the network's other origins, which are shapes too
     kin_bias: float = 0.95  # a factor in their forecasts
-    likeness: int = 3  # a placed shape is left out unless its traffic differs from each earlier one's by more
+    likeness: int = 5  # a placed shape is left out unless its traffic differs from each earlier one's by more
     enough_shapes: int = 400  # with fewer, it also takes those of like faults
 
     # The search opens with the repair of a few shapes. Its later runs grow longer.
@@ -177,7 +177,7 @@ class PlanTactics(Struct, frozen=True):
     repair_steps: float = 36
     repair_warmth: float = 0.22
     first_steps: float = 40
-    lengthening: float = 1.03
+    lengthening: float = 0.05  # of its age
     most_steps: float = 400
     warmth: float = 0.4
     gaining_warmth: float = 0.3

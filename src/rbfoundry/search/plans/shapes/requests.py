@@ -126,12 +126,12 @@ def _sizes(random: Random, most: int) -> list[int]:
     """Of 7 to `most` nodes. Most have a few uneven sites, and some many small or equal ones."""
     while True:
         kind = random.random()
-        if kind < 0.55:
+        if kind < 0.52:
             sizes = random.choices([2, 3, 4, 5], [2, 4, 4, 2], k=random.randint(3, 5))
-        elif kind < 0.9:
+        elif kind < 0.78:
             sizes = random.choices([1, 2, 3, 4, 5, 6], [4, 4, 4, 3, 2, 0.5], k=random.randint(2, 7))
         else:
-            sizes = [random.randint(2, 5)] * random.randint(2, 8)
+            sizes = [random.choice([2, 3, 3, 3, 4, 4, 5])] * random.choice([2, 3, 3, 4, 4, 5, 5, 6, 8])
         if 7 <= sum(sizes) <= most:
             return sizes
 
