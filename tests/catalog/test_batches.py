@@ -20,8 +20,7 @@ UNREADABLE = api.Question(faults=FAULTS, network="[sites")
 
 
 def submit(bench, *questions, first=0, more=0, engineer="ada"):
-    prepared = tuple(None if one.is_on_network else prepared_or_refused(one) for one in questions)
-    return bench.do(c.SubmitBatch("b", engineer, api.BatchPart(questions, first, more), prepared))
+    return bench.do(batches.submission("b", engineer, api.BatchPart(questions, first, more)))
 
 
 def preparing(bench):
@@ -130,3 +129,21 @@ def test_a_network_is_prepared_once_for_all_batches_but_each_question_is_tested(
     assert [job.questions for job in preparing(bench)] == [((3, IMPOSSIBLE),)]
     assert bench.request("b.1").lower_bounds == bench.request("b.0").lower_bounds
     assert (bench.request("b.1").question.seconds, endings(bench)) == (5, [(2, "refused")])
+
+
+@pytest.mark.parametrize("huge", [{"budget": 10**30}, {"n": -(10**30)}, {"seed": 2**64}], ids=str)
+@pytest.mark.parametrize("question", [KNOWN, NETWORK], ids=["size", "network"])
+def test_a_number_that_no_record_can_hold_is_refused_alone(bench, question, huge):
+    for _ in range(2):
+        submit(bench, replace(question, **huge), KNOWN)
+    refused, known = bench.ask(c.GetBatch("b")).answers
+    assert refused.refusal.startswith(f"{next(iter(huge))} is ") and known.request.closed
+    with pytest.raises(Rejected, match="Conflict"):
+        submit(bench, replace(question, **huge, label="another"))
+
+
+def test_a_cancel_that_overtakes_a_later_part_holds_although_nothing_was_open(bench):
+    submit(bench, KNOWN, more=1)
+    assert bench.do(c.CancelBatch("b", ADA)).cancelled
+    with pytest.raises(Rejected, match="was cancelled"):
+        submit(bench, OPEN, first=1)

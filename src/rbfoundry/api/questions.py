@@ -197,6 +197,7 @@ class Question(Struct, frozen=True, forbid_unknown_fields=True):
         if self.is_on_network:
             if self.max_steps is not None:
                 raise InputError("a request on a network has no limit on steps: limit its delay instead")
+            require_within("n", self.n, 0, MAX_NODES)
             require_within("budget", self.budget, 0, MAX_PRICE)
             require_within("max_delay", self.limits.max_delay, 0, MAX_PRICE)
             require_within("max_sends", self.limits.max_sends, 0, MAX_BUDGET)

@@ -7,16 +7,17 @@ next batch that asks the same.
 
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
+from hashlib import sha256
 from itertools import islice
 
-from msgspec import UNSET, to_builtins
+from msgspec import UNSET, json, to_builtins
 from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog.atlas.fronts import Fronts
 from rbfoundry.catalog.commands import Cancel, CancelBatch, GetBatch, SavePrepared, Submit, SubmitBatch
 from rbfoundry.catalog.records import BatchRecord, Prepared, PrepareJob, encode, text_digest
-from rbfoundry.catalog.requests import lifecycle, views
+from rbfoundry.catalog.requests import lifecycle, origins, views
 from rbfoundry.catalog.tables import Tables, place
 from rbfoundry.catalog.work import jobs
 from rbfoundry.core.errors import InputError
@@ -32,6 +33,23 @@ def load(tables: Tables, batch_id: str) -> BatchRecord:
     if record is None:
         raise api.NotFound(f"there is no batch {batch_id[:80]!r}")
     return record
+
+
+def submission(batch_id: str, engineer: str, part: api.BatchPart) -> SubmitBatch:
+    """The command that saves a part. Raises InputError."""
+    part.require_askable()
+    taken = list(map(_taken, part.questions))
+    part = replace(part, questions=tuple(question for question, _ in taken))
+    return SubmitBatch(batch_id, engineer, part, tuple(prepared for _, prepared in taken))
+
+
+def _taken(question: api.Question) -> tuple[api.Question, Prepared | str | None]:
+    """A refused question is replaced by its digest, since its numbers may be too large for a record."""
+    try:
+        question.require_askable()
+        return question, None if question.is_on_network else origins.prepared(question)
+    except InputError as error:
+        return api.Question(label=sha256(json.encode(question)).hexdigest()), str(error)
 
 
 def submit(tables: Tables, command: SubmitBatch) -> api.Batch:
@@ -135,14 +153,12 @@ def _refusing(tables: Tables, batch: str, index: int) -> Iterator[None]:
 def cancel(tables: Tables, command: CancelBatch) -> api.Batch:
     """Ends some of what is open, and is sent until the batch is closed.
 
-    An unknown id becomes an empty batch that is cancelled, since its first part may still be on its way.
+    A part may still be on its way, so even a batch with nothing open is cancelled, and so is an unknown id.
     """
     name = command.id
     record = load(tables, name) if command.only_known else tables.batches.get(api.require_batch_id(name))
     record = record or BatchRecord(command.by.name)
     jobs.require_owner(command.by, record.engineer, f"batch {name}")
-    if record.size and record.answered == record.size and not record.cancelled:
-        return _summary(tables, name)
     tables.batches.put(name, replace(record, cancelled=True))
     unprepared = list(islice(tables.jobs.values(f"prepare/{name}/"), CANCELLED_AT_ONCE))
     for job in unprepared:

@@ -28,20 +28,21 @@ def origins_of(question: api.Question, problem: Problem) -> list[Problem]:
 
 def submission(request_id: str, engineer: str, question: api.Question) -> Submit:
     """Raises InputError."""
-    prepared = _prepared(question)
-    question = replace(question, n=prepared.n, faults=prepared.faults)
-    return Submit(request_id, engineer, question, prepared.impossible, prepared.origins)
+    made = prepared(question)
+    question = replace(question, n=made.n, faults=made.faults)
+    return Submit(request_id, engineer, question, made.impossible, made.origins)
 
 
 def prepared_or_refused(question: api.Question) -> Prepared | str:
     try:
         question.require_askable()
-        return _prepared(question)
+        return prepared(question)
     except InputError as error:
         return str(error)
 
 
-def _prepared(question: api.Question) -> Prepared:
+def prepared(question: api.Question) -> Prepared:
+    """Raises InputError."""
     if not question.is_on_network:
         return Prepared(question.n, question.faults, question.why_impossible())
     problem, limits = question.askable_problem(), question.limits

@@ -19,7 +19,8 @@ from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.commands.queries import PlanPlace
 from rbfoundry.catalog.records import TASK_PREFIX, CheckJob
-from rbfoundry.catalog.requests.origins import prepared_or_refused, submission
+from rbfoundry.catalog.requests import batches
+from rbfoundry.catalog.requests.origins import submission
 from rbfoundry.catalog.verdicts.admission import is_costly
 from rbfoundry.catalog.verdicts.disputes import MAX_LISTED
 from rbfoundry.coordinator.process import Coordinator
@@ -142,11 +143,7 @@ class Service:
 
     async def submit_batch(self, engineer: api.Engineer, batch_id: str, part: api.BatchPart) -> api.Batch:
         """Returns once the questions are saved. Workers prepare those on networks. It is idempotent."""
-        part.require_askable()
-        prepared = await asyncio.to_thread(
-            lambda: tuple(None if one.is_on_network else prepared_or_refused(one) for one in part.questions)
-        )
-        return await self._call(c.SubmitBatch(batch_id, engineer.name, part, prepared))
+        return await self._call(await asyncio.to_thread(batches.submission, batch_id, engineer.name, part))
 
     async def batch(self, batch_id: str, after: str = "", wait: float = 0) -> api.Batch:
         """Returns the moment that there are answers after the cursor, or after `wait` seconds."""
