@@ -38,6 +38,10 @@ def play_one(protocol, parts, drill):
     def has(drills):
         return drills >> drill & 1
 
+    def reaches(sender, kind, receiver, value):
+        """A part leaves out the receivers that it says do not count the message, so those all get it here."""
+        return has(parts[sender].reach[kind].get(receiver, (-1, -1))[value])
+
     nodes = {
         node: Node(Program(protocol, node), 0 if node == 0 else None)
         for node, part in enumerate(parts)
@@ -45,11 +49,11 @@ def play_one(protocol, parts, drill):
     }
     messages = {
         (liar, receiver, kind, value)
-        for liar, part in enumerate(parts)
-        for kind, reach in enumerate(part.reach)
-        for receiver in nodes.keys() & reach
+        for liar in range(len(parts))
+        for kind in range(len(protocol.types))
+        for receiver in nodes
         for value in (0, 1)
-        if liar not in nodes and has(reach[receiver][value])
+        if liar not in nodes and reaches(liar, kind, receiver, value)
     }
     for phase, value in enumerate(PHASES):
         known = None
@@ -63,8 +67,8 @@ def play_one(protocol, parts, drill):
                 for kind, receivers in node.run(rules, value)[0]:
                     messages |= {
                         (me, to, kind, value)
-                        for to in parts[me].reach[kind].keys() & ranks(receivers)
-                        if to == me or not has(parts[me].crashing) or has(parts[me].reach[kind][to][value])
+                        for to in ranks(receivers)
+                        if to == me or not has(parts[me].crashing) or reaches(me, kind, to, value)
                     }
     return {
         me: next(filter(node.may_deliver, (1, 0) if has(parts[me].prefers_one) else (0, 1)), None)

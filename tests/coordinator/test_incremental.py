@@ -22,6 +22,7 @@ from rbfoundry.worker.pricing import Pricing
 from tests.catalog.bench import committee
 from tests.coordinator.test_closing import EVERYTHING, FAIR, TWO_STEP
 from tests.coordinator.test_networks import GOOD, LOCAL, PAIR, SPREAD, Networked, price
+from tests.coordinator.test_outcomes_last import hold
 from tests.coordinator.test_trouble import die
 from tests.coordinator.world import TICK, World, at_once
 
@@ -185,12 +186,11 @@ def test_after_a_takeover_a_worker_does_not_wait_for_the_reviews_of_other_search
     assert worker.orders.search.problem_id == held
 
 
-def test_an_answer_holds_a_plan_whose_proof_is_slow_though_another_proof_has_outgrown_a_worker():
+@pytest.mark.parametrize("seconds", [None, 2])
+def test_an_answer_holds_a_plan_whose_proof_is_slow_though_another_proof_has_outgrown_a_worker(seconds):
     world, network = Networked(), PAIR.replace("}]", '}, { between = ["a4", "b"], price = 19, delay = 10 }]')
-    world.search("earlier", network, origins=("a1",))
-    world.find_plan(GOOD, SPREAD, network)
-    world.run(policy.TURN)
-    world.search("r", network, origins=("a1",), seconds=2)
+    hold(world, GOOD, network, SPREAD)
+    world.search("r", network, origins=("a1",), seconds=seconds)
     world.endless.add(large := f"# large\n{GOOD}")
     world.find_plan(large, LOCAL, network, checked=False)
     world.quick = (Pricing, LiveJob)

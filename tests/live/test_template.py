@@ -15,7 +15,7 @@ from rbfoundry.core.problem import Problem
 from rbfoundry.launch.roles import live_template
 from rbfoundry.live import LocalHost, host, run_live_async
 from rbfoundry.live.report import KEPT_RUNS
-from rbfoundry.live.runner import Job
+from rbfoundry.live.runner import Job, run_alone
 from rbfoundry.system import template
 from rbfoundry.system.processes import fork
 from testbed.known import source
@@ -36,6 +36,11 @@ def process(monkeypatch):
     assert psutil.wait_procs(family, timeout=30)[1] == []
 
 
+def request(folder, name="bracha", fault="byzantine:1"):
+    problem = Problem.of_models((Model.parse(5, fault),))
+    return msgspec.msgpack.encode(Job([((), source(name))], problem, 0, str(folder), 120))
+
+
 async def ask(folder, name="bracha", fault="byzantine:1", nice=0, started=lambda _: None):
     """The outcome, or None. `started` is called with the runner."""
 
@@ -43,9 +48,7 @@ async def ask(folder, name="bracha", fault="byzantine:1", nice=0, started=lambda
         started(psutil.Process(pid))
         return nullcontext()
 
-    problem = Problem.of_models((Model.parse(5, fault),))
-    job = Job([((), source(name))], problem, 0, str(folder), 120)
-    answer = await template.ask(msgspec.msgpack.encode(job), nice, watching)
+    answer = await template.ask(request(folder, name, fault), nice, watching)
     return answer and msgspec.msgpack.decode(answer)["outcome"]
 
 
@@ -127,6 +130,17 @@ async def test_a_lost_runner_gives_no_answer_and_is_replaced(tmp_path, process):
     assert await ask(tmp_path / "2") == "confirmed"
     psutil.wait_procs([runner for runner in process.children() if not runner.kill()])
     assert await ask(tmp_path / "3") == "confirmed"
+
+
+async def test_a_run_whose_runner_is_lost_midway_is_made_again_in_the_same_folder(tmp_path, process):
+    runners, folder = [], tmp_path / "run"
+    run = asyncio.create_task(ask(folder, started=runners.append))
+    while len(list(folder.glob("nodes/*/*"))) < 5:
+        await asyncio.sleep(0.001)
+    runners[0].kill()
+    assert await run is None
+    report = await asyncio.to_thread(run_alone, request(folder))
+    assert msgspec.msgpack.decode(report)["outcome"] == "confirmed"
 
 
 async def test_losing_the_template_stops_no_run(tmp_path, process):
