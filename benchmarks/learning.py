@@ -23,10 +23,11 @@ import click
 
 from benchmarks.search import Request, confirm, cores_option, finds_in, per_answer, save, team
 from benchmarks.tuning import TRAINING
+from rbfoundry.catalog.commands import Page
 from rbfoundry.check import check
 from rbfoundry.coordinator.sizes.search import MOST_SEEDS
 from rbfoundry.language.parse import parse
-from rbfoundry.learner.learner import Learner
+from rbfoundry.learner.student import Student
 from rbfoundry.search.learning.library import Library, family_of
 from rbfoundry.search.searcher import Searcher
 from rbfoundry.worker.proving import record_of
@@ -67,11 +68,10 @@ def ledger(folder: Path) -> list[Record]:
 
 @cache
 def library(folder: Path) -> Library:
-    learner = Learner()
-    for record in ledger(folder):
-        for model in record.models:
-            learner.learn(record_of(record.source, check(parse(record.source, model), model), b""))
-    return learner.library
+    texts = ((record.source, model) for record in ledger(folder) for model in record.models)
+    verdicts = [record_of(source, check(parse(source, model), model), b"") for source, model in texts]
+    (student := Student()).read(Page(list(enumerate(verdicts)), 0, len(verdicts), len(verdicts), ""))
+    return Library.from_bytes(student.snapshot()[1].policy.weights)
 
 
 def attempt(folder: Path, request: Request, arm: str, cap: float) -> tuple[float, bool]:

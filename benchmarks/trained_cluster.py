@@ -1,11 +1,4 @@
-"""Trains a real cluster, and compares its CPU time with an untrained cluster's on held-out requests.
-
-No cluster keeps a library. A request's budget is what an untrained cluster reached in a trial of its own.
-Each side is then timed until its first proven answer within that budget. The timings are on new clusters of
-one worker with no learner, so nothing but the trained policy carries over. The sides take turns on a few
-requests at a time, so that a busy machine slows both alike. A search is cut off at the same CPU time on each
-side and then counts for that time, which brings a ratio nearer to 1.
-"""
+"""Trains a real cluster, and compares its CPU time with an untrained cluster's on held-out requests."""
 
 import contextlib
 import json
@@ -16,7 +9,7 @@ import sys
 import threading
 import time
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from itertools import count
@@ -30,11 +23,12 @@ import msgspec
 import psutil
 from msgspec.structs import replace
 
-from benchmarks import threshold_requests
+from benchmarks import network_requests, threshold_requests
 from benchmarks.ratios import by_family
 from rbfoundry import api
 from rbfoundry.client import Client
 from rbfoundry.explain.learning import advantage_in_words
+from rbfoundry.search.plans.solving import solve
 from rbfoundry.search.policy.families import threshold_family
 
 TRAINING_SECONDS = (1, 2, 1, 3)
@@ -44,6 +38,8 @@ PATIENCE = 4
 """A timed search may take so many times as long as the trial that set its budget."""
 LOT = 6
 """The requests that one cluster is timed on, one after another."""
+SHAPED_FAULTS = "byzantine:1,crash:1", "byzantine:1,outage:1@site", "byzantine:2"
+SLACK = 1.03
 
 
 class Case(NamedTuple):
@@ -70,14 +66,10 @@ def of_size(kind: str, number: int) -> Case:
     return Case(f"threshold, {kind}", threshold_family(goal.models), question)
 
 
-Draw = Callable[[str, int], Case]
-SEARCHES: dict[str, tuple[Draw, tuple[str, ...]]] = {
-    "thresholds": (of_size, ("new sizes", "new faults")),
-}
-
-
 @contextlib.contextmanager
-def cluster(workers: int, policy: str, folder: Path | None = None) -> Iterator[tuple[Client, Path]]:
+def cluster(
+    workers: int, policy: str, folder: Path | None = None, library: str = "--no-library"
+) -> Iterator[tuple[Client, Path]]:
     with TemporaryDirectory() as home:
         data, environment = folder or Path(home, "data"), os.environ | {"XDG_CONFIG_HOME": home}
 
@@ -85,7 +77,7 @@ def cluster(workers: int, policy: str, folder: Path | None = None) -> Iterator[t
             line = [sys.executable, "-m", "rbfoundry", *words, f"--data={data}"]
             return subprocess.check_output(line, env=environment)
 
-        options = f"--workers={workers}", f"--policy={policy}", "--no-library", "--no-restart"
+        options = f"--workers={workers}", f"--policy={policy}", library, "--no-restart"
         up = json.loads(run("up", "--json", "--port=0", *options))
         try:
             with Client(up["addresses"], up["token"]) as client:
@@ -98,7 +90,7 @@ def process_of(data: Path, name: str) -> psutil.Process:
     return psutil.Process(int((data / "run" / f"{name}.pid").read_text()))
 
 
-def train(draws: list[Draw], workers: int, minutes: float, out: Path, start: str) -> str:
+def train(workers: int, minutes: float, out: Path, start: str) -> str:
     """Returns the trained policy's file."""
     numbers, stop, searched = count(), threading.Event(), []
     folder = out / Path(start).name
@@ -106,9 +98,9 @@ def train(draws: list[Draw], workers: int, minutes: float, out: Path, start: str
 
         def ask() -> None:
             while not stop.is_set():
-                number, turn = divmod(next(numbers), len(draws))
+                number = next(numbers)
                 seconds = TRAINING_SECONDS[number % len(TRAINING_SECONDS)]
-                question = replace(draws[turn]("training", number).question, seconds=seconds)
+                question = replace(of_size("training", number).question, seconds=seconds)
                 searched.append(client.search(question).effort.cpu_seconds)
 
         began, askers = time.monotonic(), [pool.submit(ask) for _ in range(-(-workers // WORKERS_A_REQUEST))]
@@ -201,14 +193,78 @@ def report(timings: Timings, policy: str) -> None:
     for title, part, group in (
         ("The search's CPU time", "search", lambda case: case.kind),
         ("By family", "search", lambda case: case.family),
-        ("By search", "search", lambda case: case.kind.partition(",")[0]),
-        ("All the worker's CPU time", "whole", lambda case: case.kind.partition(",")[0]),
+        ("All the worker's CPU time", "whole", lambda case: case.kind),
     ):
         click.echo(f"\n{title}\n" + by_family((group(case), *pair) for case, pair in means(part).items()))
 
 
-@click.command(help=__doc__)
-@click.argument("searches", nargs=-1, type=click.Choice(list(SEARCHES)))
+def on_network(kind: str, number: int) -> tuple[api.Question, network_requests.Request]:
+    """One origin of a network that no other request has. The fault models take turns."""
+    turn, at = divmod(number, len(SHAPED_FAULTS))
+    models = network_requests.FAULTS
+    problem, limits = request = network_requests.drawn_request(
+        kind, turn * len(models) + models.index(SHAPED_FAULTS[at])
+    )
+    question = api.Question(faults=problem.faults, network=problem.network_text, live=False)
+    origins = problem.ranks[:1]
+    return replace(question, origins=origins, max_delay=limits.max_delay, max_sends=limits.max_sends), request
+
+
+def priced(number: int, seconds: float) -> api.Question | None:
+    """A held-out request, whose budget is a little above what a search with the shipped library reaches."""
+    question, (problem, limits) = on_network("new networks", number)
+    finds = [found for harvest in solve(problem, limits, number) for found in harvest.found]
+    budget = round(SLACK * finds[-1].charges.price) if finds else 0
+    return replace(question, budget=budget, first=True, seconds=seconds) if budget else None
+
+
+def cpu_seconds(client: Client, question: api.Question) -> float:
+    request = client.search(question)
+    return (
+        min(request.effort.cpu_seconds, question.seconds)
+        if request.answer.outcome == "found"
+        else question.seconds
+    )
+
+
+@click.group(help=__doc__)
+def main() -> None:
+    pass
+
+
+@main.command()
+@click.option("--stages", default="0,50,200,600", help="The requests served by the time of each comparison.")
+@click.option("--requests", default=30, help="In each comparison.")
+@click.option("--workers", default=2, help="Of each cluster.")
+@click.option("--seconds", default=4.0, help="Of CPU time, for which a search that takes longer counts.")
+def networks(stages, requests, workers, seconds) -> None:
+    """Two clusters start with no shapes, and only one learns. No network is asked for twice.
+
+    The one that learns serves requests with default options. At each stage, both are timed on the same new
+    networks until their first plan within a budget.
+    """
+    numbers, served = count(), 0
+    with (
+        cluster(workers, "tuned", library="--library") as (learning, _),
+        cluster(workers, "tuned") as (control, _),
+        ThreadPoolExecutor(2 * workers) as pool,
+    ):
+        for stage in map(int, stages.split(",")):
+            questions = (on_network("training", number)[0] for number in range(served, stage))
+            spent, served = [one.effort.cpu_seconds for one in pool.map(learning.search, questions)], stage
+            rows = [
+                (" ".join(one.faults), *pool.map(partial(cpu_seconds, question=one), (control, learning)))
+                for one in filter(None, (priced(next(numbers), seconds) for _ in range(requests)))
+            ]
+            cut_off = [sum(row[side] >= seconds for row in rows) for side in (1, 2)]
+            click.echo(
+                f"\nAfter {stage} requests; the latest took {fmean(spent or [0]):.2f} CPU-seconds each"
+            )
+            click.echo(f"{by_family(rows)}\nCut off: {cut_off[0]} without learning, and {cut_off[1]} with it")
+            click.echo(learning.status().learner.learning.shapes)
+
+
+@main.command()
 @click.option("--minutes", default=30.0, help="Of training. With 0, a policy is timed as it starts.")
 @click.option(
     "--start",
@@ -228,12 +284,20 @@ def report(timings: Timings, policy: str) -> None:
 @click.option("--first", default=1000, help="The number of the first. Lower ones were seen during design.")
 @click.option("--repeats", default=3, help="Timings of each request on each side.")
 @click.option("--seconds", default=4.0, help="Of the trial that sets a budget.")
-def main(searches, minutes, starts, out, workers, requests, first, repeats, seconds) -> None:
-    chosen, numbers = [SEARCHES[name] for name in searches or SEARCHES], range(first, first + requests)
-    cases = list(dict.fromkeys(draw(kind, at) for draw, kinds in chosen for at in numbers for kind in kinds))
+def thresholds(minutes, starts, out, workers, requests, first, repeats, seconds) -> None:
+    """The policy's tables. No cluster keeps a library.
+
+    A request's budget is what an untrained cluster reached in a trial of its own. Each side is then timed
+    until its first proven answer within that budget. The timings are on new clusters of one worker with no
+    learner, so nothing but the trained policy carries over. The sides take turns on a few requests at a time,
+    so that a busy machine slows both alike. A search is cut off at the same CPU time on each side and then
+    counts for that time, which brings a ratio nearer to 1.
+    """
+    numbers = range(first, first + requests)
+    cases = list(dict.fromkeys(of_size(kind, at) for at in numbers for kind in ("new sizes", "new faults")))
     out.mkdir(exist_ok=not minutes)
     with ThreadPoolExecutor(workers) as pool:
-        training = partial(train, [draw for draw, _ in chosen], workers // len(starts), minutes, out)
+        training = partial(train, workers // len(starts), minutes, out)
         policies, timings = list(pool.map(training, starts) if minutes else starts), {}
         for some in pool.map(partial(compare, ["none", *policies], repeats, seconds), in_lots(cases)):
             timings |= some

@@ -27,7 +27,8 @@ from rbfoundry import api
 from rbfoundry.catalog import commands
 from rbfoundry.catalog.application import Catalog
 from rbfoundry.catalog.records import Evidence, VerdictRecord
-from rbfoundry.learner.process import PAGE, Student
+from rbfoundry.learner.process import PAGE
+from rbfoundry.learner.student import Student
 from rbfoundry.net.clients import CatalogClient
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout
@@ -76,15 +77,15 @@ def learn(layout: Layout, position: int, until: float) -> int:
 
     async def run(position: int) -> int:
         client, end, lineage = connect(layout, Role.LEARNER), position, None
-        student = Student()
+        student, first = Student(), position
         while time.monotonic() < until:
             starts = range(position, max(end, position + 1), PAGE)[:8]
             asked = (client.query(commands.ReadVerdicts(at, PAGE, "feed", lineage), 0.5) for at in starts)
             for page in await asyncio.gather(*asked):
                 if page.start == position:
-                    student.lineage, student.position, student.learned = page.lineage, position, 0
-                    student.read(page)
-                    if student.learned != page.next - position:
+                    shifted = [(at - first, record) for at, record in page.verdicts]
+                    student.read(commands.Page(shifted, position - first, page.next - first, page.end, ""))
+                    if [at for at, _ in page.verdicts] != list(range(position, page.next)):
                         raise RuntimeError(f"the feed has a gap or a repeat after {position}")
                     position = page.next
                 end, lineage = page.end, page.lineage

@@ -15,7 +15,7 @@ from rbfoundry.core import adversary
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.parse import parse
-from rbfoundry.learner.learner import Learner
+from rbfoundry.learner.student import Student
 from rbfoundry.ledger.application import Rejected
 from rbfoundry.worker.jobs import _for_caller, audit_verdict
 from rbfoundry.worker.proving import evidence_of
@@ -154,10 +154,10 @@ def test_replicas_list_no_placements_to_apply_or_show_a_check(bench, monkeypatch
 
 
 def test_a_plan_changes_the_learners_digest_but_not_its_library():
-    learner = Learner()
-    learner.learn(proved(note=b"").verdict)
-    assert learner.weights() != Learner().weights()
-    assert learner.library.to_bytes() == Learner().library.to_bytes()
+    student, before = Student(), Student().snapshot()[1]
+    student.read(c.Page([(0, proved(note=b"").verdict)], 0, 1, 1, ""))
+    after = student.snapshot()[1]
+    assert after.status.digest != before.status.digest and after.policy == before.policy
 
 
 @pytest.mark.parametrize(

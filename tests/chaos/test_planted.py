@@ -63,9 +63,10 @@ BUGS = {
         "was acknowledged",
     ),
     "counting a verdict twice": Bug(
-        "learner/process.py",
-        "                checkpoint.position,\n",
-        "                max(checkpoint.position - 50, 0),\n",
+        "learner/student.py",
+        "    def _begin(self, state: _State, weights: bytes | None) -> None:\n",
+        "    def _begin(self, state: _State, weights: bytes | None) -> None:\n"
+        "        state.taught = max(state.taught - 50, 0)\n",
         "kill",
         7,
         "a clean reading gives",
@@ -194,9 +195,9 @@ IN_TRAINING = {
         "a clean reading gives",
     ),
     "keeping what was disputed": Bug(
-        "learner/process.py",
-        "page.lineage != self.lineage",
-        "not self.lineage",
+        "learner/student.py",
+        "in doubts.verdicts:",
+        "in doubts.verdicts[:0]:",
         "kill",
         7,
         "a clean reading gives",

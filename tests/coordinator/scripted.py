@@ -26,7 +26,7 @@ class ScriptedTask(Task):
     def __init__(self, world, worker, job):
         self.world, self.worker, self.tally, self.turns = world, worker, Counter(), None
         self._cpu_seconds = self._given = 0.0
-        self.is_saving = False
+        self.is_saving, self.shelves = False, None
         super().__init__(job, self, self, world.kept.setdefault(world.stamps[worker], {}))
         self._steps = self.run()
 

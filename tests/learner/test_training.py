@@ -9,19 +9,18 @@ import pytest
 from msgspec.structs import replace
 
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.records import Placed
-from rbfoundry.core.problem import Problem
 from rbfoundry.learner import learner, process
 from rbfoundry.learner.learner import Learner
-from rbfoundry.learner.process import LearnerProcess, Student, load_student, save_checkpoint
-from rbfoundry.learner.trial import MOST_POINTS, PROBLEMS_REMEMBERED, Trial
+from rbfoundry.learner.process import LearnerProcess, load_student, save_checkpoint
+from rbfoundry.learner.student import Student
+from rbfoundry.learner.trial import MOST_POINTS, Trial
 from rbfoundry.net.training import Training
 from rbfoundry.search.policy.guard import Finder, Guard
 from rbfoundry.search.policy.head import Fit, Head
 from rbfoundry.search.policy.notes import UNIT, Lesson, Note, Sample
 from rbfoundry.search.policy.weights import UNTRAINED, Policy
 from tests.catalog.bench import Bench, altered
-from tests.learner.test_learner_feed import caught_up, page, verdicts
+from tests.learner.test_learner_feed import caught_up, checkpoint, library_of, page, verdicts
 
 TUNED = Training("tuned")
 HEAD = Head(name="test", about="nothing", features=8, fit=Fit.VALUE, round_size=16, damping=1)
@@ -64,26 +63,29 @@ def test_repeats_late_pages_and_restarts_inside_rounds_give_the_calm_policy(tmp_
         bench.save(record, replace(draw.choice(records[: at + 1]), note=note(-1)))
         student.read(page(bench, draw.randint(0, at), draw.randint(1, 30)))
         if draw.random() < 0.3:
-            save_checkpoint(file, student.checkpoint())
+            save_checkpoint(file, checkpoint(student))
         if draw.random() < 0.3:
             student = load_student(file, TUNED)
     twin = calm(records)
-    assert (caught_up(bench, student).weights, student.policy()) == (twin.weights(), twin.policy())
+    assert (caught_up(bench, student).policy.tables, student._learner.weights()) == (
+        twin.policy().tables,
+        twin.weights(),
+    )
     assert twin.progress().rounds >= 5
 
 
 def test_a_withdrawal_or_dispute_leaves_the_policy_that_the_rest_give():
     bench, student, records = Bench(), Student(None, TUNED), noted()
     bench.save(*(altered(record, build="buggy") for record in records[:40]), *records[40:])
-    caught_up(bench, student)
-    policies = [student.policy()]
+    tables = {caught_up(bench, student).policy.tables}
     bench.do(c.Withdraw("buggy", "root"))
-    assert caught_up(bench, student).weights == calm(records[40:]).weights()
-    policies.append(student.policy())
+    tables.add(caught_up(bench, student).policy.tables)
+    assert student._learner.weights() == calm(records[40:]).weights()
     at = next(at for at in range(40, 120) if records[at].outcome == "failed")
     bench.do(c.SaveAudit(bench.stamp, "background", at, at + 1, (c.Finding(at, flaw="wrong"),)))
-    assert caught_up(bench, student).weights == calm(records[40:at] + records[at + 1 :]).weights()
-    assert len({one.tables for one in (*policies, student.policy())}) == 3
+    tables.add(caught_up(bench, student).policy.tables)
+    assert student._learner.weights() == calm(records[40:at] + records[at + 1 :]).weights()
+    assert len(tables) == 3
 
 
 @pytest.mark.parametrize(("rounds_old", "teaches"), [(0, True), (1, True), (2, False)])
@@ -111,15 +113,17 @@ def test_with_no_policy_nothing_is_learned_and_workers_are_told_so():
 
 
 def test_the_library_can_be_left_out_alone():
-    both, alone = calm(noted()), calm(noted(), Training("tuned", library=False))
-    assert both.library.examples
-    assert (alone.library.examples, alone.policy().tables) == ([], both.policy().tables)
+    (bench := Bench()).save(*noted())
+    both, alone = Student(None, TUNED), Student(None, Training("tuned", library=False))
+    assert caught_up(bench, both).policy.tables == caught_up(bench, alone).policy.tables
+    assert library_of(both).examples and not library_of(alone).examples
 
 
 @pytest.mark.parametrize("other", [Training("none"), Training("tuned", library=False)])
 def test_other_options_mean_reading_again(tmp_path, other):
     (bench := Bench()).save(*noted())
-    save_checkpoint(tmp_path / "checkpoint", caught_up(bench, Student(None, TUNED)))
+    caught_up(bench, student := Student(None, TUNED))
+    save_checkpoint(tmp_path / "checkpoint", checkpoint(student))
     assert [load_student(tmp_path / "checkpoint", one).position for one in (TUNED, other)] == [120, 0]
 
 
@@ -129,7 +133,8 @@ async def test_heartbeats_go_on_while_a_fit_does_not_end(tmp_path, monkeypatch):
     publishing = asyncio.create_task(running._publish(SimpleNamespace(call=lambda one, *_: heard.put(one))))
     await heard.get()
     running._thread.submit(fitted.wait)
-    running._student.position = 7
+    running._thread.submit(running._student.read, c.Page([], 0, 7, 7, ""))
+    running._place = "", 7
     try:
         assert [(await heard.get()).status.position for _ in range(5)] == [0] * 5
     finally:
@@ -178,28 +183,6 @@ def test_a_family_that_is_off_in_the_first_policy_stays_off_until_trained_search
     for _ in range(1000):
         twin.learn(replace(passed, note=winner(draw, False, 2).to_bytes()))
     assert Policy.from_bytes(twin.policy().tables).switched_off == ()
-
-
-def test_a_first_plan_wins_only_if_no_other_follows_it():
-    draw, training = Random(0), Training("tuned", library=False)
-    twin, passed = Learner(None, training), next(one for one in verdicts() if one.outcome == "verified")
-
-    def prove(network, *winning):
-        plan = Placed(Problem(4, ("crash:1",), network, tuple("abcd")), None)
-        twin.learn(
-            replace(passed, plan=plan, note=winner(draw, True, *winning).to_bytes() if winning else b"")
-        )
-
-    for number in range(500):
-        for family in ("beaten", "beaten outside the trial", "unbeaten"):
-            prove(f"{family} {number}", 0.2, family)
-        twin = Learner(twin.weights(), training)
-        prove(f"beaten {number}", 1.5, "beaten")
-        prove(f"beaten outside the trial {number}")
-    for number in range(PROBLEMS_REMEMBERED):
-        prove(str(number))
-    families = [(one.name, one.on, one.advantage.wins) for one in twin.progress().families]
-    assert families == [("beaten", True, 500), ("unbeaten", False, 500)]
 
 
 def test_one_lucky_search_counts_once_and_a_failed_find_never():

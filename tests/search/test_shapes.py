@@ -89,16 +89,6 @@ def test_learning_changes_no_earlier_library_and_counts_a_shape_once():
     assert [one.key for one in second.shelf(SHELF).entries] == ["a1", "b1"]
 
 
-def test_a_withdrawn_verdict_leaves_no_shape_and_no_lesson():
-    problem = ring([2, 3, 4], [SHELF])
-    note = until(searching(problem, budget=BRIEF, library=taught("a1")))[-1].note
-    learned = taught("a1").learned("c1", note).shelf(SHELF).refitted()
-    before, after = taught("a1").shelf(SHELF), learned.without({"c1"})
-    assert learned.lessons and learned.weights != before.weights
-    assert [one.shape for one in after.entries] == [one.shape for one in before.entries]
-    assert (after.outlines, after.lessons, after.weights) == (before.outlines, (), before.weights)
-
-
 def test_a_full_shelf_keeps_the_shapes_that_win(monkeypatch):
     monkeypatch.setattr(shelves, "MOST_SHAPES", 10)
     library, shape = taught("a1"), read_note(proven("b1")[1].note).shape

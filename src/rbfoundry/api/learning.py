@@ -45,11 +45,31 @@ class PolicyHead(Struct, frozen=True):
     full: float
 
 
+class ShapesPoint(Struct, frozen=True):
+    """The plans since the point before, by the last of which the cluster had learned from so many `plans`.
+
+    `steps` is the geometric mean of the search's steps to each. The share `from_shapes` began as a shape.
+    """
+
+    plans: int
+    steps: int
+    from_shapes: float
+
+
+class Shapes(Struct, frozen=True):
+    """The proven `plans` on networks that have been learned from, and the `shapes` that they gave."""
+
+    plans: int
+    shapes: int
+    curve: tuple[ShapesPoint, ...]
+
+
 class Learning(Struct, frozen=True):
     """`version` is a digest of the policy's tables, and `rounds` counts those that this cluster has closed.
 
     The searches' `notes` were learned from. Others were `stale`, or `unused` because their request had had
-    its share of a round or because they could not be read. `examples` is None if no library is kept.
+    its share of a round or because they could not be read. `examples` and `shapes` are None if no library
+    is kept.
     """
 
     start: PolicyStart
@@ -62,3 +82,4 @@ class Learning(Struct, frozen=True):
     heads: tuple[PolicyHead, ...]
     families: tuple[PolicyFamily, ...]
     curve: tuple[CurvePoint, ...]
+    shapes: Shapes | None = None

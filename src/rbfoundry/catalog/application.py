@@ -283,6 +283,8 @@ def _answer(tables: Tables, query: c.AnyQuery) -> object:
             return c.Totals(tables.counts, tuple(builds))
         case c.ReadVerdicts():
             return sequence.read(tables, query)
+        case c.GetDoubts():
+            return sequence.doubts(tables, query.since)
         case c.GetChanges():
             return changes.read(tables, query)
         case _:

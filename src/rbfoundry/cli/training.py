@@ -20,12 +20,14 @@ policy_option = click.option(
     default="shipped",
     show_default=True,
     help="Train the search's policy from the shipped table, from the tuned constants, or from the file "
-    "`policy` in another learner's folder. `none` searches on the tuned constants, and learns nothing.",
+    "`policy` in another learner's folder. `none` searches on the tuned constants, and learns nothing. "
+    "`tuned` and `none` start without the shipped shapes.",
 )
 library_option = click.option(
     "--library/--no-library",
     default=True,
-    help="Let searches adapt the protocols that were proved for other requests.  [default: library]",
+    help="Let searches adapt the protocols and plans that were proved for other requests.  "
+    "[default: library]",
 )
 
 

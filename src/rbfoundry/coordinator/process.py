@@ -48,7 +48,9 @@ _SENDERS = {
     m.AwaitLead: Role.WORKER,
     m.BorrowHosts: Role.WORKER,
     m.CountHosts: Role.WORKER,
+    m.GetShelves: Role.WORKER,
     m.Publish: Role.LEARNER,
+    m.Shelve: Role.LEARNER,
     m.GetOverview: Role.COORDINATOR,
     m.Alive: Role.COORDINATOR,
 }
@@ -315,6 +317,10 @@ class Coordinator:
                 return scheduler.lend(message, time.monotonic())
             case m.CountHosts():
                 return scheduler.awaited_hosts
+            case m.GetShelves():
+                return self._learner.shelves_for(message.held, time.monotonic())
+            case m.Shelve():
+                return self._learner.shelve(message)
             case m.Publish():
                 if self._learner.heard(message, len(scheduler.workers), time.monotonic()):
                     self._polls.release_all()
@@ -353,7 +359,8 @@ class Coordinator:
         policy = self._learner.policy if self._learner.policy.digest not in ("", poll.policy) else None
         orders = record.orders if _has_news(record, poll) else None
         workers, replica = len(scheduler.workers), self.catalog.ledger.leader
-        return m.Polled(record.number, orders, policy, False, workers, replica, scheduler.epoch)
+        shelves = self._learner.shelves.version
+        return m.Polled(record.number, orders, policy, False, workers, replica, scheduler.epoch, shelves)
 
     def _disconnected(self, peer: Peer) -> None:
         for worker in [name for name in self._workers_at.pop(peer, ()) if self._peer_of.get(name) is peer]:

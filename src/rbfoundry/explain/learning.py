@@ -4,12 +4,17 @@ import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from rbfoundry.api import Advantage, CurvePoint, Learning, PolicyFamily
+from rbfoundry.api import Advantage, CurvePoint, Learning, PolicyFamily, ShapesPoint
 from rbfoundry.explain.words import counted
 
 ADVANTAGE = (
     "Of the searches that join another on a problem, one in eight runs untrained, for comparison. A search "
     "wins when a find of its own is proved. The advantage is how many times as often a trained search wins."
+)
+SHAPES = (
+    "Searches on networks start from the shapes of proven plans. The curve gives the steps, "
+    "of about 3 ms each, that a search took to reach the plan that was proved. They also depend on how hard "
+    "the requests were."
 )
 _STARTS = {"shipped": "the shipped table", "tuned": "the tuned constants", "file": "a file"}
 _TICKS = (0.25, 0.5, 1, 2, 4, 8)
@@ -63,3 +68,24 @@ class CurvePlot:
         lowest, highest = _TICKS[0], _TICKS[-1]
         share = math.log(min(max(times or 0, lowest), highest) / lowest, highest / lowest)
         return round(self.bottom - (self.bottom - self.top) * share, 1)
+
+
+class ShapesPlot:
+    """The steps to a plan, from zero, against the plans that have been learned from."""
+
+    width, height, left, right, top, bottom = 1280, 300, 56, 1250, 14, 258
+
+    def __init__(self, curve: Sequence[ShapesPoint]) -> None:
+        self._most = 20 * math.ceil(max([1, *(point.steps for point in curve)]) / 20)
+        self.y_ticks = [(steps, self._y(steps)) for steps in range(0, self._most + 1, self._most // 4)]
+        self.marks = [
+            (
+                point,
+                round(self.left + (self.right - self.left) * point.plans / curve[-1].plans, 1),
+                self._y(point.steps),
+            )
+            for point in curve
+        ]
+
+    def _y(self, steps: int) -> float:
+        return round(self.bottom - (self.bottom - self.top) * steps / self._most, 1)

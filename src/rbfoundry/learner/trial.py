@@ -11,7 +11,7 @@ WINS_IN_A_POINT, MOST_POINTS = 200, 24
 """Past so many points, each two neighbours become one."""
 WINNERS_REMEMBERED = 4096
 """More than the searches that run at once, so that none is counted again for a later find."""
-MOST_FAMILIES, PROBLEMS_REMEMBERED = 64, 256
+MOST_FAMILIES = 64
 
 
 class _Score(Struct, array_like=True):
@@ -41,25 +41,10 @@ class Trial(Struct, array_like=True):
     points: list[_Score] = field(default_factory=list)
     point_size: int = WINS_IN_A_POINT
     winners: dict[int, None] = field(default_factory=dict)
-    first_plans: dict[str, Finder | None] = field(default_factory=dict)  # by problem, until one is beaten
 
     @property
     def switched_off(self) -> tuple[str, ...]:
         return tuple(sorted(family for family, guard in self.guards.items() if not guard.is_on))
-
-    def winner_after(self, problem: str, finder: Finder | None) -> Finder | None:
-        """Whom to count now that a plan is proved, if anyone.
-
-        A problem's first plan is proved however dear it is. So it wins only if no other has followed it
-        by the time that its problem is forgotten.
-        """
-        if problem in self.first_plans:
-            del self.first_plans[problem]
-            self.first_plans[problem] = None
-            return finder
-        self.first_plans[problem] = finder
-        is_full = len(self.first_plans) > PROBLEMS_REMEMBERED
-        return self.first_plans.pop(next(iter(self.first_plans))) if is_full else None
 
     def count(self, winner: Finder, rounds: int) -> None:
         is_known = winner.search in self.winners

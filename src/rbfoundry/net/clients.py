@@ -29,6 +29,7 @@ _SCANS = (
     c.GetGroup,
     c.GetStarts,
     c.GetAtlas,
+    c.GetDoubts,
     c.ListRequests,
     c.ListChecks,
     c.ListAlarms,

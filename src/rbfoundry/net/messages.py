@@ -224,13 +224,14 @@ class Policy(Struct, array_like=True, frozen=True):
     tables: bytes = b""
     trains: bool = True
     is_young: bool = False
+    has_shipped_shapes: bool = True
 
 
 class Polled(Struct, array_like=True, frozen=True):
     """`orders` is None if they are still those numbered `number`. A worker that is `fenced` joins again.
 
     `workers` is how many there are, and `replica` the ledger's leader as the coordinator last found it. A
-    coordinator with a new `epoch` has not heard of the worker's finds.
+    coordinator with a new `epoch` has not heard of the worker's finds. `shelves` is its shapes' version.
     """
 
     number: int
@@ -240,6 +241,7 @@ class Polled(Struct, array_like=True, frozen=True):
     workers: int = 0
     replica: int | None = None
     epoch: int = 0
+    shelves: str = ""
 
 
 class BorrowHosts(Message, frozen=True):
@@ -268,6 +270,28 @@ class Publish(Message, frozen=True):
     status: LearnerStatus
     policy: Policy
     lineage: str = ""
+
+
+class Shelves(Struct, array_like=True, frozen=True):
+    """The `digests` of all the shelves to which the learner has added shapes, and some of those additions."""
+
+    version: str
+    digests: dict[str, str]
+    given: dict[str, bytes]
+
+
+class Shelve(Message, frozen=True):
+    """From the learner. The reply has the digests of the shelves that the coordinator now holds."""
+
+    lineage: str
+    digests: dict[str, str]
+    given: dict[str, bytes]
+
+
+class GetShelves(Message, frozen=True):
+    """From a worker, with the digests of those that it holds. The reply is None if it is to ask later."""
+
+    held: dict[str, str]
 
 
 class Overview(Struct, array_like=True, frozen=True):
@@ -327,6 +351,8 @@ ToCoordinator = (
     | BorrowHosts
     | CountHosts
     | Publish
+    | Shelve
+    | GetShelves
     | GetOverview
     | ShareMoves
 )

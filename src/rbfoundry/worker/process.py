@@ -192,6 +192,7 @@ class _Shift:
             self._tasks.create_task(self._session.save_batches())
             self._tasks.create_task(self._session.settle_doubts())
             self._tasks.create_task(self._follow_takeovers())
+            self._tasks.create_task(self._session.shelves.follow(self._coordinator))
             while True:
                 with contextlib.suppress(Unreachable):
                     await self._poll()
@@ -223,6 +224,8 @@ class _Shift:
                 return
             self._lead = replace(self._lead, epoch=polled.epoch)
             self.policy = polled.policy or self.policy
+            self._session.shelves.has_shipped = self.policy.has_shipped_shapes
+            self._session.shelves.hear_of(polled.shelves)
             self._session.writers = self._coordinator.workers = polled.workers or self._session.writers
             if polled.replica is not None and polled.replica != self._replica:
                 self._replica = polled.replica  # Or a proof would be the first to find a leader frozen.

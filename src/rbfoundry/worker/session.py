@@ -21,6 +21,7 @@ from rbfoundry.catalog.records import Stamp, VerdictRecord, encode
 from rbfoundry.net import timing
 from rbfoundry.net.clients import CatalogClient
 from rbfoundry.worker import pace
+from rbfoundry.worker.shelves import HeldShelves
 
 BATCH_SECONDS = 0.5
 """A verdict waits about this long for others."""
@@ -48,6 +49,7 @@ class LeaseOver(Exception):
 class Session:
     def __init__(self, stamp: Stamp, catalog: CatalogClient, tally: Counter[str]) -> None:
         self.stamp, self.catalog, self.tally = stamp, catalog, tally
+        self.shelves = HeldShelves()
         self.overruns: Counter[str] = Counter()
         """By key, the live runs that used up their time here. Each doubles that of the next."""
         self.writers = 1

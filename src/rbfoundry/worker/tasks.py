@@ -233,7 +233,7 @@ class Task:
         if searcher and (searcher.best == leading.costs if leading else len(searcher.starts) >= len(starts)):
             return searcher
         least_delay = max(one.least_delay for one in origin.alike)
-        searcher = OriginSearcher(origin.problem, question, least_delay, origin.part)
+        searcher = OriginSearcher(origin.problem, question, least_delay, origin.part, self._session.shelves)
         searcher.starts = starts
         if leading:
             searcher.note(leading.costs)

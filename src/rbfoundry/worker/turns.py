@@ -14,6 +14,7 @@ from rbfoundry.core.problem import Problem
 from rbfoundry.language.tariff import Charges
 from rbfoundry.net.messages import Find
 from rbfoundry.search.goal import Found, Harvest, Limits
+from rbfoundry.worker.shelves import HeldShelves
 
 SLICE_SECONDS = 0.025
 """Of CPU time."""
@@ -34,7 +35,10 @@ class Slice(NamedTuple):
 class OriginSearcher:
     """Outlasts its turn, so that the next can go on with it if no other worker has done better."""
 
-    def __init__(self, problem: Problem, question: Question, least_delay: int, part: Part) -> None:
+    def __init__(
+        self, problem: Problem, question: Question, least_delay: int, part: Part, shelves: HeldShelves
+    ) -> None:
+        self._shelves = shelves
         self._problem, self._question, self._least_delay, self._part = problem, question, least_delay, part
         self._searches: dict[Limits, Iterator[Harvest] | None] = {}
         """The one whose slice is next comes first. None once it has ended."""
@@ -95,7 +99,15 @@ class OriginSearcher:
 
         budget = Budget(math.inf, math.inf if self._part.persists else 1, seconds_for_first, self._part.worth)
         bar = Charges(*self.best) if self.best else None
-        return solve(self._problem, limits, self._seed(), budget, tuple(starts), bar=bar)
+        return solve(
+            self._problem,
+            limits,
+            self._seed(),
+            budget,
+            tuple(starts),
+            bar=bar,
+            library=self._shelves.library(),
+        )
 
     def _seed(self) -> int:
         if self._question.seed is None:

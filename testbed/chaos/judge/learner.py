@@ -6,9 +6,10 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from rbfoundry import api
+from rbfoundry.catalog.commands import Page
 from rbfoundry.core.errors import InputError
-from rbfoundry.learner.learner import Learner
-from rbfoundry.net.training import Training, short_digest
+from rbfoundry.learner.student import Student
+from rbfoundry.net.training import Training
 from rbfoundry.search.policy.notes import Note
 from rbfoundry.search.policy.training import Trainer
 from testbed.chaos.history import Ended, Restored, Stored, Unlearned
@@ -37,7 +38,8 @@ def counts_each_once(facts: Facts, finding: Finding) -> None:
     finding.rests_on(len(states), "states of the learner")
     finding.rests_on(rounds[-1] - rounds[0], "rounds closed between them", LEAST_ROUNDS * trains)
     finding.rests_on(calm.stale, "stale lessons", int(trains))
-    finding.rests_on(sum(one.switches for one in calm.twin.progress().families), "switches of the guard", 0)
+    families = learning.families if (learning := calm.status().learning) else ()
+    finding.rests_on(sum(one.switches for one in families), "switches of the guard", 0)
     for after in facts.history.of(Unlearned):
         stored = [*facts.stored, *(Stored(*one) for one in after.later)]
         rest = [one for one in stored if one.record.key != after.key]
@@ -53,17 +55,21 @@ class _CalmReading:
         for one in stored:
             if one.record.note is not None:
                 feed.setdefault(one.record.key, one)
-        self.twin, self._unread, self.fed, self.stale = Learner(None, training), deque(feed.values()), 0, 0
+        self.twin, self._unread, self.fed, self.stale = Student(None, training), deque(feed.values()), 0, 0
         self._trainer, self._trains = Trainer(training.first_policy()), training.is_on
 
     def compare(self, state: api.LearnerStatus, finding: Finding) -> api.Learning:
         """States must come in the order of their positions."""
+        verdicts = []
         while self._unread and self._unread[0].position < state.position:
-            self.twin.learn(record := self._unread.popleft().record)
-            self.fed += 1
-            if record.note and self._trains:
-                self._fold_if_fresh(record.note)
-        clean, progress, at = short_digest(self.twin.weights()), self.twin.progress(), f"{state.position:,}"
+            one = self._unread.popleft()
+            verdicts.append((one.position, one.record))
+            if one.record.note and self._trains:
+                self._fold_if_fresh(one.record.note)
+        self.twin.read(Page(verdicts, self.twin.position, state.position, state.position, ""))
+        self.fed, status = self.fed + len(verdicts), self.status()
+        clean, progress, at = status.digest, status.learning, f"{state.position:,}"
+        assert progress
         finding.demand(
             (state.learned, state.digest, state.learning) == (self.fed, clean, progress),
             f"at position {at} the learner had weights {state.digest} from {state.learned:,} verdicts, "
@@ -74,6 +80,9 @@ class _CalmReading:
             f"at position {at} the policy is {progress.version}, but fresh notes give {version}",
         )
         return progress
+
+    def status(self) -> api.LearnerStatus:
+        return self.twin.snapshot()[1].status
 
     def _fold_if_fresh(self, data: bytes) -> None:
         with suppress(InputError):

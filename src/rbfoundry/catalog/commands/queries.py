@@ -217,6 +217,23 @@ class ReadVerdicts(Query[Page], frozen=True):
     lineage: str | None = None
 
 
+class Doubts(Record, frozen=True):
+    """What has left the feed between two lineages: the `verdicts` of disputed keys, and checkers' `builds`.
+
+    If it `is_unbounded`, any verdict may have.
+    """
+
+    since: str
+    lineage: str
+    is_unbounded: bool
+    verdicts: tuple[tuple[int, VerdictRecord], ...] = ()
+    builds: tuple[str, ...] = ()
+
+
+class GetDoubts(Query[Doubts], frozen=True):
+    since: str
+
+
 class Proven(Record, frozen=True):
     """A text on a problem's front, with its key under each of the models, in the order of their names.
 
@@ -337,5 +354,6 @@ AnyQuery = (
     | PreviewWithdrawal
     | GetTotals
     | ReadVerdicts
+    | GetDoubts
     | GetChanges
 )

@@ -72,4 +72,7 @@ class Meta(Struct):
 
     @property
     def lineage(self) -> str:
-        return f"{self.born!r}/{self.generation}" + (self.restored_as and f"/{self.restored_as}")
+        return self.lineage_in(self.generation)
+
+    def lineage_in(self, generation: int) -> str:
+        return f"{self.born!r}/{generation}" + (self.restored_as and f"/{self.restored_as}")

@@ -7,11 +7,12 @@ from collections.abc import Iterator
 from typing import cast
 
 import msgspec
+from msgspec.structs import replace
 
-from rbfoundry.catalog.commands import Page, ReadVerdicts
+from rbfoundry.catalog.commands import Doubts, Page, ReadVerdicts
 from rbfoundry.catalog.records import Record, VerdictRecord, decode, encode, size_of
 from rbfoundry.catalog.tables import Tables, place
-from rbfoundry.catalog.verdicts.disputes import is_disputed
+from rbfoundry.catalog.verdicts.disputes import MAX_LISTED, is_disputed, latest_alarms
 from rbfoundry.catalog.verdicts.parcels import unwrap
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.application import Store
@@ -91,6 +92,26 @@ def read(tables: Tables, query: ReadVerdicts) -> Page:
         if following == stop or size > MAX_PAGE_BYTES:
             break
     return Page(kept, query.start, following, tables.counts.verdicts, tables.meta.lineage)
+
+
+def doubts(tables: Tables, since: str) -> Doubts:
+    """Each alarm is one generation. The ledger does not know which passes a re-checker's build has seen."""
+    meta, verdicts, builds, size = tables.meta, [], [], 0
+    unbounded = Doubts(since, meta.lineage, True)
+    recent = range(min(meta.generation, MAX_LISTED) + 1)
+    count = next((ago for ago in recent if meta.lineage_in(meta.generation - ago) == since), None)
+    if count is None or count > tables.counts.alarms:
+        return unbounded
+    for alarm in latest_alarms(tables, count, None):
+        builds += [] if alarm.key else [alarm.evidence["build"]]
+        for entry in tables.keys.get(alarm.key or "") or ():
+            verdict, _ = saved_at(tables, entry.position)
+            verdicts.append((entry.position, replace(verdict, source="", body=b"", plan=None)))
+            if (size := size + len(verdict.note or b"")) > MAX_PAGE_BYTES:
+                return unbounded
+    if builds and any(tables.builds[build].rechecks for build in meta.withdrawn):
+        return unbounded
+    return Doubts(since, meta.lineage, False, tuple(verdicts), tuple(builds))
 
 
 def _stands(tables: Tables, verdict: VerdictRecord) -> bool:

@@ -12,7 +12,7 @@ from rbfoundry.cli.options import json_option
 from rbfoundry.cli.replicas import as_operator
 from rbfoundry.cli.terminal import paragraph, print_json, printable, table
 from rbfoundry.explain.answers import moment, workers_in_words
-from rbfoundry.explain.learning import ADVANTAGE, advantage_in_words, policy_in_words, state_in_words
+from rbfoundry.explain.learning import ADVANTAGE, SHAPES, advantage_in_words, policy_in_words, state_in_words
 from rbfoundry.explain.words import counted
 from rbfoundry.launch import local
 from rbfoundry.net.clients import replica_statuses
@@ -129,6 +129,11 @@ def _show_policy(learning: Learning) -> None:
         click.echo(
             f"Advantage  {earlier}now {advantage_in_words(known[-1])}; `status --learning` explains it"
         )
+    if (shapes := learning.shapes) and shapes.curve:
+        steps = ", ".join(f"{point.steps:,}" for point in shapes.curve[-POINTS_SHOWN:])
+        click.echo(
+            f"Shapes     {shapes.shapes:,} from {counted(shapes.plans, 'plan')}; steps to a plan: {steps}"
+        )
     for family in (family for family in learning.families if not family.on):
         click.echo(
             f"Guard      the policy is off for {printable(family.name)}, where it lost here or before it came"
@@ -148,6 +153,11 @@ def _show_learning(status: Status) -> None:
     notes = f"{learning.notes:,} learned, {learning.stale:,} stale, {learning.unused:,} unused"
     click.echo(f"\nNotes    {notes}; {counted(learner.behind, 'verdict')} yet to read")
     click.echo(f"Library  {'off' if learning.examples is None else counted(learning.examples, 'protocol')}\n")
+    if (shapes := learning.shapes) and shapes.curve:
+        paragraph(f"{SHAPES} This cluster has learned {counted(shapes.shapes, 'shape')}.\n")
+        points = [(one.plans, one.steps, f"{one.from_shapes:.0%}") for one in shapes.curve]
+        table(("by plan", "steps to a plan", "from a shape"), points)
+        click.echo()
     heads = [(one.name, one.about, one.rounds, f"{int(100 * one.full)}% full") for one in learning.heads]
     table(("table", "it learns", "rounds in all", "next round"), heads)
     click.echo()

@@ -116,10 +116,22 @@ class Library(Struct):
         senders = net.senders()
         to_listener = min((heard[node] for node in range(n) if node not in senders), default=0)
         new = Example(family, n, source, steps, len(senders), sum(heard[one] for one in senders), to_listener)
+        self._keep(new)
+
+    def merged(self, later: "Library") -> "Library":
+        library = Library(list(self.examples))
+        for new in later.examples:
+            others = (one for one in library.examples if one.family == new.family)
+            if not any(one.reaches(new.n, *new.cost(new.n)) for one in others):
+                library._keep(new)
+        return library
+
+    def _keep(self, new: Example) -> None:
         beaten = [
             old
-            for old in others
-            if all(new.reaches(size, *old.cost(size)) for size in (old.senders, MAX_NODES))
+            for old in self.examples
+            if old.family == new.family
+            and all(new.reaches(size, *old.cost(size)) for size in (old.senders, MAX_NODES))
         ]
         self.examples = [*(one for one in self.examples if one not in beaten), new]
         if len(self.examples) > MOST_EXAMPLES:

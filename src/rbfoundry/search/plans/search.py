@@ -45,7 +45,8 @@ class PlanSearch:
         self._lines: list[Line] = []
         self._seeds: deque[Net] = deque()
         self._walked = math.inf  # the price of the last plan that was passed to a walk
-        self.clock = 0
+        self.clock = self._gained_at = 0
+        self._lowest = math.inf  # the price that it had at that step
 
     @property
     def price(self) -> float:
@@ -69,6 +70,8 @@ class PlanSearch:
                     self.clock += 1
                     yield False
                     self._rescue.step()
+            if self.price < self._lowest:
+                self._lowest, self._gained_at = self.price, self.clock
             self.clock += 1
             yield True
 
@@ -217,5 +220,6 @@ class PlanSearch:
         charges = judge()
         if len(found) > count:
             kept = shape() if shape and not self.is_far_off else None
-            found[-1] = replace(found[-1], note=self._repairs.note(kept, parent, self.referee.price))
+            steps = self._gained_at if self._lowest <= self.referee.price else self.clock
+            found[-1] = replace(found[-1], note=self._repairs.note(kept, parent, self.referee.price, steps))
         return charges

@@ -76,7 +76,7 @@ class Repairs:
             self._made.append(_Repair(self._next, energy, is_right))
             del self._next
 
-    def note(self, shape: Shape | None, parent: bytes, price: float) -> bytes:
+    def note(self, shape: Shape | None, parent: bytes, price: float, steps: int) -> bytes:
         """For a plan of this price. It has no shape of its own if its parent's fitted, and was as cheap."""
         lessons = []
         for placed, energy, is_right in self._made[:_LESSONS]:
@@ -87,4 +87,4 @@ class Repairs:
             one.entry.digest == parent and one.fits and price >= round(one.price) for one, _, _ in self._made
         ):
             shape = None
-        return Note(shelf_name(self._ground.problem), shape, parent, tuple(lessons)).to_bytes()
+        return Note(shelf_name(self._ground.problem), shape, parent, tuple(lessons), steps).to_bytes()

@@ -1,10 +1,10 @@
 """The library: a shelf of shapes for each fault model, with its ranker. Nothing in it is trusted.
 
-A library is immutable. `learned` and `without` give a new one, which shares every shelf that is unchanged.
+A library is immutable. `learned` gives a new one, which shares every shelf that is unchanged.
 """
 
 import hashlib
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping, Sequence
 from functools import cache
 from pathlib import Path
 
@@ -22,6 +22,8 @@ from rbfoundry.search.plans.shapes.shape import ENGINES, Lesson, Note, packed, r
 
 MOST_SHAPES = 2500
 """On one shelf. A full shelf drops the tenth that has won least lately."""
+MOST_ADDED = 1000
+"""The shapes that a cluster adds to one shelf."""
 _MOST_LESSONS, _REFIT_PERIOD = 3000, 20  # for one shelf; and in notes
 _WIN = 400  # a win keeps a shape for as long as this many notes would age it
 SUFFIX = ".shelf"
@@ -36,6 +38,22 @@ class Entry(Struct, frozen=True, array_like=True, gc=False):
     used: int = 0  # the shelf's count of notes, when it was added or last won
 
 
+class Studied(Struct, frozen=True, array_like=True, gc=False):
+    """The note of the plan that the verdict `key` proves, with any shape as a shelf holds one."""
+
+    key: str
+    parent: bytes
+    lessons: tuple[Lesson, ...]
+    shape: bytes = b""
+    outline: bytes = b""
+
+    @staticmethod
+    def of(key: str, note: Note) -> "Studied":
+        lessons = tuple(one for one in note.lessons if len(one.features) == len(FEATURES))
+        shape = (packed(note.shape), outline_of(note.shape)) if note.shape else ()
+        return Studied(key, note.parent, lessons, *shape)
+
+
 class Shelf(Struct, frozen=True):
     """`outlines` are those of the entries, for the placer. There are weights and a prior for each engine."""
 
@@ -46,31 +64,30 @@ class Shelf(Struct, frozen=True):
     lessons: tuple[tuple[str, Lesson], ...] = ()  # each with its verdict's key
     notes: int = 0
 
-    def learned(self, key: str, note: Note) -> "Shelf":
-        notes, outlines = self.notes + 1, self.outlines
-        entries = tuple(
-            replace(one, wins=one.wins + 1, used=notes) if one.digest == note.parent else one
-            for one in self.entries
-        )
-        if note.shape:
-            outline = outline_of(note.shape)
-            digest = hashlib.sha256(outline).digest()[:8]
-            if all(digest != one.digest for one in entries):
-                entries, outlines = (
-                    (*entries, Entry(digest, packed(note.shape), key, 0, notes)),
-                    outlines + outline,
-                )
-        lessons = (*self.lessons, *((key, one) for one in note.lessons if len(one.features) == len(FEATURES)))
-        shelf = replace(
-            self, entries=entries, outlines=outlines, lessons=lessons[-_MOST_LESSONS:], notes=notes
-        )
-        shelf = shelf.pruned(MOST_SHAPES * 9 // 10) if len(entries) > MOST_SHAPES else shelf
-        return shelf if notes % _REFIT_PERIOD else shelf.refitted()
+    def learned(self, notes: Sequence[Studied], most: int) -> "Shelf":
+        """With more than the `most` shapes, it drops a tenth more than it must."""
+        entries, outlines = {one.digest: one for one in self.entries}, [self.outlines]
+        for count, note in enumerate(notes, self.notes + 1):
+            if parent := entries.get(note.parent):
+                entries[note.parent] = replace(parent, wins=parent.wins + 1, used=count)
+            if note.shape and (digest := hashlib.sha256(note.outline).digest()[:8]) not in entries:
+                entries[digest] = Entry(digest, note.shape, note.key, 0, count)
+                outlines.append(note.outline)
+        lessons = (*self.lessons, *((note.key, one) for note in notes for one in note.lessons))
+        shelf = replace(self, entries=tuple(entries.values()), outlines=b"".join(outlines))
+        shelf = replace(shelf, lessons=lessons[-_MOST_LESSONS:], notes=self.notes + len(notes))
+        shelf = shelf.pruned(most * 9 // 10) if len(entries) > most else shelf
+        return shelf if shelf.notes // _REFIT_PERIOD == self.notes // _REFIT_PERIOD else shelf.refitted()
 
-    def without(self, keys: Collection[str]) -> "Shelf":
-        lessons = tuple(one for one in self.lessons if one[0] not in keys)
-        shelf = self._only([at for at, one in enumerate(self.entries) if one.key not in keys])
-        return shelf if lessons == self.lessons else replace(shelf, lessons=lessons).refitted()
+    def supplement(self, notes: Sequence[Studied]) -> "Shelf":
+        """What these notes add to it: their best new shapes, and new weights."""
+        added = Shelf(weights=self.weights, priors=self.weights).learned(notes, MOST_ADDED)
+        own = {one.digest for one in self.entries}
+        added = added._only([at for at, one in enumerate(added.entries) if one.digest not in own])
+        return replace(added, lessons=())
+
+    def supplemented(self, added: "Shelf") -> "Shelf":
+        return replace(added, entries=self.entries + added.entries, outlines=self.outlines + added.outlines)
 
     def pruned(self, most: int) -> "Shelf":
         worth = [one.used + _WIN * one.wins.bit_length() for one in self.entries]
@@ -112,24 +129,31 @@ class Library:
             {file.name.removesuffix(SUFFIX): file for file in folder.glob(f"*{SUFFIX}")} if folder else {}
         )
         self._read: dict[str, Shelf] = {}
+        self._supplements: Mapping[str, bytes] = {}
 
     @property
     def names(self) -> list[str]:
-        return sorted({*self.changed, *(name.replace("=", ":").replace("_", " ") for name in self._files)})
+        stored = (name.replace("=", ":").replace("_", " ") for name in self._files)
+        return sorted({*self.changed, *self._supplements, *stored})
 
     def shelf(self, name: str) -> Shelf:
         """An empty one, if there is none. Raises InputError if its file is damaged."""
+        if name in self._supplements and name not in self.changed:
+            self.changed[name] = self._stored(name).supplemented(Shelf.from_bytes(self._supplements[name]))
         return self.changed.get(name) or self._stored(name)
 
     def learned(self, key: str, note: bytes) -> "Library":
         """With the note of the plan that the verdict `key` proves. A damaged one teaches nothing."""
         if not (read := read_note(note)):
             return self
-        return self.with_shelves({read.shelf: self.shelf(read.shelf).learned(key, read)})
+        shelf = self.shelf(read.shelf).learned([Studied.of(key, read)], MOST_SHAPES)
+        return self.with_shelves({read.shelf: shelf})
 
-    def without(self, keys: Collection[str]) -> "Library":
-        """Without the shapes and lessons of these verdicts. What they pushed off a full shelf stays lost."""
-        return self.with_shelves({name: shelf.without(keys) for name, shelf in self.changed.items()})
+    def with_supplements(self, supplements: Mapping[str, bytes]) -> "Library":
+        """The stored shelves, and what a learner has added to some. Each is read when it is first needed."""
+        library = self.with_shelves({})
+        library._supplements = supplements
+        return library
 
     def with_shelves(self, shelves: Mapping[str, Shelf]) -> "Library":
         library = Library(None, self.changed | dict(shelves))

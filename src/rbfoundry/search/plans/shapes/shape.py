@@ -79,6 +79,7 @@ class Note(Struct, frozen=True, array_like=True):
     shape: Shape | None
     parent: bytes
     lessons: tuple[Lesson, ...]
+    steps: Annotated[int, Meta(ge=0)] = 0  # that its search took to reach the plan's price
 
     def to_bytes(self) -> bytes:
         """Empty if it is too long to be saved."""
