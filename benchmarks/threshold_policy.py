@@ -6,7 +6,7 @@ python -m benchmarks.threshold_policy compare [ARM...]
 The budgets come from untrained searches alone: what half of them reach in 3 s. Each search is alone, with no
 library and no seed. A find counts once the checker has verified it, and that time counts too.
 An ARM is `all`, `no-traces`, or heads joined by `+`, such as `nets+searches`.
-`python -m benchmarks.training thresholds` trains the shipped tables on `training_notes`.
+`python -m benchmarks.training` trains the shipped tables on `training_notes`.
 """
 
 import math

@@ -1,7 +1,6 @@
 """The policy's weights, notes and trainer, on heads whose right weights are known."""
 
 import hashlib
-import math
 from random import Random
 
 import pytest
@@ -18,7 +17,6 @@ from rbfoundry.search.policy.weights import HEADS, ONE, UNTRAINED, Policy, Table
 
 TRUTH = (1.0, -2.0, 0.0, 0.5)
 VALUE = Head("value", 4, Fit.VALUE, contexts=2, centred=True, round_size=2000, damping=1)
-ODDS = Head("odds", 4, Fit.ODDS, contexts=2, round_size=2000, damping=1)
 GAIN = replace(VALUE, name="gain", fit=Fit.GAIN)
 
 
@@ -32,8 +30,7 @@ def notes_for(head, count, policy=UNTRAINED, requests=1000):
         for _ in range(100):
             features = {feature: random.randint(-4, 4) / 4 for feature in range(4)}
             score = sum(TRUTH[feature] * value for feature, value in features.items()) * (sign > 0)
-            hit = random.random() < 1 / (1 + math.exp(-score))
-            guide.record(head, (1, sign), Sample.of(features, hit if head is ODDS else score + number % 7))
+            guide.record(head, (1, sign), Sample.of(features, score + number % 7))
         notes += guide.notes(1)
     return notes
 
@@ -43,7 +40,7 @@ def trained(head, notes):
     return trainer, [trainer.fold(note) for note in notes]
 
 
-@pytest.mark.parametrize(("head", "times"), [(VALUE, 1), (ODDS, 1), (GAIN, 2)])
+@pytest.mark.parametrize(("head", "times"), [(VALUE, 1), (GAIN, 2)])
 def test_two_rounds_find_the_weights_for_each_context(head, times):
     trainer, results = trained(head, notes_for(head, 40))
     assert results == ([Folded.LEARNED] * 19 + [Folded.CLOSED]) * 2
@@ -53,18 +50,18 @@ def test_two_rounds_find_the_weights_for_each_context(head, times):
 
 
 def test_the_same_notes_give_the_same_bytes_on_every_machine():
-    policies = b"".join(trained(head, notes_for(head, 40))[0].policy().to_bytes() for head in (VALUE, ODDS))
-    assert hashlib.sha256(policies).hexdigest()[:16] == "cc69384e07413b6c"
+    policies = b"".join(trained(head, notes_for(head, 40))[0].policy().to_bytes() for head in (VALUE, GAIN))
+    assert hashlib.sha256(policies).hexdigest()[:16] == "6972f7b89ba30b95"
 
 
 def test_a_restart_after_every_note_changes_nothing():
-    notes, trainer = notes_for(ODDS, 30), Trainer(UNTRAINED, [ODDS])
+    notes, trainer = notes_for(GAIN, 30), Trainer(UNTRAINED, [GAIN])
     for note in notes:
         trainer.fold(note)
-        trainer = Trainer.restore(trainer.checkpoint(), [ODDS])
-    assert trainer.checkpoint() == trained(ODDS, notes)[0].checkpoint()
+        trainer = Trainer.restore(trainer.checkpoint(), [GAIN])
+    assert trainer.checkpoint() == trained(GAIN, notes)[0].checkpoint()
     with pytest.raises(InputError, match="other heads"):
-        Trainer.restore(trainer.checkpoint(), [replace(ODDS, features=3)])
+        Trainer.restore(trainer.checkpoint(), [replace(GAIN, features=3)])
 
 
 def test_notes_from_old_weights_teach_nothing():
@@ -76,7 +73,7 @@ def test_notes_from_old_weights_teach_nothing():
 
 
 def test_a_note_that_closes_one_head_and_feeds_another_counts_as_closing():
-    guide, heads = Guide("some", 0, UNTRAINED), [VALUE, replace(ODDS, round_size=1, request_share=1)]
+    guide, heads = Guide("some", 0, UNTRAINED), [VALUE, replace(GAIN, round_size=1, request_share=1)]
     guide.period = 1
     for head in heads:
         guide.record(head, (1, 1), Sample.of({0: 1}, 1))
@@ -110,7 +107,7 @@ def test_one_request_cannot_fill_a_round():
     assert trainer.progress() == {"value": (0, VALUE.request_share)}
 
 
-@pytest.mark.parametrize("head", [VALUE, ODDS])
+@pytest.mark.parametrize("head", [VALUE, GAIN])
 def test_damaged_notes_never_stop_the_trainer(head):
     random, trainer, results = Random(2), Trainer(UNTRAINED, [head]), set()
     for note in map(bytearray, notes_for(head, 150)):

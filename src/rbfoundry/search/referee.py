@@ -18,9 +18,8 @@ from rbfoundry.language.canonical import Canonical, canonical
 from rbfoundry.language.cost import cost, floodable
 from rbfoundry.language.parse import parse
 from rbfoundry.language.roles import written
-from rbfoundry.search.base import BaseReferee
 from rbfoundry.search.front import Front
-from rbfoundry.search.goal import Checked, Found, Goal
+from rbfoundry.search.goal import Checked, Found, Goal, Harvest
 from rbfoundry.search.tidy import polish
 
 HOLD_SECONDS = 0.15
@@ -46,11 +45,12 @@ class Candidate:
     due: float = math.inf
 
 
-class Referee(BaseReferee[tuple[int, int]]):
+class Referee:
     def __init__(self, goal: Goal, check: Callable[..., Verdict], random: Random) -> None:
         self._goal, self._check, self._random = goal, check, random
         self.front = Front(goal)
-        super().__init__(self.front.points, tuple)
+        self.harvest, self.clock = Harvest(), 0.0
+        self._rejected: set[str] = set()
         self.is_sampling = True
         self.has_note = False  # It waits for a failure, which carries it to the ledger.
         self._held: list[Candidate] = []
@@ -58,7 +58,8 @@ class Referee(BaseReferee[tuple[int, int]]):
         self._failure_due = self._rested = self._examined = 0.0
 
     def reject(self, source: str) -> None:
-        super().reject(source)
+        self._rejected.add(source)
+        self.front.points.pop(source, None)
         self._oversized.pop(source, None)
 
     def wants(self, messages: int, steps: int) -> bool:
@@ -79,6 +80,7 @@ class Referee(BaseReferee[tuple[int, int]]):
         self._held = [held for held in self._held if held not in beaten] + [replace(candidate, due=due)]
 
     def hand_over(self, *, everything: bool = False) -> None:
+        """Check the candidates that are awaited or due, and harvest those that are right."""
         for held in sorted(self._held, key=lambda held: held.messages):
             wanted = self.front.wants(held.messages, held.steps)
             if (

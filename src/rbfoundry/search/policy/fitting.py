@@ -15,10 +15,9 @@ from rbfoundry.search.policy.notes import UNIT, Lesson
 from rbfoundry.search.policy.weights import ONE, Table
 
 Vector = NDArray[np.float64]
-_GRADIENT_STEPS, _NEWTON_STEPS = 30, 4
+_GRADIENT_STEPS = 30
 _LEAST_PACE = 0.45
 _FREEDOM = 0.93  # the share of a table's distance from its anchor that a round leaves
-_LEAST_CURVATURE = 0.01  # of a sample's loss, or a rare event that was thought impossible would overshoot
 
 
 def fitted(
@@ -32,15 +31,8 @@ def fitted(
     if old and anchor:
         start = (_FREEDOM * np.array(old.weights) + (1 - _FREEDOM) * np.array(anchor.weights)) / ONE
         step = head.step * _LEAST_PACE * _LEAST_PACE
-    change = np.zeros(size)
-    for _ in range(_NEWTON_STEPS if head.fit is Fit.ODDS else 1):
-        expected = np.zeros(len(rows.targets)) if head.fit is Fit.GAIN else rows.scores(start + change)
-        curvature = rows.weights
-        if head.fit is Fit.ODDS:
-            expected = _logistic(expected)
-            curvature = curvature * np.maximum(expected * (1 - expected), _LEAST_CURVATURE)
-        slope = rows.pull(rows.weights * (rows.targets - expected)) - head.damping * change
-        change = change + _solved(rows, curvature, head.damping, slope)
+    expected = 0 if head.fit is Fit.GAIN else rows.scores(start)
+    change = _solved(rows, head.damping, rows.pull(rows.weights * (rows.targets - expected)))
     weights = np.clip(np.nan_to_num(start + step * change), -head.limit, head.limit)
     return Table(old.rounds + 1 if old else 1, tuple(np.rint(weights * ONE).astype(np.int64).tolist()))
 
@@ -77,8 +69,8 @@ class _Rows:
         spread = self._centred(errors)[self._rows]
         return self._by_column([crossed * spread for crossed in self._crossed])
 
-    def diagonal(self, curvature: Vector) -> Vector:
-        spread = curvature[self._rows]
+    def diagonal(self) -> Vector:
+        spread = self.weights[self._rows]
         return self._by_column([crossed * crossed * spread for crossed in self._crossed])
 
     def _by_column(self, terms: list[Vector]) -> Vector:
@@ -91,15 +83,15 @@ class _Rows:
         return np.take(_totals(self._groups, numbers, 0) / np.bincount(self._groups), self._groups)
 
 
-def _solved(rows: _Rows, curvature: Vector, damping: float, slope: Vector) -> Vector:
+def _solved(rows: _Rows, damping: float, slope: Vector) -> Vector:
     """A damped Newton step, by conjugate gradients with a diagonal preconditioner."""
-    scale = rows.diagonal(curvature) + damping
+    scale = rows.diagonal() + damping
     step, way = np.zeros(len(slope)), slope / scale
     size = first = _dot(slope, way)
     for _ in range(_GRADIENT_STEPS):
         if size <= first * 1e-8:
             break
-        bent = damping * way + rows.pull(curvature * rows.scores(way))
+        bent = damping * way + rows.pull(rows.weights * rows.scores(way))
         stride = size / _dot(way, bent)
         step, slope = step + stride * way, slope - stride * bent
         before, size = size, _dot(slope, slope / scale)
@@ -113,10 +105,3 @@ def _totals(places: NDArray[np.intp], terms: Vector, size: int) -> Vector:
 
 def _dot(left: Vector, right: Vector) -> float:
     return math.fsum((left * right).tolist())
-
-
-def _logistic(scores: Vector) -> Vector:
-    odds = 1 + np.clip(scores, -30, 30) / 65536
-    for _ in range(16):
-        odds = odds * odds
-    return np.asarray(odds / (1 + odds))

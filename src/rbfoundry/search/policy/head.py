@@ -9,7 +9,6 @@ class Fit(Enum):
     """What a sample's *score*, the sum of its features times their weights, is to mean."""
 
     VALUE = "value"  # its target, by least squares
-    ODDS = "odds"  # the natural logarithm of the odds that its target is 1 and not 0
     GAIN = "gain"  # a preference, which each round moves towards the features of samples with high targets
 
 
