@@ -1,23 +1,32 @@
 """An accepted variant gets into the inventory, and nothing else changes."""
 
+import re
 import zipfile
+from codecs import BOM_UTF16_BE
 
 import openpyxl
 import pytest
+from openpyxl.styles import PatternFill
 from xlsxwriter import Workbook
 
 from rbfoundry.core.errors import InputError
-from rbfoundry.fleet.inventory.reader import read_inventory
+from rbfoundry.fleet.inventory.questions import load_answers, mapping_path
+from rbfoundry.fleet.inventory.reader import ReadOptions, read_inventory
 from rbfoundry.study.accepting import accept
-from rbfoundry.study.designs import variant_of
+from rbfoundry.study.designs import Design, variant_of
 from rbfoundry.study.what_ifs import read_what_if
 from tests.study.workbooks import copied, designs, write_csv
 
 
-def accepting(path, **changes):
-    before = designs(path)
-    variants = [variant_of(before[name], *read_what_if(before[name], text)) for name, text in changes.items()]
-    return accept(path, read_inventory(path), variants, lambda: read_inventory(path))
+def read(path):
+    return read_inventory(path, ReadOptions(answers=load_answers(mapping_path(path))))
+
+
+def accepting(path, meanwhile=lambda: None, **changes):
+    asked = {Design.of(one, True): changes[one.name] for one in read(path).groups if one.name in changes}
+    variants = {design: variant_of(design, *read_what_if(design, text)) for design, text in asked.items()}
+    meanwhile()
+    return accept(path, mapping_path(path), ReadOptions(), variants)
 
 
 def rows(path, sheet):
@@ -125,3 +134,108 @@ def test_harm_to_another_group_or_a_formula_leaves_every_file_as_it_was(tmp_path
 def test_a_new_controller_takes_no_name_from_another_group(tmp_path):
     accepting(path := shared(tmp_path, False), Dale="add a controller at Site B")
     assert designs(path)["Dale"].sites["Site-B"] == ["RTU-3", "RTU-4", "RTU-9"]
+
+
+def edit(path, change):
+    book = openpyxl.load_workbook(path)
+    change(*book.worksheets)
+    book.save(path)
+    return path
+
+
+@pytest.mark.parametrize("text", ["buy Linton to Marsh", "buy Marsh to Linton at price 3, 3 ms, rent 50"])
+def test_a_link_is_not_bought_twice(tmp_path, text):
+    accepting(path := copied(tmp_path, "region.xlsx"), Forest=text)
+    assert read_what_if(designs(path)["Forest"], text) == []
+
+
+def test_a_row_that_is_added_during_the_proof_is_not_overwritten(tmp_path):
+    path, offer = copied(tmp_path, "region.xlsx"), ("Kirby", "Linton", 1, 1, "direct", 5, "could be bought")
+    accepting(
+        path,
+        lambda: edit(path, lambda _, links: links.append(offer)),
+        Valley="buy Rydal to Thorpe at price 9, 3 ms",
+    )
+    assert rows(path, "Links")[-2] == offer
+
+
+def test_a_group_that_changes_during_the_proof_is_not_accepted(tmp_path):
+    def raise_rents(_, links):
+        for row in links.iter_rows(min_row=2):
+            row[5].value = 9000
+
+    path = copied(tmp_path, "region.xlsx")
+    with pytest.raises(InputError, match="Forest was edited"):
+        accepting(path, lambda: edit(path, raise_rents), Forest="buy Linton to Marsh")
+
+
+def test_new_controllers_leave_no_group_in_question(tmp_path):
+    def colour(controllers, _):
+        for cell in (cell for row in controllers.iter_rows(min_row=2) for cell in row):
+            cell.fill = PatternFill("solid", fgColor="FFFF00")
+
+    path = edit(copied(tmp_path, "region.xlsx"), colour)
+    assert not read(path).questions
+    accepting(path, Heath="; ".join(["add a controller at Oakley"] * 3))
+    assert not read(path).questions
+
+
+def test_any_other_question_that_an_edit_raises_is_told(tmp_path):
+    said = accepting(copied(tmp_path, "region.xlsx"), Heath="add controller RTU-101 at Oakley")
+    assert "has the same name as a controller of" in said[-1]
+
+
+def test_a_new_controller_with_a_port_does_not_get_its_neighbours(tmp_path):
+    def ports(controllers, _):
+        for row in range(1, 10):
+            controllers.cell(row, 5, f"127.0.0.{row}" if row > 1 else "IP address")
+            controllers.cell(row, 6, 7000 + row if row > 1 else "Port")
+
+    path = edit(shared(tmp_path, False), ports)
+    accepting(path, Fell="add a controller at Site C with address 127.0.0.1:7100")
+    assert rows(path, "Controllers")[-1][4:] == ("127.0.0.1:7100", None)
+
+
+def test_a_sheet_keeps_its_own_spellings(tmp_path):
+    def respell(*sheets):
+        words = {"Rydal": "S\u00fcd (West)", "Thorpe": "St Mary's", "exists": "In service"}
+        for cell in (cell for sheet in sheets for row in sheet.iter_rows() for cell in row):
+            cell.value = words.get(cell.value, cell.value)
+
+    path = edit(copied(tmp_path, "region.xlsx"), respell)
+    accepting(path, Valley="buy s\u00fcd (west) to St Mary's at price 9, 2.5 ms, rent 1,200")
+    assert rows(path, "Links")[-1] == ("S\u00fcd (West)", "St Mary's", 9, 3, "direct", 1200, "In service")
+
+
+def test_the_other_lines_of_a_csv_file_keep_their_bytes(tmp_path):
+    path = copied(tmp_path, "grid.csv", "links.csv")
+    lines = ['"' + line.replace(",", '", "') + '"\r\n' for line in path.read_text().splitlines()]
+    path.write_bytes(BOM_UTF16_BE + "".join(lines).removesuffix("\r\n").encode("utf-16-be"))
+    before = path.read_bytes()
+    accepting(path, Harbour="add controller RTU-199 at Mill Lane")
+    assert path.read_bytes().startswith(before)
+    accepting(path, Harbour="allow 70 messages")
+
+
+def test_a_cell_that_another_groups_formula_may_read_is_not_changed(tmp_path):
+    with Workbook(path := tmp_path / "f.xlsx") as book:
+        sheet = book.add_worksheet("Groups")
+        sheet.write_row(0, 0, ("Group", "Size", "Network file", "Must survive"))
+        sheet.write_row(1, 0, ("Dale", 8, "pair.toml", "2 crash"))
+        sheet.write_row(2, 0, ("Fell", 8, "pair.toml"))
+        sheet.write_formula(2, 3, "=D2", None, "2 crash")
+    copied(tmp_path, "pair.toml")
+    with pytest.raises(InputError, match="row 3, column D holds a formula"):
+        accepting(path, Dale="survive 1 crash")
+    accepting(path, Dale="within 50 ms")
+    assert b'<sheetCalcPr fullCalcOnLoad="1"/>' in zipfile.ZipFile(path).read("xl/worksheets/sheet1.xml")
+    assert [question.key[0] for question in read(path).questions] == ["formulas"]
+
+
+def test_rows_that_do_not_state_their_places_are_not_doubled(tmp_path):
+    path = tmp_path / "bare.xlsx"
+    with zipfile.ZipFile(copied(tmp_path, "region.xlsx")) as old, zipfile.ZipFile(path, "w") as new:
+        for name in old.namelist():
+            new.writestr(name, re.sub(rb'<row r="\d+"', b"<row", old.read(name)))
+    with pytest.raises(InputError, match="save it again"):
+        accepting(path, Forest="buy Linton to Marsh")

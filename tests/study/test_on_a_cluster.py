@@ -164,6 +164,11 @@ def test_an_unproven_variant_is_not_accepted(cluster, tmp_path):  # noqa: F811
     assert path.read_bytes() == before
 
 
+def test_a_bad_question_gets_one_line(cluster, tmp_path):  # noqa: F811
+    said = cluster.call("study", workbook(tmp_path / "grid.xlsx"), "--what-if", "sell it", code=2)
+    assert said.startswith("error: 'sell it' is no what-if question") and said.strip().count("\n") == 0
+
+
 def test_no_inversion_on_a_network_file_and_no_live_run(cluster, tmp_path):  # noqa: F811
     (path := tmp_path / "ring.toml").write_text(
         ring([2, 2, 2], "").network.replace("price = 10", "price = 11")

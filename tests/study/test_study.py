@@ -1,6 +1,7 @@
 """A study against a cluster that is staged: it searches badly on purpose, and proves what it is offered."""
 
 import asyncio
+from decimal import Decimal
 
 import msgspec
 import pytest
@@ -8,8 +9,10 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.core.errors import InputError
+from rbfoundry.fleet.inventory.link_tables import Link
 from rbfoundry.language.offered import UselessError, plans_from
 from rbfoundry.proof.prove import prove_plan
+from rbfoundry.study.review import costs_in
 from rbfoundry.study.running import Study
 from tests.study.test_variants import ring
 from tests.study.workbooks import assert_proven
@@ -195,3 +198,19 @@ async def test_bad_input_asks_nothing_and_a_cancel_ends_the_study():
     cluster.is_cancelled = True
     with pytest.raises(InputError, match="was cancelled"):
         await study(cluster, [design])
+
+
+async def test_advice_that_needs_a_larger_budget_says_so():
+    design = replace(ring([1, 1, 1], "crash:1", closed=False), budget=4)
+    rows = await study(Staged(lambda _: 0), [design], "as it is")
+    assert [name for (_, name), row in rows.items() if row.suggested] == [
+        "buy s0 to s2 at price 10, 5 ms; allow 6 messages",
+        "add a controller at s1; allow 10 messages",
+    ]
+
+
+async def test_the_approver_is_told_of_a_link_that_has_no_quote():
+    rents = (Link(("Swithin0", "Swithin1"), (), 10, 5, 1, Decimal(400), True),)
+    design = replace(ring([1, 1, 1], "crash:1", closed=False, prefix="Swithin"), links=rents)
+    bought = costs_in(list((await study(Staged(lambda _: 0), [design], "as it is")).values()))[1]
+    assert "buy Swithin0 to Swithin2" in bought.name and "no quote" in bought.note

@@ -1,6 +1,7 @@
 """What-if questions become the networks that they say, and the theorems choose the cheapest candidates."""
 
 import re
+from decimal import Decimal
 from itertools import combinations
 
 import pytest
@@ -9,10 +10,12 @@ from msgspec.structs import replace
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.network_file import parse_network
 from rbfoundry.fleet.inventory.kinds import failure_kind, fault_models
+from rbfoundry.fleet.inventory.link_tables import Link
 from rbfoundry.language.milder import covers
 from rbfoundry.language.refusal import impossible_plans
 from rbfoundry.study import pruning
 from rbfoundry.study.designs import Add, Design, changed, variant_of
+from rbfoundry.study.sent import StudyQuestion, designs_of
 from rbfoundry.study.what_ifs import USUAL, read_what_if, variants_of
 from tests.study.workbooks import designs
 
@@ -81,7 +84,16 @@ def test_a_network_file_keeps_its_exceptions_and_domains():
 
 
 @pytest.mark.parametrize(
-    "text", ["sell A to B", "survive 2", "survive power loss", "within -1 ms", "x" * 1001]
+    "text",
+    [
+        "sell A to B",
+        "survive 2",
+        "survive power loss",
+        "within -1 ms",
+        "x" * 1001,
+        "add a controller at Elton with address =A1",
+        "buy Elton to Colne at price 1, 1 ms, rent lots",
+    ],
 )
 def test_a_bad_question_is_refused(text):
     with pytest.raises(InputError):
@@ -179,3 +191,33 @@ def test_a_refusal_suggests_no_model_that_another_covers():
 )
 def test_which_faults_cover_which(strong, mild, expected):
     assert covers(parse_network(ring([3, 3, 3], "crash:1").network), [strong], [mild]) == expected
+
+
+def test_the_cheapest_link_counts_the_rent_that_it_saves():
+    present = Link(("s0", "s1"), (), 10, 5, 1, Decimal(400), True)
+    second_fibre = Link(("s0", "s1"), (), 10, 5, 2, Decimal(700))
+    detour = Link(("s0", "s2"), (), 10, 5, 1, Decimal(500))
+    design = one(ring([1, 1, 1], "crash:0,cut:1", False), "buy s1 to s2 at price 10, 5 ms, 2 circuits").design
+    design = replace(design, links=(present, second_fibre, detour))
+    assert variant_of(design, pruning.cheapest(design, pruning.links_to_buy(design), [()])).rent == 700
+
+
+def test_a_link_may_be_named_in_full():
+    assert one("Weir", "buy a link from Elton to Fenwick") == one("Weir", "buy Elton to Fenwick")
+    assert one("Weir", "drop the link from Elton to Colne") == one("Weir", "drop Elton to Colne")
+
+
+@pytest.mark.parametrize(
+    ("fields", "cause"),
+    [
+        ({"rent": Decimal("NaN")}, "rent"),
+        ({"rent": Decimal(-5)}, "rent"),
+        ({"price": 0}, "price"),
+        ({"circuits": 0}, "circuits"),
+        ({"ends": ("s0", "S2")}, "no site 'S2'"),
+    ],
+)
+def test_a_bad_link_that_is_sent_is_refused(fields, cause):
+    design = replace(ring([1, 1, 1], "crash:1", False), links=(Link(**{"ends": ("s0", "s2")} | fields),))
+    with pytest.raises(InputError, match=cause):
+        designs_of(StudyQuestion((design,)))

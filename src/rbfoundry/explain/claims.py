@@ -45,7 +45,7 @@ def review_plan(adversary: Adversary, signed: bool) -> dict[str, list[str]]:
         f"For one broadcast from the plan's origin, in each of the {len(adversary.placements):,} placements "
         f"of {adversary.fault} and in whatever order messages arrive:"
     )
-    limit = "The faulty controllers are exactly those of one placement. Beyond that, nothing is promised."
+    limit = "No more controllers or links fail than these faults allow. Beyond that, nothing is promised."
     links = f"{assumption_of(adversary)} A message on a link that is up arrives in the end."
     return {
         "What is proven": [

@@ -3,17 +3,19 @@
 import os
 import re
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Mapping, Sequence
+from dataclasses import replace
 from itertools import count
 from pathlib import Path
 
 from rbfoundry.core.errors import InputError
-from rbfoundry.fleet.inventory import cells
 from rbfoundry.fleet.inventory.addresses import file_name
 from rbfoundry.fleet.inventory.kinds import failure_kind
 from rbfoundry.fleet.inventory.link_tables import Link
+from rbfoundry.fleet.inventory.links import site_name
 from rbfoundry.fleet.inventory.networks import site_key
-from rbfoundry.fleet.inventory.reader import Group, Inventory
+from rbfoundry.fleet.inventory.questions import load_answers, save_questions
+from rbfoundry.fleet.inventory.reader import Group, Inventory, ReadOptions, read_inventory
 from rbfoundry.fleet.inventory.reading import OUT, Entry, Table
 from rbfoundry.fleet.sheets.grid import Sheet, fold
 from rbfoundry.study.designs import Add, Buy, Design, Drop, Require, Variant, changed, is_dropped, next_name
@@ -30,25 +32,36 @@ _TITLES = {
 }
 
 
-def accept(
-    path: Path, inventory: Inventory, variants: Sequence[Variant], read: Callable[[], Inventory]
-) -> list[str]:
-    """Returns what it did, in sentences. If it raises, every file is as it was."""
+def accept(path: Path, mapping: Path, options: ReadOptions, variants: Mapping[Design, Variant]) -> list[str]:
+    """`variants` are by the designs that they change. Returns what it did, or raises and changes nothing."""
+
+    def read() -> Inventory:
+        return read_inventory(path, replace(options, answers=load_answers(mapping)))
+
+    inventory = read()  # The proofs took time, in which somebody may have saved the file.
     edits, groups = _Edits(inventory, path.parent), {group.name: group for group in inventory.groups}
-    wanted = {one.design.name: edits.make(groups[one.design.name], one) for one in variants}
+    for design in variants:
+        if design.name not in groups or Design.of(groups[design.name], design.signed) != design:
+            raise InputError(f"nothing was changed, since {design.name} was edited meanwhile: run this again")
+    wanted = {design.name: edits.make(groups[design.name], one) for design, one in variants.items()}
     files = defaultdict[Path, dict[Sheet, Cells]](dict)
     for sheet, its in edits.cells.items():
         files[path.parent / sheet.name if sheet.separator and sheet.name else path][sheet] = its
-    contents = {file: edited(file.read_bytes(), its) for file, its in files.items()}
-    before, copies = (
-        {file: file.read_bytes() for file in contents},
-        {one: _unused(one, "before") for one in contents},
+    before = {file: file.read_bytes() for file in files}
+    contents = {file: edited(before[file], its, edits.models) for file, its in files.items()}
+    copies, known = (
+        {file: _unused(file, "before") for file in files},
+        {one.key for one in inventory.questions},
     )
     try:
         for file, data in ({copies[file]: data for file, data in before.items()} | edits.networks).items():
             write_file(file, data, secret=file not in edits.networks, replace=False)
         _write(contents)
-        _require_as_proven(groups, wanted, read())
+        _require_as_proven(groups, wanted, after := read())
+        raised = [one for one in after.questions if one.key not in known]
+        # New controllers stand at the end, apart from their group's other rows.
+        if apart := [one for one in raised if one.key[0] == "group" and one.key[1] in edits.grown]:
+            save_questions(mapping, apart, {one.key: "one" for one in apart})
     except BaseException as error:
         _write(before)
         for file in (*copies.values(), *edits.networks):
@@ -58,8 +71,11 @@ def accept(
                 "\n".join([f"nothing was changed, since {error}. These were the edits:", *edits.said])
             ) from None
         raise
-    return edits.said + [
-        f"{file} is changed, and {copy} holds it as it was." for file, copy in copies.items()
+    return [
+        *edits.said,
+        *(f"{file} is changed, and {copy} holds it as it was." for file, copy in copies.items()),
+        *(f'{mapping} now has {one.name} = "one", since the new rows stand apart.' for one in apart),
+        *(f"There is a new question. {one.place}: {one.text}" for one in raised if one not in apart),
     ]
 
 
@@ -97,11 +113,8 @@ def _require_as_proven(groups: dict[str, Group], wanted: dict[str, Design], inve
 class _Edits:
     def __init__(self, inventory: Inventory, folder: Path) -> None:
         self._inventory, self._folder = inventory, folder
-        self.cells, self.networks, self.said = (
-            defaultdict[Sheet, Cells](dict),
-            dict[Path, bytes](),
-            list[str](),
-        )
+        self.cells, self.models = defaultdict[Sheet, Cells](dict), defaultdict[Sheet, dict[int, int]](dict)
+        self.networks, self.said, self.grown = dict[Path, bytes](), list[str](), set[str]()
         self._names = [entry["controller"] for its in inventory.entries.values() for entry in its]
         self._columns: dict[tuple[Table, str], int] = {}
         self._added: set[tuple[str, Link]] = set()
@@ -136,6 +149,7 @@ class _Edits:
             self.networks[file] = design.network.encode()
             self._replace(rows, "network", os.path.relpath(file, self._folder))
         if added:
+            self.grown.add(group.name)
             self._replace(rows, "size", sum(map(len, design.sites.values())))
         for change, neighbours in added:
             if not (like := [entry for entry in rows if file_name(entry["controller"]) in neighbours]):
@@ -144,6 +158,12 @@ class _Edits:
         return design
 
     def _set(self, table: Table, number: int, column: int, value: Value) -> None:
+        """Another row's formula in the column may read this cell, and its saved result would hide that."""
+        rows = table.sheet.formulas.get(column, ())
+        formulas = {entry.row.number for entry in table.entries if entry.row.number in rows} if rows else ()
+        if formulas and number <= table.sheet.rows[-1].number:
+            found = table.sheet.place(number if number in formulas else min(formulas), column)
+            raise InputError(f'{found} holds a formula, so make row {number} say "{value}" yourself')
         self.cells[table.sheet][number, column] = value
 
     def _column(self, table: Table, role: str) -> list[int]:
@@ -184,8 +204,10 @@ class _Edits:
         self._replace(rows, "liars", counts.get("byzantine", 0))
         self._replace(rows, "uniform", "yes" if failure_kind(faults).uniform else "no")
 
-    def _append(self, table: Table, values: dict[int, Value]) -> None:
+    def _append(self, like: Entry, values: dict[int, Value]) -> None:
+        table = like.table
         number = 1 + max(table.sheet.rows[-1].number, *(at for at, _ in self.cells[table.sheet]), 0)
+        self.models[table.sheet][number] = like.row.number
         for column, value in values.items():
             self._set(table, number, column, value)
         shown = " | ".join(str(values[column]) for column in sorted(values) if values[column] != "")
@@ -194,14 +216,19 @@ class _Edits:
     def _add_controller(self, like: Entry, change: Add) -> None:
         """Its row says what its neighbour's now does of the group, the site and the requirements."""
         table, roles = like.table, like.table.roles
-        shared = [at for role in roles.keys() - {"controller", "address"} for at in roles[role]]
+        own_roles = {
+            "controller",
+            "address",
+            *["port"] * bool(re.search(r"(^[^:]*|\]):\d+$", change.address)),
+        }
+        shared = [at for role in roles.keys() - own_roles for at in roles[role]]
         values: dict[int, Value] = {}
         for column in (*shared, *table.places, *table.locations):
             cell = like.row.cell(column)
             own = int(cell) if re.fullmatch("[1-9][0-9]{0,8}", cell) else cell
             values[column] = self.cells[table.sheet].get((like.row.number, column), own)
         values |= dict.fromkeys(roles["controller"], change.name)
-        self._append(table, values | dict.fromkeys(roles.get("address", ()), change.address))
+        self._append(like, values | dict.fromkeys(roles.get("address", ()), change.address))
         if "address" in roles and not change.address:
             self.said.append(f"Give {change.name} its address there before a rollout.")
 
@@ -215,17 +242,19 @@ class _Edits:
         """A sheet may not call one link both retired and in service, so a like one's row is emptied."""
         for old in (old for old in listed if old.exists and set(old.ends) == set(link.ends)):
             self._retire(listed[old], is_erased=set(old.via) == set(link.via))
-        if entry := listed.get(link):
-            self._replace([entry], "status", "yes" if fold(entry["status"]) in cells.CROSSES else "exists")
-            return
         if not listed:
             raise InputError(f"{rows[0].name} has no row of links beside which to write a new one")
-        table = next(iter(listed.values())).table
+        table = (listed.get(link) or next(iter(listed.values()))).table
+        like = next((one for one in reversed(table.entries) if one.fate == "link"), None)
+        exists = like["status"] if like else "exists"
+        if entry := listed.get(link):
+            self._replace([entry], "status", exists)
+            return
         if (owner := rows[0].name * ("group" in table.roles), link) in self._added:
             return
         self._added.add((owner, link))
         named = (one[end] for one in listed.values() for end in ("from", "to"))
-        spelled = {site_key(name): name for name in named}
+        spelled = {site_key(site_name(name)): name for name in named}
         one, *via, other = (
             spelled.get(site_key(site), site) for site in (link.ends[0], *link.via, link.ends[1])
         )
@@ -235,8 +264,9 @@ class _Edits:
             "price": link.price or "",
             "delay": link.delay or "",
         }
-        values |= {"group": owner, "status": "exists", "via": "direct", "circuits": 1, "rent": "-"}
+        values |= {"group": owner, "status": exists, "via": "direct", "circuits": 1, "rent": "-"}
         values = {role: value for role, value in values.items() if role in table.roles}
         values |= {"via": ", ".join(via)} if via else {"circuits": link.circuits} if link.circuits > 1 else {}
         values |= {} if link.rent is None else {"rent": link.rent}
-        self._append(table, {at: value for role, value in values.items() for at in self._column(table, role)})
+        cells = {at: value for role, value in values.items() for at in self._column(table, role)}
+        self._append(like or table.entries[-1], cells)

@@ -1,6 +1,8 @@
 """What the theorems say of a design and of changes to it, before any search. It only computes."""
 
 from collections.abc import Collection, Sequence
+from decimal import Decimal
+from functools import partial
 from itertools import combinations
 
 from msgspec.structs import replace
@@ -66,7 +68,7 @@ def links_to_buy(design: Design) -> list[Buy]:
         if not is_offered and (not is_span or "cut:" in "".join(design.faults)):
             circuits = entry.get("circuits", 1) + 1 if entry and is_span else 1
             links.append(assumed(design, Link(ends, circuits=circuits)))
-    return sorted((buying(design, link) for link in links), key=_weight)
+    return sorted((buying(design, link) for link in links), key=partial(_weight, design))
 
 
 def controllers_to_add(design: Design) -> list[Add]:
@@ -89,7 +91,7 @@ def cheapest(design: Design, goods: Sequence[Buy | Add], failed: Collection[Purc
         if isinstance(one, Buy) and set(one.link.ends) in present and one.link in for_sale(design)
     }
     for at, item in items.items():
-        formula.append([-at], weight=_weight(item))
+        formula.append([-at], weight=_weight(design, item))
     for (at, one), (later, other) in combinations(items.items(), 2):
         if one == other:  # A site's second new controller comes after its first.
             formula.append([at, -later])
@@ -129,9 +131,12 @@ def cheapest(design: Design, goods: Sequence[Buy | Add], failed: Collection[Purc
     return None
 
 
-def _weight(item: Buy | Add) -> int:
-    rent = item.link.rent if isinstance(item, Buy) else None
-    return _UNQUOTED if rent is None else 100 * round(100 * rent) + 1
+def _weight(design: Design, item: Buy | Add) -> int:
+    """A link costs its rent, less that of the one that it replaces."""
+    if isinstance(item, Add) or item.link.rent is None:
+        return _UNQUOTED
+    saved = sum(one.rent or 0 for one in design.links if one.exists and set(one.ends) == set(item.link.ends))
+    return 100 * round(100 * max(item.link.rent - saved, Decimal())) + 1
 
 
 def strongest_faults(design: Design, failed: Collection[Faults]) -> list[Faults]:

@@ -63,14 +63,11 @@ def costs_in(rows: Sequence[Row]) -> list[Costs]:
     title = f"Next stronger: {' or '.join(first.design.faults)}"
     lines = [Costs(title, first.price, first.delay, "" if first.price else f"{first.verdict} as things are")]
     for row in (row for row in others if row.suggested and row.design.faults == first.design.faults):
-        rent = (
-            f"rent {row.rent:,.0f} a month, from {first.rent:,.0f}"
-            if row.rent and first.rent and row.rent != first.rent
-            else ""
-        )
-        lines.append(
-            Costs(f"The same, if you {row.variant.replace('within', 'allow')}", row.price, row.delay, rent)
-        )
+        rent = "no quote for its rent" if row.rent is None and "buy " in row.variant else ""
+        if row.rent is not None and first.rent is not None and row.rent != first.rent:
+            rent = f"rent {row.rent:,.0f} a month, from {first.rent:,.0f}"
+        changes = re.sub(r"\bwithin (?=\d+ ms)", "allow ", row.variant)
+        lines.append(Costs(f"The same, if you {changes}", row.price, row.delay, rent))
     return lines
 
 

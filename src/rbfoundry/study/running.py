@@ -95,7 +95,9 @@ class Study:
         read = (partial(variants_of, design, what_ifs or USUAL) for design in designs)
         groups = await all_of(map(self._cluster.compute, read))
         for text in (text for text in what_ifs if not any(text in used for _, used in groups)):
-            raise InputError(f"{text[:120]!r} applies to no group: none has such sites, links or offers")
+            raise InputError(
+                f"{text[:120]!r} applies to no group: none has such sites, or such a link to buy or drop"
+            )
         return await self._served(self._table([variants for variants, _ in groups], advises=True))
 
     async def prove(self, variants: Sequence[Variant], advises: bool = False) -> list[Row]:
@@ -125,7 +127,7 @@ class Study:
 
     async def _group(self, variants: list[Variant], advises: bool) -> list[Changes]:
         *_, advice = await all_of([*map(self._search, variants), self._advice(variants[0], advises)])
-        advice = advice or []
+        advice = await all_of(self._within_budget(variants[0].design, changes) for changes in advice or ())
         new = [changes for changes in advice if not any(set(changes) == set(one.changes) for one in variants)]
         made = await all_of(self._cluster.compute(partial(variant_of, variants[0].design, c)) for c in new)
         self._progress.variants += len(made)
@@ -142,11 +144,21 @@ class Study:
     async def _advice(self, variant: Variant, advises: bool) -> list[Changes]:
         if not (await self._asker.judge(variant)).ruled_out:
             await self._asker.search(variant)
+        if not advises or (verdict := self._verdict(variant)[0]) not in (
+            "impossible",
+            "none-found",
+            "over-budget",
+        ):
+            return []
+        return [()] if verdict == "over-budget" else await Adviser(self._asker, variant.design).suggestions()
+
+    async def _within_budget(self, design: Design, changes: Changes) -> Changes:
+        """With a larger budget, if their plans need one."""
+        await self._asker.search(variant := await self._cluster.compute(partial(variant_of, design, changes)))
         verdict, plans = self._verdict(variant)
-        if advises and verdict == "over-budget":
-            return [(Require("budget", max(plan.messages for plan in plans)),)]
-        is_needed = advises and verdict in ("impossible", "none-found")
-        return await Adviser(self._asker, variant.design).suggestions() if is_needed else []
+        if verdict != "over-budget":
+            return changes
+        return *changes, Require("budget", max(plan.messages for plan in plans))
 
     def _verdict(self, variant: Variant) -> tuple[Verdict, tuple[api.Plan, ...]]:
         """With its plans, in the order of its network's nodes."""

@@ -1,11 +1,14 @@
 """A study as it is sent to a coordinator."""
 
+from math import inf
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from msgspec import Struct
 
+from rbfoundry import api
 from rbfoundry.core.errors import InputError
+from rbfoundry.core.network_file import MAX_CIRCUITS, MAX_FIGURE
 from rbfoundry.fleet.inventory.questions import load_answers
 from rbfoundry.fleet.inventory.reader import ReadOptions, read_inventory
 from rbfoundry.study.designs import Design
@@ -30,7 +33,7 @@ def designs_of(question: StudyQuestion) -> tuple[list[Design], list[str]]:
     if len({group.name for group in question.groups}) < len(question.groups):
         raise InputError("two groups have the same name")
     if question.groups:
-        return list(question.groups), []
+        return list(map(_checked, question.groups)), []
     with TemporaryDirectory() as folder:
         (workbook := Path(folder, "the workbook")).write_bytes(question.workbook)
         (mapping := Path(folder, "the mapping file")).write_text(question.mapping, "utf-8", "replace")
@@ -39,3 +42,23 @@ def designs_of(question: StudyQuestion) -> tuple[list[Design], list[str]]:
         except InputError as error:
             raise InputError(str(error).replace(f"{folder}/", "")) from None
     return designs_in(inventory, question.signed)
+
+
+def _checked(design: Design) -> Design:
+    """As the reader of a workbook would have checked it."""
+    api.require_within("budget", design.budget, 0, api.MAX_BUDGET)
+    known = {*design.sites, *(site for link in design.links for site in link.via)}
+    known.update(site for entry in design.entries for site in entry.get("via", ()))
+    for link in design.links:
+        for site in set(link.ends) - known:
+            raise InputError(f"{design.name[:80]} has no site {site[:80]!r}, which its links name")
+        api.require_within("a link's price", link.price, 1, MAX_FIGURE)
+        api.require_within("a link's delay", link.delay, 1, MAX_FIGURE)
+        api.require_within("a link's number of circuits", link.circuits, 1, MAX_CIRCUITS)
+        api.require_within(
+            "a link's rent",
+            None if link.rent is None else float(link.rent) if link.rent.is_finite() else inf,
+            0,
+            10**12,
+        )
+    return design

@@ -3,14 +3,14 @@
 import re
 from collections.abc import Callable, Sequence
 from dataclasses import replace
-from decimal import Decimal
 from itertools import islice, product
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.network_file import parse_network
 from rbfoundry.fleet.inventory.cells import Unreadable
 from rbfoundry.fleet.inventory.kinds import MAY_MEAN_A_SITE, failure_kind, fault_models
-from rbfoundry.fleet.inventory.link_tables import Link
+from rbfoundry.fleet.inventory.link_tables import Link, read_delay, read_rent
+from rbfoundry.fleet.inventory.links import site_name
 from rbfoundry.fleet.inventory.networks import site_key
 from rbfoundry.study.designs import AS_IT_IS, Add, Buy, Change, Design, Drop, Require, Variant, variant_of
 
@@ -69,7 +69,10 @@ def buying(design: Design, link: Link) -> Buy:
 def _choices(design: Design, text: str) -> Sequence[Change]:
     for form, read in _FORMS.items():
         if said := re.fullmatch(form, text, re.IGNORECASE | re.ASCII):
-            return read(design, *said.groups())
+            try:
+                return read(design, *said.groups())
+            except Unreadable as error:
+                raise InputError(f"{text[:120]!r} has a part that {error}") from None
     raise InputError(f"{text[:120]!r} is no what-if question: expected such as {_EXAMPLES}")
 
 
@@ -77,7 +80,7 @@ def _sites(design: Design, *names: str) -> tuple[str, ...]:
     """As the network spells them, or nothing unless it knows all."""
     known = [*(end for link in design.links for end in link.ends), *parse_network(design.network).transits]
     spelled = {site_key(site): site for site in (*known, *design.sites)}
-    found = tuple(spelled.get(site_key(name.strip()), "") for name in names)
+    found = tuple(spelled.get(site_key(site_name(name.strip())), "") for name in names)
     return found if all(found) else ()
 
 
@@ -92,13 +95,16 @@ def _buy(
         return []
     link = Link((way[0], way[-1]), way[1:-1])
     offers = [assumed(design, one) for one in design.links if not one.exists and _way(one) == _way(link)]
-    if not price:
-        return [buying(design, offer) for offer in offers or [assumed(design, link)]]
-    link = Link(
-        link.ends, link.via, int(price), int(delay), int(circuits or 1), Decimal(rent) if rent else None
-    )
-    same = (offer for offer in offers if replace(offer, ends=link.ends, via=link.via) == link)
-    return [buying(design, next(same, link))]
+    if price:
+        figures = int(price), read_delay(delay), int(circuits or 1), read_rent(rent) if rent else None
+        link = Link(link.ends, link.via, *figures)
+        offers = [one for one in offers if replace(one, ends=link.ends, via=link.via) == link]
+    if offers:
+        return [buying(design, offer) for offer in offers[: 1 if price else None]]
+    present = (one for one in design.links if one.exists and _way(one) == _way(link))
+    if any(not price or replace(one, ends=link.ends, via=link.via, exists=False) == link for one in present):
+        return []  # It would only replace itself, and lose its rent.
+    return [buying(design, assumed(design, link))]
 
 
 def _links(design: Design) -> list[Drop]:
@@ -108,27 +114,25 @@ def _links(design: Design) -> list[Drop]:
 
 
 def _add(design: Design, name: str | None, site: str, address: str | None) -> list[Add]:
+    if address and not re.fullmatch(r"[\w\[][\w.:\]-]*", address, re.ASCII):
+        raise Unreadable("is no host or IP address")
     return [Add(one, name or "", address or "") for one in _sites(design, site) if one in design.sites]
 
 
 def _survive(_design: Design, words: str) -> list[Require]:
-    try:
-        kind = failure_kind(words)
-        if not kind.models and (not kind.is_counted or MAY_MEAN_A_SITE.search(words.lower())):
-            raise Unreadable('does not say how many controllers or sites fail, as "2 crash" does')
-        return [Require("faults", tuple(sorted(kind.models or fault_models(kind, None))))]
-    except Unreadable as error:
-        raise InputError(f"{words[:120]!r} {error}") from None
+    kind = failure_kind(words)
+    if not kind.models and (not kind.is_counted or MAY_MEAN_A_SITE.search(words.lower())):
+        raise Unreadable('does not say how many controllers or sites fail, as "2 crash" does')
+    return [Require("faults", tuple(sorted(kind.models or fault_models(kind, None))))]
 
 
 _FORMS: dict[str, Callable[..., Sequence[Change]]] = {
     "buy each(?: link)?": lambda design: [buying(design, link) for link in for_sale(design)],
     "drop each(?: link)?": _links,
     "add (?:a )?controller at each(?: site)?": lambda design: list(map(Add, design.sites)),
-    r"buy ([^,]+?) to ([^,]+?)(?: via (.+?))?"
-    r"(?: at price (\d{1,5}), (\d{1,5}) ?ms(?:, (\d{1,3}) circuits?)?"
-    r"(?:, rent (\d{1,12}(?:\.\d{1,20})?))?)?": _buy,
-    "drop (.+?) to (.+)": lambda design, *ends: [
+    r"buy (?:(?:a|the) link from )?([^,]+?) to ([^,]+?)(?: via (.+?))?"
+    r"(?: at price (\d{1,5}), ([\d.]+) ?ms(?:, (\d{1,3}) circuits?)?(?:, rent (.+))?)?": _buy,
+    "drop (?:the link from )?(.+?) to (.+)": lambda design, *ends: [
         one for one in _links(design) if set(one.ends) == set(_sites(design, *ends))
     ],
     r"add (?:a )?controller(?: (\S+))? at (.+?)(?: with address (\S+))?": _add,

@@ -14,6 +14,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import Self, TypeVar, cast
 
+from rbfoundry.core.errors import InputError
 from rbfoundry.system.processes import end_with_parent, spawn, usable_cores
 
 _SIZE_BYTES = 8
@@ -159,6 +160,7 @@ def _serve(descriptor: str, parent: str) -> None:
             try:
                 reply = pickle.dumps((compute(), None))
             except Exception as error:
-                error.add_note("".join(traceback.format_tb(error.__traceback__)))
+                if not isinstance(error, InputError):  # That one is shown to the user, with its notes.
+                    error.add_note("".join(traceback.format_tb(error.__traceback__)))
                 reply = pickle.dumps((None, error))
             caller.sendall(_framed(reply))

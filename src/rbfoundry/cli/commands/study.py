@@ -6,7 +6,6 @@ import sys
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import closing, suppress
-from dataclasses import replace
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -24,8 +23,8 @@ from rbfoundry.client.calls import naming
 from rbfoundry.client.leaving import LEAVING_SECONDS
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.network_file import read_network
-from rbfoundry.fleet.inventory.questions import load_answers, mapping_path
-from rbfoundry.fleet.inventory.reader import ReadOptions, read_inventory
+from rbfoundry.fleet.inventory.questions import mapping_path
+from rbfoundry.fleet.inventory.reader import ReadOptions
 from rbfoundry.study import report
 from rbfoundry.study.accepting import accept
 from rbfoundry.study.designs import Design, Variant, variant_of
@@ -111,19 +110,14 @@ def command(
             client,
             workers,
             seconds,
-            lambda one: one.prove(variants) if accepted else one.run(designs, what_ifs),
+            lambda one: one.prove([*variants.values()]) if accepted else one.run(designs, what_ifs),
         )
-    if accepted and inventory:
+    if accepted:
         for row in (row for row in rows if row.verdict != "found"):
             raise InputError(
                 f'nothing was changed, since "{row.group}: {row.variant}" is {row.verdict}: {row.note}'
             )
-        notes = accept(
-            file,
-            inventory,
-            variants,
-            lambda: read_inventory(file, replace(reading, answers=load_answers(mapping))),
-        )
+        notes = accept(file, mapping, reading, variants)
     else:
         report.write_study(folder, printable(file.name), rows, notes)
     if as_json:
@@ -138,21 +132,22 @@ def command(
     sys.exit(0 if is_served and (accepted or not notes) else INCOMPLETE)
 
 
-def _variants(designs: Sequence[Design], accepted: Sequence[str]) -> list[Variant]:
-    variants: dict[str, Variant] = {}
+def _variants(designs: Sequence[Design], accepted: Sequence[str]) -> dict[Design, Variant]:
+    variants: dict[Design, Variant] = {}
     for text in accepted:
         named = (one for one in designs if text.casefold().startswith(f"{one.name}:".casefold()))
         design = max(named, key=lambda one: len(one.name), default=None)
-        if design is None or design.name in variants:
+        if design is None or design in variants:
             raise InputError(
                 f"--accept is {text[:120]!r}: expected 'GROUP: CHANGES', once for each group on a network"
             )
         if len(found := read_what_if(design, text[len(design.name) + 1 :])) != 1 or not found[0]:
             raise InputError(
-                f"--accept {text[:120]!r} names no single variant of {design.name}: copy one from a study"
+                f"--accept {text[:120]!r} names no single variant of {design.name}, or one that it has "
+                "already: copy one from a study"
             )
-        variants[design.name] = variant_of(design, found[0])
-    return list(variants.values())
+        variants[design] = variant_of(design, found[0])
+    return variants
 
 
 class _Remote:

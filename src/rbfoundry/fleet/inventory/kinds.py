@@ -218,7 +218,7 @@ def fault_models(kind: Kind, default: Both | None) -> tuple[str, ...]:
         raise Unreadable("asks for no failures at all")
     both = kind.both or default
     if len(parts) > 1 and both is None:
-        raise Unreadable("does not say whether both kinds strike at once")
+        raise Unreadable('does not say whether both kinds strike at once, as "plus" or "or" would')
     models = parts if both == "separately" else [",".join(parts)]
     if kind.uniform:
         models[-1] += ",uniform"  # the one with the crashes, if there are any

@@ -202,9 +202,9 @@ def read_link(entry: Entry, reading: Reading) -> Link:
         return any(map(entry.row.cell, entry.table.roles.get(role, ())))
 
     price = values.agreed("price", _price) if exists or is_given("price") else None
-    delay = values.agreed("delay", _delay) if exists or is_given("delay") else None
+    delay = values.agreed("delay", read_delay) if exists or is_given("delay") else None
     circuits = values.agreed("circuits", _circuits) if is_given("circuits") else None
-    rent = values.agreed("rent", _rent) if is_given("rent") else None
+    rent = values.agreed("rent", read_rent) if is_given("rent") else None
     via = read_via(entry, reading)
     if exists and not (price and delay):
         raise Unsettled(
@@ -267,7 +267,7 @@ def _circuits(cell: str) -> int:
     return _whole(fold(cell).removeprefix("'"), MAX_CIRCUITS)
 
 
-def _delay(cell: str) -> int:
+def read_delay(cell: str) -> int:
     """A fraction is rounded up, which promises no more than the link gives."""
     text = re.sub(rf"^'| ?({_UNITS['delay'][1]})$", "", fold(cell))
     cells.require_result(text)
@@ -276,7 +276,7 @@ def _delay(cell: str) -> int:
     return _whole(str(math.ceil(Decimal(text.replace(",", ".")))), MAX_FIGURE)
 
 
-def _rent(cell: str) -> Decimal:
+def read_rent(cell: str) -> Decimal:
     text = _bare(cell, " ?(/|per) ?(month|mo)| pcm")
     if not (amount := _AMOUNT.fullmatch(text)):
         raise Unreadable("is not an amount for a month, such as 1200 or 1,200.50")

@@ -305,13 +305,18 @@ def _as_name(text: str) -> str:
     return text if NAME.fullmatch(text) else file_name(text)
 
 
+def site_name(written: str) -> str:
+    """What a network calls the site that a sheet spells so."""
+    return _as_name(written.replace(" ", "-"))
+
+
 def _drawn(source: str, homes: Mapping[Entry, str], read: Mapping[Entry, Link]) -> Drawn:
     """The links are sorted, so that the order and direction of their rows make no difference."""
     nodes = {one: list(map(_as_name, names_in(one["controller"], len(homes) == 1))) for one in homes}
     taken, names = {node for some in nodes.values() for node in some}, dict[str, str]()
     for site in (*homes.values(), *sorted(one for link in read.values() for one in (*link.ends, *link.via))):
         if site_key(site) not in names:
-            name = _as_name(site.replace(" ", "-"))
+            name = site_name(site)
             names[site_key(site)] = name = f"{name}.site" if name in taken else name
             taken.add(name)
     sites = defaultdict[str, list[str]](list)
