@@ -181,3 +181,13 @@ def test_training_builds_a_library_from_nothing_and_goes_on_with_it(tmp_path):
 def test_training_refuses_faults_that_no_drawn_network_can_have(fault, tmp_path):
     with pytest.raises(InputError, match="no drawn network"):
         CliRunner().invoke(command, [f"--folder={tmp_path}", f"--fault={fault}"], catch_exceptions=False)
+
+
+@pytest.mark.parametrize("gates", [b"[", b'{"99": []}', b'{"9": [[[[1, 1]], false, 4294967296, 0]]}'])
+def test_a_net_that_could_not_be_placed_teaches_nothing(gates):
+    shelf, shape, *rest = msgspec.msgpack.decode(zlib.decompress(proven("b1")[1].note))
+
+    def note(gates):
+        return zlib.compress(msgspec.msgpack.encode([shelf, [*shape[:-1], [2, gates]], *rest]))
+
+    assert read_note(note(b'{"9": [[[[1, 1]], false, 0, 0]]}')) and not read_note(note(gates))

@@ -114,6 +114,8 @@ class Tasks:
                 entry = _Entry(job.id, "check", about + origin, job.engineer)
             case r.AuditJob() if r.is_background(job):
                 entry = self._background(r.BACKGROUND_AUDIT, "the ledger, while the cluster is idle")
+            case r.TaskJob() if r.is_background(job):
+                entry = self._background(r.PRACTICE, "the origins of recent batches, for better shapes")
             case r.AuditJob():
                 entry = _Entry(job.audit, "audit", "the ledger", self._backlog.auditor(job.audit))
             case r.LiveJob() if wanted_by and job.problem.is_threshold:

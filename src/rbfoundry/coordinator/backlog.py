@@ -34,7 +34,7 @@ class Kind(Enum):
     """The live runs that follow their answers."""
     ATLAS = auto()
     POLISH = auto()
-    IDLE_AUDIT = auto()
+    IDLE = auto()
 
 
 class Want(NamedTuple):
@@ -241,7 +241,9 @@ class Backlog:
 
     def _lane_of(self, job: r.AnyJob) -> tuple[Kind, str]:
         if isinstance(job, r.AuditJob):
-            return Kind.IDLE_AUDIT if r.is_background(job) else Kind.AUDIT, job.audit
+            return Kind.IDLE if r.is_background(job) else Kind.AUDIT, job.audit
+        if r.is_background(job):
+            return Kind.IDLE, r.PRACTICE
         if isinstance(job, r.CheckJob | r.ReproveJob):
             return Kind.CHECK, job.engineer if isinstance(job, r.CheckJob) else ""
         if job.id in self.stored:

@@ -9,7 +9,7 @@ import math
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from itertools import chain, count, islice
 
-from rbfoundry.catalog.records import AnyJob, ProblemJob, TaskJob, is_background, may_be_given_up
+from rbfoundry.catalog.records import AnyJob, ProblemJob, is_background, may_be_given_up
 from rbfoundry.coordinator import policy
 from rbfoundry.coordinator.backlog import Backlog, Kind, Lane
 from rbfoundry.coordinator.networks.groups import Groups, Line, Urgency
@@ -248,7 +248,7 @@ class Placing:
         yield from self._serve(backlog.lanes(Kind.POLISH), up_to(most - ahead))
         if calm and not (searching or backlog.stored):
             yield from self._serve(
-                backlog.lanes(Kind.IDLE_AUDIT),
+                backlog.lanes(Kind.IDLE),
                 lambda lane: self._workers.having(lambda load: load.is_free and len(lane.running) < quarter),
             )
 
@@ -289,7 +289,7 @@ class Placing:
         worker, is_awaited = self._workers[name], lane.kind is Kind.AWAITED
         is_urgent = (
             is_awaited
-            or isinstance(job, TaskJob)
+            or lane.kind is Kind.TASK
             or (lane.kind is Kind.RUN and self._waited(job.id) >= policy.OVERDUE)
         )
         worker.job_at = now if is_awaited else worker.job_at

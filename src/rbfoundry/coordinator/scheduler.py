@@ -303,7 +303,9 @@ class Scheduler:
         visits = (some(workers.to_visit.take(now)) for _ in range(MAIN_SLICES if is_adopting else 1))
         for name in chain(*visits):
             self._visit(workers[name])
-        yielding = self.backlog.lanes(Kind.IDLE_AUDIT) if searching or self.backlog.stored else []
+        idle = 0 if searching or self.backlog.stored else max(1, len(workers.usable) // 4)
+        self.groups.practice.plan(now, idle, searches.generation)
+        yielding = self.backlog.lanes(Kind.IDLE) if searching or self.backlog.stored else []
         for job_id in some(chain(self.backlog.changed.take(), *(list(lane.running) for lane in yielding))):
             placing.review(job_id, searching, self._is_saving)
         self._tidy()

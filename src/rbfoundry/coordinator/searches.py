@@ -11,7 +11,7 @@ from collections.abc import Container, Iterable, Iterator
 from itertools import islice
 
 from rbfoundry.catalog.commands import Changes
-from rbfoundry.catalog.records import ProblemJob, RequestRecord, ResizeJob, SearchRecord
+from rbfoundry.catalog.records import PRACTICE, ProblemJob, RequestRecord, ResizeJob, SearchRecord, task_id
 from rbfoundry.catalog.requests.runs import live_job_id
 from rbfoundry.coordinator.backlog import Backlog, Want
 from rbfoundry.coordinator.networks.groups import Groups
@@ -80,6 +80,8 @@ class Searches:
             self._doubted_at = self._version
             self.groups.doubt(self.generation)
         self.atlas.update(changes, is_doubted)
+        if changes.cancelled.get(task_id(PRACTICE)):
+            self.groups.practice.cancel()
         for search in self.active.values() if is_doubted or changes.cancelled else ():
             if is_doubted or not search.waiters:
                 self.stir(search)

@@ -10,6 +10,8 @@ from rbfoundry.core.problem import FamilyId, Problem, ProblemId
 from rbfoundry.language.tariff import Charges
 
 BACKGROUND_AUDIT = "background"
+PRACTICE = "practice"
+"""The subject of idle workers' searches on networks, and the start of their tasks' ids."""
 TASK_PREFIX = "task-"
 
 
@@ -190,6 +192,8 @@ def may_be_given_up(job: AnyJob) -> bool:
 
 
 def is_background(job: AnyJob | None) -> bool:
+    if isinstance(job, TaskJob):
+        return job.id.startswith(PRACTICE)
     return isinstance(job, AuditJob) and job.audit == BACKGROUND_AUDIT
 
 

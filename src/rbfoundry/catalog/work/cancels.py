@@ -16,6 +16,7 @@ from rbfoundry.catalog.atlas.fronts import Fronts
 from rbfoundry.catalog.commands import Cancel, CancelCheck, CancelTask, FindTask, TaskPage
 from rbfoundry.catalog.records import (
     BACKGROUND_AUDIT,
+    PRACTICE,
     CheckRecord,
     LiveJob,
     ReproveJob,
@@ -53,7 +54,7 @@ def find(tables: Tables, query: FindTask) -> TaskPage:
 
 def _subjects(tables: Tables, problem_id: str, job_id: str) -> Iterator[tuple[list[str], tuple[str, str]]]:
     """Those of each family after that problem, and then each stored job after that one, with its position."""
-    yield [BACKGROUND_AUDIT], (problem_id, job_id)
+    yield [BACKGROUND_AUDIT, PRACTICE], (problem_id, job_id)
     fronts = Fronts(tables)
     while entry := next(tables.asked.items(start=f"{problem_id}0"), None):
         first = Problem.named(entry[0])

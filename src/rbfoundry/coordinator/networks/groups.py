@@ -16,11 +16,21 @@ from enum import IntEnum
 
 from msgspec.structs import replace
 
-from rbfoundry.catalog.records import Part, ProveJob, RequestRecord, SearchRecord, TaskJob, in_order, proof_id
+from rbfoundry.catalog.records import (
+    Part,
+    ProveJob,
+    RequestRecord,
+    SearchRecord,
+    TaskJob,
+    in_order,
+    is_background,
+    proof_id,
+)
 from rbfoundry.catalog.requests.plan_answers import ranked
 from rbfoundry.coordinator import policy
 from rbfoundry.coordinator.backlog import Backlog, Want
 from rbfoundry.coordinator.networks.origins import Goal, Need, OriginSearch, Stake
+from rbfoundry.coordinator.networks.practice import Practice
 from rbfoundry.coordinator.phases import Phase
 from rbfoundry.coordinator.progress import Progress
 from rbfoundry.coordinator.queues import KeyedQueue
@@ -98,6 +108,7 @@ class Groups:
         self.ready: dict[str, None] = {}
         """The requests that have come to need nothing more, for the caller to take."""
         self._backlog, self._shares, self._epoch = backlog, shares, epoch
+        self.practice = Practice(backlog, epoch)
         self._due = KeyedQueue[str]()
         self._adopted: set[str] = set()
         self._cut = 0
@@ -132,6 +143,9 @@ class Groups:
         group = self.open[request_id]
         for job in list(group.tasks.values()):
             self._end(group, job, {})
+        if group.record.bulk and group.used and group.phase is Phase.READY:
+            met = (name for name, stake in group.stakes.items() if self.searches[name].is_met(stake))
+            self.practice.add(request_id, met)
         self._file(group, {})
         del self.open[request_id]
         self._backlog.want(f"request/{request_id}", ())
@@ -159,7 +173,7 @@ class Groups:
 
     def adopt(self, job: TaskJob | ProveJob) -> None:
         """Take over a job that an earlier coordinator handed out."""
-        if job.id in self._adopted or self._backlog.get(job.id):
+        if job.id in self._adopted or self._backlog.get(job.id) or is_background(job):
             return
         if isinstance(job, ProveJob) and (search := self.searches.get(job.problem_id)):
             search.add_proof(job)

@@ -10,6 +10,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from rbfoundry.core.network import MAX_NETWORK_NODES
+from rbfoundry.search.nodes.net import WIDTH, Gate
 
 NOTE_BYTES = 4000
 _MOST_BYTES = 1 << 16  # of a note that is not compressed
@@ -80,6 +81,20 @@ class Note(Struct, frozen=True, array_like=True):
     parent: bytes
     lessons: tuple[Lesson, ...]
     steps: Annotated[int, Meta(ge=0)] = 0  # that its search took to reach the plan's price
+
+    def __post_init__(self) -> None:
+        """A net's gates are read only when it is placed, where bad ones would stop every such search."""
+        if self.shape and isinstance(rules := self.shape.rules, NetRules):
+            gates, slots = (
+                msgspec.json.decode(rules.gates, type=dict[int, Gate]),
+                WIDTH * len(self.shape.heard),
+            )
+            terms = [term for gate in gates.values() for term in gate]
+            quorums = [quorum for term in terms for quorum in term.quorums]
+            counts = [*gates, *(term.lock for term in terms), *(quorum.least for quorum in quorums)]
+            sets = [*(term.doubled for term in terms), *(quorum.signals for quorum in quorums)]
+            if any(not 0 <= count < slots for count in counts) or any(one >> slots for one in sets):
+                raise ValueError("its gates are for another number of nodes")
 
     def to_bytes(self) -> bytes:
         """Empty if it is too long to be saved."""
