@@ -276,7 +276,9 @@ _add("no earlier key proves a count", "an_image_takes_its_own_past_from_a_partne
 _add("a pair drains before it has settled", "a_liar_keeps_its_partner_from_settling_until_a_key_is_retired",
      _CHANGING + "_knows_its_earlier_keys", "", "return True")
 _add("a pair waits long for a liar", "a_silent_liar_does_not_hold_up_its_partners_alarms",
-     _SIGNING + "_pass", "not epoch.partner_may_lie", "True")
+     _SIGNING + "_pass", "not is_hurried", "True")
+_add("a pair's files leave a slow partner behind", "a_correct_partner_on_a_slow_link_misses_no_file",
+     _SIGNING + "_pass", " and row.urgent", "")
 _add("a pair waits for its own lost batch", "a_liar_has_kept_a_header_that_its_partner_has_lost",
      _CONTEXT + "sure_count", "is_hearsay or ", "")
 _add("a key stays retired beside another folder",

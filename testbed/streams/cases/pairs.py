@@ -1,8 +1,10 @@
 """A pair whose model has liars. One member may speak for its own name, and never for the other's."""
 
-from rbfoundry.controller.streams import wire
+from unittest.mock import patch
+
+from rbfoundry.controller.streams import pairs, wire
 from testbed.streams import lies
-from testbed.streams.cases.stage import A_WHILE, CRAMPED, SHARE, payloads, set_moods
+from testbed.streams.cases.stage import A_WHILE, CRAMPED, SHARE, is_confirmed, payloads, set_moods
 from testbed.streams.liar import payload_of
 from testbed.streams.tap import is_offer
 from testbed.streams.world import World
@@ -130,4 +132,27 @@ def a_second_copy_hands_the_partner_what_a_retired_key_had_signed():
     world.start_twin("a2", copy)
     world.run(A_WHILE)
     assert "b" in world.who_has(call.payload)
+    world.rest()
+
+
+def a_correct_partner_on_a_slow_link_misses_no_file():
+    world = World.running("lying-pair", **CRAMPED)
+    world.send("a", wait=1)
+    world.slow_down("a", "b", 70_000)
+    calls = [world.send("a", SHARE // 2, confirm=True) for _ in range(40)]
+    world.run(2 * A_WHILE)
+    assert not world.missed("b") and all(is_confirmed(world, call) for call in calls)
+    world.rest()
+
+
+def a_folder_from_before_counts_had_proofs_still_serves_its_partner():
+    with patch.object(pairs, "note_signed", lambda *_: None):
+        world = World.running("lying-pair")
+        calls = [world.send(label, wait=1) for label in "ab"]
+        world.run(A_WHILE)
+        world.crash("ab")
+    world.start("a")
+    world.restore("b")
+    world.run(A_WHILE)
+    assert all(world.who_has(call.payload) == "ab" for call in calls)
     world.rest()

@@ -81,11 +81,12 @@ def _find_fault(record, gap, calls, versions):
 
 def _may_be_outrun(record, call, gap):
     """An origin may not wait for a slower link, or a folder that cannot vote, if a liar could feign it."""
-    faults = record.certificates[call.epoch or record.newest.number].faults
+    terms = record.certificates[call.epoch or record.newest.number]
     is_slow = any(
         label == gap.run.label and begin <= gap.at and call.at <= end for label, begin, end in record.slow
     )
-    return (is_slow or gap.by_a_fault or not record.has_even_delays) and faults.has_liars
+    may_hurry = terms.faults.has_liars and (call.urgent or len(terms.roster) > 2)
+    return (is_slow or gap.by_a_fault or not record.has_even_delays) and may_hurry
 
 
 def _every_quorum_has_it(record):

@@ -156,13 +156,15 @@ class Signing:
         """The origin also waits for connected peers that keep up, so that they miss nothing.
 
         In a pair it must, since it is a quorum alone. Elsewhere it waits only before their history would run
-        out, and never where a Byzantine peer could hold it back. A partner that may lie gets only a moment.
+        out, and never where a Byzantine peer could hold it back. For a partner that may lie, alarms wait only
+        a moment.
         """
         context, epoch, backlog = self._context, self._context.entered, queue.unshared
         count = row.at.stable
         queue.unstable.pass_to(count, context.now)
         eased_at, passed = queue.eased
-        if not epoch.partner_may_lie or not backlog.passed - passed < self._room / 2 <= backlog.weight:
+        is_hurried = epoch.partner_may_lie and row.urgent
+        if not is_hurried or not backlog.passed - passed < self._room / 2 <= backlog.weight:
             queue.eased = context.now, backlog.passed
         elif context.now < (due := eased_at + context.timing.lag):
             context.wake(due)
