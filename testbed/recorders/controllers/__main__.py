@@ -5,6 +5,9 @@ import sys
 
 GROUPS = (
     "--n 2 --fault crash:1",
+    "--n 2 --fault byzantine:1",
+    "--n 2 --fault byzantine:1 --liars 1",
+    "--n 6 --fault byzantine:1,crash:1 --liars 1",
     "--n 7 --fault crash:3",
     "--n 7 --fault byzantine:2 --liars 1",
     "--n 7 --fault byzantine:2 --liars 2",

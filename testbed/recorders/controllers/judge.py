@@ -12,6 +12,7 @@ from pathlib import Path
 from testbed.recorders.controllers.programs import READERS, VERDICTS, is_answered
 
 _LINE_BYTES, _LEAST_WEIGHT = 40, 512  # how a broadcast counts toward a share, at most
+_COUNTER_DIGITS = 16  # at the end of a version, after its stream
 
 
 class Judge:
@@ -36,8 +37,13 @@ class Judge:
 
     def is_forced_out(self, line):
         """Whether a forced closing may have cut it off. Only too many faults take a confirmed one."""
-        closings = (x for x in self.record["forced"] if x["calm"] < line["sent"] < x["ended"])
+        closings = (x for x in self.record["forced"] if x["calm"] < line["sent"] and self.precedes(line, x))
         return any("confirmed" not in line or closing["exceeds_model"] for closing in closings)
+
+    def precedes(self, line, closing):
+        """Whether it may be of an epoch that was closed by force. A version begins with its epoch."""
+        version = self.versions.get(line["text"])
+        return int(version[1:9], 16) < closing["epoch"] if version else line["sent"] < closing["ended"]
 
     def identities(self):
         seen = [x for run in self.runs for kind in READERS for x in _broadcasts(run[kind])]
@@ -85,13 +91,7 @@ class Judge:
 
     def is_reported(self, text, missed):
         line, version = self.lines[text], self.versions.get(text)
-        if not any(
-            x["origin"] in (None, line["name"])
-            and (not version or x.get("first", "") <= version <= x.get("last", "~"))
-            for x in missed
-        ):
-            return False
-        return self.is_outrun(line)
+        return _is_covered(line["name"], version, missed) and self.is_outrun(line)
 
     def is_outrun(self, line, until=math.inf):
         """Whether its origin has followed it with a share in the same lane."""
@@ -115,12 +115,14 @@ class Judge:
                 self.broken["given up on a sound folder"].append(line)
 
     def is_overtaken(self, line):
-        """Whether the other lane has accepted one while this one waited."""
-        others = (
-            x for x in self.lines.values() if x["name"] == line["name"] and x["urgent"] != line["urgent"]
-        )
+        """Whether the other lane has accepted one while this one waited, in a stream that then ended."""
+        own = [x for x in self.lines.values() if x["name"] == line["name"] and "accepted" in x]
+        streams = {x["text"]: self.versions.get(x["text"], "")[:-_COUNTER_DIGITS] for x in own}
+        later = {streams[x["text"]] for x in own if x["sent"] > line["refused"]["at"]} - {""}
         return any(
-            line["sent"] < x["accepted"]["at"] < line["refused"]["at"] for x in others if "accepted" in x
+            line["sent"] < x["accepted"]["at"] < line["refused"]["at"] and streams[x["text"]] not in later
+            for x in own
+            if x["urgent"] != line["urgent"]
         )
 
     def order(self):
@@ -150,7 +152,7 @@ class Judge:
                 known = had.get((folder, line["text"]), math.inf) if "confirmed" in line else math.inf
                 if (line["sent"] if folder == line["folder"] else known) < later["sent"]:
                     if any(
-                        line["sent"] < x["ended"] and x["calm"] < later["sent"] for x in self.record["forced"]
+                        x["calm"] < later["sent"] and self.precedes(line, x) for x in self.record["forced"]
                     ):
                         self.counts["late after a forced closing"] += 1
                     else:
@@ -216,10 +218,10 @@ class Judge:
         for name, log in self.record["logs"].items():
             missed = [x for x in log if x["event"] == "missed" and x["origin"] in self.liars]
             self.counts["missed, of a liar"] += len(missed)
-            excused = {x["origin"] for x in missed if self.record["prunes"] or self.record["forced"]}
+            excused = missed if self.record["prunes"] or self.record["forced"] else []
             lacking = (every[id] for id in every.keys() - ids[name].keys())
             self.broken["a liar has split the sets"] += [
-                (name, x) for x in lacking if x["origin"] not in excused
+                (name, x) for x in lacking if not _is_covered(x["origin"], x["version"], excused)
             ]
         self.broken["a liar was idle"] += {*self.liars} - {each["origin"] for each in every.values()}
         self.counts["broadcasts of liars"] = len(every)
@@ -227,6 +229,13 @@ class Judge:
 
 def _broadcasts(events):
     return [each for each in events if "version" in each]
+
+
+def _is_covered(origin, version, missed):
+    return any(
+        x["origin"] in (None, origin) and (not version or x.get("first", "") <= version <= x.get("last", "~"))
+        for x in missed
+    )
 
 
 def _repeats(items):

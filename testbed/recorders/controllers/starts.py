@@ -263,7 +263,8 @@ class Recorder:
         group.give_files()
         for name in group.liars:
             group.start(name)
-        for name in (first := self.random.sample(group.honest, max(2, len(group.honest) - self.most))):
+        count = min(max(2, len(group.honest) - self.most), len(group.honest))
+        for name in (first := self.random.sample(group.honest, count)):
             self.start(name)
         self.demand_broadcasts(first, "accepted")
         self.heal()
@@ -387,7 +388,8 @@ class Recorder:
     def force(self):
         """Up to one more member than the model allows is lost for good."""
         group = self.group
-        count = 0 if group.network else self.random.randint(0, min(self.most + 1, len(group.honest) - 1))
+        most = min(self.most + 1, len(group.honest) - 1)
+        count = 0 if group.has_fixed_names else self.random.randint(0, most)
         dead = "".join(self.random.sample(group.honest, count))
         self.note("gone by force", dead)
         group.cut(self.random.choice(group.honest), self.random.choice([[], group.members]))
@@ -406,7 +408,7 @@ class Recorder:
     def record(self):
         """Each larger step comes at least once."""
         steps = [self.outage, self.go_back, self.renew, self.force]
-        if not self.group.network:  # Plans name their members, and a protocol may serve only one size.
+        if not self.group.has_fixed_names:  # A protocol that is given may serve only one size.
             steps += [self.replace] * (not self.options.protocol) + [self.write_off, self.rejoin] * (
                 self.most > 0
             )

@@ -4,6 +4,7 @@ import contextlib
 import glob
 import json
 import os
+import re
 import shlex
 import shutil
 import signal
@@ -18,12 +19,13 @@ from pathlib import Path
 RBF = shlex.split(os.environ.get("RBF", str(Path("scripts/rbfoundry").absolute())))
 LIAR = [sys.executable, "-m", "testbed", "chaos", "liar"]
 RELAY = "protocol relay\non broadcast: send M to all\non M from all: send M to all, deliver\n"
+HANDOVER = "protocol handover\non broadcast: send M to all\non M from origin: deliver\n"
 BRACHA = """protocol bracha
 on broadcast: send INIT to all
 on INIT from origin: send ECHO to all
-on ECHO from (n+f)/2+1 of all: send READY to all
-on READY from f+1 of all: send READY to all
-on READY from 2*f+1 of all: deliver
+on ECHO from (n+{liars})/2+1 of all: send READY to all
+on READY from {liars}+1 of all: send READY to all
+on READY from {liars}+f+1 of all: deliver
 """
 _KEPT_CHARACTERS = 40
 _ANYONE = "*"  # calls at a member's signed address, which it uses if its own files do not list that member
@@ -107,6 +109,11 @@ class Group:
         return [name for name in self.members if name not in self.liars]
 
     @property
+    def has_fixed_names(self):
+        """Plans name their members, and so does a pair whose model has liars."""
+        return bool(self.network) or (len(self.members) == 2 and "byzantine" in self.fault)
+
+    @property
     def _fault_options(self):
         return [f"--fault={model}" for model in self.fault.split(" or ")]
 
@@ -129,7 +136,10 @@ class Group:
     def _prove(self):
         self.bundle = f"{len(self.members)}.bundle"
         if not (self.folder / self.bundle).exists():
-            (self.folder / "p.rbp").write_text(BRACHA if "byzantine" in self.fault else RELAY)
+            source = RELAY
+            if liars := re.search(r"byzantine:(\d+)", self.fault):
+                source = BRACHA.format(liars=liars[1]) if len(self.members) > 2 else HANDOVER
+            (self.folder / "p.rbp").write_text(source)
             model = ["--network", self.network] if self.network else ["--n", len(self.members)]
             model += self._fault_options
             self.run(
