@@ -49,7 +49,7 @@ In these cases no protocol could do better.
 | In a pair, a name whose key lies may be `missed` in that key's epochs, and may have a retired key's batch delivered | Its partner is the only witness. The liar could as well sign a share and delete it, or sign the same words with its present key. |
 | The last member of a site that is down may have its own slots stall, and hold up a closing. Health must name it, and it must still get all that the others have. | It is no placement of the model, and the plan may send that origin's votes only through its site. |
 
-These are choices of the design, which [the list of limits](../../docs/internals/controller-limits.md) or the manual states.
+These are choices of the design, which [the list of choices](../../docs/internals/controller-choices.md) or the manual states.
 
 | Excuse | The other choice |
 |---|---|

@@ -1,4 +1,4 @@
-"""Written runs, for corners that seeds reach too seldom. Each ends in a rest, so the whole judge reads it.
+"""Written runs, for corners that seeds reach too seldom. The whole judge reads those that end in a rest.
 
 A case asserts that its scenario has come about, and whatever it demands beyond the contract.
 """

@@ -189,6 +189,14 @@ def a_retired_key_adds_to_history(story):
     story.lie("d", b"<x1>", to="abc")
 
 
+@breaks("missed", names="ab")
+def a_retired_key_excuses_no_gap_in_a_pair(story):
+    story.certify(["a2", "b"], gone=frozenset("a"))
+    story.record.retired["a"] = story.tick()
+    story.record.liars["a"] = story.tick()
+    story.log("a2", kind=MISSED, origin="a", version="x00000001", last="x00000001", count=1)
+
+
 @breaks("once")
 def a_folder_has_it_twice(story):
     story.deliver(story.first, "b")
