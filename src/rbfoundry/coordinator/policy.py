@@ -47,6 +47,8 @@ MOST_PLAN_CPU = 20.0
 """A search that has a plan and still gains ends after this much, times the seeds that it is owed."""
 MOST_SEEDS, MOST_OWED_SEEDS = 16, 4
 """The workers that begin a search together, each with its own seed: if they are idle, and in any case."""
+SPARE_WORTH = 2.5
+"""The groups that a lone request counts as on workers that would be idle. It gives about two seconds."""
 SEEDS_A_SECOND = 2
 """A search that goes on may have so many more workers for each CPU-second that it has had."""
 

@@ -427,7 +427,10 @@ class Groups:
         if not chosen:
             return None
         self._cut += 1
-        parts = tuple(self._part(group, name, need) for name, need in chosen[: 1 if group.is_split else None])
+        least = policy.SPARE_WORTH * (urgency is Urgency.SPARE and not group.record.bulk)
+        parts = tuple(
+            self._part(group, name, need, least) for name, need in chosen[: 1 if group.is_split else None]
+        )
         seconds = min((need.seconds for _, need in chosen if need), default=math.inf)
         record, name = group.record, f"task/{group.record.id}/{self._epoch}.{self._cut}"
         job = TaskJob(name, record.id, self._epoch, self.generation, parts, seconds, record.bulk)
@@ -441,14 +444,14 @@ class Groups:
             self.searches[problem_id].record.effort.cpu_seconds - group.stakes[problem_id].began.cpu_seconds
         )
 
-    def _part(self, group: Group, problem_id: ProblemId, need: Need | None) -> Part:
+    def _part(self, group: Group, problem_id: ProblemId, need: Need | None, least_worth: float) -> Part:
         search, stake = self.searches[problem_id], group.stakes[problem_id]
         return Part(
             problem_id,
             prices=not (stake.is_priced or stake.is_pricing),
             cpu_seconds=need.cpu_seconds if need else 0.0,
             persists=need is not None and need.seconds < math.inf,
-            worth=max(stake.share, search.worth),
+            worth=max(stake.share, search.worth, least_worth),
             stream=search.streams,
             searched=search.record.effort.seconds,
         )
