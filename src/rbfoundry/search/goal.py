@@ -48,13 +48,12 @@ class Goal(Struct, frozen=True):
 
 
 class Checked(Struct, frozen=True):
-    """An exhaustive check of the canonical text `source`. A plan has `ranks`, as in `Found`."""
+    """An exhaustive check of the canonical text `source`."""
 
     key: str
     model: Faults
     source: str
     verdict: Verdict
-    ranks: tuple[str, ...] = ()
 
 
 class Found(Struct, frozen=True):

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from rbfoundry.core.protocol import Protocol, Rule
 from rbfoundry.core.verdict import Verdict
+from rbfoundry.language.plan_bounds import floors
 from rbfoundry.language.tariff import Charges
 from rbfoundry.search.nodes.fitting import to_net
 from rbfoundry.search.nodes.net import Net
@@ -31,6 +32,7 @@ from rbfoundry.search.plans.shapes.shape import Shape
 _LINES = 6  # that are kept
 _HOPE = 1.03  # times the best price: a run that cannot end below this is given up
 _DOUBT = 1.15  # times its energy, which a line with flaws may well end at
+_FAR_OFF = 3.2  # times the lower bound, which few annealed plans exceed and few built ones reach
 _ALIKE_SHARE, _READ_SHARE = 0.4, 0.2  # of a committee's variants: one like it, and its plan as a wiring
 
 
@@ -55,6 +57,11 @@ class PlanSearch:
 
     @property
     def is_far_off(self) -> bool:
+        """Whether a far cheaper plan than the best seems within reach."""
+        return self._has_hope or self.price > _FAR_OFF * floors(self._ground.problem).price
+
+    @property
+    def _has_hope(self) -> bool:
         """Whether a line with flaws promises a far cheaper plan than the best."""
         return any(line.energy * _DOUBT < self.price for line in self._lines)
 
@@ -103,20 +110,22 @@ class PlanSearch:
             return self._take_up(self._seeds.popleft(), steps)
         if price == math.inf and self.clock and self._rescue.has_flood:
             return self._build()
+        if self._ground.is_dense and self._repairs.failing and self._committees.is_new and self.clock:
+            return self._start_afresh(steps)
         if line and line.runs == 1 and line.price == math.inf and self.is_far_off and self._repairs.count > 1:
             return self._go_on(line, steps)
         if self._repairs.count < tactics.opening and promise > 0.5:
             return self._repair()
         if line and line.price == price < math.inf and not line.idle and line.runs < tactics.eager_runs:
             return self._go_on(line, steps)
+        need = max(self._repairs.failing**2, self.is_far_off)
         odds: dict[Callable[[], Iterator[None]], float] = {
             self._repair: tactics.shape_odds * promise,
-            partial(self._start_afresh, steps): tactics.fresh_odds
-            + tactics.rescue_odds * self._repairs.failing**2,
+            partial(self._start_afresh, steps): tactics.fresh_odds + tactics.rescue_odds * need,
             self._build: tactics.rescue_odds * (price == math.inf and self._rescue.may_build(self.clock)),
         }
         if line:
-            odds[partial(self._go_on, line, steps)] = 1 / (1 + line.idle) ** tactics.boredom
+            odds[partial(self._go_on, line, steps)] = 1 / (1 + line.idle)
             odds[partial(self._vary, line, steps)] = tactics.variant_odds * (price < math.inf)
             odds[self._walk] = tactics.walk_odds * (price < self._walked)
         return self._random.choices(list(odds), list(odds.values()))[0]()
@@ -219,7 +228,7 @@ class PlanSearch:
         found, count = self.referee.harvest.found, len(self.referee.harvest.found)
         charges = judge()
         if len(found) > count:
-            kept = shape() if shape and not self.is_far_off else None
+            kept = shape() if shape and not self._has_hope else None
             steps = self._gained_at if self._lowest <= self.referee.price else self.clock
             found[-1] = replace(found[-1], note=self._repairs.note(kept, parent, self.referee.price, steps))
         return charges

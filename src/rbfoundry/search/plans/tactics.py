@@ -105,7 +105,7 @@ class Cooling(Struct, frozen=True):
     least_ending: float = 7  # slices more
     overtime: float = 8  # the most endings
     pressure: float = 3  # by which the weights have grown after one
-    firmness: float = 0.6  # the power of that by which a new scenario's first weight has
+    firmness: float = 0.6  # a new scenario's first weight grows by this power of that
     quench: float = 0.15
     quench_patience: int = 8  # slices, for which it goes on after a gain
     quench_heat: float = 0.01
@@ -131,7 +131,8 @@ class CommitteeTactics(Struct, frozen=True):
     patience: float = 6  # such rounds, after which it goes back to its best plan
 
 
-_LEARNED = Cooling(
+_STUBBORN = Cooling(weight=2.5, rise=0.15, focus=0.45, starving=0.6, most_flaws=200)
+_BRISK = Cooling(
     EditOdds(1.4, 3.7, 3.7, 1.4, 0.9, 0.85, 1.35, 3.6, 0.42, 1.45, 0.38, 0.2, 1.0),
     again=0.29,
     first_heat=0.27,
@@ -157,12 +158,10 @@ class PlanTactics(Struct, frozen=True):
     """Lengths of time are in steps of about three milliseconds, or for a walk in edits tried."""
 
     walk: Tactics = _WALK
-    cooling: Cooling = _LEARNED
-    stubborn: Cooling = Cooling(
-        weight=2.5, rise=0.15, focus=0.45, starving=0.6, most_flaws=200
-    )  # for a line that its first run has left with flaws
+    cooling: Cooling = _BRISK
+    stubborn: Cooling = _STUBBORN  # for a line that its first run has left with flaws
     committee: CommitteeTactics = CommitteeTactics()
-    moves_traces: bool = True
+    moves_traces: bool = True  # off only to measure what they give: journal/search/shapes.md
 
     # The placer's tournament: how many shapes go into each round, and their edits.
     rounds: tuple[tuple[int, int], ...] = ((80, 150), (16, 900))
@@ -181,7 +180,7 @@ class PlanTactics(Struct, frozen=True):
     most_steps: float = 400
     warmth: float = 0.4
     gaining_warmth: float = 0.3
-    eager_runs: int = 4
+    eager_runs: int = 4  # that the best line gets in a row, for as long as each gains
     warmth_spread: float = 0.4
     youth: float = 0.04  # a line that has just gained counts as cheaper by this share
     tolerance: float = 0.03  # a line that is dearer than the best by this share gets 1/e as many runs
@@ -190,10 +189,9 @@ class PlanTactics(Struct, frozen=True):
     least_steps: float = 180
     calm: float = 0.4
 
-    # The odds of what is done next, against 1 for another run of a good line.
-    boredom: float = 1  # the power of its idle runs by which those odds fall
+    # The odds of what is done next, against 1 for another run of a good line that has just gained.
     shape_odds: float = 2
-    shape_tolerance: float = 0.06
+    shape_tolerance: float = 0.06  # they are 1/e of that if its forecast is dearer by this share
     fresh_odds: float = 0.03
     variant_odds: float = 0.07
     walk_odds: float = 0.5

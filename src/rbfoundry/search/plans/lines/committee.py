@@ -20,6 +20,7 @@ from rbfoundry.search.plans.shapes.shape import CommitteeRules, Shape
 from rbfoundry.search.plans.voting import Vote
 
 _MOST_CASES, _MOST_RELAYED_CASES = 2_000_000, 500_000  # at 27 bytes each
+_FIRST_TRIES = 6
 _CASES_A_RUN = 200_000  # that double the length of a run
 
 
@@ -126,8 +127,13 @@ class Committees:
     """Gives each of the smallest committees once, the most promising first. It then goes round again."""
 
     def __init__(self, ground: Ground) -> None:
-        self._ground, self._has_started = ground, False
+        self._ground, self._has_started, self._tries = ground, False, 0
         self.is_spent = not ground.suits_committees
+
+    @property
+    def is_new(self) -> bool:
+        """Whether none has had a start yet, and the likeliest have not all been tried."""
+        return not (self._has_started or self.is_spent) and self._tries < _FIRST_TRIES
 
     @cached_property
     def _chooser(self) -> Chooser:
@@ -135,7 +141,7 @@ class Committees:
 
     def fresh(self, like: int = 0) -> Steps[CommitteeLine | None]:
         """With as few further members as will do. With `like`, they differ from that in a node or two."""
-        ground, chooser = self._ground, self._chooser
+        ground, chooser, self._tries = self._ground, self._chooser, self._tries + 1
         if not (members := chooser.members(like)):
             if not like:
                 self.is_spent = not self._has_started
