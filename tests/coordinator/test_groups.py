@@ -9,6 +9,7 @@ from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import ProveJob, TaskJob
 from rbfoundry.catalog.requests.origins import prepared_or_refused
 from rbfoundry.coordinator import policy
+from rbfoundry.net import timing
 from rbfoundry.net.messages import JobReport
 from tests.catalog.bench import committee
 from tests.coordinator.scripted import STALL
@@ -252,3 +253,15 @@ def test_each_origin_of_a_timed_request_has_its_cpu_time_before_it_finds_none_on
     for report in world.done.values():
         searched.update({turn.problem_id: turn.effort.cpu_seconds for turn in report.turns})
     assert len(searched) == 2 and min(searched.values()) >= 4 * api.WHOLE_CORE
+
+
+def test_a_slow_ledger_has_no_task_of_a_batch_done_twice_but_a_worker_that_stays_cut_off_loses_its_own():
+    world = Networked(2)
+    batch(world, [PAIR])
+    world.find_plan(GOOD)
+    world.stalled = {holder := world.holders(TaskJob)[0]}
+    (job,) = (order.job for order in world.orders[holder].jobs)
+    world.run(timing.LEASE - 1)
+    assert world.tasks().count(job) == 1
+    world.run(1.5)
+    assert world.tasks().count(job) == 2

@@ -63,6 +63,7 @@ class _Entry:
     number: int
     lane: Lane | None = None
     is_running: bool = False
+    is_bulk: bool = False
 
 
 @dataclass(slots=True)
@@ -166,6 +167,10 @@ class Backlog:
     def get(self, job_id: str) -> r.AnyJob | None:
         return self._entries[job_id].job if job_id in self._entries else None
 
+    def is_bulk(self, job_id: str) -> bool:
+        """Whether only batches wait for it."""
+        return job_id in self._entries and self._entries[job_id].is_bulk
+
     def sources(self, job_id: str) -> list[str]:
         return list(self._wants.get(job_id, ()))
 
@@ -216,7 +221,7 @@ class Backlog:
             self.runs.pop(job_id, None)
             return
         entry = self._entries[job_id] = entry or _Entry(job, next(self._numbers))
-        entry.job = job
+        entry.job, entry.is_bulk = job, is_bulk
         if owner is not None:
             self.owners[job_id] = owner
         if isinstance(job, r.LiveJob):

@@ -26,7 +26,7 @@ from rbfoundry.core.problem import FamilyId, Problem, ProblemId
 from rbfoundry.net import timing
 from rbfoundry.net.messages import JobReport, SearchOrder, Work
 
-MOST_REPORTED = 128
+MOST_REPORTED = 384
 """Problems in one command, and requests that it is to close."""
 MOST_WANTED = 120
 SHORTEST_PAUSE, REVIEWS_A_SECOND, PAUSE_SHARE = 0.025, 1000, 1 / 8

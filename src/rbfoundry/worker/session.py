@@ -100,8 +100,10 @@ class Session:
         """
         writing, until = asyncio.ensure_future(self._submit(command)), time.monotonic() + timing.STUCK
         try:
-            while not (await asyncio.wait([writing], timeout=timing.HOLD))[0] and time.monotonic() < until:
+            pause = timing.HOLD
+            while not (await asyncio.wait([writing], timeout=pause))[0] and time.monotonic() < until:
                 await self.query(GetChanges(None, leading=False))
+                pause = timing.LONGEST_HOLD  # Hundreds of workers may be asking.
             return await self._timed(writing)
         finally:
             writing.cancel()
