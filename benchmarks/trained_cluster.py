@@ -30,6 +30,7 @@ from rbfoundry.client import Client
 from rbfoundry.explain.learning import advantage_in_words
 from rbfoundry.search.plans.solving import solve
 from rbfoundry.search.policy.families import threshold_family
+from rbfoundry.worker.turns import SLICE_SECONDS
 
 TRAINING_SECONDS = (1, 2, 1, 3)
 WORKERS_A_REQUEST = 2
@@ -219,12 +220,10 @@ def priced(number: int, seconds: float) -> api.Question | None:
 
 
 def cpu_seconds(client: Client, question: api.Question) -> float:
+    """An answer that needed no search counts as one slice of it."""
     request = client.search(question)
-    return (
-        min(request.effort.cpu_seconds, question.seconds)
-        if request.answer.outcome == "found"
-        else question.seconds
-    )
+    spent = request.effort.cpu_seconds if request.answer.outcome == "found" else question.seconds
+    return min(max(spent, SLICE_SECONDS), question.seconds)
 
 
 @click.group(help=__doc__)
@@ -241,7 +240,7 @@ def networks(stages, requests, workers, seconds) -> None:
     """Two clusters start with no shapes, and only one learns. No network is asked for twice.
 
     The one that learns serves requests with default options. At each stage, both are timed on the same new
-    networks until their first plan within a budget.
+    networks until their first plan within a budget. It learns from those requests too.
     """
     numbers, served = count(), 0
     with (

@@ -31,6 +31,7 @@ LEARNING = api.Learning(
         api.CurvePoint(88, api.Advantage(200, 28.4, 4.0, 203.0)),
         api.CurvePoint(90, api.Advantage(3)),
     ),
+    shapes=api.Shapes(60, 55, (api.ShapesPoint(25, 410, 0.4), api.ShapesPoint(60, 95, 0.92))),
 )
 
 
@@ -60,6 +61,10 @@ def test_the_console_draws_the_curve_and_follows_the_learner(page, address, stag
     expect(page.locator("#families tbody tr").first).to_contain_text(
         "<b>network</b> off 250 0.50 (0.37 to 0.68)"
     )
+    slow, quick = page.locator("#shapes circle").evaluate_all(
+        "marks => marks.map(mark => mark.cy.baseVal.value)"
+    )
+    assert 0 < slow < quick
     for learning, words in (
         (replace(LEARNING, curve=(), families=()), "There is no curve until"),
         (replace(LEARNING, start="none"), "nothing is learned"),
@@ -76,9 +81,11 @@ def test_status_and_the_client_give_the_same_curve(address, stage):
         json.loads(status(address, "--json"))["learner"]["learning"]["curve"][1]["advantage"]["times"] == 1.4
     )
     assert "0.9, 1.4, now 28.40 (4.00 to 203.00)" in (brief := status(address))
+    assert "55 from 60 plans; steps to a plan: 410, 95" in brief
     assert "the policy is off for <b>network</b>" in brief
     assert all(
-        words in status(address, "--learning") for words in ("1.40 (0.86 to 2.30)", "25% full", "too few")
+        words in status(address, "--learning")
+        for words in ("1.40 (0.86 to 2.30)", "25% full", "92%", "too few")
     )
     stage(None)
     assert "not heard from" in status(address, "--learning")

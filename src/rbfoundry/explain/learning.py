@@ -73,7 +73,7 @@ class CurvePlot:
 class ShapesPlot:
     """The steps to a plan, from zero, against the plans that have been learned from."""
 
-    width, height, left, right, top, bottom = 1280, 300, 56, 1250, 14, 258
+    width, height, left, right, top, bottom = 760, 260, 56, 736, 14, 218
 
     def __init__(self, curve: Sequence[ShapesPoint]) -> None:
         self._most = 20 * math.ceil(max([1, *(point.steps for point in curve)]) / 20)
