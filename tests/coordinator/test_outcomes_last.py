@@ -264,6 +264,24 @@ def test_the_unproven_find_of_a_cancelled_request_does_not_prolong_a_timed_one()
     assert world.request("r").closed and world.request("r").effort.seconds < 1
 
 
+def test_a_request_that_searches_again_is_not_closed_by_a_scheduler_that_has_yet_to_hear_of_that():
+    world = Networked()
+    world.quick = ProveJob, Pricing
+    hold(world, GOOD)
+    for name in "first", "second":
+        world.search(name, seconds=1)
+    world.search("long", seconds=99)
+    world.run(3)
+    (run,) = (job for job in world.jobs if isinstance(job, LiveJob))
+    world.save_run(run, "violated")
+    world.quorum = False
+    world.run(0)
+    for _ in range(2):  # A report is made again each pulse, whether or not the ledger's changes have come.
+        world.do(world.unsaved)
+        world.unsaved = world.scheduler.news(world.now + 1)
+    assert [world.request(name).closed for name in ("first", "second")] == [False, False]
+
+
 def test_a_withdrawal_during_the_live_run_of_a_timed_request_costs_it_no_plan():
     world = Networked()
     world.quick, world.build = (ProveJob, Pricing), "faulty"

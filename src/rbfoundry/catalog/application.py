@@ -234,7 +234,8 @@ def _report(tables: Tables, command: c.Report) -> int:
     served = Requests(tables, Fronts.remembered(tables))
     if command.generation in (None, tables.meta.generation):
         for request_id in command.decided:
-            served.decide(request_id)
+            if request_id not in command.confirming or tables.requests[request_id].state == "confirming":
+                served.decide(request_id)
     withdrawals.review(tables)
     served.review_answers()
     return tables.next_version

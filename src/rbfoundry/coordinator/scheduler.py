@@ -365,6 +365,9 @@ class Scheduler:
             roster=self.roster.news(),
             generation=self.searches.generation,
             is_reading=self._is_reading,
+            confirming=tuple(
+                one for one in decided if self.searches.requests[one].record.state == "confirming"
+            ),
         )
 
     def _searchers(self) -> int:

@@ -45,6 +45,8 @@ class Report(Command[int], frozen=True):
     is_reading: bool = False
     roster: dict[str, bool | None] = field(default_factory=dict)
     """Workers that the cluster is now meant to have, or no longer. None drops the name."""
+    confirming: tuple[str, ...] = ()
+    """Those of the `decided` whose live run has ended. One that searches again since then is left open."""
 
 
 class Submit(Command[api.Request], frozen=True):
