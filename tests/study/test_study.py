@@ -214,3 +214,9 @@ async def test_the_approver_is_told_of_a_link_that_has_no_quote():
     design = replace(ring([1, 1, 1], "crash:1", closed=False, prefix="Swithin"), links=rents)
     bought = costs_in(list((await study(Staged(lambda _: 0), [design], "as it is")).values()))[1]
     assert "buy Swithin0 to Swithin2" in bought.name and "no quote" in bought.note
+
+
+async def test_links_are_suggested_though_the_search_for_the_cheapest_gives_up(monkeypatch):
+    monkeypatch.setattr("rbfoundry.study.pruning.MOST_ROUNDS", 1)
+    rows = await study(Staged(lambda _: 0), [ring([1] * 5, "crash:2", closed=False)], "as it is")
+    assert any(row.suggested and row.variant.startswith("buy") for row in rows.values())

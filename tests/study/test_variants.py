@@ -11,6 +11,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.core.network_file import parse_network
 from rbfoundry.fleet.inventory.kinds import failure_kind, fault_models
 from rbfoundry.fleet.inventory.link_tables import Link
+from rbfoundry.fleet.inventory.links import network_text
 from rbfoundry.language.milder import covers
 from rbfoundry.language.refusal import impossible_plans
 from rbfoundry.study import pruning
@@ -221,3 +222,21 @@ def test_a_bad_link_that_is_sent_is_refused(fields, cause):
     design = replace(ring([1, 1, 1], "crash:1", False), links=(Link(**{"ends": ("s0", "s2")} | fields),))
     with pytest.raises(InputError, match=cause):
         designs_of(StudyQuestion((design,)))
+
+
+def test_rents_that_differ_little_do_not_stall_the_solver():
+    present = [("AB", 2, 500), ("BC", 3, 400), ("CD", 4, 900)]
+    offers = [("AB", 3, 2, 1586), ("AC", 7, 1, 886), ("AD", 9, 1, 609), ("BC", 4, 2, 569), ("BD", 8, 1, 1357)]
+    links = [Link(tuple(ends), (), 5, delay, 1, Decimal(rent), True) for ends, delay, rent in present]
+    text = network_text(
+        {"A": ["a1"], "B": ["b1"], "C": ["c1", "c2"], "D": ["d1", "d2"]}, [one.entry for one in links]
+    )
+    links += [Link(tuple(ends), (), 5, *figures, Decimal(rent)) for ends, *figures, rent in offers]
+    links += [Link(("C", "D"), (), 5, 9, 2, Decimal(1207))]
+    links += [Link((one, other), (via,), 9, 9, 1, Decimal(50)) for one, via, other in ("ABC", "BCD")]
+    design = Design("g", text, ("crash:1,uniform",), 10, links=tuple(links))
+    goods = pruning.links_to_buy(design)
+    chosen = pruning.cheapest(design, goods, [()])
+    variants = (variant_of(design, some) for size in range(7) for some in combinations(goods, size))
+    rents = [one.rent for one in variants if not one.refused and pruning.is_possible(one.design)]
+    assert (chosen and variant_of(design, chosen).rent) == min(rents, default=None)

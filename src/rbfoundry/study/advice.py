@@ -47,7 +47,7 @@ class Adviser:
         for _ in range(MOST_TRIES):
             purchase = await self._compute(partial(pruning.cheapest, self._design, goods, failed))
             if purchase is None:
-                return []
+                break
             if await self._plans(purchase):
                 return [purchase]
             failed.append(purchase)

@@ -1,6 +1,5 @@
 """A group's design, the changes that can be made to it, and the variants that they give. No I/O."""
 
-import json
 import re
 import tomllib
 from collections.abc import Iterable, Sequence
@@ -18,6 +17,7 @@ from rbfoundry.core.network_file import parse_network
 from rbfoundry.core.problem import Problem
 from rbfoundry.fleet.inventory.addresses import file_name
 from rbfoundry.fleet.inventory.link_tables import Link
+from rbfoundry.fleet.inventory.links import network_text
 from rbfoundry.fleet.inventory.reader import Group
 
 Entry = dict[str, Any]
@@ -181,14 +181,14 @@ def changed(design: Design, changes: Iterable[Change]) -> Design:
         return joins(entry) <= sites.keys() and sum(len(sites[site]) for site in joins(entry)) > 1
 
     listed = file.get("links", [])
-    idle = (_entry(one) for one in links if one.exists and set(one.ends) not in map(joins, listed))
+    idle = (one.entry for one in links if one.exists and set(one.ends) not in map(joins, listed))
     entries = [*listed, *(entry for entry in idle if not is_own(entry))]
     is_redrawn = False
     for change in changes:
         is_redrawn |= not isinstance(change, Require)
         match change:
             case Buy(link):
-                entries = [*(one for one in entries if joins(one) != set(link.ends)), _entry(link)]
+                entries = [*(one for one in entries if joins(one) != set(link.ends)), link.entry]
                 links = [one for one in links if not (one.exists and set(one.ends) == set(link.ends))]
                 links.append(replace(link, exists=True))
             case Drop(ends):
@@ -203,17 +203,11 @@ def changed(design: Design, changes: Iterable[Change]) -> Design:
         return design
     carrying = [hop for entry in entries if is_own(entry) for hop in hops(entry)]
     entries = [entry for entry in entries if is_own(entry) or joins(entry) in carrying]
-    sites |= {site: [] for entry in entries for site in entry.get("via", ()) if site not in sites}
-    lines = [f"lan = {_inline(file['lan'])}", "links = [", *(f"  {_inline(one)}," for one in entries), "]"]
-    for title, table in (("sites", sites), ("domains", file.get("domains"))):
-        lines += (
-            ["", f"[{title}]", *(f'"{key}" = {json.dumps(table[key])}' for key in table)] if table else []
-        )
-    return structs.replace(design, network="\n".join([*lines, ""]), links=tuple(links))
+    return structs.replace(design, network=network_text(sites, entries, file), links=tuple(links))
 
 
 def is_dropped(link: Link, ends: tuple[str, str]) -> bool:
-    return set(ends) in map(set, (link.ends, *pairwise((link.ends[0], *link.via, link.ends[1]))))
+    return set(ends) in map(set, (link.ends, *pairwise(link.way)))
 
 
 def next_name(sibling: str, taken: Iterable[str]) -> str:
@@ -227,12 +221,3 @@ def next_name(sibling: str, taken: Iterable[str]) -> str:
 def _file(design: Design) -> dict[str, Any]:
     parse_network(design.network)  # It refuses all that the callers could trip over.
     return tomllib.loads(design.network.removeprefix("\ufeff"))
-
-
-def _entry(link: Link) -> Entry:
-    way = {"via": link.via} if link.via else {"circuits": link.circuits} if link.circuits > 1 else {}
-    return {"between": link.ends, "price": link.price, "delay": link.delay, **way}
-
-
-def _inline(table: dict[str, Any]) -> str:
-    return f"{{ {', '.join(f'{key} = {json.dumps(value)}' for key, value in table.items())} }}"

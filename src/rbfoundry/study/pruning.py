@@ -6,7 +6,7 @@ from functools import partial
 from itertools import combinations
 
 from msgspec.structs import replace
-from pysat.examples.rc2 import RC2
+from pysat.examples.rc2 import RC2Stratified
 from pysat.formula import WCNF
 
 from rbfoundry.core.errors import InputError
@@ -83,13 +83,7 @@ def cheapest(design: Design, goods: Sequence[Buy | Add], failed: Collection[Purc
     lacks, and a MaxSAT solver finds the cheapest purchase that meets all such demands so far.
     """
     items, formula = dict(enumerate(goods, 1)), WCNF()
-    present = [set(entry["between"]) for entry in design.entries if "price" in entry]
-    # A quoted link that replaces another may be the worse one, so a purchase need not gain by it.
-    mixed = {
-        at
-        for at, one in items.items()
-        if isinstance(one, Buy) and set(one.link.ends) in present and one.link in for_sale(design)
-    }
+    mixed = {at for at, one in items.items() if isinstance(one, Buy) and _may_harm(design, one.link)}
     for at, item in items.items():
         formula.append([-at], weight=_weight(design, item))
     for (at, one), (later, other) in combinations(items.items(), 2):
@@ -114,21 +108,32 @@ def cheapest(design: Design, goods: Sequence[Buy | Add], failed: Collection[Purc
 
     for tried in failed:
         formula.append(beyond({at for at, one in items.items() if goods[:at].count(one) <= tried.count(one)}))
-    with RC2(formula) as solver:
-        for _ in range(MOST_ROUNDS):
-            if not all(formula.hard) or (model := solver.compute()) is None:
+    for _ in range(MOST_ROUNDS):
+        if not all(formula.hard):
+            return None
+        # Unless the large weights go first, the solver gets lost in the small differences between rents.
+        with RC2Stratified(formula, exhaust=True, minz=True) as solver:
+            if (model := solver.compute()) is None:
                 return None
-            chosen = {at for at in model if at > 0}
-            if verdict := passes(chosen):
-                return purchase(chosen)
-            for at in sorted(items.keys() - chosen - mixed) if verdict is False else ():
-                is_next = items.get(at - 1) != items[at] or at - 1 in chosen
-                chosen |= {at} if is_next and passes({*chosen, at}) is False else set()
-            exactly = [-at if at in chosen else at for at in items]
-            if not (clause := beyond(chosen) if verdict is False else exactly):
-                return None
-            solver.add_clause(clause)
+        chosen = {at for at in model if at > 0}
+        if verdict := passes(chosen):
+            return purchase(chosen)
+        for at in sorted(items.keys() - chosen - mixed) if verdict is False else ():
+            is_next = items.get(at - 1) != items[at] or at - 1 in chosen
+            chosen |= {at} if is_next and passes({*chosen, at}) is False else set()
+        formula.append(beyond(chosen) if verdict is False else [-at if at in chosen else at for at in items])
     return None
+
+
+def _may_harm(design: Design, link: Link) -> bool:
+    """Whether the theorems may like it less than a link that it replaces. They do not look at prices."""
+    return any(
+        bool(link.via)
+        or link.circuits < old.get("circuits", 1)
+        or (design.max_delay is not None and (link.delay or 0) > old["delay"])
+        for old in design.entries
+        if "price" in old and set(old["between"]) == set(link.ends)
+    )
 
 
 def _weight(design: Design, item: Buy | Add) -> int:

@@ -58,7 +58,7 @@ def assumed(design: Design, link: Link) -> Link:
 def buying(design: Design, link: Link) -> Buy:
     """Its words give the figures, unless the sheet has this offer with its figures and no other like it."""
     words = f"buy {' to '.join(link.ends)}" + f" via {', '.join(link.via)}" * bool(link.via)
-    if [one for one in design.links if not one.exists and _way(one) == _way(link)] != [link]:
+    if [one for one in design.links if not one.exists and one.way == link.way] != [link]:
         words += f" at price {link.price}, {link.delay} ms" + f", {link.circuits} circuits" * (
             link.circuits > 1
         )
@@ -84,24 +84,20 @@ def _sites(design: Design, *names: str) -> tuple[str, ...]:
     return found if all(found) else ()
 
 
-def _way(link: Link) -> tuple[str, ...]:
-    return min(way := (link.ends[0], *link.via, link.ends[1]), way[::-1])
-
-
 def _buy(
     design: Design, one: str, other: str, via: str | None, price: str, delay: str, circuits: str, rent: str
 ) -> list[Buy]:
     if not (way := _sites(design, one, *(via.split(",") if via else ()), other)):
         return []
     link = Link((way[0], way[-1]), way[1:-1])
-    offers = [assumed(design, one) for one in design.links if not one.exists and _way(one) == _way(link)]
+    offers = [assumed(design, one) for one in design.links if not one.exists and one.way == link.way]
     if price:
         figures = int(price), read_delay(delay), int(circuits or 1), read_rent(rent) if rent else None
         link = Link(link.ends, link.via, *figures)
         offers = [one for one in offers if replace(one, ends=link.ends, via=link.via) == link]
     if offers:
         return [buying(design, offer) for offer in offers[: 1 if price else None]]
-    present = (one for one in design.links if one.exists and _way(one) == _way(link))
+    present = (one for one in design.links if one.exists and one.way == link.way)
     if any(not price or replace(one, ends=link.ends, via=link.via, exists=False) == link for one in present):
         return []  # It would only replace itself, and lose its rent.
     return [buying(design, assumed(design, link))]

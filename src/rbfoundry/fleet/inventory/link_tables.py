@@ -6,6 +6,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from decimal import Decimal
 from functools import partial
+from typing import Any
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.network_file import MAX_CIRCUITS, MAX_FIGURE
@@ -59,6 +60,18 @@ class Link:
     circuits: int = 1
     rent: Decimal | None = None  # for a month
     exists: bool = False
+
+    @property
+    def way(self) -> tuple[str, ...]:
+        """Its sites in order, from the end that comes first by name."""
+        return min(sites := (self.ends[0], *self.via, self.ends[1]), sites[::-1])
+
+    @property
+    def entry(self) -> dict[str, Any]:
+        """As one of a network file's `links`."""
+        fields: dict[str, Any] = {"between": self.ends, "price": self.price, "delay": self.delay}
+        optional = {"via": self.via, "circuits": self.circuits > 1 and self.circuits}
+        return fields | {key: value for key, value in optional.items() if value}
 
 
 class AboutLinks(Interview):

@@ -6,11 +6,11 @@ The result is the text of a network file, so everything that checks or uses such
 import json
 import re
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import replace
 from itertools import pairwise
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.network import MAX_NETWORK_NODES
@@ -40,6 +40,7 @@ _PLAIN_SHEET = re.compile(r"((wan|network|comms?) )?(links|circuits|connections)
 _SHEET = {"read": "its links are read", "ignore": "whatever the sheet holds, now or later, changes no group"}
 _LEFT_OUT = {"ignore": "--sheet is meant to leave it out, and no group needs its links"}
 _UNUSED = {"ignore": "no group uses such a link"}
+_LAN = {"lan": {"price": 1, "delay": 1}}
 _WORKBOOK = ""  # the source of a group that names no file
 
 
@@ -329,7 +330,7 @@ def _drawn(source: str, homes: Mapping[Entry, str], read: Mapping[Entry, Link]) 
             entry.fate = "repeat" if link.exists else entry.fate
     used = _in_use(sites, [link for link in rows if link.exists])
     try:
-        require_unambiguous(text := network_text(sites, used))
+        require_unambiguous(text := network_text(sites, [link.entry for link in used]))
     except InputError as error:
         places = [rows[link].place() for link in used]
         said = re.sub(r"(?:links, )?entry (\d+)", lambda entry: places[int(entry[1]) - 1], str(error))
@@ -344,18 +345,21 @@ def _in_use(sites: Mapping[str, Sequence[str]], links: Sequence[Link]) -> list[L
     """Those that join two of the group's controllers, and the spans that they take."""
     own = [one for one in links if sum(len(sites.get(end, ())) for end in set(one.ends)) > 1]
     own = [one for one in own if all(end in sites for end in one.ends)]
-    hops = {frozenset(hop) for one in own for hop in pairwise((one.ends[0], *one.via, one.ends[1]))}
+    hops = {frozenset(hop) for one in own for hop in pairwise(one.way)}
     return [one for one in links if one in own or frozenset(one.ends) in hops]
 
 
-def network_text(sites: Mapping[str, Sequence[str]], links: Iterable[Link]) -> str:
-    """A network file with these links, whether they exist or not."""
-    lines, passed = ["lan = { price = 1, delay = 1 }", "links = ["], dict[str, Sequence[str]]()
-    for link in links:
-        fields: dict[str, object] = {"between": link.ends, "price": link.price, "delay": link.delay}
-        fields |= {"via": link.via} if link.via else {}
-        fields |= {"circuits": link.circuits} if link.circuits > 1 else {}
-        lines.append(f"  {{ {', '.join(f'{key} = {json.dumps(value)}' for key, value in fields.items())} }},")
-        passed |= {site: () for site in link.via if site not in sites}
-    members = (f"{json.dumps(site)} = {json.dumps(nodes)}" for site, nodes in {**sites, **passed}.items())
-    return "\n".join([*lines, "]", "", "[sites]", *members, ""])
+def network_text(
+    sites: Mapping[str, Sequence[str]], links: Sequence[Mapping[str, Any]], rest: Mapping[str, Any] = _LAN
+) -> str:
+    """A network file with these entries, and with the `lan` and any `domains` of `rest`."""
+
+    def inline(table: Mapping[str, Any]) -> str:
+        return f"{{ {', '.join(f'{key} = {json.dumps(value)}' for key, value in table.items())} }}"
+
+    passed = {site: () for link in links for site in link.get("via", ()) if site not in sites}
+    lines = [f"lan = {inline(rest['lan'])}", "links = [", *(f"  {inline(link)}," for link in links), "]"]
+    for title, table in (("sites", {**sites, **passed}), ("domains", rest.get("domains"))):
+        if table:
+            lines += ["", f"[{title}]", *(f"{json.dumps(key)} = {json.dumps(table[key])}" for key in table)]
+    return "\n".join([*lines, ""])
