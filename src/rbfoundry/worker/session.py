@@ -14,10 +14,9 @@ from collections import Counter, deque
 from collections.abc import Awaitable, Iterable, Sequence
 from typing import TypeVar
 
-import zstandard
-
 from rbfoundry.catalog.commands import GetChanges, GetTexts, Query, Receipt, SaveVerdicts, Write
-from rbfoundry.catalog.records import Stamp, VerdictRecord, encode
+from rbfoundry.catalog.records import Stamp, VerdictRecord
+from rbfoundry.catalog.verdicts.parcels import wrap
 from rbfoundry.net import timing
 from rbfoundry.net.clients import CatalogClient
 from rbfoundry.worker import pace
@@ -140,7 +139,7 @@ class Session:
         then, self._allowed_at = self._allowed_at, time.monotonic()
         hurries = is_young and self.tally["sampled_bytes"] < YOUNG_BYTES / self.shares
         earned = (self._allowed_at - then) * (YOUNG_BYTES_A_SECOND if hurries else CLUSTER_BYTES_A_SECOND)
-        stored = sum(RECORD_BYTES + len(zstandard.compress(encode(one), 1)) for one in verdicts)
+        stored = sum(RECORD_BYTES + len(wrap([one], [None], compress=True)[0].content) for one in verdicts)
         self._allowance = min(self._allowance + earned / self.shares, BURST_BYTES / self.shares) - stored
         self.tally["sampled_bytes"] += stored
         self._unsaved += verdicts
