@@ -27,9 +27,9 @@ def preparing(bench):
     return [job for job in bench.jobs if isinstance(job, PrepareJob)]
 
 
-def prepare(bench, job):
+def prepare(bench, job, build="sound"):
     results = tuple(prepared_or_refused(question) for _, question in job.questions)
-    bench.do(c.SavePrepared(bench.stamp, job.id, results))
+    bench.do(c.SavePrepared(bench.stamp, job.id, results, build=build))
 
 
 def endings(bench, after=""):
@@ -147,3 +147,17 @@ def test_a_cancel_that_overtakes_a_later_part_holds_although_nothing_was_open(be
     assert bench.do(c.CancelBatch("b", ADA)).cancelled
     with pytest.raises(Rejected, match="was cancelled"):
         submit(bench, OPEN, first=1)
+
+
+def test_nothing_that_a_withdrawn_build_has_prepared_serves_a_later_question(bench):
+    bench.offer(proof := evidence("bracha"))
+    submit(bench, NETWORK)
+    prepare(bench, *preparing(bench), faulty := proof.verdict.build)
+    bench.do(c.Withdraw(faulty, "olga"))
+    submit(bench, NETWORK, first=1)
+    (job,) = preparing(bench)
+    prepare(bench, job, faulty)
+    assert preparing(bench) == [job]
+    prepare(bench, job)
+    submit(bench, NETWORK, first=2)
+    assert not preparing(bench)

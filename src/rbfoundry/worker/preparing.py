@@ -3,6 +3,7 @@
 from rbfoundry.catalog.commands import SavePrepared
 from rbfoundry.catalog.records import Prepared, PrepareJob
 from rbfoundry.catalog.requests.origins import prepared_or_refused
+from rbfoundry.check import build_id
 from rbfoundry.worker.offload import Offload
 from rbfoundry.worker.session import Session
 
@@ -12,4 +13,4 @@ async def prepare(job: PrepareJob, give_up: str, session: Session, offload: Offl
         return tuple(prepared_or_refused(question) for _, question in job.questions)
 
     results = () if give_up else await offload.in_child("preparing", compute, tuple[Prepared | str, ...])
-    await session.write(SavePrepared(session.stamp, job.id, results, give_up))
+    await session.write(SavePrepared(session.stamp, job.id, results, give_up, build_id()))

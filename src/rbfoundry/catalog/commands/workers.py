@@ -109,6 +109,8 @@ class SavePrepared(Write, frozen=True):
     job: str
     results: tuple[Prepared | str, ...]
     given_up: str = ""
+    build: str = ""
+    """The checker's, whose code reads networks and lists placements."""
 
 
 class SaveLive(Write, frozen=True):

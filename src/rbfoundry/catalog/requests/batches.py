@@ -67,7 +67,7 @@ def submit(tables: Tables, command: SubmitBatch) -> api.Batch:
         digest = bytes.fromhex(_digest(question))[:16]
         if index >= record.size:
             tables.batched.put(f"{name}/{place(index)}", digest)
-            new.append((index, question, prepared or tables.prepared.get(_preparing(question))))
+            new.append((index, question, prepared or tables.prepared.get(_preparing(tables, question))))
         elif tables.batched[f"{name}/{place(index)}"] != digest:
             raise api.Conflict(f"batch {name} already has a different question at {index:,}")
     if new and record.cancelled:
@@ -86,11 +86,10 @@ def _digest(question: api.Question) -> str:
     return text_digest(encode(to_builtins(question)).hex())
 
 
-def _preparing(question: api.Question) -> str:
-    """Names what its preparation depends on."""
-    return _digest(
-        replace(question, label="", seconds=None, seed=None, first=False, offered=UNSET, live=UNSET)
-    )
+def _preparing(tables: Tables, question: api.Question) -> str:
+    """Names what its preparation depends on. Once anything has been doubted, it is made again."""
+    bare = replace(question, label="", seconds=None, seed=None, first=False, offered=UNSET, live=UNSET)
+    return f"{tables.meta.generation}/{_digest(bare)}"
 
 
 def _order_preparing(
@@ -105,7 +104,9 @@ def _order_preparing(
 
 def save_prepared(tables: Tables, command: SavePrepared) -> None:
     """If a job is given up, its questions are tried one by one, so that only the one at fault is refused."""
-    if not isinstance(job := tables.jobs.get(command.job), PrepareJob):
+    if command.build in tables.meta.withdrawn or not isinstance(
+        job := tables.jobs.get(command.job), PrepareJob
+    ):
         return
     jobs.dequeue(tables, job.id)
     if command.given_up and len(job.questions) > 1:
@@ -115,7 +116,7 @@ def save_prepared(tables: Tables, command: SavePrepared) -> None:
         raise InputError("expected one result for each question")
     for (_, question), result in zip(job.questions, results, strict=True):
         if isinstance(result, Prepared):
-            tables.prepared.put(_preparing(question), result)
+            tables.prepared.put(_preparing(tables, question), result)
     _end_preparing(tables, job, results)
 
 
