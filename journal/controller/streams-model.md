@@ -50,7 +50,7 @@ both the hole and the mend.
 | A removed peer drains on that count, and the closing ends the wait for it. | *All answer anew after a closing.* |
 | Under `uniform`, the lost folder had delivered in a slot that is still open. | *Up once its peers' open slots have ended.* |
 
-All 62 clauses in `cases.py` have a run that breaks a promise without them. Three more clauses have none here. Skipping below an honest set's
+All 64 clauses in `cases.py` have a run that breaks a promise without them. Three more clauses have none here. Skipping below an honest set's
 marks, not a quorum's, held for two slots among four. Random walks found no failure for draining without marks, which a written case now shows on the machine.
 The bound of a skip by an honest set's count matters only with marks across streams, which no model has.
 
@@ -62,7 +62,7 @@ These fail with every rule in place. `LIMITS` in `cases.py` has a run for each.
   that epoch's closing. Under `crash:1`, an emptied member with that file and the stolen key are a quorum of the old epoch. No rule can tell
   this from an epoch that is still open, in which the member must take that key's word.
 - **With crashes beside liars, a closing can need force.** The member that followed a liar and a dying origin owes a slot that never becomes
-  stable. It cannot drop the debt, since a confirmed batch with slow holders looks the same.
+  stable. It cannot drop the debt, since a confirmed batch with slow holders looks the same. [Loose slots](streams-sweeps.md) have since ended this, and the model has both of their clauses.
 - **If n ≤ 3f, a second running copy can reverse confirmed broadcasts,** beside a lost folder or a gone key.
 - **An image can vote twice,** unless its witness answers before it votes, and before the slot moves on.
 - **Under `uniform`, what a folder delivered in an open slot can be lost** if an image then replaces it, and another member dies.

@@ -50,3 +50,13 @@ The recorder's liar begins only once it knows a stream of every member, so it do
 | A pair takes in no third name | If the second member is gone there is no third party | It holds only for a third member |
 
 The other items stood. The choices now have a page of their own, and `tests/controller/streams/test_known_issues.py` shows six of them.
+
+## The recorder
+
+It passed for a pair under `crash:1`, a pair under `byzantine:1` with and without a liar, `crash:3`, `byzantine:2`, and `byzantine:1,crash:1`. One failure was its own: it demanded ordinary broadcasts of four
+members of a new group of six under the last model, without `--first-start`. The manual asks for five there, and so does the recorder now.
+
+## The model
+
+It now has loose slots. Without the clause on debts a closing waits for ever, and without the one on receipts a confirmed broadcast is lost. Random walks did not find the second run, which was written by hand.
+The pair's proofs and the held batches of an outranked stream are not in the model.

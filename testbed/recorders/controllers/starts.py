@@ -263,8 +263,10 @@ class Recorder:
         group.give_files()
         for name in group.liars:
             group.start(name)
-        count = min(max(2, len(group.honest) - self.most), len(group.honest))
-        for name in (first := self.random.sample(group.honest, count)):
+        count = max(2, len(group.honest) - self.most)
+        if "byzantine" in group.fault and not group.gives_first_start:  # Only a strong set shows a new name.
+            count = max(count, (len(members) + self.most + len(group.liars)) // 2 + 1)
+        for name in (first := self.random.sample(group.honest, min(count, len(group.honest)))):
             self.start(name)
         self.demand_broadcasts(first, "accepted")
         self.heal()

@@ -171,6 +171,7 @@ _NEEDED_BY = {
     "rank in each open epoch": ranks("abc ade"),
     "rank by peers in the origin's epoch": ranks("abc ade", twins=True),
     "a renewed seat is not gone": ranks("ab abcd", renewed="b"),
+    "loose slots are no receipts": mixed("abcdef bcdegh-af", lying="f"),
     # Rule 8.
     "echo marks": crash("abc", slots=2),
     "echo only an honest set's marks": byzantine("abcd", slots=2, lying="d"),
@@ -179,6 +180,7 @@ _NEEDED_BY = {
     "skip": crash("abc", slots=2),
     # Rule 9.
     "owe held batches": crash("ab bc", is_slow=True),
+    "loose slots are not owed": mixed("abcdef bcdegh-af", lying="f", deaths=0),
     "closed epochs owe only stable batches": byzantine("abcd abcd! abcd", deaths=0),
     "drain to a lasting set": crash("ab ac"),
     "closing awaits removed members": crash("ab cd"),
@@ -204,9 +206,6 @@ LIMITS = {
     ),
     "a stolen key and a newcomer to a pair whose group file predates the closing": crash(
         "ab bc", stolen="a", deaths=0
-    ),
-    "a closing that needs force, after a liar and a dying origin have convinced one member": mixed(
-        "abcdef bcdegh-af", lying="f", deaths=0
     ),
     "an old folder that votes before its last witness has answered": recall.Scenario(6, 1, 1, is_image=True),
     "an empty folder whose past a liar and a slow member hide": streams(

@@ -43,6 +43,7 @@ class Folder(NamedTuple):
     count: int = 0
     stable: int = 0
     done: int = 0
+    firm: int = 0  # with crashes beside liars, the count without its loose slots
     history: int = 0
     decided: int = 0
     echoes: int = 0
@@ -129,6 +130,7 @@ class Rules:
     def __init__(self, scenario: Scenario, key: str) -> None:
         self.scenario, self.key, self.without = scenario, key, scenario.without
         self.epochs, self.liars = scenario.epochs, scenario.epochs[0].liars
+        self.is_mixed = 0 < self.liars < self.epochs[0].faults
         self.is_slow = scenario.is_slow or scenario.uniform
         self.born = next(at for at, epoch in enumerate(self.epochs) if key in epoch.roster)
         self.is_voter = key.lower() in self.epochs[0].roster and not (self.born and self.without == "seat")
@@ -137,6 +139,8 @@ class Rules:
         count, slots = below(me.count), self.scenario.slots
         backed = count if self.without == "stable counts" else count & below(me.stable)
         receipts = backed if me.entered else count
+        if self.is_mixed and self.without != "loose slots are no receipts":
+            receipts &= below(me.firm)
         if self.without != "receipts need low marks":
             receipts &= ~below(me.mark)
         epochs = range(len(self.epochs)) if self.without == "receipts are of one epoch" else [me.entered]
@@ -256,7 +260,8 @@ class Rules:
             yield f"raises its mark to {me.mark + 1}", me._replace(mark=me.mark + 1)
         if (heard.quorum_marks & heard.honest_counts) >> me.count & 1 and self.without != "skip":
             mark = me.mark if self.without == "echo marks" else max(me.mark, me.count + 1)
-            yield f"skips {me.count}", me._replace(count=me.count + 1, mark=mark)
+            firm = (me.count + 1) * self.is_mixed
+            yield f"skips {me.count}", me._replace(count=me.count + 1, firm=firm, mark=mark)
 
     def _change(self, me: Folder, heard: Heard) -> Iterator[tuple[str, Folder]]:
         """Rule 9."""
@@ -269,6 +274,8 @@ class Rules:
             is_new = self.born and (not self.is_voter or self.without == "a new key owes its seat's batches")
             is_excused = (me.closed or is_new) and self.without != "closed epochs owe only stable batches"
             owed = min(me.owed, me.stable) if is_excused else me.owed
+            if self.is_mixed and self.without != "loose slots are not owed":
+                owed = min(owed, max(me.firm, me.signed))
             owed_mark = 0 if self.without == "owe marks" else me.owed_mark
             if not (below(owed) & ~heard.lasting_backed or below(owed_mark) & ~heard.lasting_marks):
                 yield f"signs drained for {me.entered}", me._replace(paid=me.entered, owed=0, owed_mark=0)
@@ -288,6 +295,12 @@ class Rules:
             me = _vouched(me)
         while me.done < me.count and self._delivers_alone(me):
             me = me._replace(done=me.done + 1)
+        while (
+            self.is_mixed
+            and me.firm < me.count
+            and (me.firm < max(me.stable, me.done) or me.decided >> me.firm & 1)
+        ):
+            me = me._replace(firm=me.firm + 1)
         ended = -1 if self.has_ended(me) else below(min(me.stable, me.count))
         if self.without == "keep instances until stable":
             ended |= below(me.count)

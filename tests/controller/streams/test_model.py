@@ -33,7 +33,7 @@ STATES = {
     "four, uniform, a lying origin": 500,
     "four, a change, a lying origin": 15_607,
     "four, the origin renewed, a lying peer": 22_610,
-    "six, a liar and a crash": 14_304,
+    "six, a liar and a crash": 18_504,
     "votes of four, a key renewed": 2_538,
     "votes of six, a lost folder": 128_965,
     "votes of six, a new key on an empty folder": 24_034,
