@@ -124,7 +124,7 @@ So 8,600 lines would take dropping documented features, such as the idle work on
 
 ## What is left
 
-In the order in which it should be done:
+The first two steps have since been taken: see [whole groups as tasks](whole-groups.md). In the order in which it should be done:
 
 1. **Hand out whole groups as tasks.** `worker/indexing.py` proves and saves any text, `policy.py` gives an allowance from plain numbers, and `Offer` is the
    only command that indexes a text. A task needs a command that holds several offers, and a worker that applies `Allowance.left` to its own effort.

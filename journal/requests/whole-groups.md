@@ -30,6 +30,34 @@ writes once. The coordinator holds no plan and no front: only each problem's eff
 - **Spare seeds can count against an engineer's share.** The same engineer's next request then waited for them. They no longer count.
 - **A write that waits for a second means that the worker is cut off.** When vetting is behind, every write waits, and each task would be done twice. The worker now reads from the
   ledger meanwhile, and counts as cut off only if that fails too.
+- **Doubling a late job is cheap.** With 4,000 groups on a slow ledger, 6,322 copies of tasks were begun and stopped. A batch's jobs are now doubled only after 10 s, and that fell to 287.
+  In that run 693 live runs were also repeated, because the coordinator read of their ends over 10 s late. A job that its worker calls done is no longer doubled.
+- **Many seeds make up for a long search.** On `ring-15`, for which 0.7.0 reached 514, ten searches of 2.3 CPU-seconds gave 533 to 585. Three rounds of four, each from the best so far, gave
+  513 to 543 in 24 s. One search of 20 s gave 496 to 522. Thirty groups of 400 have that design, so a shared origin now gets more patience, and a search that is cut short goes on where it stopped.
 
 ## Measurements
+
+The machine's load was 60 to 170 on 32 cores, so the CPU times mean more than the seconds. Each row is one run.
+
+| `benchmarks.scheduler.replayed_fleet`, 500 workers | Seconds | Load | CPU-seconds of the coordinator | Of the leader | Of vetting |
+|---|--:|--:|--:|--:|--:|
+| 400 groups | 11.6 | 87 | 4 | 5 | 17 |
+| 400 groups | 16.9 | 120 | 4 | 4 | 17 |
+| The same, with the leader, the coordinator and 50 workers killed after 4 s | 15.8 | 130 | 3 | | |
+| 4,000 groups | 160 | 130 to 160 | 43 | 42 | 139 |
+
+So a group costs the coordinator 10 to 11 ms, against 32 to 42 before. That includes the polls of waiting workers and the overview for `status`, which go by the seconds and not by the groups.
+Cutting, reviewing and ending tasks is about a tenth of its profile, or 1 ms a group. A group takes 1.7 tasks and 1.2 writes of plans when there are 4,000, and 2.6 and 2.1 when there are 400.
+
+On a real worker, 86% of the time was the search and 3% the proofs, with the search as it was before the library of shapes. With the library half trained, 150 groups of `benchmarks.network_fleet`
+cost 1.015 times as much as in 0.7.0. The common designs were level, and 13 one-offs were over 5% dearer.
+
+## What stands in the way
+
+| Target | Limit |
+|---|---|
+| 4,000 groups in 60 s | The leader's 10 ms a group are 42 s of one core. While it is saturated, the batch's parts and the coordinator's pages of changes each wait for a round trip of about a second, one after the other |
+| 400 groups in 6 s | The command takes 1 s to start, preparing 1 to 2 s, and a live run 1 s. The real search of a common design takes 14 to 20 s on one worker, and more workers do not shorten it |
+| 8,600 lines in `coordinator/` and `catalog/` | They have 12,700. Tasks took as many lines as the steering that they replaced, since the rules for large proofs, lost plans, `--time` and giving up all remain, and batches were added |
+| A burst's p99 of 3.5 s, and a tight request's of 1.5 s | Not worked on. On 5 workers a burst made 55 live runs for its 50 problems and stopped none, so there is nothing to gain from holding runs back on a crowded cluster. Six tight requests stopped four runs, which had taken 1.3 s in all |
 

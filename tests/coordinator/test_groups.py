@@ -6,11 +6,12 @@ import pytest
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.records import ProveJob, TaskJob
+from rbfoundry.catalog.records import LiveJob, ProveJob, TaskJob
 from rbfoundry.catalog.requests.origins import prepared_or_refused
 from rbfoundry.coordinator import policy
 from rbfoundry.net import timing
 from rbfoundry.net.messages import JobReport
+from rbfoundry.worker.pricing import Pricing
 from tests.catalog.bench import committee
 from tests.coordinator.scripted import STALL
 from tests.coordinator.test_networks import DEAR, FAULTS, GOOD, LOCAL, PAIR, Networked, everywhere, price
@@ -265,3 +266,14 @@ def test_a_slow_ledger_has_no_task_of_a_batch_done_twice_but_a_worker_that_stays
     assert world.tasks().count(job) == 1
     world.run(1.5)
     assert world.tasks().count(job) == 2
+
+
+def test_a_live_run_is_not_repeated_while_the_coordinator_has_yet_to_read_of_its_end():
+    world = Networked(2)
+    world.quick = ProveJob, Pricing
+    batch(world, [PAIR])
+    world.find_plan(GOOD)
+    world.run(2 * policy.TURN)
+    world.report = lambda name, order: JobReport(order.handed, True, still=2 * timing.LEASE)
+    world.run(1)
+    assert len(world.holders(LiveJob)) == 1

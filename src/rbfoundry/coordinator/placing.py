@@ -126,7 +126,7 @@ class Placing:
     def _advances(self, worker: WorkerRecord, job_id: str) -> bool:
         """A batch's job is given long, since all wait for the ledger under its load, and copies add to it."""
         if self._backlog.is_bulk(job_id):
-            return worker.report(job_id).still < timing.LEASE
+            return (report := worker.report(job_id)).done or report.still < timing.LEASE
         is_late = job_id in self._backlog.owners and not worker.is_ready(
             self._workers.now, timing.OVERDUE_POLL
         )
