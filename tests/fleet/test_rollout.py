@@ -65,7 +65,7 @@ def test_only_what_changed_gets_a_new_epoch(tmp_path, roll):
     [
         (NORTH[:3], {}, "removed n4"),
         (rows("North", 3), {}, "moved n1, n2, n3, n4"),
-        (rows("North", 1, kind="2 crashes"), {}, "its fault model is now crash:2"),
+        (rows("North", 1, kind="2 crashes"), {}, "its fault model is now crash:2, and was crash:1"),
         (rows("North", 1, budget=6), {}, "its budget is now 6"),
         (NORTH, {"trust": {"eager": "doubted"}}, "its protocol was disputed or withdrawn"),
         (NORTH, {"renew": ["NORTH"]}, "it was renewed"),

@@ -148,7 +148,11 @@ def test_the_approvers_page(cluster, page, tmp_path):  # noqa: F811
     cluster.call("fleet", "apply", proposal, "--offline", "--id", name)
     _, second, table = propose("1 lies")
     expect(page.locator(".sheet")).to_have_count(1)
-    assert (table["Proposed"], table["Installed"]) == (costs(second), costs(first))
+    assert (table["Proposed"], table["Installed"]) == (
+        costs(second),
+        [*costs(first)[:2], "proved for crash:1"],
+    )
+    expect(sheet).to_contain_text("its fault model is now byzantine:1, and was crash:1")
     assert table["Next stronger: byzantine:2"] == ["-", "-", "impossible as things are"]
     assert any(title.startswith("The same, if you add a controller") for title in table)
 

@@ -78,12 +78,18 @@ def costs_for_size(question: api.Question, answer: api.BatchAnswer) -> list[Cost
     return [Costs(title, note=(reply.reason if reply else answer.refusal) or "")]
 
 
+def _installed(group: Group, bundle: Bundle) -> Costs:
+    """Its faults may be other than the proposed ones, which explains much of a difference in price."""
+    costs, faults = costs_of(group, bundle, "Installed"), dict.fromkeys(one.fault for one in bundle.proofs)
+    return costs._replace(note="; ".join(filter(None, (f"proved for {' or '.join(faults)}", costs.note))))
+
+
 def page(proposal: Proposal, coming: Sequence[Coming], next_costs: Mapping[str, list[Costs]]) -> bytes:
     pages = [
         (
             step,
             brief_of(group, new, "Proposed"),
-            [costs_of(group, old, "Installed")] if old else [],
+            [_installed(group, old)] if old else [],
             next_costs[group.name],
         )
         for step, group, new, old in coming

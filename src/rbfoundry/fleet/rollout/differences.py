@@ -82,7 +82,7 @@ def cautions(reported: Certificate, latest: Certificate, coming: Certificate) ->
 def in_the_roster(group: Group, before: Roster) -> Iterator[str]:
     yield from roster_changes(before.members, group.roster)
     if set(before.faults) != set(group.faults):
-        yield f"its fault model is now {group.fault}"
+        yield f"its fault model is now {group.fault}, and was {' or '.join(before.faults)}"
 
 
 def in_the_inventory(group: Group, before: Roster, bundle: Bundle) -> Iterator[str]:
