@@ -6,8 +6,8 @@ from typing import NamedTuple
 from rbfoundry.search.plans.ground import Ground
 
 _GAIN = 0.005  # the share by which a price must fall to count
-_USUAL_WORTH, _WORTH_POWER = 0.25, 0.62
-_LEAST_WORTH, _MOST_WORTH = 0.7, 24  # of the factor that worth gives
+_USUAL_WORTH, _WORTH_POWER = 0.25, 0.7
+_LEAST_WORTH, _MOST_WORTH = 0.7, 30  # of the factor that worth gives
 _FAR_OFF = 5  # times the patience, while a far cheaper plan seems within reach
 _FIRST_CHECK, _CHECK_GROWTH, _LEAST_CHECK_GAP = 700, 1.3, 40
 

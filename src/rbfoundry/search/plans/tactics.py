@@ -186,8 +186,8 @@ class PlanTactics(Struct, frozen=True):
     tolerance: float = 0.03  # a line that is dearer than the best by this share gets 1/e as many runs
 
     # It ends no sooner than this, and then once it has gained nothing for a share of that.
-    least_steps: float = 180
-    calm: float = 0.4
+    least_steps: float = 110
+    calm: float = 0.9
 
     # The odds of what is done next, against 1 for another run of a good line that has just gained.
     shape_odds: float = 2

@@ -20,9 +20,9 @@ from rbfoundry.search.plans.tactics import PlanTactics
 from rbfoundry.system.durable import locked, write_file
 
 # A library must not stay with what it found first, so training runs warmer, and now and then far longer.
-_BRIEF = Budget(8, 1.6, 5), PlanTactics(opening=2, warmth=0.55, fresh_odds=0.1, variant_odds=0.25)
+_BRIEF = Budget(8, 2, 5), PlanTactics(opening=2, warmth=0.55, fresh_odds=0.1, variant_odds=0.25)
 _DEEP = (
-    Budget(12, 12, 5),
+    Budget(12, 15, 5),
     PlanTactics(
         opening=2,
         first_steps=200,
