@@ -15,12 +15,13 @@ CODES = {"found": 0, "impossible": 10, "none-found": 20}
 LIMITS = ("budget", "price"), ("max_delay", "delay"), ("max_sends", "most_sends"), ("max_steps", "steps")
 
 
-def breaks(protocol, liars, crashers, uniform, rng):
+def breaks(protocol, liars, crashers, cut, uniform, rng):
     """Whether one random run to a final state violates a property."""
     correct = set(range(protocol.n)) - liars - crashers
     kinds = {test[0] for rules in protocol.rules.values() for tests, *_ in rules for test in tests}
     lying, losing = rng.random(), rng.random()
-    ways = itertools.product(liars, correct | crashers, sorted(kinds), (0, 1))
+    forgeable = (0, 1) if 0 in liars or not protocol.signed else (0,)
+    ways = itertools.product(liars, correct | crashers, sorted(kinds), forgeable)
     flying = [one for one in ways if rng.random() < lying]
     got, sent, locks, delivered = set(), set(), {}, {}
 
@@ -34,7 +35,8 @@ def breaks(protocol, liars, crashers, uniform, rng):
             elif locks.setdefault((node, kind), value) == value or verb == "relay":
                 new = {(node, other, kind, value) for other in to} - sent
                 sent.update(new)
-                flying.extend(one for one in new if node in correct or rng.random() > losing)
+                sure = {one for one in new if node in correct and frozenset(one[:2]) not in cut}
+                flying.extend(one for one in new if one in sure or rng.random() > losing)
 
     if 0 not in liars:
         act(0, 0)
@@ -55,10 +57,11 @@ def is_refuted(source, faults, text, ranks):
         ranks = tuple(f"x{i}" for i in range(ranks))
         text = f"lan = {{ price = 1, delay = 1 }}\n[sites]\na = {json.dumps(ranks)}"
     for fault in faults:
-        placed = sorted(reference.placements(text, fault), key=lambda one: sorted(map(sorted, one)))
-        protocol = reference.Protocol(source, len(ranks), max(len(a | b) for a, b in placed))
+        placed = [reference.in_ranks(one, ranks) for one in reference.placements_with_cuts(text, fault)]
+        placed.sort(key=lambda one: (sorted(one[0]), sorted(one[1]), sorted(map(sorted, one[2]))))
+        protocol = reference.Protocol(source, len(ranks), max(len(a | b) for a, b, _ in placed))
         for one in rng.choices(placed, k=40):
-            if breaks(protocol, *({*map(ranks.index, some)} for some in one), "uniform" in fault, rng):
+            if breaks(protocol, *one, "uniform" in fault, rng):
                 return True
     return False
 

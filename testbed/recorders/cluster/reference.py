@@ -12,6 +12,7 @@ class Protocol:
 
     def __init__(self, source, n, f=None):
         self.n, self.rules, self._f = n, defaultdict(list), f
+        self.signed = bool(re.search(r"^signed\b", source, re.MULTILINE))
         self._roles, taken = {"origin": {0}, "all": set(range(n)), "others": set(range(1, n))}, 1
         for line in (line.partition("#")[0].strip() for line in source.splitlines()):
             if role := re.fullmatch(r"role (\w+) *= *(.*)", line):
@@ -45,7 +46,7 @@ class Protocol:
                 )
             self.rules[node].append((tests, verb, kind, to))
 
-    def run(self, silent=frozenset(), delay=lambda a, b: 1):
+    def run(self, silent=frozenset(), delay=lambda a, b: 1, cut=frozenset()):
         """The messages to others, and when the last node delivers, which is None if one never does."""
         arrival, delivered, changed = {}, {}, True
         while changed:
@@ -63,14 +64,14 @@ class Protocol:
                     now = max((time for [time] in times), default=0)
                     if verb == "deliver":
                         delivered[node] = min(now, delivered.get(node, now))
-                    for other in to:
+                    for other in (other for other in to if frozenset((node, other)) not in cut):
                         if now + delay(node, other) < arrival.get((node, other, kind), 1e18):
                             arrival[node, other, kind], changed = now + delay(node, other), True
         last = max(delivered.values(), default=0) if len(delivered) == self.n - len(silent) else None
         return [(a, b) for a, b, _ in arrival if a != b], last
 
     def is_floodable(self, liars):
-        return any(
+        return (0 in liars or not self.signed) and any(
             verb == "relay" and tests and all(len(senders & liars) >= count for _, count, senders in tests)
             for node in set(range(self.n)) - liars
             for tests, verb, _, _ in self.rules[node]
@@ -138,23 +139,73 @@ def network(text):
 
 
 @cache
-def placements(text, fault):
-    """Each is its liars and its crashers, by name."""
-    found = {(frozenset(), frozenset())}
+def dependencies(text):
+    """The circuits of each span, and for each pair of nodes the spans and the sites that it depends on."""
+    file = tomllib.loads(text)
+    sites, entries = file["sites"], file.get("links", [])
+    home = {end: site for site, nodes in sites.items() for end in (site, *nodes)}
+    spans = {
+        number: ends
+        for number, entry in enumerate(entries)
+        if len(ends := {home[end] for end in entry["between"]}) == 2
+        and not (entry.get("via") or entry.get("absent"))
+    }
+    needs = {}
+    for number, entry in enumerate(entries):
+        way = [home[entry["between"][0]], *(via := entry.get("via", [])), home[entry["between"][1]]]
+        hops = [set(hop) for hop in itertools.pairwise(way)]
+        own = {*via, *(span for span in spans if spans[span] in hops)} if via else {number} & spans.keys()
+        for pair in itertools.product(*(sites.get(end, [end]) for end in entry["between"])):
+            needs[frozenset(pair)] = own
+    return {span: entries[span].get("circuits", 1) for span in spans}, needs
+
+
+@cache
+def placements_with_cuts(text, fault):
+    """Each is its liars, its crashers and its cut pairs, by name."""
+    (circuits, needs), none = dependencies(text), frozenset()
+    found = {(none, none, none)}  # The last has the spans and the sites that are down.
     for kind, most, domain in re.findall(r"(\w+):(\d+)(?:@([\w.-]+))?", fault):
+        if kind == "cut":
+            ways = (some for size in range(int(most) + 1) for some in itertools.combinations(circuits, size))
+            ways = [some for some in ways if sum(map(circuits.get, some)) <= int(most)]
+            found = {(*faulty, down.union(some)) for *faulty, down in found for some in ways}
+            continue
+        sites = tomllib.loads(text)["sites"] if domain == "site" else {}
         parts = [
-            frozenset(part)
+            (frozenset(part), none)
             for unit in network(text)[2][domain or "node"]
             for size in ({1, len(unit)} if kind == "outage" else range(1, len(unit) + 1))
             for part in itertools.combinations(unit, size)
-        ]
+        ] + [(frozenset(nodes), frozenset([site])) for site, nodes in sites.items()]
         for _ in range(int(most)):
             found |= {
-                (liars | part, crashers) if kind == "byzantine" else (liars, crashers | part)
-                for liars, crashers in found
-                for part in parts
+                (
+                    *((liars | part, crashers) if kind == "byzantine" else (liars, crashers | part)),
+                    down | site,
+                )
+                for liars, crashers, down in found
+                for part, site in parts
             }
-    return {(liars, crashers - liars) for liars, crashers in found}
+    return {
+        (liars, crashers - liars, frozenset(pair for pair in needs if needs[pair] & down))
+        for liars, crashers, down in found
+    }
+
+
+@cache
+def placements(text, fault):
+    """Each is its liars and its crashers, by name."""
+    return {one[:2] for one in placements_with_cuts(text, fault)}
+
+
+def in_ranks(placement, ranks):
+    liars, crashers, cut = placement
+
+    def ranked(some):
+        return frozenset(map(ranks.index, some))
+
+    return ranked(liars), ranked(crashers), frozenset(map(ranked, cut))
 
 
 @cache
@@ -164,15 +215,11 @@ def plan_costs(text, faults, source, ranks):
     pairs = ((a, b) for a, rules in protocol.rules.items() for *_, to in rules for b in to)
     if not all(links.get((ranks[a], ranks[b])) for a, b in pairs):
         return None
-    placed = {
-        tuple(frozenset(map(ranks.index, some)) for some in one)
-        for fault in faults
-        for one in placements(text, fault)
-    }
-    silent = {liars | crashers for liars, crashers in placed if 0 not in liars | crashers}
+    placed = {in_ranks(one, ranks) for fault in faults for one in placements_with_cuts(text, fault)}
+    silent = {(liars | crashers, cut) for liars, crashers, cut in placed if 0 not in liars | crashers}
 
     def worst(delay):
-        times = [protocol.run(some, delay)[1] for some in silent]
+        times = [protocol.run(some, delay, cut)[1] for some, cut in silent]
         return None if None in times else max(times)
 
     messages = protocol.run()[0]
@@ -182,5 +229,5 @@ def plan_costs(text, faults, source, ranks):
         "messages": len(messages),
         "steps": worst(lambda a, b: 1),
         "delay": worst(lambda a, b: links[ranks[a], ranks[b]][1]),
-        "floodable": any(protocol.is_floodable(liars) for liars, _ in placed),
+        "floodable": any(protocol.is_floodable(liars) for liars, *_ in placed),
     }
