@@ -173,7 +173,7 @@ Node.receive = receive
 """,
     ),
     "takes a first vote for the origin's": (
-        {"integrity"},
+        {"integrity", "validity"},  # A node that echoes the liar's value no longer echoes the origin's.
         """
 from rbfoundry.core.step import Node
 honest = Node.receive
