@@ -66,21 +66,19 @@ def simulated(job, workers, run, calm, slice_states, seed):
 
 
 async def on_processes(job, workers, run, calm):
-    loop, protocol = asyncio.get_running_loop(), parse(job.source, job.model)
+    protocol = parse(job.source, job.model)
 
     async def kill_for_ever(count):
         while True:
             await asyncio.sleep(calm.seconds * count / workers)
             for number in random.sample(hosts.running, min(count, len(hosts.running))):
-                hosts.kill(number)
-                loop.call_later(AWAY_SECONDS, hosts.start, number, run == "wipes")
+                hosts.restart(number, AWAY_SECONDS, empty=run == "wipes")
 
     def restart_when_due(progress):
         if run in RESTARTS and progress.states >= 0.8 * calm.stored[0]:
             checking.cancel()
             for number in hosts.running:
-                hosts.kill(number)
-                loop.call_later(number * calm.seconds / 4 / workers * (run == "stagger"), hosts.start, number)
+                hosts.restart(number, number * calm.seconds / 4 / workers * (run == "stagger"))
 
     with (
         tempfile.TemporaryDirectory() as folder,

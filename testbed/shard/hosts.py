@@ -41,11 +41,14 @@ class Hosts(contextlib.AbstractContextManager):
     def __init__(self, folder: Path, count, timing, saves=True):
         self.folder, self._timing, self._saves = folder, timing, saves
         self._running, self._meters = {}, [_FORKS.RawArray("d", 2) for _ in range(count)]
+        self._timers = []
         ensure_credentials(folder / "credentials")
         for number in range(count):
             self.start(number)
 
     def __exit__(self, *_):
+        for timer in self._timers:
+            timer.cancel()
         for number in list(self._running):
             self.kill(number)
 
@@ -81,6 +84,10 @@ class Hosts(contextlib.AbstractContextManager):
         process, _ = self._running.pop(number)
         process.kill()
         process.join()
+
+    def restart(self, number, away, empty=False):
+        self.kill(number)
+        self._timers.append(asyncio.get_running_loop().call_later(away, self.start, number, empty))
 
     async def check(self, protocol, model, **options):
         """Direct a check from this process. The options are those of `ShardHost.check`."""
