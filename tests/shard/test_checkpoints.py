@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from rbfoundry.core.verdict import Outcome, Reason
 from rbfoundry.language.parse import parse
 from rbfoundry.shard.frontier import Frontier
+from rbfoundry.shard.holding import Holding
 from rbfoundry.shard.job import draft_job
 from rbfoundry.shard.messages import Batch, Piece
 from rbfoundry.shard.partition import Partition
@@ -83,6 +84,19 @@ def test_a_worker_that_joins_gets_its_share_of_ranges_with_thick_borders():
     world.after(0.5, lambda: setattr(world.director, "workers", world.addresses))
     assert_like_one_process(world)
     assert min(len(shard.holding.partitions) for shard in world.shards.values()) >= 8
+
+
+def test_neither_a_backup_nor_an_heir_that_lags_puts_off_the_end(monkeypatch):
+    def lose_pieces(sender, address, message):
+        is_piece = isinstance(message, Batch) and isinstance(message.parcel, Piece)
+        return [] if is_piece and address == "worker-0" and world.stored > states - 50 else [message]
+
+    world, states = saving(GRAPH, 3, slice_states=2, intercept=lose_pieces), alone(GRAPH).states
+    world.director.workers = world.addresses[:2]
+    world.after(0.5, lambda: setattr(world.director, "workers", world.addresses))
+    monkeypatch.setattr(Holding, "preload", lambda _: None, raising=False)
+    assert_like_one_process(world)
+    assert world.director.plan.leaving and not world.director.progress().fenced
 
 
 def test_backups_are_on_other_machines():

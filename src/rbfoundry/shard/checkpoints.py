@@ -116,7 +116,7 @@ class Checkpoints:
     def age(self, seconds: float) -> None:
         """The shard has saved, after so many more seconds of work."""
         self.seconds += seconds
-        for body in self._bodies.values() if seconds else ():  # Endless tries would keep it from being idle.
+        for body in self._bodies.values() if seconds else ():
             body.is_due |= body.sent < body.size
         self._spare = {index: saves - 1 for index, saves in self._spare.items() if saves}
         for index in (index for index, saves in self._spare.items() if not saves):

@@ -11,6 +11,8 @@ FRESH = 0.9
 """With this share of the work that is known to have been saved, a range does not wait for more."""
 SLACK, LATER_SLACK = 0.75, 0.1
 """How far a member's number of ranges may be from the mean: soon after a change of hands, and later."""
+LEAST_SECONDS = 0.25
+"""With less work waiting than this, a move would only put off the end."""
 
 
 class Dealer:
@@ -114,4 +116,6 @@ def hand_over(plan: Plan, reports: Sequence[Report]) -> dict[int, int]:
     for index in plan.leaving:
         due[backups[index]].add(index)
     ready = (report.incarnation for report in reports if due[report.incarnation] <= report.preloaded)
+    if sum(report.frontier - LEAST_SECONDS * report.speed for report in reports) <= 0:
+        return {}
     return {index: heir for heir in ready for index in due[heir]}

@@ -118,7 +118,7 @@ class Holding:
 
     @property
     def has_work(self) -> bool:
-        return bool(self._starting or self.queue() or self.owed or self._to_preload())
+        return bool(self._starting or self.queue() or self.owed)
 
     @property
     def unsent_bytes(self) -> int:
@@ -189,9 +189,6 @@ class Holding:
         if self._starting:
             self._start_some()
             return 0
-        if loadings := self._to_preload():
-            loadings[0].advance(LOADING_SLICES * self._slice_states)
-            return 0
         sink = self.router.sink
         sink.begin_slice(self._slice_bytes, Deadline(self._slice_seconds))
         if not self._pass and self.owed and (self._may_repay or self.sends_little or not self.frontier):
@@ -218,6 +215,11 @@ class Holding:
             self._queue = None
             self._pack_finished()
         return most - left
+
+    def preload(self) -> None:
+        """Load some of a range that is to move here. That changes no counter, so it is not `work`."""
+        for loading in self.to_preload()[:1]:
+            loading.advance(LOADING_SLICES * self._slice_states)
 
     def take_batches(self, flush: Container[int]) -> list[tuple[int, Parcel]]:
         """Empty the full outboxes, and those of the incarnations in `flush`, as (incarnation, batch)."""
@@ -267,7 +269,7 @@ class Holding:
         partition = Partition(index, len(self._plan.owners), self.space, self.room, self._reserve)
         return Loading(partition, self.checkpoints)
 
-    def _to_preload(self) -> list[Loading]:
+    def to_preload(self) -> list[Loading]:
         in_step = self.checkpoints.in_step if self.checkpoints else ()
         return [
             loading for index, loading in self._coming.items() if index in in_step and not loading.is_done

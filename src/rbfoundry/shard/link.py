@@ -34,6 +34,11 @@ class Link:
         return not self._unacknowledged
 
     @property
+    def has_news(self) -> bool:
+        """Whether anything is unacknowledged that bears on the search. Backups do not."""
+        return any(isinstance(parcel, bytes | Note) for parcel in self._unacknowledged)
+
+    @property
     def keeps_up(self) -> bool:
         """False from the point at which the peer would acknowledge at once, if it were not behind."""
         return len(self._unacknowledged) < WINDOW // 2

@@ -137,7 +137,8 @@ class Shard:
     @property
     def can_work(self) -> bool:
         """Whether `work` would get anything done."""
-        return self._running and self.holding.has_work and not (self._held_back or self._is_ahead)
+        may_search = self.holding.has_work and not (self._held_back or self._is_ahead)
+        return self._running and (may_search or bool(self.holding.to_preload()))
 
     @property
     def _is_ahead(self) -> bool:
@@ -201,9 +202,12 @@ class Shard:
         if not self.can_work:
             self._speedometer.rest()
             return []
-        self._activity += 1
         with self._noting_problems():
-            self._speedometer.begin(now, self.holding.work())
+            if self.holding.to_preload() and not self.holding.is_starting:
+                self.holding.preload()
+            else:
+                self._activity += 1
+                self._speedometer.begin(now, self.holding.work())
         return self._ship(self.holding.take_batches(flush=()), now)
 
     def tick(self, now: float) -> Outgoing:
@@ -261,7 +265,7 @@ class Shard:
 
     def report(self, poll: Poll, now: float) -> Report:
         holding, self._up_to = self.holding, poll.up_to
-        is_drained = all(link.drained for _, link in self._all_links())
+        is_drained = not any(link.has_news for _, link in self._all_links())
         idle = self._running and is_drained and not (holding.has_work or holding.unsent_bytes)
         patience = 3 * self._timing.silence
         return Report(
