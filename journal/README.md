@@ -77,6 +77,8 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [Making per-node protocols readable](search/tidying-protocols.md)
 - [Training the policy in a cluster](search/training-in-a-cluster.md)
 - [What 30 minutes of training give a real cluster](search/trained-cluster.md)
+- [Learning shapes in a running cluster](search/shapes-in-a-cluster.md)
+- [Forgetting a verdict without reading the whole ledger](search/learner-forgetting.md)
 - [Requests that may rely on the origin's signature](search/signed-requests.md)
 
 ## Proof
