@@ -48,7 +48,8 @@ class PolicyHead(Struct, frozen=True):
 class ShapesPoint(Struct, frozen=True):
     """The plans since the point before, by the last of which the cluster had learned from so many `plans`.
 
-    `steps` is the geometric mean of the search's steps to each. The share `from_shapes` began as a shape.
+    `steps` is the geometric mean of the search's steps until it was within 5% of each one's price.
+    The share `from_shapes` began as a shape.
     """
 
     plans: int

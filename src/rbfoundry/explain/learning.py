@@ -13,8 +13,8 @@ ADVANTAGE = (
 )
 SHAPES = (
     "Searches on networks start from the shapes of proven plans. The curve gives the steps, "
-    "of about 3 ms each, that a search took to reach the plan that was proved. They also depend on how hard "
-    "the requests were."
+    "of about 3 ms each, that a search took to come within 5% of the plan that was proved. They also "
+    "depend on how hard the requests were."
 )
 _STARTS = {"shipped": "the shipped table", "tuned": "the tuned constants", "file": "a file"}
 _TICKS = (0.25, 0.5, 1, 2, 4, 8)

@@ -33,6 +33,7 @@ _LINES = 6  # that are kept
 _HOPE = 1.03  # times the best price: a run that cannot end below this is given up
 _DOUBT = 1.15  # times its energy, which a line with flaws may well end at
 _FAR_OFF = 3.2  # times the lower bound, which few annealed plans exceed and few built ones reach
+_NEAR = 1.05  # times a plan's price: its note says when the search first came this near
 _ALIKE_SHARE, _READ_SHARE = 0.4, 0.2  # of a committee's variants: one like it, and its plan as a wiring
 
 
@@ -47,8 +48,8 @@ class PlanSearch:
         self._lines: list[Line] = []
         self._seeds: deque[Net] = deque()
         self._walked = math.inf  # the price of the last plan that was passed to a walk
-        self.clock = self._gained_at = 0
-        self._lowest = math.inf  # the price that it had at that step
+        self.clock = 0
+        self._reached: dict[float, int] = {}  # each price that it has had, and the step at which it first did
 
     @property
     def price(self) -> float:
@@ -77,8 +78,7 @@ class PlanSearch:
                     self.clock += 1
                     yield False
                     self._rescue.step()
-            if self.price < self._lowest:
-                self._lowest, self._gained_at = self.price, self.clock
+            self._reached.setdefault(self.price, self.clock)
             self.clock += 1
             yield True
 
@@ -229,6 +229,7 @@ class PlanSearch:
         charges = judge()
         if len(found) > count:
             kept = shape() if shape and not self._has_hope else None
-            steps = self._gained_at if self._lowest <= self.referee.price else self.clock
+            near = (step for price, step in self._reached.items() if price <= _NEAR * self.referee.price)
+            steps = next(near, self.clock)
             found[-1] = replace(found[-1], note=self._repairs.note(kept, parent, self.referee.price, steps))
         return charges
