@@ -184,7 +184,8 @@ class Judge(judge_shapes.Judge):
             warned = re.findall(r"installed plan from (\w+)", " ".join(job["warnings"]))
             installed = [one for one in question.get("installed", ()) if one["ranks"][0] not in warned]
             judged = job | {"question": question | {"installed": installed}}
-            judging(job["id"], judged, earlier)
+            is_early = self.withdrawn and job["state"] == "cancelled"  # It waits for no repeated proof.
+            judging(job["id"], judged, [] if is_early else earlier)
             held[group] += [(at, one) for one in (*job["plans"], *answer["protocols"])]
 
 
