@@ -25,7 +25,16 @@ from rbfoundry.search.plans.shapes.outlines import OUTLINE
 from rbfoundry.search.plans.shapes.placing import Placer
 from rbfoundry.search.plans.shapes.ranker import FEATURES, GUESSED, fitted
 from rbfoundry.search.plans.shapes.requests import drawn_request
-from rbfoundry.search.plans.shapes.shape import ENGINES, Lesson, Note, read_note, unpacked_shape
+from rbfoundry.search.plans.shapes.shape import (
+    ENGINES,
+    CommitteeRules,
+    Lesson,
+    NetRules,
+    Note,
+    WiringRules,
+    read_note,
+    unpacked_shape,
+)
 from rbfoundry.search.plans.solving import Budget
 from rbfoundry.search.plans.tactics import PlanTactics
 from testbed.networks.known import problem_of
@@ -191,3 +200,54 @@ def test_a_net_that_could_not_be_placed_teaches_nothing(gates):
         return zlib.compress(msgspec.msgpack.encode([shelf, [*shape[:-1], [2, gates]], *rest]))
 
     assert read_note(note(b'{"9": [[[[1, 1]], false, 0, 0]]}')) and not read_note(note(gates))
+
+
+def garbled(shelf, shape, random):
+    """A note that can be read, but with one part of its shape drawn at random."""
+    n, rules, change = len(shape.heard), shape.rules, msgspec.structs.replace
+    slots = [random.getrandbits(4 * n) for _ in range(4 * n)]
+    gates = {
+        random.randrange(-8, 200): [
+            [[[random.randrange(-1, 20), random.getrandbits(140)]] * random.randrange(4)]
+        ]
+    }
+    wrong_rules = [
+        WiringRules(tuple(slots), True, random.randbytes(random.randrange(999))),
+        CommitteeRules(tuple(random.randrange(64) for _ in slots), False),
+        NetRules(random.choice([b"{", msgspec.json.encode(gates)])),
+    ]
+    parts = {
+        "heard": tuple(slots[:n]),
+        "site": tuple(random.randrange(16) for _ in range(n)),
+        "core": random.getrandbits(n),
+        "voters": tuple(random.choices(range(n), k=random.randrange(20))),
+        "rules": random.choice([wrong_rules[ENGINES.index(type(rules))], random.choice(wrong_rules)]),
+    }
+    name = random.choice([*parts, "rules"])
+    try:
+        return Note(shelf, change(shape, **{name: parts[name]}), b"", ())
+    except (ValueError, msgspec.DecodeError):  # No note can have it.
+        return garbled(shelf, shape, random)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_garbled_shape_costs_only_time(seed):
+    random, name = Random(seed), ["byzantine:2", "byzantine:2 crash:3"][seed % 2]
+    problem = Problem.on_network(problem_of("mesh-12").network_text, name.split())
+    for entry in random.sample(shipped().shelf(name).entries, 5):
+        note = garbled(name, unpacked_shape(entry.shape), random)
+        repairs = Repairs(
+            Ground(problem, ANY, seed, PlanTactics()), Library().learned("key", note.to_bytes())
+        )
+        if line := finished(repairs.next_line()):
+            finished(line.run(1, 0, math.inf))
+
+
+def test_a_plan_that_is_too_large_for_the_sweep_is_handed_over_only_once_and_last(monkeypatch):
+    monkeypatch.setattr("rbfoundry.search.plans.referee._FEW_PLACEMENTS", 0)
+    monkeypatch.setattr("rbfoundry.search.plans.referee.SWEPT_COUNTERS", 0)
+    problem = problem_of("triangle-9")
+    harvests = list(searching(problem, budget=BRIEF))
+    prices = [found.charges.price for harvest in harvests for found in harvest.found]
+    assert len(prices) > 1 and min(prices[:-1]) > 1.15 * prices[-1]
+    assert_proven(problem, *harvests[-1].found)

@@ -95,10 +95,12 @@ class Annealer:
             yield
             return start
         for left in range(slices, 0, -1):
-            if progress.best_price <= enough:
+            if progress.best_price <= enough and cooling.keeps_start:
                 return self._best(start.vote)
             heat = cooling.last_heat * (cooling.first_heat / cooling.last_heat) ** (warmth * left / slices)
             yield from self._slice(unit, heat, 1)
+        if not cooling.keeps_start:
+            progress.best_price = _NO_PRICE
         energy = progress.price * cooling.doubt + unit * cooling.flaw_price * progress.flaws
         cooled, ending = (
             Annealed(start.vote, self._copy(progress.now), energy),

@@ -22,9 +22,12 @@ from rbfoundry.search.nodes.fitting import without_dead_gates
 from rbfoundry.search.nodes.net import Net
 from rbfoundry.search.tidy import arranged
 
+SWEPT_RULES, SWEPT_COUNTERS = 64, 32
+"""The most rules, and sets of senders in their tests, that the checker's sweep allows a node."""
 _CHECK_SECONDS, _CHECK_STATES = 2.0, 5_000_000
 _MOST_STRETCH = 4  # of that time, from one try to the next on a busy machine
 _FAR_CHEAPER = 0.85  # times the best price: such a plan counts as a first one
+_FEW_PLACEMENTS = 200
 _MANY_PLACEMENTS = 1000  # with more, even a plain plan may need longer
 
 
@@ -36,6 +39,7 @@ class PlanReferee:
         self.harvest = Harvest()
         self.best: Charges | None = None
         self._least_oversized = math.inf
+        self._written: tuple[Net | None, list[Rule] | None] = None, None
 
     @property
     def price(self) -> float:
@@ -43,9 +47,26 @@ class PlanReferee:
 
     def judge(self, net: Net) -> Charges | None:
         """As `judge_plan`, for the text that the net is written as."""
-        if not (live := without_dead_gates(net)):
-            return None
-        return self.judge_rules(to_rules(live, locks_matter=any(self._problem.adversary.liar_sets)))
+        return self.judge_rules(rules) if (rules := self._rules_of(net)) else None
+
+    def is_bulky(self, net: Net) -> bool:
+        """Whether it is too large for the checker's sweep, and its proof may therefore take minutes."""
+        if len(self._problem.adversary.placements) <= _FEW_PLACEMENTS:
+            return False
+        rules = _without_repeats(self._rules_of(net) or [])
+        own = ([rule for rule in rules if rule.at >> node & 1] for node in range(net.size))
+        return any(
+            len(some) > SWEPT_RULES
+            or len({(test.type, test.senders) for rule in some for test in rule.tests}) > SWEPT_COUNTERS
+            for some in own
+        )
+
+    def _rules_of(self, net: Net) -> list[Rule] | None:
+        """Writing them takes a while, so the last net's are kept."""
+        if net is not self._written[0]:
+            live, locks_matter = without_dead_gates(net), any(self._problem.adversary.liar_sets)
+            self._written = net, to_rules(live, locks_matter=locks_matter) if live else None
+        return self._written[1]
 
     def judge_rules(self, rules: list[Rule]) -> Charges | None:
         """As `judge_plan`, for rules over the problem's ranks. Their text is signed if the problem is."""

@@ -47,6 +47,7 @@ class PlanSearch:
         self._rescue = Rescue(ground, checker, self._take_rules)
         self._lines: list[Line] = []
         self._seeds: deque[Net] = deque()
+        self._bulky: tuple[float, Net] | None = None  # with its price
         self._walked = math.inf  # the price of the last plan that was passed to a walk
         self.clock = 0
         self._reached: dict[float, int] = {}  # each price that it has had, and the step at which it first did
@@ -90,11 +91,20 @@ class PlanSearch:
         while (
             self._lines and (line := min(self._lines, key=lambda one: one.price)).price < self.referee.price
         ):
-            if net := (yield from line.net()):
+            net = yield from line.net()
+            if net and self.referee.is_bulky(net):
+                self._bulky = min((line.price, net), self._bulky or (math.inf, net), key=lambda one: one[0])
+            elif net:
                 self._judged(partial(self.referee.judge, net), partial(self._shape, line), line.parent)
             if line.price < self.referee.price:
                 line.refuse()
             yield
+
+    def hand_over_bulky(self) -> None:
+        """The cheapest plan that was too large for a quick proof, if nothing else comes near it."""
+        if self._bulky and self._bulky[0] * _DOUBT < self.price:
+            self.referee.judge(self._bulky[1])
+        self._bulky = None
 
     def _shape(self, line: Line) -> Shape:
         """A net is hard to repair, so a wiring that is nearly as cheap makes a better shape."""

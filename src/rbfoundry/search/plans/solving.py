@@ -68,7 +68,10 @@ def solve(
                     is_over or is_awaited or stopping.may_check(search.clock)
                 ):
                     yield from search.hand_over()
-                if is_over and (meets(referee.price) or spent >= budget.seconds_for_first):
+                is_over = is_over and (meets(referee.price) or spent >= budget.seconds_for_first)
+                if is_over or stopping.may_be_bulky(search.clock):
+                    search.hand_over_bulky()
+                if is_over:
                     return
             ground.enough = bound if meets(referee.price) else max(bound, limits.budget or 0)
             yield

@@ -9,6 +9,7 @@ _GAIN = 0.005  # the share by which a price must fall to count
 _USUAL_WORTH, _WORTH_POWER = 0.25, 0.7
 _LEAST_WORTH, _MOST_WORTH = 0.7, 30  # of the factor that worth gives
 _FAR_OFF = 5  # times the patience, while a far cheaper plan seems within reach
+_FIRST_BULKY = 3000
 _FIRST_CHECK, _CHECK_GROWTH, _LEAST_CHECK_GAP = 700, 1.3, 40
 
 
@@ -35,6 +36,7 @@ class Stopping:
         self._least = ground.tactics.least_steps * ground.difficulty * worth * budget.patience
         self._calm = ground.tactics.calm * self._least
         self._price, self._gained_at = math.inf, 0
+        self._bulky_due = _FIRST_BULKY
         self._check_due: float = _FIRST_CHECK if budget.patience < math.inf else 0
 
     def has_stalled(self, age: int, price: float, *, is_far_off: bool) -> bool:
@@ -47,4 +49,10 @@ class Stopping:
         """Call it when there is a plan to check."""
         if is_due := age >= self._check_due:
             self._check_due = _CHECK_GROWTH * age + _LEAST_CHECK_GAP
+        return is_due
+
+    def may_be_bulky(self, age: int) -> bool:
+        """Whether it has sought a plan with a quick proof for long enough. Each wait is twice the last."""
+        if is_due := age >= self._bulky_due:
+            self._bulky_due = 2 * age
         return is_due

@@ -80,6 +80,7 @@ class Cooling(Struct, frozen=True):
     toll: float = 3  # times the heat, for each message, or cheap ones would crowd in
     flip_toll: float = 1.8
     step_toll: float = 0.7
+    keeps_start: bool = True  # or else only a wiring that is proved after the cooling counts
 
     # native/annealer.h explains these.
     weight: float = 0.35
@@ -160,6 +161,7 @@ class PlanTactics(Struct, frozen=True):
     walk: Tactics = _WALK
     cooling: Cooling = _BRISK
     stubborn: Cooling = _STUBBORN  # for a line that its first run has left with flaws
+    plainness: float = 6  # times the toll on the steps of rules, for each plan of a line that was refused
     committee: CommitteeTactics = CommitteeTactics()
     moves_traces: bool = True  # off only to measure what they give: journal/search/shapes.md
 

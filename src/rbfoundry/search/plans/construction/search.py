@@ -14,9 +14,10 @@ from rbfoundry.search.plans.construction.cases import Cases, Outline
 from rbfoundry.search.plans.construction.circuit import DONE, Circuit, StuckError
 from rbfoundry.search.plans.construction.construct import Construction
 from rbfoundry.search.plans.construction.tables import size_of
+from rbfoundry.search.plans.referee import SWEPT_COUNTERS, SWEPT_RULES
 from rbfoundry.search.plans.voting import Voting
 
-_SIGNALS, _RULES, _COUNTERS = 64, 64, 32  # the most that the checker sweeps: in all, and the rest at one node
+_SIGNALS = 64  # the most that the checker sweeps
 _LANES, _MOST_LANES = 50_000, 2_000_000  # of one table: more with each try that fails, and at most
 _PATIENCE = 1200  # steps, after which the smallest circuit is offered, even if its proof will be slow
 
@@ -75,5 +76,5 @@ def _bulk(circuit: Circuit) -> float:
     for node, own in circuit.by_node().items():
         rules = sum(len(triggers) * (1 + (signal.type == DONE)) for signal, triggers in own)
         counters = len({(test.type, test.senders) for test in circuit.tests_at(node)})
-        bulk = max(bulk, rules / _RULES, counters / _COUNTERS)
+        bulk = max(bulk, rules / SWEPT_RULES, counters / SWEPT_COUNTERS)
     return bulk

@@ -6,6 +6,7 @@ from functools import reduce
 from operator import or_
 
 import numpy as np
+from msgspec.structs import replace
 
 from rbfoundry.core.protocol import mask, ranks
 from rbfoundry.language.tariff import Charges
@@ -26,6 +27,7 @@ class WiringLine(Line):
     def __init__(self, ground: Ground, vote: Vote, wiring: Wiring) -> None:
         super().__init__(ground)
         self._annealer = Annealer(ground.layout, ground.most_sends, ground.tactics.cooling, ground.random)
+        self._refusals = 0
         self._best = Annealed(vote, fitted(wiring, vote.voters, ground.layout, ground.random))
 
     @classmethod
@@ -93,13 +95,19 @@ class WiringLine(Line):
         rules = WiringRules(tuple(flipped), vote.by_units, self._annealer.traces(_SHAPE_TRACES).T.tobytes())
         return shape_of(self._ground, self.charges, heard, vote.voters, vote.order, rules)
 
+    def refuse(self) -> None:
+        self._best, self._refusals = self._best._replace(charges=None), self._refusals + 1
+
     def _flawed_energy(self) -> float:
         return math.inf if self._best.is_new else self._best.energy
 
     def _run(self, steps: int, warmth: float, bar: float) -> Iterator[None]:
         tactics = self._ground.tactics
-        is_stubborn = self.runs and not self.charges
-        self._annealer.take(tactics.stubborn if is_stubborn else tactics.cooling)
+        cooling = tactics.stubborn if self.runs and not self.charges else tactics.cooling
+        if self._refusals:  # It must lose some rules, even if that makes it dearer.
+            plainness = tactics.plainness * self._refusals
+            cooling = replace(cooling, step_toll=plainness * cooling.step_toll, keeps_start=False)
+        self._annealer.take(cooling)
         ended = yield from self._annealer.run(
             self._best, steps, warmth, min(bar, self.price), self._ground.enough
         )

@@ -95,6 +95,8 @@ class Note(Struct, frozen=True, array_like=True):
             sets = [*(term.doubled for term in terms), *(quorum.signals for quorum in quorums)]
             if any(not 0 <= count < slots for count in counts) or any(one >> slots for one in sets):
                 raise ValueError("its gates are for another number of nodes")
+            if any(len(term.quorums) not in (1, 2) for term in terms):
+                raise ValueError("a term of its gates has neither one quorum nor two")
 
     def to_bytes(self) -> bytes:
         """Empty if it is too long to be saved."""
