@@ -274,6 +274,35 @@ def test_a_live_run_is_not_repeated_while_the_coordinator_has_yet_to_read_of_its
     batch(world, [PAIR])
     world.find_plan(GOOD)
     world.run(2 * policy.TURN)
-    world.report = lambda name, order: JobReport(order.handed, True, still=2 * timing.LEASE)
+    (holder,) = world.holders(LiveJob)
+    world.report = lambda name, order: JobReport(
+        order.handed, name == holder, still=2 * timing.LEASE * (name == holder)
+    )
     world.run(1)
     assert len(world.holders(LiveJob)) == 1
+
+
+class Endless(Networked):
+    """The proof of an unchecked plan fits on one worker, and takes for ever."""
+
+    def report(self, name, order):
+        if isinstance(order.job, ProveJob):
+            return JobReport(order.handed, awaited=True, computed=self.computed[name, order.handed])
+        return super().report(name, order)
+
+
+def test_a_group_of_a_batch_that_has_a_plan_gives_a_slow_proof_only_so_much_cpu_time():
+    (name,) = batch(world := Endless(2), [PAIR])
+    world.find_plan(DEAR)
+    world.find_plan(GOOD, checked=False)
+    until_closed(world, STALL + policy.MOST_PROOF_CPU + 2)
+    assert (
+        world.prices(name) == everywhere(price(DEAR)) and "proof of a find" in world.request(name).warnings[0]
+    )
+
+
+def test_an_origin_whose_only_plan_is_being_proved_keeps_one_worker_searching():
+    (world := Endless(12)).search("r")
+    world.find_plan(GOOD, checked=False)
+    world.run(4 * policy.TURN)
+    assert len(world.tasks()) == 1

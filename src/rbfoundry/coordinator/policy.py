@@ -43,8 +43,12 @@ FAR = 0.15
 # The search of an origin on a network
 TURN, FIRST_TURN = 3.0, 0.5
 """The most CPU time for which a task searches one origin. The turns of a `--time` grow from the first."""
-MOST_PLAN_CPU = 20.0
-"""A search that has a plan and still gains ends after this much, times the seeds that it is owed."""
+BATCH_TURN = 12.0
+"""A batch's default turns are longer, since a search that moves to another worker begins its wait anew."""
+PLAN_CPU, MOST_PLAN_CPU = 24.0, 48.0
+"""A search that still gains ends after the first, times the root of the groups that it serves, or the second."""
+LEAST_PROOF_CPU, PROOF_CPU, MOST_PROOF_CPU = 3.0, 60.0, 12.0
+"""A batch's group that has a plan gives a find's proof the first, and the second times the share that it saves."""
 MOST_SEEDS, MOST_OWED_SEEDS = 16, 4
 """The workers that begin a search together, each with its own seed: if they are idle, and in any case."""
 SPARE_WORTH = 2.5
@@ -134,7 +138,12 @@ def most_turns(aim: Aim) -> int:
 
 def for_better_plan(aim: Aim, worth: float) -> Allowance:
     """The most, for an origin that serves so many groups. Nearly all stop gaining sooner, and so end."""
-    return Allowance((aim.found_at or 0.0) + TIME_LIMIT, MOST_PLAN_CPU * seeds_for(worth))
+    return Allowance((aim.found_at or 0.0) + TIME_LIMIT, min(PLAN_CPU * math.sqrt(worth), MOST_PLAN_CPU))
+
+
+def for_proof(price: int, found: int) -> float:
+    """The CPU time of the proof of a plan that was `found`, in a batch that has one at this `price`."""
+    return min(LEAST_PROOF_CPU + PROOF_CPU * max(0.0, 1 - found / max(1, price)), MOST_PROOF_CPU)
 
 
 def for_first_plan(lacking: int, workers: int) -> Allowance:

@@ -133,7 +133,7 @@ class Groups:
             search.settle(self.clock)
             began = origins[0].began if inherited else search.record.effort
             share = len(origins) / len(record.origins.each)
-            stake = Stake(record.question, goal, origins, share, began, inherited)
+            stake = Stake(record.question, goal, origins, share, began, inherited, record.bulk)
             group.stakes[problem_id] = search.stakes[record.id] = stake
             search.worth += share
         self._stir(record.id)
@@ -193,7 +193,7 @@ class Groups:
             if (search := self.searches.get(job.problem_id)) and (proof := search.proofs.get(job.id)):
                 was_large = proof.large
                 search.reported(job, report)
-                if report.done or proof.large != was_large:
+                if report.done or proof.large != was_large or proof.computed > policy.LEAST_PROOF_CPU:
                     self._stir(*search.stakes)
         elif report.done and (group := self.open.get(job.request)) and job.id in group.tasks:
             turns = {turn.problem_id: turn for turn in report.turns}
@@ -317,7 +317,12 @@ class Groups:
             if need is None:
                 to_price += [problem_id] * is_unpriced
             elif (urgency := self._urgency(search, stake, need)) is not None:
-                needs[problem_id] = urgency, need
+                needs[problem_id] = (
+                    urgency,
+                    need
+                    if urgency is Urgency.OWED
+                    else need._replace(cpu_seconds=min(need.cpu_seconds, policy.TURN)),
+                )
             is_waiting |= need is not None and not stake.turns
             if need and stake.has_begun and stake.goal.is_timed:
                 wait = min(wait, TICK_SECONDS, need.seconds)
@@ -354,7 +359,8 @@ class Groups:
         if need.is_open:
             return Urgency.OPEN if its_round.running < policy.most_turns(search.aim(stake)) else None
         is_young = self.clock <= its_round.began_at + TOGETHER_SECONDS and need.seconds == math.inf
-        return Urgency.SPARE if is_young and stake.turns and its_round.started < policy.MOST_SEEDS else None
+        has_room = stake.turns and its_round.started < policy.MOST_SEEDS
+        return Urgency.SPARE if is_young and has_room and not search.awaits_first_proof(stake) else None
 
     def _file(self, group: Group, needs: dict[ProblemId, tuple[Urgency, Need | None]]) -> None:
         """Put the request where it now belongs in its line."""

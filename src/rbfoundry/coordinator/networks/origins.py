@@ -48,6 +48,7 @@ class Stake:
     began: Effort
     """The problem's effort when the request's own search began."""
     inherited: bool
+    is_bulk: bool
     is_priced: bool = False
     """Whether a task has tried what the atlas holds. Until then, the best plan may be unknown."""
     is_pricing: bool = False
@@ -239,7 +240,15 @@ class OriginSearch:
         aim = self.aim(stake)
         if aim.spent or (aim.ripe and (is_met or not stake.is_priced)):
             return None
-        return Need(policy.TURN, is_open=not is_met and aim.cpu_seconds >= policy.TURN)
+        if is_met or aim.cpu_seconds < policy.TURN or self.awaits_first_proof(stake):
+            left = policy.for_better_plan(aim, self.worth).cpu_seconds - aim.cpu_seconds
+            return Need(max(policy.TURN, min(left, policy.BATCH_TURN) * stake.is_bulk))
+        return Need(policy.TURN, is_open=True)
+
+    def awaits_first_proof(self, stake: Stake) -> bool:
+        """Whether all that fits is still unproven. More workers would mostly find more of the same."""
+        costs = (proof.job.costs for proof in self.proofs.values() if proof.job.costs and not proof.large)
+        return any(stake.question.admits(*one) for one in costs) and not self.is_met(stake)
 
     def _left_for_lost(self, stake: Stake, is_met: bool) -> float:
         known = [
@@ -251,7 +260,10 @@ class OriginSearch:
         return self.progress.left_for_lost(stake.question, is_met)
 
     def awaited(self, stake: Stake) -> list[Proof]:
-        """A request with a plan waits for no proof that needs shards, and its answer then says so."""
+        """A request with a plan waits for no proof that needs shards, nor in a batch for a slow one.
+
+        Its answer then says so.
+        """
         question, best, is_met = stake.question, self.best.get(stake.goal.aim), self.is_met(stake)
         awaited = []
         for proof in self.proofs.values():
@@ -261,6 +273,8 @@ class OriginSearch:
                 best and rank_of(question, best.costs) <= rank_of(question, costs)
             ):
                 continue
+            elif best and is_met and stake.is_bulk and proof.computed > policy.for_proof(best.cost, costs[0]):
+                self.progress.note_given_up("the proof of a find took longer than a batch allows")
             elif not (is_met and (proof.large or question.first)):
                 awaited.append(proof)
             elif proof.large:
