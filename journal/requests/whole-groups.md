@@ -32,6 +32,10 @@ writes once. The coordinator holds no plan and no front: only each problem's eff
   ledger meanwhile, and counts as cut off only if that fails too.
 - **Doubling a late job is cheap.** With 4,000 groups on a slow ledger, 6,322 copies of tasks were begun and stopped. A batch's jobs are now doubled only after 10 s, and that fell to 287.
   In that run 693 live runs were also repeated, because the coordinator read of their ends over 10 s late. A job that its worker calls done is no longer doubled.
+- **A worker that has only other jobs is free for a task.** On two workers under faults, tasks then took a worker outside the shares, and kept another for seconds after holding it for an instant.
+  Searches of sizes got 0.003 CPU-seconds a second, and a fault test failed. In the simulator an engineer with networks got six times the share of one with sizes. Tasks now count against the share until they end.
+- **Every proof that fits on one worker is worth waiting for.** In a fleet of 400, 21 unchecked finds took 443 s of proofs, and the fleet had not ended after 170 s. A batch now gives each 3 to 12 CPU-seconds.
+- **Turns of 3 s suit a batch too.** A search that moves begins its wait for a gain anew, so every origin of two groups with vendor faults ran to its limit, for 380 s a group. A batch's turns are now longer, and the limit follows what an origin is worth.
 - **Many seeds make up for a long search.** On `ring-15`, for which 0.7.0 reached 514, ten searches of 2.3 CPU-seconds gave 533 to 585. Three rounds of four, each from the best so far, gave
   513 to 543 in 24 s. One search of 20 s gave 496 to 522. Thirty groups of 400 have that design, so a shared origin now gets more patience, and a search that is cut short goes on where it stopped.
 

@@ -1,6 +1,7 @@
 """How requests on networks are cut into tasks, in the scheduler and a real catalog."""
 
 from collections import Counter
+from itertools import count
 
 import pytest
 
@@ -108,7 +109,8 @@ def test_a_search_that_still_gains_when_its_turn_ends_gets_another():
     assert world.prices("r") == everywhere(price(GOOD)) and len(world.finished(TaskJob)) > 1
 
 
-def test_in_a_batch_that_turn_goes_on_with_the_same_search():
+def test_in_a_batch_that_turn_goes_on_with_the_same_search(monkeypatch):
+    monkeypatch.setattr(policy, "BATCH_TURN", policy.TURN)
     world, searchers = Networked(3), set()
     name, *others = batch(world, [tariff(20 + number) for number in range(20)])
     for number in range(len(others)):
@@ -301,8 +303,20 @@ def test_a_group_of_a_batch_that_has_a_plan_gives_a_slow_proof_only_so_much_cpu_
     )
 
 
-def test_an_origin_whose_only_plan_is_being_proved_keeps_one_worker_searching():
-    (world := Endless(12)).search("r")
-    world.find_plan(GOOD, checked=False)
-    world.run(4 * policy.TURN)
-    assert len(world.tasks()) == 1
+@pytest.mark.parametrize("workers", [2, 4])
+def test_tasks_take_no_more_than_their_engineers_share_from_sizes_while_all_workers_have_jobs(workers):
+    world, latest, had, numbers = Networked(workers), {}, Counter(), count(21)
+    for number in range(workers):
+        world.check(f"check-{number}", f"checker-{number}")
+    world.run(0)
+    for _ in range(round(60 / TICK)):
+        for index in range(12):
+            if index not in latest or world.request(latest[index]).closed:
+                name = latest[index] = f"r{(number := next(numbers))}"
+                if index < 3:
+                    world.search(name, tariff(number), f"e{index}", seconds=1)
+                else:
+                    world.submit(name, f"e{index}", n=9 + index, budget=999, seconds=1)
+        had += world.run(TICK)
+    on_networks = had.pop(8)
+    assert 0.5 < (on_networks / 3) / (had.total() / 9) < 2

@@ -171,8 +171,11 @@ class Placing:
         if self._workers.count(lambda load: not load.reserved):
             yield from self._serve(self._backlog.lanes(Kind.AWAITED), places)
 
-    def place_tasks(self, groups: Groups, given: Mapping[ProblemId, int]) -> Iterator[None]:
-        """A line runs as many tasks as it is `given` workers, and more on workers that have nothing else."""
+    def place_tasks(self, groups: Groups, given: Mapping[ProblemId, int], has_rivals: bool) -> Iterator[None]:
+        """A line runs as many tasks as it is `given` workers, and more on workers that have nothing else.
+
+        Unless searches of sizes are its rivals, that includes those that only have other jobs.
+        """
         workers = self._workers
 
         def lightest(load: Load) -> tuple[object, ...]:
@@ -185,7 +188,7 @@ class Placing:
             counted = line.tasks - len(line.extras) * (line.urgency is Urgency.OWED)
             if line.urgency is not Urgency.SPARE and counted < given[line.name]:
                 return lambda load: load.tasks < MOST_TASKS
-            return is_spare if line.urgency is Urgency.OWED else lambda load: load.is_idle
+            return is_spare if line.urgency is Urgency.OWED and not has_rivals else lambda load: load.is_idle
 
         lost = self._backlog.lanes(Kind.TASK)
         yield from self._serve(lost, lambda _: workers.having(lambda load: load.tasks < MOST_TASKS, lightest))

@@ -46,9 +46,9 @@ TURN, FIRST_TURN = 3.0, 0.5
 BATCH_TURN = 12.0
 """A batch's default turns are longer, since a search that moves to another worker begins its wait anew."""
 PLAN_CPU, MOST_PLAN_CPU = 24.0, 48.0
-"""A search that still gains ends after the first, times the root of the groups that it serves, or the second."""
+"""A search ends after the first times the root of the groups that it serves, and at most the second."""
 LEAST_PROOF_CPU, PROOF_CPU, MOST_PROOF_CPU = 3.0, 60.0, 12.0
-"""A batch's group that has a plan gives a find's proof the first, and the second times the share that it saves."""
+"""In a batch, a find's proof gets the first, plus the second times the share that it would save."""
 MOST_SEEDS, MOST_OWED_SEEDS = 16, 4
 """The workers that begin a search together, each with its own seed: if they are idle, and in any case."""
 SPARE_WORTH = 2.5

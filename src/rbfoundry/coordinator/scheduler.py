@@ -323,7 +323,7 @@ class Scheduler:
         # How a group is divided depends on its line's whole share, and on the tasks that workers bring along.
         if not (self.is_behind or (is_adopting and now < self._began + 2 * timing.LATE)):
             for _ in range(MAIN_SLICES):
-                deque(some(placing.place_tasks(self.groups, self._shares.given)), 0)
+                deque(some(placing.place_tasks(self.groups, self._shares.given, bool(searches.needed))), 0)
         self.is_behind |= was_behind
 
         ordered = filter(None, map(workers.get, chain(*(some(workers.to_order.take()) for _ in range(2)))))

@@ -53,6 +53,8 @@ class Claim(Struct, frozen=True):
     used: float
     suspect: bool = False
     most: int | None = None
+    tasks: int = 0
+    """A task runs to its end even if its worker is given to another, so its engineer is charged for it."""
     yields: bool = False
     """It comes after its engineer's other claims, until those have had `BATCH_SECONDS` more than it."""
 
@@ -73,6 +75,7 @@ class _Engineer:
     recent: float = 0.0
     """How many workers they have had lately. It makes engineers take turns if they outnumber the workers."""
     workers: int = 0
+    tasks: int = 0
     waited: float = 0.0
     """For how much longer their searches have lately had no worker than some."""
     turn_until: float = 0.0
@@ -80,6 +83,10 @@ class _Engineer:
     """Youngest first."""
     to_give: KeyedQueue[ProblemId] = field(default_factory=KeyedQueue)
     to_take: KeyedQueue[ProblemId] = field(default_factory=KeyedQueue)
+
+    @property
+    def in_use(self) -> int:
+        return max(self.workers, self.tasks)
 
     def price(self) -> int:
         """The inverse of their weight.
@@ -112,6 +119,7 @@ class Shares:
         for name in sorted(earlier.engineers - (claim.engineers if claim else set())) if earlier else ():
             engineer = self._engineers[name]
             self._charge(engineer, problem_id, -self._charged[problem_id][name])
+            self._count_tasks(engineer, -earlier.tasks if earlier else 0)
             for queue in engineer.claims, engineer.to_give, engineer.to_take:
                 queue.discard(problem_id)
             self._rank_engineer(engineer)
@@ -126,6 +134,7 @@ class Shares:
             if name not in self._engineers:
                 self._engineers[name] = _Engineer(name, self._now)
                 self._to_refresh.put(name, self._now)
+            self._count_tasks(self._engineers[name], claim.tasks - (earlier.tasks if earlier else 0))
             self._engineers[name].claims.put(problem_id, claim.used)
         self._rank(problem_id)
 
@@ -201,6 +210,11 @@ class Shares:
             self.total += workers
             self.changed[problem_id] = None
 
+    def _count_tasks(self, engineer: _Engineer, more: int) -> None:
+        if more:
+            self._age(engineer)
+            engineer.tasks += more
+
     def _rank(self, problem_id: ProblemId) -> None:
         claim, charged = self.claims[problem_id], self._charged[problem_id]
         while (excess := self.given[problem_id] - claim.most_workers) > 0:
@@ -219,7 +233,7 @@ class Shares:
 
     def _rank_engineer(self, engineer: _Engineer) -> None:
         self._age(engineer)
-        had, price = engineer.recent + engineer.workers, engineer.price()
+        had, price = engineer.recent + engineer.in_use, engineer.price()
         has_turn = engineer.waited >= TURN_SECONDS or self._now < engineer.turn_until
         of_next, of_last = (1 if has_turn and engineer.workers == count else price for count in (0, 1))
         _file(self._to_give, engineer.name, (had + 1) * of_next if engineer.to_give else None)
@@ -228,8 +242,8 @@ class Shares:
     def _age(self, engineer: _Engineer) -> None:
         if engineer.recent_at != self._now:
             kept = math.exp((engineer.recent_at - self._now) / MEMORY_SECONDS)
-            engineer.recent = engineer.recent * kept + engineer.workers * (1 - kept)
-            waited = engineer.waited + (self._now - engineer.recent_at) * (-1 if engineer.workers else 1)
+            engineer.recent = engineer.recent * kept + engineer.in_use * (1 - kept)
+            waited = engineer.waited + (self._now - engineer.recent_at) * (-1 if engineer.in_use else 1)
             engineer.waited = max(waited, 0.0) if engineer.claims else 0.0
             engineer.recent_at = self._now
 

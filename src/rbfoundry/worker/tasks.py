@@ -268,7 +268,8 @@ class Task:
         return self._job.request, origin.part.problem_id, self._job.generation, origin.part.persists
 
     def _keep(self, origin: _Origin) -> None:
-        if origin.searcher and not (origin.has_stopped or origin.rejected):
+        """A search never reports a plan twice, so none is kept whose best is unsaved, and may yet be lost."""
+        if origin.searcher and not (origin.has_stopped or origin.rejected or self._hopeful(origin)):
             self._kept[self._name_of(origin)] = origin.searcher
         for name in list(self._kept)[:-MOST_KEPT]:
             del self._kept[name]

@@ -317,12 +317,8 @@ class Groups:
             if need is None:
                 to_price += [problem_id] * is_unpriced
             elif (urgency := self._urgency(search, stake, need)) is not None:
-                needs[problem_id] = (
-                    urgency,
-                    need
-                    if urgency is Urgency.OWED
-                    else need._replace(cpu_seconds=min(need.cpu_seconds, policy.TURN)),
-                )
+                most = need.cpu_seconds if urgency is Urgency.OWED else min(need.cpu_seconds, policy.TURN)
+                needs[problem_id] = urgency, need._replace(cpu_seconds=most)
             is_waiting |= need is not None and not stake.turns
             if need and stake.has_begun and stake.goal.is_timed:
                 wait = min(wait, TICK_SECONDS, need.seconds)
@@ -360,7 +356,7 @@ class Groups:
             return Urgency.OPEN if its_round.running < policy.most_turns(search.aim(stake)) else None
         is_young = self.clock <= its_round.began_at + TOGETHER_SECONDS and need.seconds == math.inf
         has_room = stake.turns and its_round.started < policy.MOST_SEEDS
-        return Urgency.SPARE if is_young and has_room and not search.awaits_first_proof(stake) else None
+        return Urgency.SPARE if is_young and has_room else None
 
     def _file(self, group: Group, needs: dict[ProblemId, tuple[Urgency, Need | None]]) -> None:
         """Put the request where it now belongs in its line."""
@@ -397,7 +393,9 @@ class Groups:
         most, claim = line.tasks + line.room, None
         if most:
             used = max(line.used, 0.0) + LINE_CPU * (line.groups - 1)
-            claim = Claim(line.name, frozenset([line.engineer]), used, most=most, yields=line.is_bulk)
+            claim = Claim(
+                line.name, frozenset([line.engineer]), used, most=most, tasks=line.tasks, yields=line.is_bulk
+            )
         self._shares.put(line.name, claim)
         if not line.groups:
             del self.lines[line.name]

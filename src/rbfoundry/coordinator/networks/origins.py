@@ -240,15 +240,10 @@ class OriginSearch:
         aim = self.aim(stake)
         if aim.spent or (aim.ripe and (is_met or not stake.is_priced)):
             return None
-        if is_met or aim.cpu_seconds < policy.TURN or self.awaits_first_proof(stake):
+        if is_met or aim.cpu_seconds < policy.TURN:
             left = policy.for_better_plan(aim, self.worth).cpu_seconds - aim.cpu_seconds
             return Need(max(policy.TURN, min(left, policy.BATCH_TURN) * stake.is_bulk))
         return Need(policy.TURN, is_open=True)
-
-    def awaits_first_proof(self, stake: Stake) -> bool:
-        """Whether all that fits is still unproven. More workers would mostly find more of the same."""
-        costs = (proof.job.costs for proof in self.proofs.values() if proof.job.costs and not proof.large)
-        return any(stake.question.admits(*one) for one in costs) and not self.is_met(stake)
 
     def _left_for_lost(self, stake: Stake, is_met: bool) -> float:
         known = [
