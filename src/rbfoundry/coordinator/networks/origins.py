@@ -246,13 +246,14 @@ class OriginSearch:
         return Need(policy.TURN, is_open=True)
 
     def _left_for_lost(self, stake: Stake, is_met: bool) -> float:
+        """Its turns are short, so that the request closes soon after one of them has found the plan again."""
         known = [
             *self.best.values(),
             *(Indexed("", p.job.costs, 0) for p in self.proofs.values() if p.job.costs),
         ]
         longest = max(policy.LONG_TIME_LIMIT if is_met else policy.PATIENCE, stake.question.seconds or 0)
         self.progress.forget_lost(known, longest)
-        return self.progress.left_for_lost(stake.question, is_met)
+        return min(self.progress.left_for_lost(stake.question, is_met), policy.TIME_LIMIT)
 
     def awaited(self, stake: Stake) -> list[Proof]:
         """A request with a plan waits for no proof that needs shards, nor in a batch for a slow one.
