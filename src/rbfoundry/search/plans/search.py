@@ -60,12 +60,12 @@ class PlanSearch:
     @property
     def is_far_off(self) -> bool:
         """Whether a far cheaper plan than the best seems within reach."""
-        return self._has_hope or self.price > _FAR_OFF * floors(self._ground.problem).price
+        return self.hope < self.price or self.price > _FAR_OFF * floors(self._ground.problem).price
 
     @property
-    def _has_hope(self) -> bool:
-        """Whether a line with flaws promises a far cheaper plan than the best."""
-        return any(line.energy * _DOUBT < self.price for line in self._lines)
+    def hope(self) -> float:
+        """The least price that a line may come to, once its flaws are mended."""
+        return _DOUBT * min((line.energy for line in self._lines), default=math.inf)
 
     def add_seed(self, net: Net) -> None:
         self._seeds.append(net)
@@ -238,7 +238,7 @@ class PlanSearch:
         found, count = self.referee.harvest.found, len(self.referee.harvest.found)
         charges = judge()
         if len(found) > count:
-            kept = shape() if shape and not self._has_hope else None
+            kept = shape() if shape and self.price <= self.hope else None
             near = (step for price, step in self._reached.items() if price <= _NEAR * self.referee.price)
             steps = next(near, self.clock)
             found[-1] = replace(found[-1], note=self._repairs.note(kept, parent, self.referee.price, steps))

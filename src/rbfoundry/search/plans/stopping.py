@@ -9,6 +9,7 @@ _GAIN = 0.005  # the share by which a price must fall to count
 _USUAL_WORTH, _WORTH_POWER = 0.25, 0.7
 _LEAST_WORTH, _MOST_WORTH = 0.7, 30  # of the factor that worth gives
 _FAR_OFF = 5  # times the patience, while a far cheaper plan seems within reach
+_MOST_HOPE = 4  # and as many times more as that plan would be cheaper, up to this
 _FIRST_BULKY = 3000
 _FIRST_CHECK, _CHECK_GROWTH, _LEAST_CHECK_GAP = 700, 1.3, 40
 
@@ -39,11 +40,12 @@ class Stopping:
         self._bulky_due = _FIRST_BULKY
         self._check_due: float = _FIRST_CHECK if budget.patience < math.inf else 0
 
-    def has_stalled(self, age: int, price: float, *, is_far_off: bool) -> bool:
-        """Call it after each run, with the best price so far."""
+    def has_stalled(self, age: int, price: float, hope: float, *, is_far_off: bool) -> bool:
+        """Call it after each run, with the best price so far and the least that a line may come to."""
         if price < self._price * (1 - _GAIN):
             self._price, self._gained_at = price, age
-        return age >= max(self._least * (_FAR_OFF if is_far_off else 1), self._gained_at + self._calm)
+        patience = _FAR_OFF * min(max(price / hope, 1), _MOST_HOPE) if is_far_off and price < math.inf else 1
+        return age >= max(self._least * patience, self._gained_at + self._calm)
 
     def may_check(self, age: int) -> bool:
         """Call it when there is a plan to check."""
