@@ -328,3 +328,14 @@ def test_an_idle_uniform_is_refused_in_any_spelling():
         for question in api.Question(7, (fault,), 99), api.Question(faults=(fault,), network=PAIR):
             with pytest.raises(InputError):
                 question.askable_problem()
+
+
+@pytest.mark.parametrize("is_signed", [False, True])
+def test_a_plan_of_a_signed_request_serves_an_unsigned_one_unless_it_is_signed(is_signed):
+    (world := Networked()).solved(DEAR)
+    text = GOOD.replace("\n", "\nsigned\n", 1) if is_signed else GOOD
+    world.search("signed", seconds=0, signed=True, installed=(api.InstalledPlan(text, LOCAL),))
+    assert world.prices("signed") == everywhere(price(GOOD))
+    world.search("r")
+    world.run(5)
+    assert world.prices("r") == everywhere(price(DEAR if is_signed else GOOD))

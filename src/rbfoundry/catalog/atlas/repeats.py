@@ -11,7 +11,7 @@ from rbfoundry.api import Question
 from rbfoundry.catalog.records import Origins, RequestRecord, encode, text_digest
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.core.network import MAX_NETWORK_NODES
-from rbfoundry.core.problem import FamilyId, ProblemId, family_of, serving
+from rbfoundry.core.problem import FamilyId, ProblemId, family_of, serving, signed_twin
 
 
 def note_protocol(tables: Tables, size: int) -> None:
@@ -49,7 +49,9 @@ def is_repeat(tables: Tables, record: RequestRecord) -> bool:
 
 def _families(origins: Origins) -> list[FamilyId]:
     """Those whose plans are priced for a request."""
-    return sorted({family for one in origins.each for family in serving(family_of(one.problem_id))})
+    return sorted(
+        {family for one in origins.each for family in serving(family_of(signed_twin(one.problem_id)))}
+    )
 
 
 def name_of(question: Question) -> str:

@@ -1,8 +1,8 @@
 """What the atlas holds that may serve a problem on a network, for a worker to price.
 
 A text that awaits a new proof is among it. A request then has it proved in its own turn, so a restore or a
-withdrawal costs that request time, and not its answer. A signed problem is also given all that its
-unsigned twin has, and an unsigned one nothing that is signed.
+withdrawal costs that request time, and not its answer. A problem is also given the plans of its
+signed or unsigned twin, but an unsigned one nothing that is signed.
 """
 
 from collections import defaultdict
@@ -24,7 +24,8 @@ from rbfoundry.catalog.records import (
 )
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.catalog.verdicts.standing import is_ruled_out
-from rbfoundry.core.problem import ProblemId, family_of, is_signed_problem, serving
+from rbfoundry.core.problem import ProblemId, family_of, is_signed_problem, serving, signed_twin
+from rbfoundry.language.parse import is_signed
 
 SHOWN_PLANS = 16
 """Of one origin, that are tried under a new tariff."""
@@ -110,7 +111,7 @@ def _items(tables: Tables, query: GetStarts, known: _Known) -> Iterator[_Item]:
 def _plans(tables: Tables, query: GetStarts, first: str, known: _Known) -> Iterator[_Item]:
     bearings, orders = defaultdict[str, list[Bearings]](list), defaultdict[str, list[Order]](list)
     names = defaultdict[str, list[tuple[str, ...]]](list)
-    for problem_id in serving(query.problem_id):
+    for problem_id in serving(signed_twin(query.problem_id)):
         for digest, hints in tables.latest_plans.get(family_of(problem_id)) or ():
             bearings[digest].append(hints)
         for origin in query.origins:
@@ -122,7 +123,7 @@ def _plans(tables: Tables, query: GetStarts, first: str, known: _Known) -> Itera
     for digest in sorted(one for one in {*bearings, *names, *orders} if one >= first):
         if digest not in known:
             known[digest] = _without_hints(tables, digest)
-        if plan := known[digest]:
+        if (plan := known[digest]) and (is_signed_problem(query.problem_id) or not is_signed(plan.source)):
             yield (
                 (None, digest),
                 replace(plan, bearings=bearings[digest], names=names[digest], orders=orders[digest]),
