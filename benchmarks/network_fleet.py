@@ -114,8 +114,9 @@ def save_timeline(timeline: Path, began: float, ended: float, cluster: str | Non
     if not cluster:
         shutil.copytree(data / "logs", timeline / "logs")
     with connected(cluster, None if cluster else data, small=True) as client:
-        requests = client.requests(limit=1000)
-        while older := client.requests(limit=1000, before=requests[-1].id):
+        listed = partial(client.requests, client.whoami().name, limit=1000)
+        requests = listed()
+        while older := listed(before=requests[-1].id):
             requests += older
     asked = [Asked.of(one) for one in requests if one.closed and one.submitted > began - 1]
     (timeline / "batch.json").write_bytes(msgspec.json.encode(Batch(began, ended, asked)))

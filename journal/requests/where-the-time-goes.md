@@ -6,7 +6,8 @@ At full size, which is 4,000 groups on 500 workers, do the workers compute or wa
 
 One machine cannot say. Its 32 cores are always the limit, and stand-in workers neither search nor prove, so their writes and their tails are guesses.
 The smallest cluster that answers it has 63 worker machines of 8 cores, five replicas, two coordinators, and one machine for the learner and the command.
-It is asked once before the scheduler hands out whole groups, and once after.
+It is asked once before the scheduler hands out whole groups, and once after. The second time also asks how long other engineers wait meanwhile, and what it costs if the leader,
+the active coordinator and a tenth of the workers die.
 
 ## The method
 
