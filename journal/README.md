@@ -176,6 +176,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [A pair beside a liar](controller/streams-pairs.md)
 - [The holes of the last long sweep, and seeds that look for their like](controller/streams-sweeps.md)
 - [A second reading of the pair's rules, the judges and the limits](controller/streams-second-reading.md)
+- [Retiring a key in a pair beside a liar](controller/streams-retiring.md)
 - [Moving data folders to the machine with streams](controller/streams-migration.md)
 - [The operator's side of the machine with streams](controller/streams-operator.md)
 - [An exhaustive model of the stream rules](controller/streams-model.md)

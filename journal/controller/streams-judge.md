@@ -46,7 +46,7 @@ In these cases no protocol could do better.
 | A confirmed command may come after a later one from another folder, if the holders that had told the receiver of it could all fail, or without liars if none had. A holder has told it after a heartbeat, or on a later connection. `late` must say so. An ordinary broadcast from an empty folder that has met a peer from its past has no such excuse. | The holders may be dead, or a liar and a member that is alone with its batch. The later command must then be delivered. |
 | Among liars, a member that is still `recovering`, or behind a slower or longer link, may miss a share with no new fault | A liar could feign either, and stop the origin. |
 | A liar's broadcast may be a `delivery` twice after a restore, unless all other correct members had it before, in the newest epoch | It could as well send the command again. |
-| In a pair, a name whose key lies may be `missed` in that key's epochs, and may have a retired key's batch delivered | Its partner is the only witness. The liar could as well sign a share and delete it, or sign the same words with its present key. |
+| In a pair, a name whose key lies may be `missed` in that key's epochs | Its partner is the only witness. The liar could as well sign a share and delete it. A retired key's batch was excused too, [until that was mended](streams-retiring.md). |
 | The last member of a site that is down may have its own slots stall, and hold up a closing. Health must name it, and it must still get all that the others have. | It is no placement of the model, and the plan may send that origin's votes only through its site. |
 
 These are choices of the design, which [the list of choices](../../docs/internals/controller-choices.md) or the manual states.

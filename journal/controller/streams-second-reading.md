@@ -11,7 +11,7 @@ All three are in a pair under `byzantine:1`.
 | Find | Why no seed showed it | Outcome |
 |---|---|---|
 | With no fault, 60 MB over a link of 4 MB/s gave 23 `unconfirmed`, and 21 missed at the least history. Under `crash:1` all 60 were confirmed. | The judge excused a slow link under any model with liars | Mended |
-| After `--new-key b --listener b` and the closing, `b` still got a forbidden payload to `a`, as `replayed`, by signing with its old key | Seeds narrow no rights. The judge's excuse says that the new key could sign the same words, which is false then. | A known issue |
+| After `--new-key b --listener b` and the closing, `b` still got a forbidden payload to `a`, as `replayed`, by signing with its old key | Seeds narrow no rights. The judge's excuse says that the new key could sign the same words, which is false then. | [Mended](streams-retiring.md) |
 | A folder from before counts had proofs never served an emptied partner | Seeds run one version | A start takes the proof from the last batch on disk. A stream that was deleted whole has none. |
 
 ### How long an origin waits for a partner that may lie

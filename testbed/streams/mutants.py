@@ -57,7 +57,7 @@ _add("2 a stream may be of any epoch", "a_stream_of_an_epoch_without_its_key",
 _add("2 only the origin's word is taken", "a_lost_folder_reverses_commands",
      _LISTING + "consider", "", "return")
 _add("2 the origin's word is not paced", "liars_pass_the_limit_on_streams",
-     _LISTING + "_take_word", "allowance < price", "False")
+     _LISTING + "_pace", "allowance < price", "False")
 _add("2 empty streams outlive a closing", "liars_pass_the_limit_on_streams",
      _LISTING + "on_closing", "", "return")
 _add("2 closed epochs are trusted", "a_closed_epoch_forges_at_a_new_member",
@@ -214,7 +214,7 @@ _add("1 a peer's first answer is not caught up with",
      "a_witness_that_answers_last_does_not_let_an_emptied_member_vote_again",
      "witnesses:Witnesses._lacks", "", "return False")
 _add("2 streams keep their price", "a_liars_streams_stop_adding_up",
-     _LISTING + "_take_word", "2 **", "1 **")
+     _LISTING + "_pace", "2 **", "1 **")
 _add("3 only a first batch follows", "an_alarm_follows_what_its_emptied_origin_has_since_delivered",
      _SIGNING + "_afters", "not row.lane.has_late", "True")
 _add("3 a thief goes unnoticed", "a_thief_that_splits_a_slot_does_not_silence_the_next_key",
@@ -269,12 +269,33 @@ _add("a pair takes votes back", "a_liar_hands_its_partner_a_vote_in_a_slot_of_it
 _add("a pair recovers at its partner's pace", "a_liar_never_serves_what_it_has_signed",
      "recovering:Recovering.advance", "not context.entered.partner_may_lie", "True")
 _add("a retired key proves a count", "a_liar_passes_on_what_its_partners_retired_key_has_signed",
-     "pairs:_is_retired", "", "return False")
-_add("no earlier key proves a count", "an_image_takes_its_own_past_from_a_partner_that_may_lie",
-     "pairs:_is_retired", "min(folder.closed, folder.settled[0])", "folder.closed",
-     "pairs:_is_retired", "folder.rival[:2] < folder.settled", "True")
-_add("a pair drains before it has settled", "a_liar_keeps_its_partner_from_settling_until_a_key_is_retired",
-     _CHANGING + "_knows_its_earlier_keys", "", "return True")
+     "pairs:is_retired", "", "return False")
+_add("a liar keeps its retired key", "a_liar_uses_a_right_that_its_new_key_lacks",
+     "pairs:is_retired", "", "return False")
+_add("a key is retired by the closing", "an_image_takes_its_own_past_from_a_partner_that_may_lie",
+     "pairs:_retired_by", "context.folder.retired", "context.folder.closed")
+_add("a pair drains before it has retired a key", "a_liar_keeps_its_partner_from_retiring_a_key",
+     _CHANGING + "drain", "pairs.must_retire(context)", "False")
+_add("a partner may retire a key at once", "a_key_is_not_retired_before_the_partner_has_what_it_alone_had",
+     "pairs:_has_handed_over", "", "return True")
+_add("a member is up before it has retired a key",
+     "an_emptied_member_is_not_up_before_it_has_retired_the_replaced_keys",
+     "witnesses:Witnesses.doubted", "", "return self.ahead")
+_add("a pair owes a retired key's batch",
+     "an_image_goes_on_after_a_batch_that_its_partner_can_no_longer_take",
+     "pairs:is_replaced", "", "return False")
+_add("a batch waits for a retired key's",
+     "an_image_goes_on_after_a_batch_that_its_partner_can_no_longer_take",
+     "vouching:Vouching._follows", "pairs.is_retired(self._context, row.lane, order.epoch)", "False")
+_add("keys stay retired under crash faults",
+     "a_pair_that_moves_to_crash_faults_takes_retired_keys_batches_again",
+     "rules:Rules.review_epochs", "not context.entered.partner_may_lie", "False")
+_add("any key shows another folder", "a_liar_feigns_another_folder_of_its_partner_with_a_retired_key",
+     "pairs:shows_a_fault", "", "return stream.name == context.me.name and not stream.mine")
+_add("a partner's streams are not paced", "the_liar_of_a_pair_opens_streams_without_end",
+     _LISTING + "consider", "not context.entered.partner_may_lie", "True")
+_add("a blank folder paces its partner", "an_emptied_member_takes_all_its_partners_streams_at_once",
+     _LISTING + "consider", " or context.folder.blank", "")
 _add("a pair waits long for a liar", "a_silent_liar_does_not_hold_up_its_partners_alarms",
      _SIGNING + "_pass", "not is_hurried", "True")
 _add("a pair's files leave a slow partner behind", "a_correct_partner_on_a_slow_link_misses_no_file",
@@ -283,5 +304,5 @@ _add("a pair waits for its own lost batch", "a_liar_has_kept_a_header_that_its_p
      _CONTEXT + "sure_count", "is_hearsay or ", "")
 _add("a key stays retired beside another folder",
      "a_second_copy_hands_the_partner_what_a_retired_key_had_signed",
-     "pairs:_is_retired", "folder.rival[:2] < folder.settled", "True")
+     "pairs:shows_a_fault", "", "return False")
 # fmt: on

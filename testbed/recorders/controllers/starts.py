@@ -236,7 +236,7 @@ class Recorder:
             self.note("FAILED", failure, *map(_summary, health.values()))
             self.broken[failure].append(time.monotonic())
 
-    def demand_broadcasts(self, names, answer, kinds=("delivery", "replayed")):
+    def demand_broadcasts(self, names, answer, kinds=("delivery", "replayed"), lanes=(False, True)):
         """From each of them in each lane, a new broadcast gets the answer and reaches them all."""
         since, runs = time.monotonic(), [self.running[name] for name in names]
 
@@ -247,7 +247,7 @@ class Recorder:
             return all(
                 any(x["sent"] > since and answer in x and x["text"] in common for x in writer.lines())
                 for run in runs
-                for writer in run.writers
+                for writer in (run.writers[urgent] for urgent in lanes)
             )
 
         self.is_probing = True
@@ -263,11 +263,15 @@ class Recorder:
         group.give_files()
         for name in group.liars:
             group.start(name)
-        count = max(2, len(group.honest) - self.most)
-        if "byzantine" in group.fault and not group.gives_first_start:  # Only a strong set shows a new name.
-            count = max(count, (len(members) + self.most + len(group.liars)) // 2 + 1)
-        for name in (first := self.random.sample(group.honest, min(count, len(group.honest)))):
+        count = min(max(2, len(group.honest) - self.most), len(group.honest))
+        for name in (first := self.random.sample(group.honest, count)):
             self.start(name)
+        if "byzantine" in group.fault and not group.gives_first_start:  # Only a strong set shows a new name.
+            self.demand_broadcasts(first, "accepted", lanes=[True])
+            lacking = (len(members) + self.most + len(group.liars)) // 2 + 1 - count
+            for name in [name for name in group.honest if name not in first][: max(lacking, 0)]:
+                self.start(name)
+                first.append(name)
         self.demand_broadcasts(first, "accepted")
         self.heal()
 

@@ -1,8 +1,9 @@
 """A pair whose model has liars. One member may speak for its own name, and never for the other's."""
 
+from itertools import product
 from unittest.mock import patch
 
-from rbfoundry.controller.streams import pairs, wire
+from rbfoundry.controller.streams import listing, pairs, wire
 from testbed.streams import lies
 from testbed.streams.cases.stage import A_WHILE, CRAMPED, SHARE, is_confirmed, payloads, set_moods
 from testbed.streams.liar import payload_of
@@ -12,6 +13,10 @@ from testbed.streams.world import World
 
 def _is_up(world, label):
     return world[label].health().states[label[0]] == "up"
+
+
+def _is_leave_to_retire(message):
+    return type(message) is wire.MayRetire
 
 
 def a_liar_claims_slots_of_its_partner_that_were_never_signed():
@@ -71,15 +76,148 @@ def a_liar_passes_on_what_its_partners_retired_key_has_signed():
     assert not world.who_has(payload_of(batch))
 
 
-def a_liar_keeps_its_partner_from_settling_until_a_key_is_retired():
-    """It withholds its answer from the new key, and signs for the closing all the same."""
+def a_liar_uses_a_right_that_its_new_key_lacks():
+    world = World.running("lying-pair")
+    stream = world.tap.stream_of(world.send("b", wait=1))
+    world.renew("b", prefixes={"b": ()})
+    world.rest()
+    thief, liar = world.corrupt("b"), world.corrupt("b2")
+    world.run(1)
+    forged = [thief.forge(stream, 1), thief.forge(thief.open_stream(rank=2))]
+    for _ in range(2):
+        for batch in forged:
+            liar.offer("a", batch)
+        world.run(A_WHILE)
+        world.restart("a")
+        world.run(1)
+    assert not any(world.who_has(payload_of(batch)) for batch in forged)
+
+
+def a_liar_claims_slots_before_its_key_is_retired_and_fills_them_later():
     world = World.running("lying-pair", liars="b")
-    set_moods(world, lies.unfinished)
+    thief = world["b"]
+    stream = thief.own_streams()[-1]
+    world.drop(lambda _sender, _receiver, message: _is_leave_to_retire(message))
+    world.renew("b")
+    liar = world.corrupt("b2")
+    world.run(1)
+    liar.say("a", wire.Counts(stream, False, 9, 9, 0, thief.forge(stream, 8).header))
+    world.run(1)
+    world.network.drop = None
+    liar.say("a", wire.MayRetire(2))
+    liar.claim_to_have_drained("a")
+    world.run(1)
+    assert world["a"].health().closed == 2
+    liar.offer("a", batch := thief.forge(stream))
+    world.run(A_WHILE)
+    assert not world.who_has(payload_of(batch)) and world["a"].health().states["b"] == "up"
+
+
+def a_liar_feigns_another_folder_of_its_partner_with_a_retired_key():
+    world = World.running("lying-pair")
+    world.renew("a")
+    world.rest()
+    thief, liar = world.corrupt("a"), world.corrupt("b")
+    liar.set_bend(lambda _, message: None if _is_leave_to_retire(message) else message)
+    world.run(1)
+    batch = thief.forge(thief.open_stream(rank=9))
+    for _ in range(2):
+        liar.offer("a", batch)
+        world.run(A_WHILE)
+    assert not world.who_has(payload_of(batch))
+
+
+def a_liar_keeps_its_partner_from_retiring_a_key():
+    """It never says that the new key has all, and signs for the closing all the same."""
+    world = World.running("lying-pair", liars="b")
+    world["b"].set_bend(lambda _, message: None if _is_leave_to_retire(message) else message)
     world.renew("a")
     world.run(1)
     world["b"].claim_to_have_drained("a")
+    world.run(2 * A_WHILE)
+    health = world["a2"].health()
+    assert health.closed == 1 and health.states["b"] == "recovering"
+    assert any("drained" in warning and "a, b" in warning for warning in health.warnings)
+
+
+def a_key_is_not_retired_before_the_partner_has_what_it_alone_had():
+    world = World.running("lying-pair")
+    world.drop(lambda _sender, _receiver, message: is_offer(message))
+    call = world.send("b", 3000, wait=1)
+    world.renew("b")
     world.run(A_WHILE)
-    assert world["a2"].health().closed == 1
+    assert world["a"].health().closed == 1
+    world.rest()
+    assert world.who_has(call.payload) == "ab"
+
+
+def an_emptied_member_is_not_up_before_it_has_retired_the_replaced_keys():
+    world = World.running("lying-pair")
+    world.renew("b")
+    world.rest()
+    world.drop(lambda _sender, _receiver, message: _is_leave_to_retire(message))
+    world.restore("a")
+    world.run(A_WHILE)
+    assert not _is_up(world, "a")
+    world.rest()
+
+
+def _bring_back_a_batch_of_a_retired_key():
+    world = World.running("lying-pair")
+    world.send("b", wait=1)
+    world.cut("b")
+    call = world.send("b", wait=1)
+    image = world["b"].backup()
+    world.restore("b")
+    world.rest()
+    world.renew("b")
+    world.rest()
+    world.restore("b2", image)
+    world.rest()
+    return world, call
+
+
+def an_image_goes_on_after_a_batch_that_its_partner_can_no_longer_take():
+    world, call = _bring_back_a_batch_of_a_retired_key()
+    assert world.who_has(world.send("b2", wait=1).payload) == "ab"
+    world.change()
+    world.rest()
+    assert world.who_has(call.payload) == "b" and call.confirmed_at > world.now
+
+
+def a_pair_that_moves_to_crash_faults_takes_retired_keys_batches_again():
+    world, call = _bring_back_a_batch_of_a_retired_key()
+    world.change(name="pair")
+    world.run(A_WHILE)
+    assert world.who_has(call.payload) == "ab"
+    world.rest()
+
+
+def the_liar_of_a_pair_opens_streams_without_end():
+    with patch.object(listing, "MANY", 20), patch.object(listing, "BURST", 5):
+        world = World.running("lying-pair", liars="b")
+        world.change()
+        world.run(1)
+        world["b"].claim_to_have_drained("a")
+        world.run(1)
+        assert world["a"].health().closed == 2
+        for epoch, rank in product((1, 2), range(100)):
+            world["b"].offer("a", world["b"].forge(world["b"].open_stream(epoch, rank)))
+        world.run(1)
+    assert 2 * 20 <= len(world["a"].machine.context.lanes["b"][0].rows) <= 2 * 20 + 5
+
+
+def an_emptied_member_takes_all_its_partners_streams_at_once():
+    with patch.object(listing, "MANY", 2), patch.object(listing, "BURST", 1):
+        world = World.running("lying-pair")
+        world.crash("a")
+        calls = []
+        for _ in range(8):
+            world.restart("b")
+            calls.append(world.send("b", wait=1))
+        world.restore("a")
+        world.run(A_WHILE)
+    assert all(world.who_has(call.payload) == "ab" for call in calls)
 
 
 def an_image_takes_its_own_past_from_a_partner_that_may_lie():
@@ -120,14 +258,17 @@ def a_liar_has_kept_a_header_that_its_partner_has_lost():
 
 
 def a_second_copy_hands_the_partner_what_a_retired_key_had_signed():
-    """The folder that stays has settled without that batch, and must still take it."""
+    """The folder that stays has retired the key without that batch. Its partner has not, and takes it."""
     world = World.running("lying-pair")
     world.cut("a")
     call = world.send("a", wait=1)
     copy = world["a"].backup()
     world.renew("a")
     world.restore("a2")
-    world.rest()
+    world.mend()
+    world.drop(lambda sender, _receiver, message: sender == "a" and _is_leave_to_retire(message))
+    world.run(A_WHILE)
+    assert _is_up(world, "a2")
     world.cut(["a2"])
     world.start_twin("a2", copy)
     world.run(A_WHILE)

@@ -49,6 +49,5 @@ def _judge_source(record, event):
         return
     label, at = record.lies.get(event.payload, ("?", inf))
     need(label[0] == event.origin, "forged", f"{who} has {what}, which {event.origin} has never signed")
-    signers = label, *record.lying_partners(event.origin, at)  # A later key could as well sign it itself.
-    is_in_time = any(at < record.retired.get(signer, inf) for signer in signers)
+    is_in_time = at < record.retired.get(label, inf)
     need(is_in_time, "forged", f"{who} has {what}, which {label} signed after its epochs had closed")

@@ -7,6 +7,7 @@ import msgspec
 import pytest
 
 from rbfoundry.controller.certificates.changes import check_servable
+from rbfoundry.controller.certificates.closing import Drained
 from rbfoundry.controller.group import Group, Member, make_group, save_group
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
@@ -142,6 +143,20 @@ def test_a_pair_that_tolerates_a_liar_meets_no_third_name(step, advice):
         change(*step)
 
 
-@pytest.mark.parametrize("then", [("byzantine:1", "b"), ("byzantine:1", "b", "", True), ("crash:1",)])
+@pytest.mark.parametrize(
+    "then", [("byzantine:1", "b"), ("byzantine:1", "", "", True), ("crash:1", "b", "", True), ("crash:1",)]
+)
 def test_a_pair_that_tolerates_a_liar_may_replace_a_key_or_its_model(then):
     assert change("ab", "byzantine:1", "ab", *then).chain.latest.number == 2
+
+
+def test_a_pair_that_tolerates_a_liar_closes_no_replaced_keys_epoch_by_force():
+    """The liar could then pass on what a thief signs with that key."""
+    with pytest.raises(InputError, match="Leave out --close"):
+        change("ab", "byzantine:1", "ab", "byzantine:1", "a", close=True)
+    first, (_, b) = make_group("test", members("ab"), ["byzantine:1"])
+    renewed, (a, _) = make_group("test", members("ab"), ["byzantine:1"], after=first, new_keys="a")
+    with pytest.raises(InputError, match="--closing"):
+        make_group("test", members("ab"), ["byzantine:1"], after=renewed, close=True)
+    closed = renewed.with_drained(Drained.of(keys, renewed.certificate) for keys in (a, b))
+    assert make_group("test", members("ab"), ["byzantine:1"], after=closed, close=True)[0].certificate.force

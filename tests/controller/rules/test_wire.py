@@ -31,6 +31,8 @@ MESSAGES = [
     wire.Certified(b"certificate"),
     wire.Standing(2, 1, ((2, HASH),), b"blank", True, 5, b"process"),
     wire.HasDrained(KEYS.public, 2, b"signature"),
+    wire.AskToRetire(1, 2),
+    wire.MayRetire(2),
     wire.Mark("a", True, Place(ORDER, 3)),
     wire.Summary("a", ORDER, HASH),
     wire.Listed(STREAM),

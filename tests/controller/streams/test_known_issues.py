@@ -2,10 +2,8 @@
 
 import pytest
 
-from rbfoundry.controller.streams import listing, wire
 from testbed.streams import lies
 from testbed.streams.cases.stage import A_WHILE, INIT, listed_stream, set_moods
-from testbed.streams.liar import payload_of
 from testbed.streams.tap import is_offer
 from testbed.streams.world import World
 
@@ -28,37 +26,6 @@ def test_a_liars_open_slot_does_not_keep_an_emptied_member_recovering():
     world.restore("a")
     world.run(6 * A_WHILE)
     assert world["a"].health().states["a"] == "up"
-
-
-def test_the_liar_of_a_pair_cannot_use_a_right_that_its_new_key_lacks():
-    world = World.running("lying-pair")
-    world.renew("b", prefixes={"b": ()})
-    world.rest()
-    thief, liar = world.corrupt("b"), world.corrupt("b2")
-    world.run(1)
-    liar.offer("a", batch := thief.forge(thief.open_stream(rank=2)))
-    world.run(A_WHILE)
-    assert not world.who_has(payload_of(batch))
-
-
-def test_the_liar_of_a_pair_passes_on_no_thiefs_batch_after_a_forced_closing():
-    world = World.running("lying-pair", liars="b")
-    stream = world.tap.stream_of(world.send("a", wait=1))
-    set_moods(world, lies.unfinished)
-    world.renew("a", force=True)
-    world.run(A_WHILE)
-    world["b"].offer("a", batch := world.corrupt("a").forge(stream, 1))
-    world["b"].say("a", wire.Complete())
-    world.run(A_WHILE)
-    assert not world.who_has(payload_of(batch))
-
-
-def test_the_liar_of_a_pair_cannot_open_streams_without_limit():
-    world = World.running("lying-pair", liars="b")
-    for rank in range(2 * listing.BURST):
-        world["b"].say("a", wire.Listed(world.tap.streams[world["b"].open_stream(rank=rank)]))
-    world.run(1)
-    assert len(world["a"].machine.context.lanes["b"][0].rows) <= listing.BURST + 1
 
 
 def test_the_liar_of_a_pair_cannot_have_its_partners_lost_broadcast_reported_as_missed():

@@ -36,7 +36,7 @@ def facts_of(rules: Rules, verdict: Verdict, syncing_since: float) -> Facts:
         warnings=[
             f"{context.peers[key].name} {MANY_STREAMS}"
             for (key, epoch), streams in rules.listing.first_hand.items()
-            if epoch == now.number and streams > 4 * listing.SLOWING_STREAMS
+            if epoch == now.number and streams > listing.MANY
         ]
         + [LACKS_ARCHIVE] * rules.archive.is_lacking(context.chain),
         alarms=context.alarms,

@@ -16,6 +16,7 @@ from rbfoundry.controller.streams.state import StreamState
 BURST = 256  # streams that one key may open at once
 SECONDS_PER_STREAM = 30.0  # after that
 SLOWING_STREAMS = 1024  # of one key in one epoch, which double the price of the next
+MANY = 4 * SLOWING_STREAMS  # beyond which health warns, and a partner that may lie is paced too
 MOST_HEARSAY = 1024  # streams of one name that a peer lists and this member does not
 _REPEATS = 64  # listings that a peer is sent again with each heartbeat
 
@@ -56,15 +57,22 @@ class Listing:
             witnesses = list(stream.listers)
         else:
             witnesses = [peer for peer in stream.listers if any(row.count_of(peer) for row in stream.rows)]
-        if not stream.listed and context.is_honest(stream.epoch, witnesses):
+        if stream.listed or not context.is_honest(stream.epoch, witnesses):
+            return
+        if not context.entered.partner_may_lie or stream.name == context.me.name or context.folder.blank:
             self.add(stream)
+        elif self.first_hand[stream.origin.key, stream.epoch] < MANY:  # It opens them while cut off, too.
+            self._add_first_hand(stream)
+        else:
+            self._pace(context.peers[stream.origin.key], stream)
 
     def _take_word(self, origin: Peer, stream: StreamState) -> None:
+        context = self._context
+        if stream.epoch >= context.folder.closed and origin in context.epochs[stream.epoch].bits:
+            self._pace(origin, stream)
+
+    def _pace(self, origin: Peer, stream: StreamState) -> None:
         context, tally = self._context, (stream.origin.key, stream.epoch)
-        if stream.epoch < context.folder.closed:
-            return
-        if origin not in context.epochs[stream.epoch].bits:
-            return
         price = 2 ** (self.first_hand[tally] // SLOWING_STREAMS)
         allowance, since = self._allowances.get(origin, (BURST, context.now))
         allowance = min(allowance + (context.now - since) / SECONDS_PER_STREAM, max(BURST, price))
@@ -74,7 +82,10 @@ class Listing:
             self._paced[origin] = highest, context.now + (price + 0.001 - allowance) * SECONDS_PER_STREAM
             return
         self._allowances[origin] = allowance - price, context.now
-        self.first_hand[tally] += 1
+        self._add_first_hand(stream)
+
+    def _add_first_hand(self, stream: StreamState) -> None:
+        self.first_hand[stream.origin.key, stream.epoch] += 1
         stream.first_hand = True
         self.add(stream)
 

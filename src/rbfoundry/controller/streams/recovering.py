@@ -42,7 +42,7 @@ class Recovering:
 
     def verdict(self) -> Verdict:
         """A member that is up cannot tell its own old folder from a peer's lie, so it doubts the peer."""
-        doubted = self._witnesses.ahead if self.is_up else ()
+        doubted = self._witnesses.doubted() if self.is_up else ()
         links = [link for link in self._context.links if link.peer.answered and link.peer not in doubted]
         return Verdict(self.is_up, frozenset(links))
 

@@ -40,6 +40,7 @@ class Folder(msgspec.Struct):
     closed: int = 0  # the epochs before this one are closed
     drained: int = 0  # the last epoch for which it has signed `drained`
     forgotten: int = 0  # it has given up its unfinished batches of the epochs before this one
+    retired: int = 0  # beside a partner that may lie, it takes no more from keys that left by this epoch
     agreed: int = 0  # the last epoch in which a quorum has shown the same bundle
     bundles: dict[int, bytes] = {}  # the digest for each open epoch
     secrets: dict[bytes, bytes] = {}  # with which each of its keys has tagged its votes

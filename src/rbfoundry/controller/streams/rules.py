@@ -135,6 +135,13 @@ class Rules:
         self.context.effects.hang_up.append(link.peer.key)
         self.close_link(link)
 
+    def _trust_retired_keys(self) -> None:
+        """The partner's counts of them were cut down, so it must say them again."""
+        if self.context.folder.retired:
+            self.context.folder.retired = 0
+            for link in list(self.context.links):
+                self._hang_up(link)
+
     # Messages.
 
     def dispatch(self, link: Link, message: Message) -> None:
@@ -172,8 +179,14 @@ class Rules:
                 stream = context.take_stream(signed)
                 self.statuses.on_listed(link, stream)
                 self.listing.on_listed(link, stream)
+                if pairs.shows_a_fault(context, stream):
+                    self._trust_retired_keys()
                 if stream.name == context.me.name:
                     self.opening.on_shown(stream)
+            case wire.AskToRetire():
+                link.question = message
+            case wire.MayRetire(until):
+                pairs.retire(context, link, until)
             case wire.Running():
                 self.meetings.on_running(peer, message)
             case wire.Recalled() if peer not in self.witnesses.heard:
@@ -229,7 +242,7 @@ class Rules:
 
     def _on_counts(self, peer: Peer, row: Row, counts: wire.Counts) -> None:
         context = self.context
-        row.said[peer] = counts = pairs.proven(context, peer, row, counts)
+        row.said[peer] = counts = pairs.proven(context, row, counts)
         context.recount(row)
         if not row.stream.listed:
             self.listing.consider(row.stream)
@@ -277,6 +290,7 @@ class Rules:
             self.signing.advance()
             if not context.dirty and not context.must_review:
                 break
+        pairs.ask_and_answer(context)
         if self.recovering.advance():
             self.statuses.restate(self.recovering.is_up)
         self.forgetting.advance(beats)
@@ -322,6 +336,8 @@ class Rules:
             context.recount_all()
         if has_entered:
             self._forgive()
+            if not context.entered.partner_may_lie:
+                self._trust_retired_keys()
         if changing.trust() or has_entered:
             for stream in list(context.streams.values()):
                 self.listing.consider(stream)

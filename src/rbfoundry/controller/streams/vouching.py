@@ -1,5 +1,6 @@
 """Rules 5 and 6: raising a row's count over its next batch, and delivering what is vouched for."""
 
+from rbfoundry.controller.streams import pairs
 from rbfoundry.controller.streams.batches import TIP_BYTES, version, weight_of
 from rbfoundry.controller.streams.bodies.pulling import Pulling
 from rbfoundry.controller.streams.context import Context
@@ -91,7 +92,9 @@ class Vouching:
         """Whether all that the batch comes after is delivered or missed. Nothing waits across force."""
         for order, slot in header.afters:
             lower = row.lane.rows.get(order)
-            is_passed = lower and self._passed(lower, delivers) >= slot
+            if pairs.is_retired(self._context, row.lane, order.epoch):  # It will get no more of that.
+                slot = min(slot, lower.at.held if lower else 0)
+            is_passed = (self._passed(lower, delivers) if lower else 0) >= slot
             if not is_passed and not self._context.is_forced(order.epoch, row.stream.epoch):
                 return not self._waits_for(row, order)
         return True
@@ -152,6 +155,8 @@ class Vouching:
         context, at, slot = self._context, row.at, row.at.count
         held = self._history.held(row, slot) if slot < at.held else None
         digest = self._voting.decision(row, slot) or self._pulling.offered(row, slot)
+        if pairs.is_retired(context, row.lane, row.stream.epoch):
+            digest = None
         is_settled = slot < at.stable or context.has_ended(row)
         if held and not digest and is_settled and not context.epochs[row.stream.epoch].has_liars:
             digest = held.digest

@@ -150,6 +150,19 @@ class HasDrained(_Message, frozen=True, tag=4):
     signature: Signature
 
 
+class AskToRetire(_Message, frozen=True, tag=22):
+    """In a pair beside a liar: has the sender all that the keys signed which left between these epochs?"""
+
+    since: Small
+    until: Small
+
+
+class MayRetire(_Message, frozen=True, tag=23):
+    """Answers that, once the asker's counts on this connection have reached the sender's."""
+
+    until: Small
+
+
 class Mark(_Message, frozen=True, tag=5):
     """Below this place, the sender holds the name's lane to be old."""
 
@@ -281,6 +294,8 @@ Message = (
     | Certified
     | Standing
     | HasDrained
+    | AskToRetire
+    | MayRetire
     | Mark
     | Summary
     | Listed

@@ -6,6 +6,7 @@ until every peer has answered, and the member has caught up with each answer.
 
 from typing import NamedTuple
 
+from rbfoundry.controller.streams import pairs
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.peers import Link, Peer
 from rbfoundry.controller.streams.state import Row
@@ -81,10 +82,14 @@ class Witnesses:
             row.lane.name for row, count in rows if row and count > max(self._context.counts(row).values())
         }
 
+    def doubted(self) -> set[Peer]:
+        """Those that may have what it lacks. In a pair, that includes a replaced key's batches."""
+        return set(self.heard) if self.heard and pairs.must_retire(self._context) else self.ahead
+
     def awaited(self) -> list[Peer]:
         if self.is_waived:
             return []
         context = self._context
         seated = (peer for peer in context.peers.values() if peer.is_seated and peer.name != context.me.name)
-        unsure = self.ahead | {peer for peer in self._shown if not peer.answered}
+        unsure = self.doubted() | {peer for peer in self._shown if not peer.answered}
         return [peer for peer in seated if peer not in self.heard or peer in unsure]
