@@ -56,3 +56,63 @@ No answer was wrong: all 4,847 plans of the smaller run were proved again.
 
 This commit has 0.7.0's search, and its mean price was 1.000 times 0.7.0's. Yet 34 of the 400 groups were over 5% dearer, and the worst by 55%.
 So "at most 1 group in 100 is over 5% dearer" asks for a search that is steadier than the old one, and not only as good.
+
+## With whole groups and the library, at 4e732686
+
+The machines are new ones of the same sizes. In the second column another engineer asks for a new network every 4 s, each under their own token. In the third, the leader,
+the active coordinator and 48 workers are killed at 32 s, and do not come back.
+
+| | 400 groups | 4,000 groups | 4,000 groups with faults |
+|---|---|---|---|
+| It took | **59 s** | **174 s** | 191 s |
+| The limit with this search | 7 s | 54 s | 53 s |
+| The limit with no search | About 2 s | About 12 s | About 13 s |
+| Requests saved: half, 90%, all | 2.0, 3.1, 4.4 s | 15, 28, 31 s | 13, 23, 27 s |
+| Workers end searching: half, 90%, all | 17, 19, 21 s | 86, 161, 161 s | 85, 87, 89 s |
+| Workers end proving | 13, 20, 58 s | 83, 161, 169 s | 81, 89, 186 s |
+| Workers end live runs | 10, 20, 58 s | 73, 87, 170 s | 74, 74, 188 s |
+| Requests answered | **9.6, 13, 58 s** | **55, 71, 170 s** | **55, 73, 187 s** |
+| Workers' cores up to the 90%: computing, the kernel included | 34% | 60% | 58% |
+| Sending, and waiting for disk | Under 1%, for 1.7 GiB | 1%, for 17 GiB | 1%, for 17 GiB |
+| Idle while a replica is saturated | 42% | 18% | 15% |
+| Idle while the coordinator is saturated | 4% | 5% | 14% |
+| Idle while the command reads the inventory and submits it | 8% | 12% | 9% |
+| Idle otherwise, or taken by the host | 12% | 4% | 4% |
+| Why the last were last | More work: one proof of 40 s | More work: about 200 slow proofs | The same, with proofs of up to 112 s |
+
+The first limit is the workers' CPU seconds (3,480, 27,400 and 24,200) over their cores. Nothing collapsed, and the calm runs kept one leader throughout.
+In the smaller run, prices were 0.993 times 0.7.0's, and 6 groups of 400 were over 5% dearer.
+
+Four things now stand in the way, the largest first.
+
+1. **The tail is slow proofs.** 99% of the groups were answered by 21 s and 87 s. The last three of each large run had a lying vendor beside a crash. Their cheapest
+   wirings have too many sets of senders for the checker's sweep, and one worker proves each for up to two minutes while 500 are idle. Since this run, a batch
+   that has a plan waits only 3 to 12 CPU seconds for such a proof, and an origin's search is capped. That has not been timed on many machines.
+2. **Writes queue.** Tasks of the 4,000 groups spent 28,600 s waiting for their writes, and 21,400 s searching. A write took 4.6 s on average. The leader's own process used 109 CPU seconds,
+   or 27 ms a group, where one machine's stand-ins had shown 12. Vetting took another 310 CPU seconds on the five replicas, which have 20 cores.
+3. **Other engineers wait behind those writes,** most likely, since a replica vets all costly commands in one line. While the queue lasted they waited **10 to 17 s**, and
+   from then on 1.5 to 8.5 s. The target is 5 s. A batch's writes should yield in the replica as its tasks do in the scheduler.
+4. **Idle workers multiply the writes.** For 400 groups they ran 2,025 tasks and 1,578 writes, against about 420 writes on 32 cores. The leader was then saturated for
+   42% of the workers' time. Spare seeds should save only what beats the plan that is already saved.
+
+The faults cost 2 s at the 90%, and the whole run took 1.1 times as long.
+
+## On 32 cores
+
+These are three runs each on a calm machine, of 400 groups of which two thirds face no liar. Stages are in seconds of wall time, summed over the workers.
+
+| | Tasks alone, at 46c626dc | With half a library, at 7594e27a |
+|---|---|---|
+| It took | 95, 95 and 99 s | 54, 58 and 59 s |
+| The limit with that search, which is the machine's CPU time over 32 | About 68 s | About 37 s |
+| Requests answered: half, 90% | 39 to 46, 55 to 59 s | 26 to 27, 37 to 40 s |
+| Computing up to the 90%, the kernel included | 88 to 94% | 91 to 92% |
+| Searching | 2,280 to 2,420 | 1,330 to 1,500 |
+| Live runs | 270 to 305 | 310 to 345 |
+| Proving | 130 to 165 | 175 to 185 |
+| Preparing | 60 to 90 | 70 to 85 |
+| Prices, over 0.7.0's | 1.06 | 1.005 |
+| Why the last were last | More work: vendors' faults | More work: one common ring of 15, searched for 70 to 110 CPU seconds |
+
+Here the machine is busy, so it must be given less to do. All but the search already takes about 600 CPU seconds, which is the whole of what a target of 20 s allows.
+With many liars, the first commit took 152 to 194 s at prices 1.17 to 1.20 times 0.7.0's, and the second did not end within 300 s, its check included.

@@ -216,8 +216,11 @@ async def test_a_new_connection_replaces_one_whose_end_a_relay_has_not_passed_on
         near, far = caller("ac", key=rig.key), caller("ac", key=lambda name: -int.from_bytes(rig.key(name)))
         ours, theirs = rig.nodes[near].links, rig.nodes[far].links
         theirs.second_dial_seconds, connect, theirs.router.connect = 0, theirs.router.connect, AsyncMock()
-        ours.drop(far)
-        await until(lambda: (one := ours.channels.get(rig.key(far))) and one.is_open and one.was_dialled)
+        while True:  # A dial that the far end had already begun may arrive first.
+            ours.drop(far)
+            await until(lambda: (one := ours.channels.get(rig.key(far))) and one.is_open)
+            if ours.channels[rig.key(far)].was_dialled:
+                break
         await rig.settle()
         stale = ours.channels[rig.key(far)]
         stale.opened_at = time.monotonic() - 60
