@@ -13,6 +13,7 @@ from unittest.mock import AsyncMock, Mock
 import psutil
 import pytest
 import uvloop
+from msgspec.structs import replace
 
 from rbfoundry.ledger.application import Rejected
 from rbfoundry.ledger.state import Command, Outcome
@@ -163,6 +164,21 @@ def test_a_backlog_only_queues_and_a_command_that_is_sent_again_keeps_its_place(
         processes = [int(outcome.answer.split()[1]) for outcome in outcomes]
         assert os.getpid() not in processes and len(set(processes)) <= 2  # A busy machine may time one out.
         assert leader.save.call_count == len(calls)
+
+    uvloop.run(main())
+
+
+def test_a_command_passes_a_backlog_that_yields(monkeypatch):
+    async def main():
+        intake, leader, (urgent, *calls) = overloaded(monkeypatch, 31)
+        backlog = [
+            asyncio.create_task(intake.submit(leader, replace(call, yields=True), "worker")) for call in calls
+        ]
+        await asyncio.wait(backlog, return_when=asyncio.FIRST_COMPLETED)
+        await intake.submit(leader, urgent, "worker")
+        assert sum(task.done() for task in backlog) < len(backlog) / 2
+        assert all(isinstance(outcome, Outcome) for outcome in await asyncio.gather(*backlog))
+        intake.close()
 
     uvloop.run(main())
 

@@ -50,7 +50,8 @@ class CatalogClient:
 
     async def submit(self, command: Command[R], timeout: float | None = None) -> R:
         bulk = isinstance(command, SaveVerdicts)
-        return await _outcome(self.ledger.submit(encode(command), timeout, bulk=bulk), command)
+        yields = isinstance(command, c.OfferAll) and command.yields
+        return await _outcome(self.ledger.submit(encode(command), timeout, bulk=bulk, yields=yields), command)
 
     async def query(self, query: Query[R], wait: float = 0.0, timeout: float | None = None) -> R:
         if type(query) in _SCANS:

@@ -84,17 +84,22 @@ class LedgerClient:
         """The leader, while calls make a detour."""
         self._detour: asyncio.Task[None] | None = None
 
-    async def submit(self, command: bytes, timeout: float | None = None, *, bulk: bool = False) -> bytes:
+    async def submit(
+        self, command: bytes, timeout: float | None = None, *, bulk: bool = False, yields: bool = False
+    ) -> bytes:
         """Save a command on 3 of 5 replicas, and return the application's answer. Raises Rejected.
 
         `bulk` is for the many that nobody waits for. They go last, and stop first when disks fill.
+        A command that `yields` only lets others be vetted before it.
         """
         number = next(self._numbers)
         self._open[number] = None
 
         def request() -> wire.Submit:
             oldest_open = next(iter(self._open))
-            return wire.Submit(self._name, number, oldest_open, command, bulk, ledger=self.directory.ledger)
+            return wire.Submit(
+                self._name, number, oldest_open, command, bulk, yields, ledger=self.directory.ledger
+            )
 
         try:
             return await self._call(request, self._bulk_room if bulk else self._room, timeout, 0.0)

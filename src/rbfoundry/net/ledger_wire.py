@@ -34,6 +34,7 @@ class Submit(Addressed, frozen=True):
     oldest_open: Count
     payload: bytes
     bulk: bool = False
+    yields: bool = False
 
 
 class Query(Addressed, frozen=True):

@@ -104,16 +104,22 @@ class Intake:
         role: Role,
         is_wanted: Callable[[], bool] = lambda: True,
     ) -> wire.Answer:
-        if (
-            vetted := await self.vet(request.payload, bulk=request.bulk, is_wanted=is_wanted)
-        ).rejection is not None:
+        vetted = await self.vet(
+            request.payload, bulk=request.bulk, is_wanted=is_wanted, yields=request.yields
+        )
+        if vetted.rejection is not None:
             return vetted
         payload = None if request.bulk and self._vetting else request.payload
         sender = request.client, request.number, request.oldest_open
         return await incarnation.save(Command(*sender, time.time(), role, payload, vetted.answer))
 
     async def vet(
-        self, command: bytes, *, bulk: bool, is_wanted: Callable[[], bool] = lambda: True
+        self,
+        command: bytes,
+        *,
+        bulk: bool,
+        is_wanted: Callable[[], bool] = lambda: True,
+        yields: bool = False,
     ) -> Outcome:
         if self._vetting is None or len(command) <= SMALL_BYTES:
             return vet(self._vetting, command)
@@ -126,4 +132,6 @@ class Intake:
             )
         if not is_heavy:
             return await off_the_loop(partial(vet, vetting, command))
-        return await (self.vetters.here(command) if bulk else self.vetters.anywhere(command, is_wanted))
+        return await (
+            self.vetters.here(command) if bulk else self.vetters.anywhere(command, is_wanted, yields)
+        )

@@ -8,7 +8,7 @@ import asyncio
 import logging
 from collections import Counter
 from collections.abc import Callable, Sequence
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 
 from rbfoundry.ledger.application import FORMAT_VERSION, Vetting
@@ -36,6 +36,7 @@ class Vetters:
         self._size = max(1, min(usable_cores() - 1, MAX_PROCESSES))  # A core is left for the replica.
         self._pool: Pool | None = None
         self._turn, self._own_turn = asyncio.Semaphore(REPLICAS * self._size), asyncio.Semaphore(self._size)
+        self._yielding_turn = asyncio.Semaphore(REPLICAS * self._size)
         self._thread = asyncio.Lock()
         self._given = Counter[Channel | None]()
         """How many commands each follower has, and under None this replica."""
@@ -49,9 +50,9 @@ class Vetters:
             self._pool.close()
             self._pool = None
 
-    async def anywhere(self, command: bytes, is_wanted: Callable[[], bool]) -> Outcome:
-        """Raises Unwanted."""
-        async with self._turn:
+    async def anywhere(self, command: bytes, is_wanted: Callable[[], bool], yields: bool) -> Outcome:
+        """One that `yields` queues apart, and is passed by the others. Raises Unwanted."""
+        async with self._yielding_turn if yields else nullcontext(), self._turn:
             helper = min((None, *self._followers()), key=lambda one: self._given[one] // self._size)
             self._given[helper] += 1
             try:

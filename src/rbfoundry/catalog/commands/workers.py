@@ -91,9 +91,10 @@ class Offer(Write, frozen=True):
 
 
 class OfferAll(Write, frozen=True):
-    """A task's plans in one write. If one is unfit, all are refused."""
+    """A task's plans in one write. If one is unfit, all are refused. A batch's write `yields`."""
 
     offers: tuple[Offer, ...]
+    yields: bool = False
 
 
 class SaveOffers(Write, frozen=True):
