@@ -33,7 +33,15 @@ Twenty seconds of each fault, on real processes:
 
 `simulate_slow_machines` slows the leader and up to four others. In 200 seeds the lead ended at a fast replica whenever three were fast, never moved otherwise, and always came to rest.
 
-## Still open
+## A cold start on very slow disks
 
-`python -m testbed.ledger.sweep slow-syncs 0 300` fails in seeds 92, 109, 118, 121, 132 and 163, with or without these changes. The test suite runs only the first 60. In the two that I traced, all five start cold while three or more disks
-take 12 s for each sync. The winner gives up after 2.4 s without a quorum, apparently because its followers are blocked in saving `meta`, and the election repeats. Nothing is lost, and nothing is saved either.
+`python -m testbed.ledger.sweep slow-syncs 0 300` failed in six seeds, with or without these changes. In each traced case all five started cold while three or more disks took over 3 s for a sync.
+A voter saves the winner's run before it first answers, and that blocks its loop. The winner gave up after 2.4 s without a quorum, and the next cold start drew a new run, which had to be saved in turn. Nothing was lost, and nothing was saved.
+
+| Option | Why not, or why |
+|---|---|
+| Wait without limit for a voter that has been silent since its vote | A winner whose voters have died would go on naming itself |
+| Double the wait after each failure | Each failure costs about eight syncs, and disks of 12 s would need four |
+| **Give each voter at least three times as long as the campaign took** | Chosen. The votes have just measured a save on those disks, and the voter has at most two to make. Fast disks see no change. Its first answer or its restart ends the allowance |
+
+Seeds 0 to 599 now pass. On real processes with every sync at 4 s, all five were current after 73 s instead of 142 s, in one run each.

@@ -35,6 +35,11 @@ def test_a_leader_is_elected_and_serves_however_slow_the_syncs_stay():
     assert sum(map(simulate_slow_syncs, range(60)), Counter())["slow saves"] > 100
 
 
+@pytest.mark.parametrize("seed", [92, 109, 118, 121, 132, 163])
+def test_the_winner_of_a_cold_start_outwaits_voters_that_are_saving_its_run(seed):
+    assert simulate_slow_syncs(seed)["slow saves"]
+
+
 def test_a_slow_leader_hands_over_to_three_fast_followers_and_to_no_fewer():
     assert sum(map(simulate_slow_machines, range(24)), Counter())["hand-overs"] > 8
 

@@ -99,6 +99,7 @@ class Electing(Member):
         own = self._report(self.incarnation)
         agreed = {r.tip for r in self._tips.agreeing([own, *reports]) if r.tip}
         self._campaign = election.Campaign(own, cold=cold, runs=ids, tips=tuple(sorted(agreed)))
+        self._stood_at = self._patience.now
         self._patience.wait(GIVE_UP_TICKS)
         self._reports.clear()
         self._canvass(self._campaign)
@@ -171,7 +172,10 @@ class Electing(Member):
         self.status = max(self.status, Status.CATCHING_UP)
         self._target = None
         for voter, vote in campaign.votes.items() if campaign.cold else ():
-            self.leadership.followers[voter].ticket = self.seating.ticket_for(voter, vote.tenant, self.commit)
+            follower = self.leadership.followers[voter]
+            follower.ticket = self.seating.ticket_for(voter, vote.tenant, self.commit)
+            # It saves the run and its seat before it answers, and each may take as long as its vote did.
+            follower.quiet_ticks = min(0, GIVE_UP_TICKS - 3 * (self._patience.now - self._stood_at))
 
     def _yield_to_later_view(self) -> None:
         """It does not enter that view on hearsay, since it could then not vote for the view's candidate."""

@@ -86,6 +86,8 @@ class Member:
         self._cold_since: int | None = None
         """Since this tick it could have stood in a cold start."""
         self._campaign: election.Campaign | None = None
+        self._stood_at = 0
+        """The tick at which its latest campaign began."""
         self._found = self.log.last
         """Where the log ended at the start. Every report to this incarnation is younger than that entry."""
         self._is_back = False
