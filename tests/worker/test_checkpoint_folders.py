@@ -13,7 +13,7 @@ from rbfoundry.check import check
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.model import Model
 from rbfoundry.language.parse import parse
-from rbfoundry.shard.messages import Timing
+from rbfoundry.shard.messages import Job, Timing
 from rbfoundry.worker.shards import disk
 from rbfoundry.worker.shards.disk import KEEP_SECONDS, SPARED_BYTES, Folder
 from rbfoundry.worker.shards.host import ShardHost
@@ -81,20 +81,23 @@ def test_checkpoints_leave_room_for_a_ledger_on_the_same_disk(tmp_path, monkeypa
         files.write("1.body", 0, bytes(11))
 
 
-def test_what_no_shard_has_held_for_an_hour_is_removed_whoever_saved_it(tmp_path, monkeypatch):
+def test_checkpoints_that_no_shard_has_held_for_an_hour_are_removed_and_nothing_else(tmp_path, monkeypatch):
     folder, long_ago = Folder(tmp_path / "w1", 1000), time.time() - 2 * KEEP_SECONDS
-    for path in "w1/held", "w1/idle", "w2/recent", "gone/idle":
+    held, idle, recent = (Job(text, MODEL, Reduction.ORDER, "").subject for text in "abc")
+    kept = {f"w1/{held}", f"w2/{recent}", "2026/results"}
+    for path in *kept, f"w1/{idle}", f"gone/{idle}":
         (tmp_path / path).mkdir(parents=True)
         (tmp_path / path / "0.body").touch()
-        if path != "w2/recent":
+        if path != f"w2/{recent}":
             os.utime(tmp_path / path, (long_ago, long_ago))
     folder.sweep("")
-    assert len(list(tmp_path.glob("*/*"))) == 4, "the hour begins when the worker does"
+    assert len(list(tmp_path.glob("*/*"))) == 5, "the hour begins when the worker does"
     monkeypatch.setattr(
         disk, "time", Mock(time=time.time, monotonic=lambda: time.monotonic() + 2 * KEEP_SECONDS)
     )
-    folder.sweep("held")
-    assert sorted(path.name for path in tmp_path.glob("**/*/")) == ["held", "recent", "w1", "w2"]
+    folder.sweep(held)
+    assert {str(path.relative_to(tmp_path)) for path in tmp_path.glob("*/*")} == kept
+    assert not (tmp_path / "gone").exists()
 
 
 def test_a_check_that_the_coordinator_drops_loses_its_checkpoints_and_no_other_does(tmp_path):

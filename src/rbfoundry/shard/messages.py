@@ -15,6 +15,8 @@ from rbfoundry.core.adversary import Faults
 from rbfoundry.shard.counters import Counters
 from rbfoundry.shard.plan import Epoch, Layout, Plan, Split
 
+NAME_DIGITS = 24
+
 
 @dataclass(frozen=True, slots=True)
 class Timing:
@@ -47,7 +49,7 @@ class Job(msgspec.Struct, frozen=True):
     @property
     def name(self) -> str:
         """The same for every director, so that a new one finds the shards of a lost one."""
-        return hashlib.sha256(msgspec.json.encode(self)).hexdigest()[:24]
+        return hashlib.sha256(msgspec.json.encode(self)).hexdigest()[:NAME_DIGITS]
 
     @property
     def subject(self) -> str:

@@ -19,7 +19,7 @@ from rbfoundry.system.processes import Child, allow_many_files, usable_cores
 
 
 @click.command()
-@folder_option("--folder", required=True, help="For the logs of live runs.")
+@folder_option("--folder", required=True, help="For checkpoints, and the logs of live runs.")
 @layout_options
 @click.option("--count", type=click.IntRange(1, 1000), help="Worker processes.  [default: one a core]")
 @click.option("--name", help="The workers are NAME-1, NAME-2 and so on.  [default: the host's name]")

@@ -10,10 +10,14 @@ import shutil
 import time
 from pathlib import Path
 
+from rbfoundry.shard.messages import NAME_DIGITS
+
 SPARED_BYTES = 2 << 30
 """Of the disk, which a replica may share. That stops taking verdicts at half as much."""
 KEEP_SECONDS = 3600.0
 """The checkpoints of a check that no shard has held for this long are removed."""
+_CHECKS = "*/" + "[0-9a-f]" * NAME_DIGITS
+"""The operator chose the folder above, so it may hold other things."""
 
 
 class Folder:
@@ -37,7 +41,7 @@ class Folder:
         with contextlib.suppress(OSError):
             os.utime(self.path / held)
         for check in (
-            self.path.parent.glob("*/*") if time.monotonic() - self._opened_at > KEEP_SECONDS else ()
+            self.path.parent.glob(_CHECKS) if time.monotonic() - self._opened_at > KEEP_SECONDS else ()
         ):
             with contextlib.suppress(OSError):
                 if time.time() - check.stat().st_mtime > KEEP_SECONDS:
