@@ -90,8 +90,8 @@ Four things now stand in the way, the largest first.
    that has a plan waits only 3 to 12 CPU seconds for such a proof, and an origin's search is capped. That has not been timed on many machines.
 2. **Writes queue.** Tasks of the 4,000 groups spent 28,600 s waiting for their writes, and 21,400 s searching. A write took 4.6 s on average. The leader's own process used 109 CPU seconds,
    or 27 ms a group, where one machine's stand-ins had shown 12. Vetting took another 310 CPU seconds on the five replicas, which have 20 cores.
-3. **Other engineers wait behind those writes,** most likely, since a replica vets all costly commands in one line. While the queue lasted they waited **10 to 17 s**, and
-   from then on 1.5 to 8.5 s. The target is 5 s. A batch's writes should yield in the replica as its tasks do in the scheduler.
+3. **Other engineers waited behind those writes,** since a replica vetted all costly commands in one line. While the queue lasted they waited **10 to 17 s**, and
+   from then on 1.5 to 8.5 s. The target is 5 s. A batch's plans now let other commands pass, which has a test and has not been timed on many machines.
 4. **Idle workers multiply the writes.** For 400 groups they ran 2,025 tasks and 1,578 writes, against about 420 writes on 32 cores. The leader was then saturated for
    42% of the workers' time. Spare seeds should save only what beats the plan that is already saved.
 

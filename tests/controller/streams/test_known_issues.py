@@ -1,10 +1,12 @@
-"""What one liar can still do, although another runtime could prevent it. The README lists these."""
+"""What can still go wrong, although another runtime could prevent it. The README lists these."""
 
 import pytest
 
 from testbed.streams import lies
 from testbed.streams.cases.stage import A_WHILE, INIT, listed_stream, set_moods
+from testbed.streams.fate import simulate
 from testbed.streams.tap import is_offer
+from testbed.streams.upheaval import Upheaval
 from testbed.streams.world import World
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in the README")
@@ -40,3 +42,11 @@ def test_the_liar_of_a_pair_cannot_have_its_partners_lost_broadcast_reported_as_
     liar.call_old("a", stream, 1)
     world.run(3 * A_WHILE)
     assert not world.missed("a")
+
+
+def test_a_healthy_peer_is_not_shown_as_recovering_while_another_is_down():
+    assert Upheaval(1051, group="lying-pair").run()["changes"]
+
+
+def test_a_pair_is_idle_soon_after_the_last_lie():
+    assert simulate(7494, group="lying-pair")["lies"]
