@@ -5,11 +5,14 @@ import pytest
 from testbed.streams import lies
 from testbed.streams.cases.stage import A_WHILE, INIT, listed_stream, set_moods
 from testbed.streams.fate import simulate
+from testbed.streams.judge.record import Violation
 from testbed.streams.tap import is_offer
 from testbed.streams.upheaval import Upheaval
 from testbed.streams.world import World
 
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in the README")
+pytestmark = pytest.mark.xfail(
+    strict=True, raises=(AssertionError, Violation), reason="a known issue in the README"
+)
 
 
 def test_a_liar_that_stays_in_the_group_does_not_hold_up_a_closing():
