@@ -60,6 +60,18 @@ On the mended machine they found that `attest` ended when a peer's blank folder 
 They also found that a removed member stopped voting in an open epoch while no lasting set ran: it could not deliver, so it did not vouch, and its window stood still. It now vouches without delivering.
 Another failure was the simulator's. It dropped a folder's `unconfirmed` because a running copy had confirmed that broadcast, and then held the folder to its order. The judge now treats that pair of broadcasts as from two folders.
 
+## The next sweep
+
+Seeds 9100000 to 9199999 ran on 36e318bc, and two failed. Both were the machine's, and each mend has a case and a mutant.
+
+| Seed | Cause | Mend |
+|---|---|---|
+| 9159982 | Votes reached a member before their epoch's protocols did, and it noted to ask for them again. It had not entered the epoch, so the row's rules did not run. When it entered, the row had no instance and seemed at rest. With every remaining vote needed, an accepted broadcast waited for a new connection or another vote. | Entering runs the rules of each row that has votes to ask for |
+| 9196623 | A member repeated a listing with every heartbeat, because a quorum had listed the stream. That quorum was one member, which had died, so no peer could be convinced. | A listing is repeated only while an honest set of its listers is in reach |
+
+I had suspected the loose slots for the first, since its group has crashes beside liars. They played no part.
+For the second, counting only a quorum that is in reach would be simpler. But once a liar has left, the correct members that remain may be the only ones who can show a peer its stream.
+
 ## The size
 
 The controller has 14,700 lines against an aim of 9,500. Of those, 4,500 are blank, imports or docstrings. A search found no unused function, and one duplicate worth removing.

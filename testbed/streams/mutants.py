@@ -58,6 +58,11 @@ _add("2 only the origin's word is taken", "a_lost_folder_reverses_commands",
      _LISTING + "consider", "", "return")
 _add("2 the origin's word is not paced", "liars_pass_the_limit_on_streams",
      _LISTING + "_pace", "allowance < price", "False")
+_add("2 a listing is repeated for the dead",
+     "a_stream_that_only_the_dead_could_vouch_for_is_not_shown_for_ever",
+     _LISTING + "overlooked", "context.in_reach(dict.fromkeys(listers, 1))", "listers")
+_add("4 early votes are not asked for on entering", "votes_that_came_before_their_epoch_are_asked_for_again",
+     _VOTING + "review", "if slots.dropped", "if False")
 _add("2 empty streams outlive a closing", "liars_pass_the_limit_on_streams",
      _LISTING + "on_closing", "", "return")
 _add("2 closed epochs are trusted", "a_closed_epoch_forges_at_a_new_member",

@@ -17,6 +17,8 @@ from testbed.streams.cases.stage import (
     payloads,
     set_moods,
 )
+from testbed.streams.designs import mixed
+from testbed.streams.idling import idle
 from testbed.streams.liar import payload_of
 from testbed.streams.tap import is_data, is_offer, is_vote
 from testbed.streams.world import World
@@ -272,3 +274,30 @@ def a_relay_dies_under_load():
     world.rest(busy="ac")
     world.rest()
     assert world.network.relayed > 2 and len(payloads(world, "c")) > 2
+
+
+def votes_that_came_before_their_epoch_are_asked_for_again():
+    """c and d get the votes, then the protocols, and last each other's word, on which they enter."""
+    world = World.running("mixed-6")
+    world.crash("cd")
+    world.change(name="mixed-6", source=mixed(6, 1, 1).replace("mixed", "other"), via="abef")
+    world.run(1)
+    world.drop(lambda _sender, receiver, message: receiver in "ef" and is_vote(message))
+    call = world.send("a", wait=1)
+    world.kill("ef")
+    assert call.id and not world.who_has(call.payload)
+    world.rest()
+    assert world.who_has(call.payload) == "abcd"
+
+
+def a_stream_that_only_the_dead_could_vouch_for_is_not_shown_for_ever():
+    """Only d, which is new, has heard of c's stream. Its word alone convinces nobody."""
+    world = World()
+    world.certify("abc", "two-crashes-3")
+    world.start("c")
+    world.run(1)
+    world.change("abcd", "liar-4", via="c")
+    world.run(1)
+    world.kill("c")
+    world.rest()
+    idle(world)

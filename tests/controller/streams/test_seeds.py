@@ -32,7 +32,9 @@ def test_every_promise_holds_when_restores_and_changes_come_together(first):
     assert counts["image starts"] and counts["renewed keys"] and counts["changes"]
 
 
-@pytest.mark.parametrize("seed", [5048788, 6006136, 7042497, 7045749, 7065826, 7072408, 7090311])
+@pytest.mark.parametrize(
+    "seed", [5048788, 6006136, 7042497, 7045749, 7065826, 7072408, 7090311, 9159982, 9196623]
+)
 def test_the_seeds_that_sweeps_have_failed(seed):
     assert simulate(seed)["delivery"]
 

@@ -117,7 +117,10 @@ class Listing:
             link.wake()
 
     def overlooked(self, link: Link) -> list[StreamState]:
-        """The next streams that the peer should list by now. It may have had no room for the hearsay."""
+        """The next streams that the peer should list by now. It may have had no room for the hearsay.
+
+        Only an honest set that is in reach can convince it, so without one nothing is repeated.
+        """
         context, found = self._context, []
         for stream in link.unlisted:
             epoch, listers = context.epochs[stream.epoch], context.listers(stream)
@@ -127,8 +130,9 @@ class Listing:
                 for peer, count in context.in_reach(context.counts(row)).items()
                 if count
             ]
-            is_open = stream.epoch >= context.folder.closed
-            if context.is_honest(stream.epoch, holders) or (is_open and epoch.is_quorum(epoch.mask(listers))):
+            is_needed = stream.epoch >= context.folder.closed and epoch.is_quorum(epoch.mask(listers))
+            witnesses = context.in_reach(dict.fromkeys(listers, 1)) if is_needed else holders
+            if context.is_honest(stream.epoch, witnesses):
                 found.append(stream)
         return sorted(found, key=lambda stream: stream.order)[:_REPEATS]
 

@@ -97,6 +97,8 @@ class Voting:
                 for link in context.links:
                     if link.peer not in before:
                         self.repeat(link, slots.row)
+                if slots.dropped:  # Its rules have not run, if the member has only now entered its epoch.
+                    context.mark_dirty(slots.row)
             else:
                 self._leave(slots.row)
         for key, _ in context.store.scan(rows.INSTANCE):
