@@ -72,6 +72,9 @@ Seeds 9100000 to 9199999 ran on 36e318bc, and two failed. Both were the machine'
 I had suspected the loose slots for the first, since its group has crashes beside liars. They played no part.
 For the second, counting only a quorum that is in reach would be simpler. But once a liar has left, the correct members that remain may be the only ones who can show a peer its stream.
 
+One failure from another run is open, as an expected failure in the tests: `--group lying-pair --upheaval --first 1051`. In a group of four, a member is shown as `recovering` while another is down.
+Only those two have an old batch. `Witnesses._lacks` counts the absent one towards what a third member is sure to get, so that member keeps doubting the one that is present. That count is deliberate, since a peer may rely on what a lost folder had, so dropping it needs an argument of its own.
+
 ## The size
 
 The controller has 14,700 lines against an aim of 9,500. Of those, 4,500 are blank, imports or docstrings. A search found no unused function, and one duplicate worth removing.

@@ -6,6 +6,7 @@ import pytest
 
 from testbed.streams.designs import WEIGHTS
 from testbed.streams.fate import simulate
+from testbed.streams.judge.record import Violation
 from testbed.streams.upheaval import Upheaval
 
 
@@ -53,3 +54,8 @@ def test_a_seed_tells_the_same_story_twice():
     for story in stories:
         simulate(3, group="liar-4", transcript=story.append, shows_frames=True)
     assert stories[0] == stories[1] and any("Vote" in line for line in stories[0])
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="a known issue in the README")
+def test_a_batch_that_needs_an_absent_peer_keeps_nobody_recovering():
+    assert Upheaval(1051, group="lying-pair").run()["delivery"]
