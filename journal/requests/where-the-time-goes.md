@@ -116,3 +116,17 @@ These are three runs each on a calm machine, of 400 groups of which two thirds f
 
 Here the machine is busy, so it must be given less to do. All but the search already takes about 600 CPU seconds, which is the whole of what a target of 20 s allows.
 With many liars, the first commit took 152 to 194 s at prices 1.17 to 1.20 times 0.7.0's, and the second did not end within 300 s, its check included.
+
+With the whole library and the bounds on slow proofs, [the fleet with many liars](../search/shapes.md#results) took 111 and 118 s, and the other 50 s. Its searches held the workers for 2,560 to 3,000 s,
+although the same searches take 656 CPU seconds one after another outside a cluster. That gap is not explained, and is the first thing to measure next.
+
+## Single requests without a network
+
+These are three runs each of `benchmarks/mixes.py` on a calm machine of 32 cores, in turn. Nothing was done for them but cheaper live runs.
+
+| | Typical, 0.7.0 | Typical, now | Slowest 1%, 0.7.0 | Slowest 1%, now |
+|---|---|---|---|---|
+| A tight budget | 1.09, 0.98, 1.13 s | 1.06, 1.00, 1.04 s | 2.86, 1.77, 2.93 s | 2.73, 1.64, 2.84 s |
+| A burst of 200 | 3.62, 3.70, 2.45 s | 3.44, 3.51, 2.40 s | 5.92, 5.48, 5.48 s | 5.54, 4.77, 5.08 s |
+
+The slowest nearly all ask for `byzantine:2` and `crash:3` together. The dearest answer of a burst was 10.5, 18.4 and 15.8% over its record, against 9.2, 11.1 and 9.2%.

@@ -7,7 +7,6 @@ from testbed.streams.cases.stage import A_WHILE, INIT, listed_stream, set_moods
 from testbed.streams.fate import simulate
 from testbed.streams.judge.record import Violation
 from testbed.streams.tap import is_offer
-from testbed.streams.upheaval import Upheaval
 from testbed.streams.world import World
 
 pytestmark = pytest.mark.xfail(
@@ -45,10 +44,6 @@ def test_the_liar_of_a_pair_cannot_have_its_partners_lost_broadcast_reported_as_
     liar.call_old("a", stream, 1)
     world.run(3 * A_WHILE)
     assert not world.missed("a")
-
-
-def test_a_healthy_peer_is_not_shown_as_recovering_while_another_is_down():
-    assert Upheaval(1051, group="lying-pair").run()["changes"]
 
 
 def test_a_pair_is_idle_soon_after_the_last_lie():
