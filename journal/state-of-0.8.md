@@ -24,6 +24,8 @@ This page lists what is unfinished, and where the remaining steps are. Delete it
 
 ## Leads
 
+- A resumed refill knows a file by its name, size, time and inode, and not by its contents. Name, size and time alone once matched on two replicas, and the refill then failed for ever. That fix has had no second reader.
+- The script for a full disk that disputes a sound protocol no longer runs, and needs a port.
 - An `impossible` that a withdrawn build gave is not retracted. A kept preparation depends on theorems that are in no build, so each upgrade must drop that table.
 - `fleet` and `study` have not been recorded as commands under faults, though batches have.
 

@@ -7,6 +7,7 @@ from collections import Counter
 from contextlib import closing
 from functools import partial
 from pathlib import Path
+from unittest.mock import Mock
 
 import psutil
 import pytest
@@ -18,6 +19,7 @@ from rbfoundry.ledger.timing import PATIENCE_TICKS
 from rbfoundry.net.credentials import Role
 from rbfoundry.net.ledger_wire import Loan
 from rbfoundry.replica import backups, drafts, incarnation, snapshots
+from rbfoundry.replica.snapshots import Lender
 from testbed.ledger.memory import MemoryDisk
 from testbed.ledger.rig import ALL, read
 from testbed.ledger.world import World
@@ -190,3 +192,16 @@ def test_a_follower_is_named_to_lend_and_the_log_is_kept_for_the_one_that_copies
         world.run(0.01)
     assert source not in (index, leader.machine.index)
     assert leading.oldest_needed(PATIENCE_TICKS) <= leader.machine.log.base.op
+
+
+def test_a_replicas_own_file_is_not_taken_for_one_that_its_lender_wrote_in_the_same_instant(tmp_path):
+    theirs, own = tmp_path / "theirs", tmp_path / "own"
+    for folder in theirs, own:
+        folder.mkdir()
+        (folder / "000015.sst").write_text(folder.name[:3])
+        os.utime(folder / "000015.sst", ns=(10**18, 10**18))
+    volume = Mock(folder=tmp_path)
+    volume.table.copy_to = theirs.rename
+    loan = Lender(volume, Mock()).lend(Mock(), Mock(), as_rows=False)
+    (draft := drafts.Draft(tmp_path / "draft")).make_ready(loan, 3, own)
+    assert draft.missing == {"000015.sst": 3}

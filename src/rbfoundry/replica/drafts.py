@@ -1,7 +1,7 @@
 """The files that a copy of a replica's state has gathered, so that it can go on after an interruption.
 
 Table files never change, and a later snapshot of the same replica shares nearly all of them. A file is known
-by its name, its size and the time at which it was written, and its copy gets that time only once it is
+by its name, its size and a stamp that its lender gives it. Its copy gets that stamp as its time once it is
 synced. RocksDB also tests each file's id against the manifest as it opens it, so a wrong file is damage.
 """
 

@@ -57,7 +57,7 @@ class Lender:
             table.copy_to(folder)
             found = {file.name: file.stat() for file in os.scandir(folder)}
             rows, files = None, {name: stat.st_size for name, stat in found.items()}
-            written = {name: stat.st_mtime_ns for name, stat in found.items() if name.endswith(".sst")}
+            written = {name: _stamp(stat) for name, stat in found.items() if name.endswith(".sst")}
         meta = self._volume.meta
         loan = Loan(folder.name, identity, applied, files, meta.history, written, meta.view)
         self._lent[loan.name] = _Lent(loan, time.monotonic(), rows)
@@ -101,6 +101,11 @@ class Lender:
 
     def _delete(self, name: str) -> None:
         shutil.rmtree(self._volume.folder / name, ignore_errors=True)
+
+
+def _stamp(file: os.stat_result) -> int:
+    """Replicas write files of one name and size within one tick of the clock, so the inode is added."""
+    return file.st_mtime_ns + 1 + file.st_ino % 1_000_000
 
 
 def _chunk(path: Path, offset: int) -> bytes:
