@@ -6,8 +6,8 @@ asked once for each set of fault models. Every answer is proved again.
 
 import click
 
-from benchmarks.records import ask
-from benchmarks.search import Request
+from benchmarks.search.records import ask
+from benchmarks.search.sizes import Request
 
 HARDEST = (
     Request(9, "byzantine:2 crash:3", None, 70),

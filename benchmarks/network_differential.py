@@ -2,7 +2,9 @@
 
     python -m benchmarks.network_differential
 
-Each case has a key of its own. Exits with 1 on any disagreement, or if no case would catch one of the traps.
+All three get 100,000 near-miss plans for small, uneven networks, and the two checkers also get 3,000 edits of
+plans for up to 16 nodes. Each case has a key of its own. Exits with 1 on any disagreement, or if no case
+would catch one of the traps, which tests/check/test_networks.py also plants for the accounts to refuse.
 """
 
 import os

@@ -12,8 +12,8 @@ from collections.abc import Iterator
 
 import click
 
-from benchmarks.records import Answer, ask
-from benchmarks.search import Request
+from benchmarks.search.records import Answer, ask
+from benchmarks.search.sizes import Request
 
 
 def drawn(rng: random.Random) -> Iterator[Request]:

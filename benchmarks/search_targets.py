@@ -23,8 +23,8 @@ from pathlib import Path
 import click
 
 from benchmarks.grid import drawn_requests
-from benchmarks.records import Answer, ask
-from benchmarks.search import Request, save
+from benchmarks.search.records import Answer, ask
+from benchmarks.search.sizes import Request, save
 from rbfoundry.language.theorems import lower_bound
 from rbfoundry.search.goal import Goal
 

@@ -22,8 +22,8 @@ from statistics import fmean, median_high
 import click
 from msgspec.structs import replace
 
-from benchmarks.network_requests import drawn_request
-from benchmarks.ratios import by_family, speed_up
+from benchmarks.search.network_requests import drawn_request
+from benchmarks.search.ratios import by_family, speed_up
 from rbfoundry.core.problem import Problem
 from rbfoundry.search.goal import Limits
 from rbfoundry.search.plans.shapes.library import Library, Shelf, shipped
@@ -33,7 +33,6 @@ from rbfoundry.search.plans.tactics import PlanTactics
 HELD_OUT = {"new networks": 26, "new sizes": 13, "new faults": 10}
 WITHOUT = {
     "no-traces": PlanTactics(moves_traces=False),
-    "no-walk": PlanTactics(walk_odds=0),
     "no-likeness": PlanTactics(likeness=-1),
     "no-kindred-shelves": PlanTactics(enough_shapes=1),
 }

@@ -5,7 +5,7 @@ python -m benchmarks.threshold_policy compare [ARM...]
 
 The budgets come from untrained searches alone: what half of them reach in 3 s. Each search is alone, with no
 library and no seed. A find counts once the checker has verified it, and that time counts too.
-An ARM is `all`, `no-traces`, or heads joined by `+`, such as `nets+searches`.
+An ARM is `all`, `no-traces`, or heads joined by `+`, such as `excursions+searches`.
 `python -m benchmarks.training` trains the shipped tables on `training_notes`.
 """
 
@@ -23,9 +23,9 @@ from random import Random
 import click
 from msgspec.structs import replace
 
-from benchmarks.ratios import by_family
-from benchmarks.search import Request, cores_option, finds_in, per_answer
-from benchmarks.threshold_requests import KINDS, drawn_request
+from benchmarks.search.ratios import by_family
+from benchmarks.search.sizes import Request, cores_option, finds_in, per_answer
+from benchmarks.search.threshold_requests import KINDS, drawn_request
 from rbfoundry.check import check
 from rbfoundry.core.verdict import Outcome
 from rbfoundry.language.parse import parse

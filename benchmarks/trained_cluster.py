@@ -23,11 +23,11 @@ import msgspec
 import psutil
 from msgspec.structs import replace
 
-from benchmarks import network_requests, threshold_requests
-from benchmarks.ratios import by_family
+from benchmarks.search import network_requests, threshold_requests
+from benchmarks.search.ratios import by_family
 from rbfoundry import api
 from rbfoundry.client import Client
-from rbfoundry.explain.learning import advantage_in_words
+from rbfoundry.explain.learning import advantage_in_words, speed_up_in_words
 from rbfoundry.search.plans.solving import solve
 from rbfoundry.search.policy.families import threshold_family
 from rbfoundry.worker.turns import SLICE_SECONDS
@@ -261,6 +261,21 @@ def networks(stages, requests, workers, seconds) -> None:
             )
             click.echo(f"{by_family(rows)}\nCut off: {cut_off[0]} without learning, and {cut_off[1]} with it")
             click.echo(learning.status().learner.learning.shapes)
+
+
+@main.command()
+@click.option("--requests", default=300)
+@click.option("--workers", default=2)
+@click.option("--library/--no-library", default=True, help="Without one, the curve should stay at 1.")
+def curve(requests, workers, library) -> None:
+    """A cluster starts with no shapes and serves new networks. Prints its own curve, as `status` has it."""
+    with (
+        cluster(workers, "tuned", library="--library" if library else "--no-library") as (client, _),
+        ThreadPoolExecutor(workers) as pool,
+    ):
+        list(pool.map(client.search, (on_network("training", number)[0] for number in range(requests))))
+        for point in client.status().learner.learning.shapes.curve:
+            click.echo(f"by plan {point.plans}, in {point.races} races: {speed_up_in_words(point)}")
 
 
 @main.command()

@@ -1,7 +1,7 @@
 # Journal
 
 Each file records one design decision: the problem, the options with their numbers, what failed, and the reason for the choice. An entry
-describes the code as it was when the entry was written. The [manual](../README.md#manual) describes today's product.
+describes the code as it was when the entry was written. The [manual](../docs/README.md) describes today's product.
 
 | Folder | Subject | Start with |
 |---|---|---|
@@ -15,13 +15,14 @@ describes the code as it was when the entry was written. The [manual](../README.
 | [serving](serving) | HTTP, commands and starting processes | [A plain start](serving/plain-start.md) |
 | [testing](testing) | Fault tests, and timings of releases | [Testing the promises from outside](testing/chaos.md) |
 
-[bugs](bugs) has a note on each bug that was found, under a name that describes it. [What 0.8.0 still needs](state-of-0.8.md) lists the unfinished designs.
+[bugs](bugs) has a note on each bug that was found, under a name that describes it. The scripts that showed them are no longer in the tree: a note cites its script with the last commit that has it, and `git show COMMIT:PATH` prints it. [What 0.8.0 leaves open](open-in-0.8.md) lists the goals that were not reached. [Why the source has 108,000 lines](size-of-the-source.md) says what each package is for, and what a smaller one would cost.
 
 ## Requests
 
 - [Lower bounds, and carrying a protocol to another size](requests/bounds-and-resizing.md)
 - [What a burst of 200 requests cannot do without](requests/burst-roofline.md)
 - [Where a fleet's time goes](requests/where-the-time-goes.md)
+- [A fleet on one machine](requests/a-fleet-on-one-machine.md)
 - [What a burst waits for](requests/bursts.md)
 - [What the ledger decides](requests/catalog.md)
 - [A request closes when it is decided](requests/closing-requests.md)
@@ -43,6 +44,8 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [What it costs that trouble never becomes an answer](requests/trouble-costs-time.md)
 - [What a request waits for once its search is over](requests/waiting-for-proofs.md)
 - [What one group costs the parts that there is only one of](requests/serial-costs.md)
+- [The scheduler's finer rules, and their reasons](requests/scheduler-rules.md)
+- [Why a fleet's writes queued, and everybody behind them](requests/write-queue.md)
 - [One pipeline for sizes and networks](requests/one-pipeline.md)
 - [Handing out whole groups as tasks](requests/whole-groups.md)
 - [When and where a winner is run](requests/winners-live-run.md)
@@ -78,6 +81,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [Training the policy in a cluster](search/training-in-a-cluster.md)
 - [What 30 minutes of training give a real cluster](search/trained-cluster.md)
 - [Learning shapes in a running cluster](search/shapes-in-a-cluster.md)
+- [Finer points of the search](search/finer-points.md)
 - [Forgetting a verdict without reading the whole ledger](search/learner-forgetting.md)
 - [Requests that may rely on the origin's signature](search/signed-requests.md)
 
@@ -105,6 +109,9 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [Checkpoints for sharded checks](proof/shard-checkpoints.md)
 - [Checking protocols that rest on the origin's signature](proof/signed-protocols.md)
 - [Rules and traces for another implementation](proof/portable-rules-and-traces.md)
+- [Proofs of the lower bounds](proof/bounds.md)
+- [Why a check is complete](proof/why-a-check-is-complete.md)
+- [The re-checker's methods, and how the two checkers are compared](proof/recheck-methods.md)
 
 ## Networks
 
@@ -177,6 +184,9 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [The holes of the last long sweep, and seeds that look for their like](controller/streams-sweeps.md)
 - [A second reading of the pair's rules, the judges and the limits](controller/streams-second-reading.md)
 - [Retiring a key in a pair beside a liar](controller/streams-retiring.md)
+- [Signed marks, and a broadcast that outlives its epoch](controller/streams-last-holes.md)
+- [Which of the controller's choices can break a promise](controller/streams-choices.md)
+- [Refuting the last changes to the rules, and the limits](controller/refuting.md)
 - [Moving data folders to the machine with streams](controller/streams-migration.md)
 - [The operator's side of the machine with streams](controller/streams-operator.md)
 - [An exhaustive model of the stream rules](controller/streams-model.md)
@@ -196,6 +206,8 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [Closing the list of harmless text](live/inventory-harmless-shapes.md)
 - [Networks from a sheet of links](live/inventory-links.md)
 - [Reading an inventory without guessing](live/inventory-reading.md)
+- [Every question about an inventory, and every harmless shape](live/inventory-questions.md)
+- [What a live run does, in detail](live/what-a-live-run-does.md)
 - [Drills side by side, one to a bit](live/live-drills-side-by-side.md)
 - [Keeping a live run's processes](live/kept-processes.md)
 - [What a live run costs](live/live-run-cost.md)
@@ -209,11 +221,13 @@ describes the code as it was when the entry was written. The [manual](../README.
 
 ## Serving
 
+- [Finer points of the interfaces](serving/finer-points.md)
 - [Where a command's time goes](serving/command-latency.md)
 - [Who holds a waiting call, and what a first answer loads](serving/held-by-the-ledger.md)
 - [The HTTP API, tokens and the console](serving/http-api.md)
 - [HTTP by libraries, and a gate before every port](serving/http-libraries.md)
 - [The coordinator's HTTP server](serving/http-server.md)
+- [Why six modules are in C](serving/native-modules.md)
 - [Shortening the import chains](serving/import-chains.md)
 - [A plain start, and one way to fork](serving/plain-start.md)
 - [Starting forty processes for a tenth of a second of search](serving/start-up.md)
@@ -233,19 +247,23 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [Liars that falsify what follows pruning and changes](testing/cunning-liars.md)
 - [Faults that missed their mark](testing/faults-that-missed.md)
 - [A fifth reading of the controller: wrong clocks, rights, and upgrades under load](testing/fifth-reading-of-the-controller.md)
-- [Figures of releases 0.4.0 and 0.5.0](testing/figures-of-earlier-releases.md)
+- [Figures of releases 0.4.0 to 0.7.0](testing/figures-of-earlier-releases.md)
 - [A fourth reading of the controller's tests, and of its status query](testing/fourth-reading-of-the-controller.md)
+- [The last check of 0.8.0](testing/last-check-of-0.8.md)
+- [The promises of 0.8.0, and what checks each under faults](testing/promises-of-0.8.md)
 - [The last check of the controllers after the round of fixes](testing/last-check-of-the-controllers.md)
 - [The last check of the promises before 0.6.0](testing/last-check-of-the-promises.md)
 - [Scripts of the ledger's known bugs that needed a port](testing/ledger-ported-scripts.md)
 - [A second reading of moves, probes and restarts](testing/operations-review.md)
+- [Scripts of the known bugs that needed a port](testing/ported-scripts.md)
 - [The main job on each Python](testing/pythons.md)
 - [Recording the controller with streams on real processes](testing/recording-the-streams.md)
-- [0.3.0 against 0.4.0, side by side](testing/release-timing.md), and 0.5.0 against 0.6.0
+- [0.3.0 against 0.4.0, side by side](testing/release-timing.md), 0.5.0 against 0.6.0, and 0.8.0 against 0.7.0 and the baseline
 - [A second reading of the tests that changed after 0.4.0](testing/review-of-changed-tests.md)
 - [A review of loosened tests, unexplained failures and ports that were made from names](testing/review-of-loosened-tests.md)
 - [A review of the checker's new orders, the shortcuts for speed, and changed tests](testing/review-of-orders-and-shortcuts.md)
 - [A second reading of the tests that were ported or loosened for 0.6.0](testing/review-of-ported-tests.md)
+- [A second reading of the last changes to the tests of 0.8.0](testing/review-of-the-last-changes.md)
 - [A second reading of the tests that changed with the machine of streams](testing/review-of-the-switch.md)
 - [A second review of the judges and the changed tests](testing/second-review-of-the-judges.md)
 - [A simulator and a judge for the controller on hash chains](testing/simulator-for-hash-chains.md)

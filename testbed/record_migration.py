@@ -26,7 +26,7 @@ from pathlib import Path
 
 import msgspec
 
-from rbfoundry.cli.commands.node import load_member
+from rbfoundry.cli.commands.controllers.node import load_member
 from rbfoundry.controller.controller import Controller
 
 OPTIONS = "--history", 4, "--urgent", "ALARM", "--expire", "open=30"

@@ -26,12 +26,12 @@ DESIGNS = {
     # Finds are still proved while a request waits for its live run, and may cost it its winner.
     "moving-front": [("coordinator/sizes/search.py", "any(other.is_closing for", "any(False for")],
     # A winner is run only when its search has ended, or early however many problems there are.
-    "late-live": [("coordinator/sizes/search.py", "left <= moment.roomy * policy.HEAD_START", "left <= 0")],
+    "late-live": [("coordinator/sizes/waiting.py", "left <= moment.roomy * policy.HEAD_START", "left <= 0")],
     "always-early": [("coordinator/policy.py", "ROOMY_WORKERS = 8", "ROOMY_WORKERS = 0")],
     # A problem that is far from its bound gets no more time than any other.
     "short-stretch": [("coordinator/policy.py", "TIME_LIMIT + TIME_LIMIT_GROWTH * gap", "TIME_LIMIT")],
     # On a crowded cluster, every size is searched by itself, and none waits for a smaller one's search.
-    "no-following": [("coordinator/sizes/search.py", "if may_follow and", "if False and")],
+    "no-following": [("coordinator/sizes/waiting.py", "= may_follow and", "= False and")],
     # A search gets any free worker, and one that has a job keeps its search.
     "no-return": [
         ("coordinator/sizes/staffing.py", "workers.holders.get(problem_id, {})", "{}"),

@@ -25,10 +25,10 @@ from pathlib import Path
 import uvloop
 from msgspec.structs import replace
 
-from rbfoundry.cli.proofs import prove_bundle
 from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.group import Member, make_group
 from rbfoundry.controller.links import Links
+from rbfoundry.controller.proving import prove_bundle
 from rbfoundry.core.model import Model
 
 PACKET_BYTES, HEADER_BYTES = 1448, 66

@@ -22,7 +22,7 @@ from types import SimpleNamespace
 
 import uvloop
 
-import rbfoundry.cli.commands.node  # noqa: F401 - so that its memory is that of `rbfoundry node`
+import rbfoundry.cli.commands.controllers.node  # noqa: F401 - so that its memory is that of `rbfoundry node`
 from rbfoundry.controller.bundle import load_bundle
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.controller import Controller

@@ -27,9 +27,9 @@ from rbfoundry import api
 from rbfoundry.catalog import commands
 from rbfoundry.catalog.application import Catalog
 from rbfoundry.catalog.records import Evidence, VerdictRecord
+from rbfoundry.cluster.clients import CatalogClient
 from rbfoundry.learner.process import PAGE
 from rbfoundry.learner.student import Student
-from rbfoundry.net.clients import CatalogClient
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout
 from rbfoundry.system.processes import allow_many_files

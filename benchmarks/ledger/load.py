@@ -26,7 +26,7 @@ from benchmarks.ledger.large import key_of, new_verdicts, real_verdicts, sample_
 from rbfoundry.catalog import commands
 from rbfoundry.catalog.application import Catalog
 from rbfoundry.catalog.records import VerdictRecord, decode, encode
-from rbfoundry.net.clients import CatalogClient
+from rbfoundry.cluster.clients import CatalogClient
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout
 from testbed.ledger.rig import ALL, Rig

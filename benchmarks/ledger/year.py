@@ -1,11 +1,13 @@
 """What a ledger costs as it grows: five replica processes on each table that `large.py` has left in FOLDER.
 
-Single failures arrive at 10,000 a minute throughout, and look-ups of random keys fill the leader's cache.
+Single failures arrive at 10,000 a minute throughout, and rounds of look-ups fill the leader's cache.
+Memory is that of the largest replica at its peak, with what RocksDB's cache and unflushed writes then held.
 A takeover is a new coordinator's claim and its listing of the open work. The backup and the refill are each
 interrupted halfway, and need room for a second copy of the table.
 """
 
 import asyncio
+import multiprocessing
 import os
 import random
 import shutil
@@ -13,6 +15,7 @@ import tempfile
 import time
 from collections.abc import Awaitable
 from contextlib import closing, suppress
+from functools import partial
 from pathlib import Path
 
 import click
@@ -22,6 +25,7 @@ import uvloop
 from benchmarks.ledger import large
 from benchmarks.ledger.load import connect, percentiles
 from rbfoundry.catalog import commands
+from rbfoundry.ledger.storage.table import RocksTable
 from rbfoundry.net.credentials import Role
 from rbfoundry.net.layout import Layout
 from rbfoundry.replica.backups import back_up
@@ -29,6 +33,18 @@ from rbfoundry.upgrade import UpgradingCatalog
 from testbed.ledger.rig import ALL, Rig
 
 RATE = 10_000 / 60
+GAUGES = "block-cache-usage", "size-all-mem-tables"
+
+
+def report_to(gauges) -> None:
+    """The replica notes what RocksDB holds after each write."""
+    write = RocksTable.write
+
+    def noting(table: RocksTable, changes) -> None:
+        write(table, changes)
+        gauges[:] = [table._db.property_int_value(f"rocksdb.{name}") for name in GAUGES]
+
+    RocksTable.write = noting
 
 
 def bytes_in(folder: Path) -> int:
@@ -46,7 +62,12 @@ class Year:
         self.layout = Layout(rig.credentials, tuple(rig.addresses), ())
         self.client = connect(self.layout, Role.COORDINATOR)
         self.waits: list[float] = []
-        self.saved = self.memory = self.descriptors = 0
+        self.saved, self.memory, self.descriptors = 0, (0, 0, 0), 0
+        self.gauges = {number: multiprocessing.RawArray("q", len(GAUGES)) for number in ALL}
+
+    def start(self, *numbers: int) -> None:
+        for number in numbers:
+            self.rig.start(number, prepare=partial(report_to, self.gauges[number]))
 
     async def write(self) -> None:
         worker = connect(self.layout, Role.WORKER)
@@ -68,22 +89,23 @@ class Year:
 
     async def watch(self) -> None:
         while await asyncio.sleep(0.2, True):
-            for child in self.rig.processes.values():
+            for number, child in self.rig.processes.items():
                 with suppress(psutil.Error):
                     process = psutil.Process(child.pid)
-                    self.memory = max(self.memory, process.memory_info().rss)
+                    self.memory = max(self.memory, (process.memory_info().rss, *self.gauges[number]))
                     self.descriptors = max(self.descriptors, process.num_fds())
 
     async def phase(self, name: str, work: Awaitable[object]) -> None:
-        self.waits, self.memory, self.descriptors = [], 0, 0
+        self.waits, self.memory, self.descriptors = [], (0, 0, 0), 0
         began, before = time.monotonic(), await self.leader()
         await work
         seconds = time.monotonic() - began
         await asyncio.sleep(1)
         lead = "stayed" if await self.leader() == before else "moved"
+        memory, cache, unflushed = (size >> 20 for size in self.memory)
         print(
             f"  {name}: {seconds:.2f} s; saves {percentiles(self.waits)}; the lead {lead}; "
-            f"at most {self.memory >> 20} MiB and {self.descriptors} descriptors",
+            f"{memory} MiB ({cache} cache, {unflushed} unflushed) and {self.descriptors} descriptors",
             flush=True,
         )
 
@@ -95,12 +117,12 @@ class Year:
 
     async def look_up(self, count: int) -> None:
         async def some() -> None:
-            for writer in random.choices(large.writers(0, self.count), k=count // 4):
+            for writer in random.choices(large.writers(0, self.count), k=count // 50):
                 key = large.key_of(writer, random.randrange(large.LOT))
                 if (await self.client.query(commands.ShowKey(key))).key != key:
                     raise RuntimeError(f"the ledger gave the wrong record for {key}")
 
-        await asyncio.gather(*(some() for _ in range(4)))
+        await asyncio.gather(*(some() for _ in range(50)))
 
     async def take_over(self) -> None:
         seen = (await self.client.query(commands.GetChanges(None, leading=False))).leader
@@ -112,7 +134,7 @@ class Year:
     async def fail_over(self) -> None:
         self.rig.kill(leader := (await self.leader())[0])
         await self.client.query(commands.GetTotals())
-        self.rig.start(leader)
+        self.start(leader)
 
     async def halfway(self, folder: Path) -> None:
         while bytes_in(folder) < self.size // 2:
@@ -127,9 +149,9 @@ class Year:
 
     async def refill(self) -> None:
         emptied = (await self.leader())[0] % len(ALL) + 1
-        self.rig.kill(emptied), await asyncio.to_thread(self.rig.wipe, emptied), self.rig.start(emptied)
+        self.rig.kill(emptied), await asyncio.to_thread(self.rig.wipe, emptied), self.start(emptied)
         await self.halfway(self.rig.folders[emptied - 1])
-        self.rig.kill(emptied), self.rig.start(emptied)
+        self.rig.kill(emptied), self.start(emptied)
         await self.settle()
 
     async def settle(self) -> None:
@@ -138,7 +160,7 @@ class Year:
 
     async def run(self, look_ups: int, copies: bool) -> None:
         began = time.monotonic()
-        self.rig.start(*ALL)
+        self.start(*ALL)
         await self.settle()
         print(
             f"{self.count:,} verdicts in {self.size / 1e9:.2f} GB started in {time.monotonic() - began:.1f} s"
@@ -147,7 +169,8 @@ class Year:
             tasks = group.create_task(self.write()), group.create_task(self.watch())
             await asyncio.sleep(3)
             await self.phase("calm", asyncio.sleep(20))
-            await self.phase(f"{look_ups:,} look-ups", self.look_up(look_ups))
+            for _ in range(4):
+                await self.phase(f"{look_ups:,} look-ups", self.look_up(look_ups))
             for name, work in [("takeover", self.take_over), ("failover", self.fail_over)] * 3:
                 await self.phase(name, work())
                 await self.settle()
@@ -170,7 +193,7 @@ class Year:
 @click.command(help=__doc__)
 @click.argument("folder", type=click.Path(file_okay=False, exists=True, path_type=Path))
 @click.argument("counts", type=int, nargs=-1, required=True)
-@click.option("--look-ups", default=10_000, show_default=True)
+@click.option("--look-ups", default=10_000, show_default=True, help="In each of four rounds.")
 @click.option("--copies/--no-copies", default=True, help="Also time a backup and a refill.")
 def main(folder: Path, counts: tuple[int, ...], look_ups: int, copies: bool) -> None:
     async def run(rig: Rig, count: int) -> None:

@@ -12,9 +12,9 @@ from rbfoundry import api
 from rbfoundry.catalog.commands import PlanListing
 from rbfoundry.catalog.records import Evidence, costs_of, decode, encode
 from rbfoundry.catalog.requests.origins import prepared_or_refused
+from rbfoundry.cluster.messages import Find
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.tariff import Limits
-from rbfoundry.net.messages import Find
 from rbfoundry.search.plans.solving import solve
 from rbfoundry.worker.tasks import prove_all
 

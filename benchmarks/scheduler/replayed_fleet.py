@@ -4,7 +4,7 @@
 
 The command, the coordinators and the ledger are real, and so are each worker's loop and tasks. A worker only
 sleeps in place of computing, one thing at a time, and hands in recorded plans and proofs. So this shows what
-the central roles allow.
+the central roles allow. Meanwhile other engineers ask for the recording's last one-offs, one each.
 """
 
 import asyncio
@@ -13,36 +13,42 @@ import json
 import logging
 import multiprocessing
 import os
+import re
 import resource
 import secrets
+import string
 import subprocess
 import sys
 import tempfile
 import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 
 import click
+import msgspec
 import psutil
 import uvloop
 
 from benchmarks.mixes import Cluster, command
-from benchmarks.network_fleet import write_fleet
+from benchmarks.network_fleet import Group, write_fleet
 from benchmarks.scheduler.accounts import CpuTimes
 from benchmarks.scheduler.recording import Recorded, plan_in, recording
 from benchmarks.scheduler.stand_ins import seconds_until
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import LiveJob, Prepared, PrepareJob, decode
+from rbfoundry.client import Client
+from rbfoundry.cluster.clients import CatalogClient, CoordinatorClient
+from rbfoundry.cluster.messages import Lead, Policy
 from rbfoundry.core.problem import Problem
 from rbfoundry.live import OriginPlan, run_plans
-from rbfoundry.net.clients import CatalogClient, CoordinatorClient
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Address, Layout
-from rbfoundry.net.messages import Lead, Policy
 from rbfoundry.worker import jobs, pace, preparing, process
 from rbfoundry.worker.offload import Offload
 from rbfoundry.worker.session import LeaseOver, Session
@@ -51,6 +57,8 @@ from rbfoundry.worker.turns import OriginSearcher, Slice
 
 EACH_PROCESS = 125
 PRICE_SECONDS, AUDIT_SECONDS = 0.03, 1.5
+OTHERS, EVERY_SECONDS = 10, 2.0
+_NODE = re.compile(r"\b[c-z](?=\d{5}\b)")
 
 
 class Core(Offload):
@@ -64,6 +72,33 @@ class Core(Offload):
         with pace.current().delegated():
             async with self._busy:
                 await asyncio.sleep(seconds)
+
+
+def _renamed(prepared: Recorded, question: api.Question) -> Prepared:
+    text = msgspec.json.encode(decode(prepared.result, Prepared)).decode()
+    return msgspec.json.decode(_NODE.sub(_NODE.search(question.network)[0], text), type=Prepared)
+
+
+def add_copies(folder: Path, groups: int, copies: int) -> None:
+    """Keep so many groups of the inventory, and repeat them under other names."""
+    head, *rows = (folder / "fleet.csv").read_text().splitlines()
+    rows, lines = [row.rpartition(",")[0] for row in rows if int(row.split(",")[0].split()[1]) < groups], []
+    for letter in string.ascii_lowercase[2 : 2 + copies]:
+        (folder / letter).mkdir()
+        for file in (folder / "networks").iterdir():
+            (folder / letter / file.name).write_text(_NODE.sub(letter, file.read_text()))
+        lines += (letter + _NODE.sub(letter, row).replace("networks/", f"{letter}/") for row in rows)
+    (folder / "fleet.csv").write_text("\n".join([head.rpartition(",")[0], *lines]))
+
+
+def ask_alone(client: Client, group: Group, after: float, fleet: psutil.Popen) -> float | None:
+    """Its wait, unless the fleet has ended by then."""
+    time.sleep(after)
+    if fleet.returncode is not None:
+        return None
+    began = time.monotonic()
+    client.search(api.Question(faults=group.faults, network=group.network, max_delay=group.max_delay))
+    return time.monotonic() - began
 
 
 def replay(file: Path, search_seconds: float, live_seconds: float, report: dict) -> None:
@@ -89,11 +124,10 @@ def replay(file: Path, search_seconds: float, live_seconds: float, report: dict)
             return [plan_in(one)[1:] for one in each]
 
     async def prepare(job: PrepareJob, _: str, session: Session, core: Core) -> None:
-        each = [
-            recorded.prepared[question.network, question.limits.max_delay] for _, question in job.questions
-        ]
+        asked = [question for _, question in job.questions]
+        each = [recorded.prepared[_NODE.sub("c", one.network), one.limits.max_delay] for one in asked]
         await core.spend(sum(one.seconds for one in each))
-        results = tuple(decode(one.result, Prepared) for one in each)
+        results = tuple(map(_renamed, each, asked))
         await session.write(c.SavePrepared(session.stamp, job.id, results))
 
     async def run_live(job: LiveJob, nice: int, session: Session, core: Core, folder: Path) -> None:
@@ -152,6 +186,7 @@ def _spread(seconds: Iterable[float]) -> str:
 @click.argument("file", type=click.Path(path_type=Path))
 @click.option("--workers", default=500)
 @click.option("--groups", default=400, help="At most as many as FILE was recorded for.")
+@click.option("--copies", default=1, help="Ask for each group so many times, under other names.")
 @click.option("--cores", type=int, help="For making FILE, if it does not exist.  [default: all]")
 @click.option("--search", default=0.5, help="The CPU-seconds of one origin's search.")
 @click.option("--live", default=0.7, help="The seconds of a live run.")
@@ -159,13 +194,22 @@ def _spread(seconds: Iterable[float]) -> str:
     "--strike", type=float, help="Then kill the leader, the coordinator and a tenth of the workers."
 )
 def main(
-    file: Path, workers: int, groups: int, cores: int | None, search: float, live: float, strike: float | None
+    file: Path,
+    workers: int,
+    groups: int,
+    copies: int,
+    cores: int | None,
+    search: float,
+    live: float,
+    strike: float | None,
 ) -> None:
     recording(file, groups, cores)
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        report = a_live_report(file, write_fleet(folder, groups, 0)[0].problem(), folder / "live")
+        written = write_fleet(folder, groups, 0)
+        add_copies(folder, groups := groups - 2 * OTHERS, copies)
+        report = a_live_report(file, written[0].problem(), folder / "live")
         data = folder / "data"
         up = json.loads(command("up", "--data", data, "--port", 0, "--json", "--workers", 1, "--no-restart"))
         stack.callback(command, "down", "--data", data)
@@ -180,7 +224,7 @@ def main(
             crews.append(multiprocessing.get_context("spawn").Process(target=stand_ins, args=arguments))
             crews[-1].start()
             stack.callback(crews[-1].kill)
-        (client,) = Cluster(up["addresses"], layout.credentials).clients(1)
+        client, *others = Cluster(up["addresses"], layout.credentials).clients(1 + OTHERS)
         seconds_until(lambda: len(client.status().workers) == workers)
 
         line = [sys.executable, "-m", "rbfoundry", "fleet", "fleet.csv", "--json", "--unsigned"]
@@ -191,6 +235,9 @@ def main(
             env=os.environ | {"RBFOUNDRY_TOKEN": client.token},
             stdout=subprocess.DEVNULL,
         )
+        moments = (EVERY_SECONDS * number for number in range(1, 1 + OTHERS))
+        pool = stack.enter_context(ThreadPoolExecutor(OTHERS))
+        waits = pool.map(partial(ask_alone, fleet=fleet), others, written[groups + 1 :: 2], moments)
         while fleet.poll() is None:
             times.read([fleet])
             if strike is not None and time.time() >= began + strike:
@@ -204,7 +251,9 @@ def main(
         ended = time.time()
         times.read([one for role in roles.values() for one in (role, *role.children(recursive=True))])
         requests, logged = [], list(map(json.loads, (folder / "jobs.log").read_text().splitlines()))
-        while page := client.requests(limit=100, before=requests[-1].id if requests else None):
+        while page := client.requests(
+            client.whoami().name, limit=100, before=requests[-1].id if requests else None
+        ):
             requests += page
     if fleet.returncode:
         raise click.ClickException(f"the command exited with {fleet.returncode}")
@@ -223,7 +272,8 @@ def main(
         )
     for stage, seconds in stages.items():
         click.echo(f"{len(seconds)} tasks' {stage}: {_spread(seconds)}")
-    click.echo(f"{times}\n{groups} groups on {workers} workers in {ended - began:.1f} s")
+    click.echo(f"other engineers waited: {', '.join(f'{wait:.1f}' for wait in waits if wait)} s")
+    click.echo(f"{times}\n{groups * copies} groups on {workers} workers in {ended - began:.1f} s")
 
 
 if __name__ == "__main__":

@@ -34,12 +34,12 @@ from benchmarks.mixes import Cluster, command
 from rbfoundry import api
 from rbfoundry.__main__ import main as rbfoundry
 from rbfoundry.catalog.commands import GetChanges, Join
+from rbfoundry.cluster import timing
+from rbfoundry.cluster.clients import CatalogClient, CoordinatorClient
+from rbfoundry.cluster.messages import JobReport, Lead, Orders, Poll, Polled, Work
 from rbfoundry.coordinator.process import Coordinator
-from rbfoundry.net import timing
-from rbfoundry.net.clients import CatalogClient, CoordinatorClient
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Address, Layout
-from rbfoundry.net.messages import JobReport, Lead, Orders, Poll, Polled, Work
 from rbfoundry.net.transport import Unreachable
 
 EACH_PROCESS, ENGINEERS, LONGEST_MS = 500, 20, 1000

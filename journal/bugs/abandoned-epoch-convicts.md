@@ -19,4 +19,4 @@ it.
 **Second fix.** A start whose files go further than its folder drops the stored certificates that they contradict, unless it has seen an epoch begin under one (`machine/discarding.py`). It takes a restart, because those certificates may have numbered keys and lanes.
 A SIGHUP is refused with that advice. Files of the same number are still refused, since either may be the discarded one.
 
-**Tests.** `tests/controller/machine/test_discarding.py`, and the first test of `tests/controller/runtime/test_retired_reports.py`, which now restarts the member.
+**Tests.** `tests/controller/machine/test_discarding.py`, and the first test of `tests/controller/runtime/test_floods.py`, which now restarts the member.

@@ -5,7 +5,7 @@ Status: fixed
 Rank 1. Found by the testing of controllers under faults.
 
 **How it showed.** The node was paused for 3 s. `send_all` of 301 settings, the last `breaker7=closed`, timed out. The same thread then sent `breaker7=open`, which was confirmed.
-`closed` got the higher version (`journal/bugs/scripts/nodes/abandoned_send_outranks.py`). A cut does the same to a list of 10,501 (`--cut`).
+`closed` got the higher version (`journal/bugs/scripts/nodes/abandoned_send_outranks.py` at 3b2959cd). A cut does the same to a list of 10,501 (`--cut`).
 
 **Promise.** An origin's broadcasts are delivered in the order in which it sent them, and their versions rise in that order.
 

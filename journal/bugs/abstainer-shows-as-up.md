@@ -2,7 +2,7 @@
 
 Status: fixed, but a member that has used up its rounds stays `recovering`
 
-Rank 3. Found by the testing of the fixes for controllers, on real processes ([script](scripts/programs2/abstainer_shows_as_up.py)). It came with [the fix for a second vote](second-vote-after-a-lost-folder.md): at commit 2488c30d each alarm takes 0.1 s.
+Rank 3. Found by the testing of the fixes for controllers, on real processes (script (`journal/bugs/scripts/programs2/abstainer_shows_as_up.py` at 3b2959cd)). It came with [the fix for a second vote](second-vote-after-a-lost-folder.md): at commit 2488c30d each alarm takes 0.1 s.
 
 **How it showed.** Of seven under `byzantine:2`, one is dead and another loses its folder. Once all six show each other as `up`, a further member stops, which the model allows.
 An alarm then takes up to 6 s if the round is still to come, and 10 s from the ninth loss on. Health has no warning, and `faults_left` is one too high.

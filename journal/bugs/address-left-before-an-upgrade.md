@@ -11,10 +11,10 @@ Then 4 is put back from an early image, 5 is empty, and both start with the firs
 
 **Cause.** 0.6.0 keeps no places, so no disk has the first address in `Place.left`. Folders 2 and 3 find replica 1 relisted but not returned, and they and the image make three.
 
-**Script.** `scripts/places3/rivals_tour.py left_before_an_upgrade`, with `RBF_OLD` naming 0.6.0.
+**Script.** `journal/bugs/scripts/places3/rivals_tour.py left_before_an_upgrade` at 3b2959cd, with `RBF_OLD` naming 0.6.0.
 
 **Fix.** A folder with data but no saved addresses counts as returned, if the latest logs last knew its replica elsewhere.
 
 **Cost.** A replica that gets a new address and such an old folder in one stop needs `ledger move`.
 
-**Test.** `test_a_left_folder_of_a_release_that_kept_no_addresses_starts_no_rival` in `tests/ledger/test_left_addresses.py`.
+**Test.** `test_a_left_folder_of_a_release_that_kept_no_addresses_starts_no_rival` in `tests/ledger/membership/test_left_addresses.py`.

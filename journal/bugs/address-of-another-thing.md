@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 2. Found by the testing of the clients ([script](scripts/clients2/address_of_another_thing.py)).
+Rank 2. Found by the testing of the clients (script (`journal/bugs/scripts/clients2/address_of_another_thing.py` at 3b2959cd)).
 
 **How it showed.** The signed folders held addresses at which no controller listens, even beside a column "Address".
 

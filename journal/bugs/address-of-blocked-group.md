@@ -11,6 +11,6 @@ Rank 2. Found by the testing of fleets and rollouts.
 **Fix.** All groups are decided before any is written. A group that would gain an address from one that is blocked or unlisted is blocked too, and so
 on down the chain. If both move, the giver is written first, and the taker's reason says what must stop before it starts.
 
-**Test.** `tests/fleet/test_rollout.py::test_no_group_gets_an_address_that_another_still_uses`.
+**Test.** `tests/fleet/rollout/test_rollout.py::test_no_group_gets_an_address_that_another_still_uses`.
 
 **Cost.** A renamed group is blocked until its old folder is deleted.

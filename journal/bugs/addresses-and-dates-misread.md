@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 2. Found by the testing of inventories and rollouts (`scripts/upgrades/addresses_and_dates_misread.py`). None of these raises a question.
+Rank 2. Found by the testing of inventories and rollouts (`journal/bugs/scripts/upgrades/addresses_and_dates_misread.py` at 3b2959cd). None of these raises a question.
 
 | How it showed | Promise | Cause |
 |---|---|---|
@@ -13,4 +13,4 @@ Rank 2. Found by the testing of inventories and rollouts (`scripts/upgrades/addr
 **Fix.** A group is blocked if only later rows give a port, or if another column of addresses gives another host and port. A second column without ports is still taken for another interface. A month with a number up to 31 after a space is unsure, and so is any start that could have its year first.
 The cost is that a group with one port on a later row needs 7600 written in the others.
 
-**Tests.** `tests/fleet/test_spans_and_dates.py` and `test_what_is_not_where_a_controller_listens`.
+**Tests.** `tests/fleet/inventory/test_spans_and_dates.py` and `test_what_is_not_where_a_controller_listens`.

@@ -12,5 +12,5 @@ Rank 3. Found by the testing of the fixes to jobs.
 
 **Tests.**
 
-- `test_the_allowance_of_a_restarted_proof_does_not_begin_where_its_old_try_ended` in [test_slow_proofs.py](../../tests/coordinator/test_slow_proofs.py)
-- `test_a_try_that_is_lost_uses_up_none_of_the_next_ones_allowance` in [test_slow_proofs.py](../../tests/coordinator/test_slow_proofs.py)
+- `test_the_allowance_of_a_restarted_proof_does_not_begin_where_its_old_try_ended` in [test_slow_proofs.py](../../tests/coordinator/sizes/test_slow_proofs.py)
+- `test_a_try_that_is_lost_uses_up_none_of_the_next_ones_allowance` in [test_slow_proofs.py](../../tests/coordinator/sizes/test_slow_proofs.py)

@@ -11,8 +11,8 @@ Then Pier leaves the file, and it was the only group that said `no` and `none`. 
 
 **Cause.** `Values._merged` looks for the answer only if `Table.may_span` finds a sign of merging in today's file. By reading, the same happens when the last blank of a merged region goes.
 
-**Script.** `scripts/fleet3/answer_above_lapses.py`.
+**Script.** `journal/bugs/scripts/fleet3/answer_above_lapses.py` at 3b2959cd.
 
 **Fix.** An answer is a sign of merged cells too.
 
-**Test.** `tests/fleet/test_spans_and_dates.py`.
+**Test.** `tests/fleet/inventory/test_spans_and_dates.py`.

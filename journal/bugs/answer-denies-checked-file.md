@@ -12,6 +12,6 @@ protocols the cheapest proven.
 **What was not done.** Answering with checked files would have made the old sentences true. But an engineer who checks a draft has not offered it to every colleague's rollout, and a
 check covers one model, where a request may have four. If engineers can one day offer a protocol, it enters the atlas, and only that one sentence changes.
 
-**Since 0.7.0.** The manual promises that a checked file answers no search, so that stays. But an answer no longer hides one: the ledger indexes the passes of checks, and an answer without a network that such a file would beat has a warning with its key. That costs one look-up for each answer. The test is in [test_true_answers.py](../../tests/coordinator/test_true_answers.py).
+**Since 0.7.0.** The manual promises that a checked file answers no search, so that stays. But an answer no longer hides one: the ledger indexes the passes of checks, and an answer without a network that such a file would beat has a warning with its key. That costs one look-up for each answer. The test is in [test_true_answers.py](../../tests/coordinator/faults/test_true_answers.py).
 
 **Tests.** `test_no_answer_denies_a_protocol_that_was_checked` in [test_real_cluster.py](../../tests/web/test_real_cluster.py).

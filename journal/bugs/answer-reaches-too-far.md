@@ -10,6 +10,6 @@ Rank 1. Found by the testing of inputs.
 
 **Fix.** The key `alike` has both names. A pattern holds only for odd names, and is not offered if a plain name fits it. Groups that are left out whole are named.
 
-**Test.** `tests/fleet/test_reach.py`.
+**Test.** `tests/fleet/inventory/test_reach.py`.
 
 **Cost.** A saved `name."X" = "X"` does not say which pair it settled, so that pair is asked about once more.

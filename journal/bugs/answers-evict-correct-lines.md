@@ -4,7 +4,7 @@ Status: fixed
 
 Rank 1. Found by the testing of the fixes to controllers, on real processes.
 
-**How it showed.** `scripts/core2/answers_evict_correct_lines.py`. A liar fills the history, and after a change disputes each of its own slots with a small
+**How it showed.** `journal/bugs/scripts/core2/answers_evict_correct_lines.py` at b61f0fd7. A liar fills the history, and after a change disputes each of its own slots with a small
 parcel. A member that was down then misses 45 of the 50 lines of correct origins.
 
 **Cause.** Every correct member answers by carrying the liar's first value. Its parcels counted in its own share, whose oldest values were its lines.

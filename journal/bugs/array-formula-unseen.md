@@ -10,4 +10,4 @@ Rank 1. Found by the testing of inputs.
 
 **Fix.** Every cell of the range, and every row of a merged formula, counts.
 
-**Test.** `tests/fleet/test_shown.py::test_each_cell_of_an_array_formula_is_a_formula`.
+**Test.** `tests/fleet/inventory/test_shown.py::test_each_cell_of_an_array_formula_is_a_formula`.

@@ -10,5 +10,5 @@ Rank 3. Found by a run of the whole suite.
 
 **Fix.** It is set only if that state would not make room, or is still needed when the loan has gone stale.
 
-**Test.** `test_a_replica_whose_own_state_takes_the_room_for_a_copy_is_filled` in [test_rejoining.py](../../tests/ledger/test_rejoining.py), unchanged. With the others' word
+**Test.** `test_a_replica_whose_own_state_takes_the_room_for_a_copy_is_filled` in [test_rejoining.py](../../tests/ledger/storage/test_rejoining.py), unchanged. With the others' word
 delayed by 1.5 s, it failed without the fix and passed with it.

@@ -11,6 +11,6 @@ It needs no upgrade: a text that is proven for `byzantine:1,uniform` together wi
 
 **Fix.** The atlas has no cell for models that no request may have. `show` still finds the keys.
 
-**Test.** `test_the_atlas_has_no_cell_for_uniform_against_liars_alone` in tests/coordinator/test_what_is_left.py.
+**Test.** `test_the_atlas_has_no_cell_for_uniform_against_liars_alone` in tests/coordinator/faults/test_audits_and_cancels.py.
 
-**Script.** `journal/bugs/scripts/answers/atlas_keeps_idle_uniform.py`.
+**Script.** `journal/bugs/scripts/answers/atlas_keeps_idle_uniform.py` at 3b2959cd.

@@ -6,7 +6,7 @@ Rank 2. Found by the testing of the operator's tools.
 
 **Promise.** All five replicas catch up, `status` says truly whether writes wait, and a disk that an attestation leaves out is fenced for good.
 
-**How it shows.** `scripts/operator/attest_cut_short.py`. Replicas 1 and 2 are paused and 3 has restarted. `attest --current 3,4,5` reaches 3,
+**How it shows.** `journal/bugs/scripts/operator/attest_cut_short.py` at 3b2959cd. Replicas 1 and 2 are paused and 3 has restarted. `attest --current 3,4,5` reaches 3,
 and is cut short because 4 restarts.
 
 | Then | What happens |
@@ -26,6 +26,6 @@ good disks aside in the simulator. `status` goes by the identity of three recove
 
 **Tests.**
 
-- `test_a_disk_that_an_unfinished_attestation_took_is_fenced_by_the_next` in [test_attesting.py](../../tests/ledger/test_attesting.py)
-- `test_a_disk_whose_attestation_the_ledger_passed_over_rejoins` in [test_attesting.py](../../tests/ledger/test_attesting.py)
-- `test_an_attestation_that_was_cut_short_can_be_run_again` in [test_attesting.py](../../tests/ledger/test_attesting.py)
+- `test_a_disk_that_an_unfinished_attestation_took_is_fenced_by_the_next` in [test_attesting.py](../../tests/ledger/membership/test_attesting.py)
+- `test_a_disk_whose_attestation_the_ledger_passed_over_rejoins` in [test_attesting.py](../../tests/ledger/membership/test_attesting.py)
+- `test_an_attestation_that_was_cut_short_can_be_run_again` in [test_attesting.py](../../tests/ledger/membership/test_attesting.py)

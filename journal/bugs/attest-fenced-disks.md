@@ -14,8 +14,8 @@ disks. The console's Health page showed such a command too, where starting a rep
 
 **Tests.**
 
-- `test_fenced_disks_are_neither_offered_nor_taken` in [test_attesting.py](../../tests/ledger/test_attesting.py)
-- `test_with_two_stopped_and_one_restarted_the_command_starts_a_replica` in [test_attesting.py](../../tests/ledger/test_attesting.py)
+- `test_fenced_disks_are_neither_offered_nor_taken` in [test_attesting.py](../../tests/ledger/membership/test_attesting.py)
+- `test_with_two_stopped_and_one_restarted_the_command_starts_a_replica` in [test_attesting.py](../../tests/ledger/membership/test_attesting.py)
 
 **Costs and choices.** An operator who must attest reads the manual and types the command. A disk that 0.4.0 attested counts as having logged
 something, so an attestation that 0.4.0 left unfinished must be finished before the upgrade.

@@ -21,8 +21,8 @@ that never had the record.
 | The folder has [never been current](unopened-copy-is-attested.md), though another in reach has | The same |
 
 The last three rows cover the case above when the copy was made of files. An inode alone would not do, since ext4 hands a deleted file's to the next,
-but it is all that a file system without times of birth has. Each sign failed by itself. With only the seal, a [`chmod -R`](scripts/operator2/chmod_makes_a_copy.py)
-had the original refused, so a current replica now renews it. With only the birth, a [copy in place](scripts/foundry3/old_copy_in_place_is_attested.py) was accepted.
+but it is all that a file system without times of birth has. Each sign failed by itself. With only the seal, a `chmod -R` (`journal/bugs/scripts/operator2/chmod_makes_a_copy.py` at 3b2959cd)
+had the original refused, so a current replica now renews it. With only the birth, a copy in place (`journal/bugs/scripts/foundry3/old_copy_in_place_is_attested.py` at 3b2959cd) was accepted.
 
 **What remains.** An image of the whole disk keeps all those signs, and so do old bytes that are written into only those files that differ. No fix exists for that:
 
@@ -42,11 +42,11 @@ If 1 or 2 comes back after all, its disk is set aside and not deleted. `restore`
 **Cost.** A current folder that was moved by copying, or that got a `chmod` which changed nothing while its replica was down, cannot be one of the three until its replica has
 recovered once. Starting all five, with empty replacements, still works. `meta` has a new field, which earlier builds of format 5 ignore.
 
-**Tests.** In [test_attesting.py](../../tests/ledger/test_attesting.py): `test_a_disk_that_the_others_know_to_be_old_is_refused`,
+**Tests.** In [test_attesting.py](../../tests/ledger/membership/test_attesting.py): `test_a_disk_that_the_others_know_to_be_old_is_refused`,
 `test_a_copy_of_a_folder_is_refused_though_nobody_in_reach_knows_better`, `test_logs_that_lack_what_a_replica_was_told_is_saved_are_refused` and
 `test_an_entry_in_another_log_shows_that_its_leaders_disk_is_old`. `test_only_a_copy_is_taken_for_one` is in test_storage.py.
 `test_attesting_an_old_image_of_a_disk_loses_nothing` in
-[test_open_limits.py](../../tests/ledger/test_open_limits.py) is expected to fail, and so is the case `but for floor` of the test of a copy.
+[test_open_limits.py](../../tests/ledger/replication/test_open_limits.py) is expected to fail, and so is the case `but for floor` of the test of a copy.
 
 ## In 0.6.0
 

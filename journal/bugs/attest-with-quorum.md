@@ -13,5 +13,5 @@ asked through a follower.
 
 **Tests.**
 
-- `test_a_quorum_is_seen_though_the_leader_is_out_of_reach` in [test_attesting.py](../../tests/ledger/test_attesting.py)
-- `test_a_quorum_that_is_catching_up_needs_no_command` in [test_attesting.py](../../tests/ledger/test_attesting.py)
+- `test_a_quorum_is_seen_though_the_leader_is_out_of_reach` in [test_attesting.py](../../tests/ledger/membership/test_attesting.py)
+- `test_a_quorum_that_is_catching_up_needs_no_command` in [test_attesting.py](../../tests/ledger/membership/test_attesting.py)

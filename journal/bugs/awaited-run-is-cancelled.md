@@ -4,7 +4,7 @@ Status: fixed
 
 Rank 3. Found by the testing of the cluster.
 
-**How it showed.** In [the script](scripts/cluster/awaited_run_is_cancelled.py), the run that follows a `--time 0` answer is listed as a task. A default request without a network then begins to wait for it.
+**How it showed.** In the script (`journal/bugs/scripts/cluster/awaited_run_is_cancelled.py` at 3b2959cd), the run that follows a `--time 0` answer is listed as a task. A default request without a network then begins to wait for it.
 An operator's cancel of the task gets 200 with `cancelled: true`, and the run is confirmed all the same.
 
 **The promise.** Such a cancel is [refused with a 409](../../docs/api.md#tasks) that names the request.
@@ -13,4 +13,4 @@ An operator's cancel of the task gets 200 with `cancelled: true`, and the run is
 
 **Fix.** The cancel is refused if the run is of an open request's winner, unless that request still has a `--time` to search for.
 
-**Test.** `test_the_live_run_of_a_protocol_is_not_cancelled_while_a_request_waits_for_it` in tests/coordinator/test_what_is_left.py.
+**Test.** `test_the_live_run_of_a_protocol_is_not_cancelled_while_a_request_waits_for_it` in tests/coordinator/faults/test_audits_and_cancels.py.

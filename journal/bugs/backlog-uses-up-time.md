@@ -10,6 +10,6 @@ Found by the cluster's recorder, whose judge was then loosened to allow it.
 
 **Fix.** While nothing fits, `--time T` is owed 0.8 T CPU-seconds, which is what one worker with a core to itself gives. Sizes and networks share the rule, and the judge is strict again.
 
-**Test.** `test_a_timed_search_in_a_backlog_gets_its_time_before_it_finds_none` and its twin for sizes in [test_true_answers.py](../../tests/coordinator/test_true_answers.py).
+**Test.** `test_a_timed_search_in_a_backlog_gets_its_time_before_it_finds_none` and its twin for sizes in [test_true_answers.py](../../tests/coordinator/faults/test_true_answers.py).
 
 **Cost.** Hopeless timed requests take longer on a crowded cluster: 100 different ones of 20 s need 400 s of four workers.

@@ -12,6 +12,6 @@ Rank 3. Found by the testing with other projects' bug reports, on release 0.4.0.
 
 **Tests.**
 
-- `test_the_draft_of_a_killed_backup_goes_with_the_next_and_a_live_one_stays` in [test_backups.py](../../tests/ledger/test_backups.py)
+- `test_the_draft_of_a_killed_backup_goes_with_the_next_and_a_live_one_stays` in [test_backups.py](../../tests/ledger/storage/test_backups.py)
 
 **Costs and choices.** Drafts that 0.4.0 left have another name, and stay.

@@ -13,4 +13,4 @@ label cannot be had.
 
 **Tests.**
 
-- `test_a_running_ledger_of_an_earlier_release_is_not_backed_up_under_this_format` in [test_backups.py](../../tests/ledger/test_backups.py)
+- `test_a_running_ledger_of_an_earlier_release_is_not_backed_up_under_this_format` in [test_backups.py](../../tests/ledger/storage/test_backups.py)

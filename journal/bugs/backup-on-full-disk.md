@@ -12,4 +12,4 @@ Rank 2. Found by the testing of the operator's tools, on release 0.4.0.
 
 **Tests.**
 
-- `test_a_backup_of_full_disks_is_refused_and_reads_go_on` in [test_rejoining.py](../../tests/ledger/test_rejoining.py)
+- `test_a_backup_of_full_disks_is_refused_and_reads_go_on` in [test_rejoining.py](../../tests/ledger/storage/test_rejoining.py)

@@ -6,7 +6,7 @@ Rank 3. Found by the testing of clients and connectors, on release 0.4.0.
 
 **How it showed.** The id `_north` was refused, and an empty id became a random one. A filter that was not UTF-8 gave a traceback. A check took 4,096
 shards where the limit is 1,024. The host `a..localhost` was tried for two minutes, and `credentials` took `a,b` and `a:7400` for hosts.
-[bad_input_slips.py](scripts/clients/bad_input_slips.py) shows them.
+`journal/bugs/scripts/clients/bad_input_slips.py` at 3b2959cd shows them.
 
 **Cause.** Each place tested too little or too much.
 

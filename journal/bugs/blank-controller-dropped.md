@@ -12,7 +12,7 @@ Rank 1. Found by the testing of inventories, on release 0.4.0.
 
 **Tests.**
 
-- `test_a_controller_with_no_name_is_not_dropped` in [test_rows.py](../../tests/fleet/test_corpus.py)
-- `test_a_row_that_could_be_read_in_two_ways` in [test_rows.py](../../tests/fleet/test_corpus.py)
+- `test_a_controller_with_no_name_is_not_dropped` in [test_rows.py](../../tests/fleet/inventory/test_corpus.py)
+- `test_a_row_that_could_be_read_in_two_ways` in [test_rows.py](../../tests/fleet/inventory/test_corpus.py)
 
 **Costs and choices.** [Accounting for every row and column](../live/inventory-accounting.md) has the design and its cost.

@@ -12,4 +12,4 @@ addresses.
 
 **Fix.** If no listed address names a ledger, an empty replica begins with its caller's.
 
-**Tests.** `test_empty_replicas_with_the_old_list_learn_the_moves_from_those_that_call` in `tests/ledger/test_old_machines.py`.
+**Tests.** `test_empty_replicas_with_the_old_list_learn_the_moves_from_those_that_call` in `tests/ledger/membership/test_old_machines.py`.

@@ -5,7 +5,7 @@ Status: fixed
 Rank 1. Found by the testing of controllers under faults.
 
 **How it showed.** In a group of four, an origin lost its folder, and its links were reset once as it fetched its own past. Its next ordinary broadcast was confirmed, and came before its earlier confirmed ones, both there
-and at a member that caught up later (`journal/bugs/scripts/nodes/blip_forks_an_empty_origin.py`). All peers ran and held them.
+and at a member that caught up later (`journal/bugs/scripts/nodes/blip_forks_an_empty_origin.py` at 3b2959cd). All peers ran and held them.
 
 **Promise.** Each origin's broadcasts come in its order. The known exception is for urgent ones, with no holder in reach.
 

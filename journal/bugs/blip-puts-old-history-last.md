@@ -11,12 +11,12 @@ It gets `open` and then `closed`. Without the break the order is right.
 
 **Cause.** `Imported.await_turn` waits only `while self._asking`, and `on_disconnect` empties that set. So silence ends the wait, though `imported_total` is below `_honest_total()`.
 
-**Script.** `scripts/removals/blip_puts_old_history_last.py`.
+**Script.** `journal/bugs/scripts/removals/blip_puts_old_history_last.py` at 3b2959cd.
 
 **Also without a break.** In a pair, c replaces b while a is down. It takes b's open lanes at once, but reads b's old history only after `heed_at`, so `_asking` is empty and the later setting comes first.
-`scripts/removals/bequest_puts_old_history_last.py` shows that.
+`journal/bugs/scripts/removals/bequest_puts_old_history_last.py` at 3b2959cd shows that.
 
-**A second path.** A new member took a removed one's open lanes at once, but its old history only two seconds later (`scripts/removals/bequest_puts_old_history_last.py`).
+**A second path.** A new member took a removed one's open lanes at once, but its old history only two seconds later (`journal/bugs/scripts/removals/bequest_puts_old_history_last.py` at 3b2959cd).
 
 **Fix.** A source whose link has ended is awaited until a quorum has been in reach for ten seconds. The folder remembers that it began empty, so the wait outlasts a restart. A first delivery also waits until a removed member has been heard about the past.
 

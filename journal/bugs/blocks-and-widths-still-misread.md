@@ -16,8 +16,8 @@ Rank 1. Found by the testing of the fixes for inventories.
 
 **Cause.** `groups._blocks` starts a block at each blank cell, late row or header, and one block under four rows makes `_in_whole_blocks` sure of the whole group. `rows._check_widths` trusts each row of the header's width, even where most rows have another.
 
-**Script.** `scripts/fleet2/inventories_still_misread.py`.
+**Script.** `journal/bugs/scripts/fleet2/inventories_still_misread.py` at 3b2959cd.
 
 **Fix.** Rows are counted by their room, wherever they stand, and a blank is the room above. Any repeated header with four rows on each side raises a question. A row is trusted only if it has both the header's width and the usual one.
 
-**Test.** `test_two_groups_of_one_name_are_seen_through_a_further_twist` and the next, in `tests/fleet/test_layouts.py`.
+**Test.** `test_two_groups_of_one_name_are_seen_through_a_further_twist` and the next, in `tests/fleet/inventory/test_layouts.py`.

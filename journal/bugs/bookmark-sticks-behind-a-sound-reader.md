@@ -1,7 +1,7 @@
 # The bookmark sticks behind a reader that keeps up
 
 - **Found by** the review of the last changes to the controller.
-- **How it showed.** A program handled 20 commands, stopped cleanly, and got all 20 again. `scripts/nodes/stuck_bookmark.py` has three cases. Each passes at 46a2ac95.
+- **How it showed.** A program handled 20 commands, stopped cleanly, and got all 20 again. `journal/bugs/scripts/nodes/stuck_bookmark.py` at 3b2959cd has three cases. Each passes at 46a2ac95.
 - **Promise.** A new task begins at the bookmark, in the place of a reader that has ended. The bookmark follows the slowest reader.
 - **Cause.** A new loop takes only the place of one that has ended by then. A cancelled task may not have ended yet. A failed task that named its iterator keeps it in a cycle, through the generator's own `task`. And `handled` from a third task moves neither of two loops that gave the position.
 

@@ -11,4 +11,4 @@ One folder of the copy then replaces a lost disk, and all five start. The reques
 
 **Cause.** The skipped views make the copy's log the latest, however long the original has run. `require_saved_entries` takes an entry below the log's base for one that it holds, so the copy's disk leads. The other four are behind its base, and replace their states with its snapshot.
 
-**Script.** `scripts/places3/copies_tour.py the_copy_was_busy`.
+**Script.** `journal/bugs/scripts/places3/copies_tour.py the_copy_was_busy` at 3b2959cd.

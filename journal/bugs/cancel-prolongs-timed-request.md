@@ -10,4 +10,4 @@ Rank 3. Found by the testing of the fixes for requests. No release had it.
 
 **Fix.** A request with `--time` does that only if it was open when the coordinator took over. A default request still does, since it relies on the earlier effort.
 
-**Tests.** `test_the_unproven_find_of_a_cancelled_request_does_not_prolong_a_timed_one` in `tests/coordinator/test_outcomes_last.py`.
+**Tests.** `test_the_unproven_find_of_a_cancelled_request_does_not_prolong_a_timed_one` in `tests/coordinator/faults/test_kept_answers.py`.

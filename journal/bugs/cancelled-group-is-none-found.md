@@ -10,8 +10,8 @@ Rank 3. Found by the testing of the fixes for requests.
 
 **Cause.** `_was_starved` in `fleet/solve.py` compares the CPU time with the time that the request lasted, and does not look at its state. `Result.outcome` knows only of the fleet's own cancels.
 
-**Script.** `journal/bugs/scripts/searches/interrupted_fleet_finds_none.py cancel`.
+**Script.** `journal/bugs/scripts/searches/interrupted_fleet_finds_none.py cancel` at 3b2959cd.
 
 **Fix.** Such a group is `unfinished`, and its reason names the cancel.
 
-**Test.** In tests/fleet/test_on_time.py.
+**Test.** In tests/fleet/answers/test_on_time.py.

@@ -21,10 +21,10 @@ as high, every entry that the life had synced, and not blank unless it was.
 
 **Tests.**
 
-- In [test_rejoining.py](../../tests/ledger/test_rejoining.py): `test_a_life_that_is_catching_up_goes_on_and_recovers_from_its_leader_alone` and
+- In [test_rejoining.py](../../tests/ledger/storage/test_rejoining.py): `test_a_life_that_is_catching_up_goes_on_and_recovers_from_its_leader_alone` and
   `test_a_life_that_is_catching_up_ends_if_its_disk_has_lost_something`
-- The seeds with disk errors and emptied disks in [test_simulation.py](../../tests/ledger/test_simulation.py) must reach this path. 6,000 further seeds passed, and reached it 10,953 times
+- The seeds with disk errors and emptied disks in [test_simulation.py](../../tests/ledger/replication/test_simulation.py) must reach this path. 6,000 further seeds passed, and reached it 10,953 times
 - The model has the same rule, but needs two restarts to reach it. `python -m benchmarks.ledger.model 2,2,0,0,1` holds in 10,446,702 states
-- [making_room_while_catching_up.py](scripts/foundry5/making_room_while_catching_up.py), with and without `--disk-error`, has it on a real small disk
+- `journal/bugs/scripts/foundry5/making_room_while_catching_up.py` at 3b2959cd, with and without `--disk-error`, has it on a real small disk
 
 **Cost.** None in format, protocol or speed.

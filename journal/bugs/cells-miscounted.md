@@ -21,6 +21,6 @@ Rank 1. Found by the testing of the inventory reader, on commit 6ae9ff3.
 comments are read as remarks. A move to another group puts both in doubt. So does a name's twin with "(old)", and a row whose type is other equipment or lacks the
 requirement that the rest have. None of these is dropped by `skip` alone, except a plain comment on the name.
 
-**Test.** [test_wording.py](../../tests/fleet/test_corpus.py): `test_a_name`, `test_a_cells_comment`, `test_two_cells_under_the_table` and the tests beside them.
+**Test.** [test_wording.py](../../tests/fleet/inventory/test_corpus.py): `test_a_name`, `test_a_cells_comment`, `test_two_cells_under_the_table` and the tests beside them.
 
-**Script.** [cells_miscounted.py](../../tests/fleet/test_corpus.py). Control: the same files without that detail.
+**Script.** [cells_miscounted.py](../../tests/fleet/inventory/test_corpus.py). Control: the same files without that detail.

@@ -12,4 +12,4 @@ Rank 3. Found by the review of the project's own records, on release 0.4.0.
 
 **Tests.**
 
-- `test_status_warns_before_the_certificates_run_out` in [test_attesting.py](../../tests/ledger/test_attesting.py)
+- `test_status_warns_before_the_certificates_run_out` in [test_attesting.py](../../tests/ledger/membership/test_attesting.py)

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 2. Found by the testing of the controllers' programs, with an embedded member and two real peers ([script](scripts/programs/change_of_directory_stops_controller.py)).
+Rank 2. Found by the testing of the controllers' programs, with an embedded member and two real peers (script (`journal/bugs/scripts/programs/change_of_directory_stops_controller.py` at 3b2959cd)).
 
 **How it showed.** A program opens `Controller(..., Path("state"))`, and then calls `os.chdir`. The member works until about 1 MB more has been written, and then stops: "No such file or directory: 'state'".
 With an absolute path it runs on. Nothing was lost.

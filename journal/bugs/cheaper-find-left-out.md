@@ -27,9 +27,9 @@ Any bound on a sharded proof, in time or in states, leaves out the finds just pa
 
 **Tests.**
 
-- `test_a_cheaper_find_is_in_the_answer_though_its_proof_is_slow` in [test_slow_proofs.py](../../tests/coordinator/test_slow_proofs.py)
+- `test_a_cheaper_find_is_in_the_answer_though_its_proof_is_slow` in [test_slow_proofs.py](../../tests/coordinator/sizes/test_slow_proofs.py)
 - `test_neither_a_wait_for_the_processor_nor_a_long_recheck_moves_a_check_to_shards` in [test_proving.py](../../tests/worker/test_proving.py)
-- `test_a_cheaper_find_is_in_the_answer_though_its_proof_needs_shards` in [test_open_limits.py](../../tests/coordinator/test_open_limits.py), expected to fail
+- `test_a_cheaper_find_is_in_the_answer_though_its_proof_needs_shards` in [test_open_limits.py](../../tests/coordinator/faults/test_open_limits.py), expected to fail
 
 ## In 0.6.0
 

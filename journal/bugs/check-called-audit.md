@@ -12,4 +12,4 @@ Rank 3. Found by a reading of the fixes to jobs.
 
 **Tests.**
 
-- `test_the_crashes_of_a_check_that_is_called_audit_are_counted` in [test_slow_proofs.py](../../tests/coordinator/test_slow_proofs.py)
+- `test_the_crashes_of_a_check_that_is_called_audit_are_counted` in [test_slow_proofs.py](../../tests/coordinator/sizes/test_slow_proofs.py)

@@ -13,6 +13,6 @@ computation or eight kills, on two machines if there are two.
 
 **Tests.**
 
-- `test_a_job_that_no_worker_is_able_to_do_stays_open_and_says_why` in [test_trouble.py](../../tests/coordinator/test_trouble.py)
+- `test_a_job_that_no_worker_is_able_to_do_stays_open_and_says_why` in [test_trouble.py](../../tests/coordinator/faults/test_trouble.py)
 - `test_a_resizing_that_failed_is_not_taken_as_tried` in [test_proving.py](../../tests/worker/test_proving.py)
 - `test_a_check_whose_shards_are_lost_is_handed_back` in [test_proving.py](../../tests/worker/test_proving.py)

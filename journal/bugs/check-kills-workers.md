@@ -13,8 +13,8 @@ eight with no other job beside it, a check ends `inconclusive` and says why. The
 
 **Tests.**
 
-- `test_a_check_that_kills_worker_after_worker_is_given_up_with_that_reason` in [test_trouble.py](../../tests/coordinator/test_trouble.py)
-- `test_a_check_is_not_blamed_while_other_workers_die_too` in [test_trouble.py](../../tests/coordinator/test_trouble.py)
+- `test_a_check_that_kills_worker_after_worker_is_given_up_with_that_reason` in [test_trouble.py](../../tests/coordinator/faults/test_trouble.py)
+- `test_a_check_is_not_blamed_while_other_workers_die_too` in [test_trouble.py](../../tests/coordinator/faults/test_trouble.py)
 
 **Costs and choices.** Eight kills of just the check's worker cannot be told from this. A new coordinator starts the count again. The death of a shard's host is
 not counted, since a sharded check must survive those.

@@ -14,4 +14,4 @@ Rank 3. Found by the testing of the fixes for requests.
 
 **Test.** `test_a_checked_file_that_would_not_win_is_not_named`.
 
-**Script.** `journal/bugs/scripts/answers/checked_file_does_not_beat.py`.
+**Script.** `journal/bugs/scripts/answers/checked_file_does_not_beat.py` at 3b2959cd.

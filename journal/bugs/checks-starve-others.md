@@ -13,6 +13,6 @@ no worker is free.
 
 **Tests.**
 
-- `test_one_engineers_long_checks_hold_up_no_other_check_audit_or_promised_run` in [test_trouble.py](../../tests/coordinator/test_trouble.py)
+- `test_one_engineers_long_checks_hold_up_no_other_check_audit_or_promised_run` in [test_trouble.py](../../tests/coordinator/faults/test_trouble.py)
 
 **Costs and choices.** A worker may hold three checks, and so three times their memory. Taking workers back was rejected, since it throws work away.

@@ -22,6 +22,6 @@ Rank 2. Found by the testing of the inventory reader, on commit 6ae9ff3.
 number above the group's size, is no count of failures. Similar names pass if their controllers are named differently, or if each group has a usual size. Another sheet
 adds controllers only under the same title or with names of the same pattern. "Qty of RTUs", `IN_SERVICE` and a footer such as "Doc no, KG-0412" are read too.
 
-**Test.** [test_demands.py](../../tests/fleet/test_corpus.py): `test_a_remark_in_a_title` and `test_a_column_about_something_else`. [test_wording.py](../../tests/fleet/test_corpus.py): `test_two_whole_groups_with_similar_names` and `test_a_sheet_of_other_equipment`.
+**Test.** [test_demands.py](../../tests/fleet/inventory/test_corpus.py): `test_a_remark_in_a_title` and `test_a_column_about_something_else`. [test_wording.py](../../tests/fleet/inventory/test_corpus.py): `test_two_whole_groups_with_similar_names` and `test_a_sheet_of_other_equipment`.
 
-**Script.** [clear_files_flagged.py](../../tests/fleet/test_corpus.py). Control: the same files without that detail.
+**Script.** [clear_files_flagged.py](../../tests/fleet/inventory/test_corpus.py). Control: the same files without that detail.

@@ -12,4 +12,4 @@ Rank 1. Found through a programming error in an earlier build.
 
 **Tests.**
 
-- `test_no_clock_runs_while_plans_fail` in [test_trouble.py](../../tests/coordinator/test_trouble.py)
+- `test_no_clock_runs_while_plans_fail` in [test_trouble.py](../../tests/coordinator/faults/test_trouble.py)

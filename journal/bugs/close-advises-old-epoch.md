@@ -10,4 +10,4 @@ Rank 2. Found by the testing of the operator's tools.
 
 **Fix.** A folder that is behind names none of its epochs, and the controllers are asked before an unreported one is named.
 
-**Tests.** `test_a_closing_after_a_restore_follows_the_true_latest_epoch` in `tests/fleet/test_restored.py`.
+**Tests.** `test_a_closing_after_a_restore_follows_the_true_latest_epoch` in `tests/fleet/rollout/test_restored.py`.

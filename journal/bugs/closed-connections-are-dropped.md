@@ -16,7 +16,7 @@ Without the fault, all are sent.
 **Cause.** At `MAX_CLIENTS`, `Listener._admit` aborts every client that has hung up, with its unread requests and waiting broadcasts.
 Later connections now wait for a closed one to be read, so a short pause is enough to reach that number.
 
-**Script.** `scripts/nodes/closed_connections_are_dropped.py`, without and with `cut`.
+**Script.** `journal/bugs/scripts/nodes/closed_connections_are_dropped.py` at 3b2959cd, without and with `cut`.
 
 **Fix.** Such a client is read to its end before it gives up its place, and its broadcasts wait on. Past 32 MiB of those, the oldest are dropped with an alarm.
 

@@ -6,7 +6,7 @@ Rank 1. Found by the testing of the fixes to controllers, on real processes.
 
 **Promise.** Every accepted broadcast of a correct member reaches every correct member, and changes of epoch are not faults.
 
-**How it shows.** `scripts/epochs/closed_unsigned_epoch.py`, under `crash:1` and `crash:2`. Three members of release 0.4.0 are upgraded, and run the
+**How it shows.** `journal/bugs/scripts/epochs/closed_unsigned_epoch.py` at b61f0fd7, under `crash:1` and `crash:2`. Three members of release 0.4.0 are upgraded, and run the
 manual's epoch with new keys. a and b get the files. a's links stall for four seconds, in which c gets its files and a broadcasts one line. b never
 delivers another line of a, although all are confirmed. It shows every member as `up`, with no warning, and a shows it as `behind`. A restart of all
 and another epoch change nothing. Without the stall, or with a signed first epoch, every line arrives.

@@ -11,7 +11,7 @@ Rank 3. Found by the testing of the cluster and its clients, with files at the l
 
 **Cause.** `_check_job` in coordinator/service.py only parses the text, though it is meant to refuse all that `check` does. `setback_of` counts the worker's `Refusal` as a crash. By reading, a key that is too much work goes the same way.
 
-**Script.** `scripts/clients/cluster_check_past_a_limit.py`.
+**Script.** `journal/bugs/scripts/clients/cluster_check_past_a_limit.py` at 3b2959cd.
 
 **Fix.** The coordinator counts the placements, in a process of its own, if the size and the faults allow too many. A key that is too much work is still found out by a worker, which ends the check `inconclusive` with that reason and logs no traceback.
 

@@ -11,7 +11,7 @@ With 1,250 rows the file is refused, since it raises over 1,000 questions. `rows
 
 **Cause.** `rows._split_numbers` now accepts any second field that begins with three digits, even where every row has both fields and the table's width.
 
-**Script.** `scripts/fleet3/codes_pass_for_split_numbers.py`.
+**Script.** `journal/bugs/scripts/fleet3/codes_pass_for_split_numbers.py` at 3b2959cd.
 
 **Fix.** Only decimals or words may follow the three digits.
 

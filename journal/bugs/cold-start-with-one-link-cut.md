@@ -10,4 +10,4 @@ Rank 2. Found by the testing of the ledger under restores and moves.
 
 **Fix.** After 1.2 s, a replica with an equal log and basis stands in for those that do not hear everyone.
 
-**Tests.** `test_a_cold_start_passes_any_broken_link` in `tests/ledger/test_old_machines.py`.
+**Tests.** `test_a_cold_start_passes_any_broken_link` in `tests/ledger/membership/test_old_machines.py`.

@@ -12,8 +12,8 @@ Rank 1. Found by the review of known limits, on release 0.4.0.
 
 **Tests.**
 
-- `test_a_colour_that_may_mean_retired` in [test_workbooks.py](../../tests/fleet/test_workbooks.py)
-- `test_conditional_formatting` in [test_workbooks.py](../../tests/fleet/test_workbooks.py)
+- `test_a_colour_that_may_mean_retired` in [test_workbooks.py](../../tests/fleet/inventory/test_workbooks.py)
+- `test_conditional_formatting` in [test_workbooks.py](../../tests/fleet/inventory/test_workbooks.py)
 
 **Costs and choices.** Another colour with no legend is still decoration, since people highlight rows for many reasons. [Accounting for every row and
 column](../live/inventory-accounting.md) has the design and its cost.

@@ -17,4 +17,4 @@ request that had had no reply. Opening another engineer's link in the tab did th
 - `test_a_revoked_token_says_why_and_leaves_no_stale_notice`, in which a draft outlasts its own engineer's new login
 
 The testing of this fix found that a token which was pasted while the cluster did not answer stayed in the sign-in form, for the next engineer to use
-(`scripts/clients5/token_left_in_form.py`). Each sign-in now empties the form. It also found that a late reply to the last engineer was shown to the next. Their tests follow in that file.
+(`journal/bugs/scripts/clients5/token_left_in_form.py` at 3b2959cd). Each sign-in now empties the form. It also found that a late reply to the last engineer was shown to the next. Their tests follow in that file.

@@ -5,7 +5,7 @@ Status: fixed
 Rank 2. Found by the testing of clients and connectors.
 
 **How it showed.** Each machine mapped its own name to 127.0.1.1, as Debian does, or had only an IPv6 address. All four controllers ran, and
-none delivered ([controller_name_on_loopback.py](scripts/clients/controller_name_on_loopback.py)).
+none delivered (`journal/bugs/scripts/clients/controller_name_on_loopback.py` at 3b2959cd).
 
 **Cause.** A controller bound whatever its name resolved to on its own machine, and took every name for IPv4.
 

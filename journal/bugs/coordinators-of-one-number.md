@@ -11,4 +11,4 @@ for its own victory.
 
 **Fix.** A process resumes at once only until it has led. After that it waits for silence, as a standby does. A bid is won only if it made the next epoch.
 
-**Test.** `test_of_two_processes_with_one_number_only_the_newer_takes_the_lead_at_once` in [test_succession.py](../../tests/coordinator/test_succession.py).
+**Test.** `test_of_two_processes_with_one_number_only_the_newer_takes_the_lead_at_once` in [test_succession.py](../../tests/coordinator/faults/test_succession.py).

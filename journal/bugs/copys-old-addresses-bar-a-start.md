@@ -11,4 +11,4 @@ One folder of the copy then replaces a lost disk. Four current disks start nothi
 
 **Cause.** The skipped views make the copy's log the latest, so it alone says who is relisted. `require_saved_entries` is reached only once `disks_in_place` allows a start, so the disk is never set aside.
 
-**Script.** `scripts/places3/copies_tour.py lists_have_changed`.
+**Script.** `journal/bugs/scripts/places3/copies_tour.py lists_have_changed` at 3b2959cd.

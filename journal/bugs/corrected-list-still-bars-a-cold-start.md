@@ -16,8 +16,8 @@ All stop, and start with the right list. Five disks with data, none of which eve
 **Cause.** `Places._found` is `None` for a replica whose disk is empty, and always for the replica itself. `_next` takes that for an answer from another address, and saves the right one as left.
 The other four disks do not overrule it, since they have not left the wrong address.
 
-**Script.** `scripts/places3/slips_tour.py swapped_beside_an_empty_disk` and `own_address_as_a_name`.
+**Script.** `journal/bugs/scripts/places3/slips_tour.py swapped_beside_an_empty_disk` at 3b2959cd and `own_address_as_a_name`.
 
 **Fix.** A report names the sender's own address, also if its disk is empty. A replica never concludes from its own list that it has left an address, and learns that from the others.
 
-**Tests.** `test_nor_do_two_addresses_that_were_swapped_beside_an_empty_disk` and the next in `tests/ledger/test_left_addresses.py`.
+**Tests.** `test_nor_do_two_addresses_that_were_swapped_beside_an_empty_disk` and the next in `tests/ledger/membership/test_left_addresses.py`.

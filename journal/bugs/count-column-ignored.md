@@ -13,6 +13,6 @@ Rank 1. Found by the testing of inventories, on release 0.4.0.
 
 **Tests.**
 
-- `test_a_count_beside_other_numbers_is_not_ignored` in [test_columns.py](../../tests/fleet/test_corpus.py)
+- `test_a_count_beside_other_numbers_is_not_ignored` in [test_columns.py](../../tests/fleet/inventory/test_corpus.py)
 
 **Costs and choices.** [Accounting for every row and column](../live/inventory-accounting.md) has the design and its cost.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 1. Found by `scripts/nodes/record_nodes.py` on a pair, and repeated by a [script](scripts/programs/cut_reverses_own_keys.py) on real processes.
+Rank 1. Found by `journal/bugs/scripts/nodes/record_nodes.py` at 3b2959cd on a pair, and repeated by a script (`journal/bugs/scripts/programs/cut_reverses_own_keys.py` at 3b2959cd) on real processes.
 
 **How it showed.** a confirms `breaker=open`, gets a new key, confirms `breaker=closed`, and loses its folder. While it fetches its history, the link is cut for eight seconds.
 Its programs get `breaker=closed` first and `breaker=open` last. The versions are right in the recorded run, where a restart of the partner did the same. Without the cut the order is right.

@@ -2,7 +2,7 @@
 
 Status: fixed, but for what is listed as open
 
-Everything ran on the real programs, as separate processes. The scripts are in [scripts/cuts](scripts/cuts), and take the program from `RBF`.
+Everything ran on the real programs, as separate processes. The scripts are in `journal/bugs/scripts/cuts` at 3b2959cd, and take the program from `RBF`.
 
 ## What was found
 
@@ -33,7 +33,7 @@ The wrong guesses were that a plan would be reused across networks with other cu
 
 ## The scripts of the known bugs
 
-With [their ports](../testing/six-ported-scripts.md), 244 of 250 behave, and all could run. Four in five ran only on b4b32a3d, before the fixes above. Two need libfaketime. These six still show, and each was known:
+With [their ports](../testing/ported-scripts.md), 244 of 250 behave, and all could run. Four in five ran only on b4b32a3d, before the fixes above. Two need libfaketime. These six still show, and each was known:
 `two_hops_none_found`, `ring_of_five_none_found`, `large_ledger_runs_out_of_files`, `backup_of_large_ledger_unseats_leader`, `old_worker_names_slow_takeovers` and `backlog_idles_workers`.
 
 ## Open

@@ -10,4 +10,4 @@ Rank 2. Found by the testing of guards.
 
 **Fix.** The epoch replaces the status key alone, and says to give the option again.
 
-**Tests.** `test_a_deleted_status_key_is_replaced_before_a_step_that_needs_all_up` in `tests/fleet/test_restored.py`.
+**Tests.** `test_a_deleted_status_key_is_replaced_before_a_step_that_needs_all_up` in `tests/fleet/rollout/test_restored.py`.

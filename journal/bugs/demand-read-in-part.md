@@ -19,6 +19,6 @@ Rank 1. Found by the testing of the inventory reader, on commit 6ae9ff3.
 footer applies to the groups that it names, marks or describes, and otherwise to all. Comments and sheets of notes are searched too. A model with liars now meets a demand
 for as many crashes.
 
-**Test.** [test_demands.py](../../tests/fleet/test_corpus.py): `test_a_remark_that_asks_for_more`, `test_a_title` and `test_a_footnote`.
+**Test.** [test_demands.py](../../tests/fleet/inventory/test_corpus.py): `test_a_remark_that_asks_for_more`, `test_a_title` and `test_a_footnote`.
 
-**Script.** [demand_read_in_part.py](../../tests/fleet/test_corpus.py). Control: a remark that the reading meets.
+**Script.** [demand_read_in_part.py](../../tests/fleet/inventory/test_corpus.py). Control: a remark that the reading meets.

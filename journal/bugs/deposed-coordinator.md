@@ -13,5 +13,5 @@ worker ignores orders of an older epoch.
 
 **Tests.**
 
-- `test_only_a_later_epoch_of_its_own_ledger_deposes_it` in [test_deposed.py](../../tests/coordinator/test_deposed.py)
+- `test_only_a_later_epoch_of_its_own_ledger_deposes_it` in [test_deposed.py](../../tests/coordinator/faults/test_deposed.py)
 - `test_a_worker_obeys_no_coordinator_older_than_one_it_has_heard_of` in [test_setbacks.py](../../tests/worker/test_setbacks.py)

@@ -13,8 +13,8 @@ punctuation are a problem.
 
 **Tests.**
 
-- `test_different_controllers_are_not_counted_once` in [test_rows.py](../../tests/fleet/test_corpus.py)
-- `test_a_row_that_is_entered_again_with_a_new_number_and_remark_counts_once` in [test_rows.py](../../tests/fleet/test_corpus.py)
+- `test_different_controllers_are_not_counted_once` in [test_rows.py](../../tests/fleet/inventory/test_corpus.py)
+- `test_a_row_that_is_entered_again_with_a_new_number_and_remark_counts_once` in [test_rows.py](../../tests/fleet/inventory/test_corpus.py)
 
 **Costs and choices.** A controller with one row for each of its addresses is now a problem. [Accounting for every row and
 column](../live/inventory-accounting.md) has the design and its cost.

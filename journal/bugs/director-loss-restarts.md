@@ -17,7 +17,7 @@ of one text never direct each other's shards. `chaos` again goes on striking wor
 
 - `test_a_second_director_finishes_what_a_lost_one_began` in [test_shard_processes.py](../../tests/worker/test_shard_processes.py)
 - `test_a_check_that_is_on_shards_already_is_not_tried_on_one_worker_to_its_end` in [test_proving.py](../../tests/worker/test_proving.py)
-- `test_the_next_director_and_the_next_coordinator_find_the_same_hosts` in [test_loans.py](../../tests/coordinator/test_reservations.py)
+- `test_the_next_director_and_the_next_coordinator_find_the_same_hosts` in [test_loans.py](../../tests/coordinator/sharing/test_reservations.py)
 - `test_another_check_does_not_take_the_shards_between_two_directors` in [test_keeping_on.py](../../tests/shard/test_keeping_on.py)
 
 **Costs and choices.** After a sharded check is cancelled, the next waits up to 10 s for its hosts. Workers' polls and requests for hosts have new fields.

@@ -15,6 +15,6 @@ Release 0.4.0 does not misread that file. Below a remark row, `Uniform` and `Max
 
 **Tests.**
 
-- `test_a_ditto_mark_reaches_over_a_row_that_is_left_out` in [test_rows.py](../../tests/fleet/test_corpus.py)
+- `test_a_ditto_mark_reaches_over_a_row_that_is_left_out` in [test_rows.py](../../tests/fleet/inventory/test_corpus.py)
 
-**Script.** [ditto_copies_left_out_row.py](scripts/clients/ditto_copies_left_out_row.py). Control: no row between the two groups.
+**Script.** `journal/bugs/scripts/clients/ditto_copies_left_out_row.py` at 3b2959cd. Control: no row between the two groups.

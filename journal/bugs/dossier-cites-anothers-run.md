@@ -12,6 +12,6 @@ Rank 1. Found by the testing of answers and live runs.
 
 **Fix.** A run of plans lists each plan that it ran, with its ranks and its network, and is cited only for those. If the key's report lists no such run, the dossier has a gap.
 
-**Test.** `test_a_dossier_cites_only_a_run_of_the_groups_own_plans_and_network` in `tests/fleet/test_statements.py`.
+**Test.** `test_a_dossier_cites_only_a_run_of_the_groups_own_plans_and_network` in `tests/fleet/rollout/test_statements.py`.
 
-**Script.** `journal/bugs/scripts/answers/dossier_cites_anothers_run.py`.
+**Script.** `journal/bugs/scripts/answers/dossier_cites_anothers_run.py` at 3b2959cd.

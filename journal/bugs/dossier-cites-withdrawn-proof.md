@@ -10,4 +10,4 @@ Rank 1. Found by the testing of the operator's tools.
 
 **Fix.** A recorded proof is cited only while its very builds stand, and otherwise the ledger's is. A missing epoch or file is a gap.
 
-**Tests.** `test_a_dossier_cites_no_build_that_was_withdrawn`, `test_a_dossier_is_incomplete_unless_every_epoch_and_file_is_there` in `tests/fleet/test_restored.py`.
+**Tests.** `test_a_dossier_cites_no_build_that_was_withdrawn`, `test_a_dossier_is_incomplete_unless_every_epoch_and_file_is_there` in `tests/fleet/rollout/test_restored.py`.

@@ -10,4 +10,4 @@ Rank 2. Found by the testing of the operator's tools.
 
 **Fix.** The dossier is made from an excerpt. That quotes only the cells that were read, gives only the place of an open question, and leaves other texts out of the answers' keys.
 
-**Test.** `tests/fleet/test_dossier.py::test_a_dossier_holds_no_cell_that_was_not_read`.
+**Test.** `tests/fleet/rollout/test_dossier.py::test_a_dossier_holds_no_cell_that_was_not_read`.

@@ -4,7 +4,7 @@ Status: fixed
 
 Rank 3. Found by the testing of the operator's tools. No release had it.
 
-**How it showed.** All five replicas were said to have restarted three times. [down_counts_as_crash.py](scripts/operator4/down_counts_as_crash.py) shows it.
+**How it showed.** All five replicas were said to have restarted three times. `journal/bugs/scripts/operator4/down_counts_as_crash.py` at 3b2959cd shows it.
 
 **Cause.** A replica [forgets its starts](restarts-not-counted.md) when it is asked to stop, and a local cluster kills its roles.
 

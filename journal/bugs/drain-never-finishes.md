@@ -10,6 +10,6 @@ Rank 2. Found by the testing under load, on release 0.6.0.
 
 **Fix.** It also hosts its own check. If that needs more hosts while all drain, it goes back to the queue.
 
-**Test.** `test_it_hosts_its_own_check_and_hands_that_back_if_it_needs_workers_that_all_drain` in `tests/coordinator/test_draining.py`.
+**Test.** `test_it_hosts_its_own_check_and_hands_that_back_if_it_needs_workers_that_all_drain` in `tests/coordinator/sharing/test_draining.py`.
 
 **Cost.** A check that goes back loses its progress.

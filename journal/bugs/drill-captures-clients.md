@@ -13,4 +13,4 @@ An empty replica no longer counts its own guess, or another empty one's, as evid
 
 **What remains.** If all five have moved, a process that starts with the old list finds only the copy, just as after a real restore. An empty replica that is on the lists of both ledgers may join either.
 
-**Tests.** `test_a_backup_that_is_tried_out_on_machines_that_were_left_captures_nobody` in `tests/ledger/test_old_machines.py`, and `follow_any_younger_ledger` in `tests/ledger/test_operations.py`.
+**Tests.** `test_a_backup_that_is_tried_out_on_machines_that_were_left_captures_nobody` in `tests/ledger/membership/test_old_machines.py`, and `follow_any_younger_ledger` in `tests/ledger/replication/test_operations.py`.

@@ -1,7 +1,7 @@
 # Dropping what closed connections have left freezes the node
 
 - **Found by** the review of the last changes to the controller.
-- **How it showed.** A node that was cut off answered nobody for 25 to 44 seconds each time that it dropped broadcasts. See `scripts/nodes/dropping_freezes_the_node.py`.
+- **How it showed.** A node that was cut off answered nobody for 25 to 44 seconds each time that it dropped broadcasts. See `journal/bugs/scripts/nodes/dropping_freezes_the_node.py` at 3b2959cd.
 - **Promise.** An urgent broadcast does not wait behind ordinary ones, and health is answered.
 - **Cause.** `Sending.withdraw` goes through all waiting broadcasts, twice for each dropped connection, and all in one turn.
 

@@ -12,7 +12,7 @@ Rank 2. Found by the testing of inventories, on release 0.4.0.
 
 **Tests.**
 
-- `test_a_time_that_is_out_of_range_harms_only_its_own_cell` in [test_workbooks.py](../../tests/fleet/test_workbooks.py)
+- `test_a_time_that_is_out_of_range_harms_only_its_own_cell` in [test_workbooks.py](../../tests/fleet/inventory/test_workbooks.py)
 
 **Costs and choices.** Catching the error would have refused a readable file. [Accounting for every row and column](../live/inventory-accounting.md) has the
 design and its cost.

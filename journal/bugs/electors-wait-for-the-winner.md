@@ -18,4 +18,4 @@ The simulator of 0.6.0, unchanged, passes 6,300 runs with twins against the new 
 
 **Cost.** Five more numbers in each message between replicas.
 
-**Tests.** `tests/ledger/test_cold_voters.py`, whose expected failure now passes, and `ELECTOR_VOTES_FOR_AN_EARLIER_LOG` in `tests/ledger/test_model.py`.
+**Tests.** `tests/ledger/replication/test_cold_voters.py`, whose expected failure now passes, and `ELECTOR_VOTES_FOR_AN_EARLIER_LOG` in `tests/ledger/replication/test_model.py`.

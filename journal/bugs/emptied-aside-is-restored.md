@@ -10,4 +10,4 @@ Rank 2. Found by trying a lead from the testing of [the fix for room](no-room-fo
 
 **Fix.** It also refuses a folder that has been current and holds no entry.
 
-**Test.** `test_a_set_aside_folder_that_gave_up_its_room_is_not_restored_as_an_empty_ledger` in `tests/ledger/test_restore.py`.
+**Test.** `test_a_set_aside_folder_that_gave_up_its_room_is_not_restored_as_an_empty_ledger` in `tests/ledger/storage/test_restore.py`.

@@ -23,8 +23,8 @@ floor is first written back.
 Accepting both loses nothing within the promise. Every start treats its disk as possibly old, so the second folder votes only once it has caught up, or in a cold start,
 where the latest of all five logs wins. A record is lost only if all three disks that held it are bad. Noticing would then turn a silent loss into a refusal, and save nothing.
 
-**Tests.** `test_with_no_floor_a_bad_record_before_a_sound_one_is_damage` in [test_storage.py](../../tests/ledger/test_storage.py).
-`test_a_log_that_is_cut_short_beside_an_emptied_floor_of_format_3_is_noticed` in [test_open_limits.py](../../tests/ledger/test_open_limits.py) is expected to fail.
+**Tests.** `test_with_no_floor_a_bad_record_before_a_sound_one_is_damage` in [test_storage.py](../../tests/ledger/storage/test_storage.py).
+`test_a_log_that_is_cut_short_beside_an_emptied_floor_of_format_3_is_noticed` in [test_open_limits.py](../../tests/ledger/replication/test_open_limits.py) is expected to fail.
 
 ## In 0.6.0
 

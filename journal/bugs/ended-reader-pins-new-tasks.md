@@ -11,7 +11,7 @@ The reader gets each of five commands 9 times in 4 s. Without the second reader 
 
 **Cause.** In Python 3.11, `wait_for` makes a task each time. A new task begins at the slowest hold but releases the furthest, so the hold that pins the bookmark never goes.
 
-**Script.** `scripts/nodes/two_readers.py wait-for`.
+**Script.** `journal/bugs/scripts/nodes/two_readers.py wait-for` at 3b2959cd.
 
 **What was considered.** Releasing the slowest hold ends the repeats, but makes a reader skip commands if it too comes back as a new task. The repeats are marked as `Replayed`, so they are the lesser harm.
 

@@ -6,7 +6,7 @@ Rank 2. Found by the testing of [the removed time limit](shortage-of-hosts-is-th
 
 **Promise.** A fault may not keep a sharded check from ending while enough workers reach each other.
 
-**How it shows.** [The script](scripts/operator7/enough_workers_never_tried.py). Three of four workers die during a check that fits in three. Two come back, one after the other.
+**How it shows.** The script (`journal/bugs/scripts/operator7/enough_workers_never_tried.py` at 3b2959cd). Three of four workers die during a check that fits in three. Two come back, one after the other.
 After eleven minutes the check still says that it needs four. If both come back together it is verified in 8 s, and 0.6.0 verifies it after ten minutes.
 
 **Cause.** After two fills, `borrow_more` (worker/borrowing.py) waits for nine tenths of the workers. That count no longer shrinks.

@@ -10,4 +10,4 @@ Rank 1. Found by the testing of the operator's tools.
 
 **Fix.** The change must be safe from every epoch that the controllers' answers leave possible.
 
-**Tests.** `test_a_change_must_be_safe_from_the_epoch_that_the_controllers_run` in `tests/fleet/test_restored.py`.
+**Tests.** `test_a_change_must_be_safe_from_the_epoch_that_the_controllers_run` in `tests/fleet/rollout/test_restored.py`.

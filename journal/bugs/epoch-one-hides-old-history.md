@@ -2,7 +2,7 @@
 
 Status: open
 
-Rank 2. Found by a reading of the changed test in `test_levelling.py`, and shown on real processes of three releases ([script](scripts/programs2/epoch_one_hides_old_history.py)). Commit 2488c30d has it too.
+Rank 2. Found by a reading of the changed test in `test_levelling.py`, and shown on real processes of three releases (script (`journal/bugs/scripts/programs2/epoch_one_hides_old_history.py` at 3b2959cd)). Commit 2488c30d has it too.
 
 **How it showed.** Release 0.6.0 starts four members under `byzantine:1` with a new first certificate, one of them on its folder of 0.5.0. On today's release, the other three lack the old broadcast, with no `missed`, and all are `up`.
 If 0.6.0 is given `keys --after`, they report it.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 3. Found by the testing of the clients (`scripts/clients6/output_on_a_full_disk.py`).
+Rank 3. Found by the testing of the clients (`journal/bugs/scripts/clients6/output_on_a_full_disk.py` at 3b2959cd).
 
 **How it showed.** After its one line of error, the command printed "Exception ignored", and its exit code was 120 and not 1.
 

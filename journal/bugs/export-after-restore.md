@@ -12,6 +12,6 @@ Rank 2. Found by the testing of proofs, on release 0.4.0.
 
 **Tests.**
 
-- `test_after_a_restore_a_key_is_exported_whichever_spelling_is_proved_first` in [test_conversion.py](../../tests/catalog/test_conversion.py)
+- `test_after_a_restore_a_key_is_exported_whichever_spelling_is_proved_first` in [test_conversion.py](../../tests/catalog/test_older_rows.py)
 
 **Costs and choices.** The exported accounts may still be those of another spelling of the same key.

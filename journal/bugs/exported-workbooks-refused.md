@@ -12,6 +12,6 @@ Rank 2. Found by the testing of inventories, on release 0.4.0.
 
 **Tests.**
 
-- `test_other_programs_parts` in [test_workbooks.py](../../tests/fleet/test_workbooks.py)
+- `test_other_programs_parts` in [test_workbooks.py](../../tests/fleet/inventory/test_workbooks.py)
 
 **Costs and choices.** [Accounting for every row and column](../live/inventory-accounting.md) has the design and its cost.

@@ -13,4 +13,4 @@ tried again.
 
 **Tests.**
 
-- `test_a_replacement_rejoins_after_one_failed_sync` in [test_rejoining.py](../../tests/ledger/test_rejoining.py)
+- `test_a_replacement_rejoins_after_one_failed_sync` in [test_rejoining.py](../../tests/ledger/storage/test_rejoining.py)

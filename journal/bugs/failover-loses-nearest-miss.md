@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 3. Found by seeds 66, 75 and 84 of tests/coordinator/test_same_outcomes.py, which had run only the first twelve.
+Rank 3. Found by seeds 66, 75 and 84 of tests/coordinator/faults/test_same_outcomes.py, which had run only the first twelve.
 
 **How it showed.** A later `--time 0` request with a looser budget was `found` in a calm run, and `none-found` after a failover.
 

@@ -21,4 +21,4 @@ With `--own`, the later run sees right clocks and no trace of the earlier one, w
 
 **Test.** `test_a_peers_fast_clock_lets_no_earlier_setting_win` in `tests/controller/simulation/test_clocks.py`. `test_a_members_own_wrong_clock_lets_no_earlier_setting_win` shows what stays, and is expected to fail.
 
-**Script.** `journal/bugs/scripts/nodes/fast_clock_lets_old_setting_win.py`, also with `--own`.
+**Script.** `journal/bugs/scripts/nodes/fast_clock_lets_old_setting_win.py` at 3b2959cd, also with `--own`.

@@ -4,7 +4,7 @@ Status: fixed in 0.8.0 by [the three rules of identity](../ledger/ledger-identit
 
 Rank 1. Found by trying a lead from the testing of the ledger, on real processes.
 
-**How it shows.** [The script](scripts/operator7/fast_clock_outranks.py). A ledger is formatted on a clock that is a year ahead. A second is formatted with the same list and credentials, and three of its replicas move. The first one's three machines return.
+**How it shows.** The script (`journal/bugs/scripts/operator7/fast_clock_outranks.py` at 3b2959cd). A ledger is formatted on a clock that is a year ahead. A second is formatted with the same list and credentials, and three of its replicas move. The first one's three machines return.
 The two replicas that stayed set their disks aside and join the first ledger, and so does a coordinator that restarts. The second ledger's folders stay whole.
 
 With `--restored`, both ledgers are restored from the first on right clocks. The coordinator then chose the earlier restore, and served nothing.
@@ -22,4 +22,4 @@ All folders and messages can be the same in both. The command that made the late
 
 **What failed.** A birth that is in the future by the chooser's clock was ranked last. That picks the right ledger only until the false time has passed. It also picks the wrong one of two ledgers with true births, if the chooser's clock is a minute behind the later birth.
 
-**Tests.** `test_of_two_restores_the_later_is_chosen_though_their_source_was_made_on_a_fast_clock` in `tests/ledger/test_old_machines.py`. The one after it is expected to fail.
+**Tests.** `test_of_two_restores_the_later_is_chosen_though_their_source_was_made_on_a_fast_clock` in `tests/ledger/membership/test_old_machines.py`. The one after it is expected to fail.

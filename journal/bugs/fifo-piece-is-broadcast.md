@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 1. Found by the testing of the fixes for inputs, on real processes (`scripts/wills/fifo_piece_is_broadcast.py`).
+Rank 1. Found by the testing of the fixes for inputs, on real processes (`journal/bugs/scripts/wills/fifo_piece_is_broadcast.py` at 3b2959cd).
 
 **How it showed.** A buffered writer keeps a FIFO open, and each reader opens it with `< fifo`. The node is killed inside a line, and restored from a backup. A peer gets `it=1500` as a `delivery`.
 The same happens with a sound folder if `rbfoundry send` reads after a node, or a node after `send`.

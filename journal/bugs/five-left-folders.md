@@ -14,4 +14,4 @@ Found by the testing of the fix for [changed lists](three-move-on-the-new-list.m
 The originals have the same bytes and get the same messages in both. The copies could refuse to start instead, but they see the same whether the originals were deleted or are off, and a renumbered ledger must start.
 Asking for the operator's word would stop what 0.6.0 allows, and would leave the same rival if the word were wrong. No list leads to both ledgers, so only a process with the first list meets the rival.
 
-**Test.** `test_the_original_cannot_know_that_its_copy_has_run_and_so_starts` in `tests/ledger/test_forks.py`.
+**Test.** `test_the_original_cannot_know_that_its_copy_has_run_and_so_starts` in `tests/ledger/membership/test_forks.py`.

@@ -16,8 +16,8 @@ The 20 sizes now take 23 s, against 16 s for 0.6.0 beside them. Four networks, t
 
 **What stays.** A request's outcome is `found`, `impossible` or `none-found`, and programs rely on those three. So `search` keeps the rule, and Ctrl-C ends it.
 
-**Tests.** tests/fleet/test_on_time.py.
+**Tests.** tests/fleet/answers/test_on_time.py.
 
 **Cost.** A group's outcome can be `unfinished`, with exit code 20 as before. `requests` lists the ones that were cut short as cancelled.
 
-**Script.** `journal/bugs/scripts/answers/fleet_overruns_its_time.py`.
+**Script.** `journal/bugs/scripts/answers/fleet_overruns_its_time.py` at 3b2959cd.

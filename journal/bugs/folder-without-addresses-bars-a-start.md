@@ -13,7 +13,7 @@ With an empty folder at replica 5 the ledger starts. `ledger move 5` with the ne
 
 **Cause.** The last line of `returned_in` in `ledger/places.py` takes every relisted replica whose disk has data and no addresses for one that has returned, however many current disks are in place. `health.py` has one message for both cases.
 
-**Script.** `scripts/last/unused_folders_tour.py image_from_before_the_upgrade`, or `folder_as_formatted`.
+**Script.** `journal/bugs/scripts/last/unused_folders_tour.py image_from_before_the_upgrade` at 3b2959cd, or `folder_as_formatted`.
 
 **Why it is open.** Letting four disks in place overrule that folder would let [two old images start a rival](address-left-before-an-upgrade.md) beside left folders. That was only reasoned.
 

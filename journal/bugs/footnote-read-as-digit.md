@@ -15,7 +15,7 @@ that row, so a protocol beyond the real limits counts as found.
 
 **Tests.**
 
-- `test_a_footnote_mark_is_no_digit` in [test_columns.py](../../tests/fleet/test_corpus.py)
-- `test_a_budget_that_is_not_what_its_digits_say` in [test_columns.py](../../tests/fleet/test_corpus.py)
+- `test_a_footnote_mark_is_no_digit` in [test_columns.py](../../tests/fleet/inventory/test_corpus.py)
+- `test_a_budget_that_is_not_what_its_digits_say` in [test_columns.py](../../tests/fleet/inventory/test_corpus.py)
 
-**Script.** [footnote_read_as_digit.py](scripts/clients/footnote_read_as_digit.py). Control: the same cells without the mark.
+**Script.** `journal/bugs/scripts/clients/footnote_read_as_digit.py` at 3b2959cd. Control: the same cells without the mark.

@@ -12,4 +12,4 @@ Rank 2. Found by the testing of the ledger under restores and moves.
 
 **Cost.** A blank disk needs one more round of probes.
 
-**Tests.** `test_old_machines_that_start_again_take_no_number_and_stop_nothing` in `tests/ledger/test_old_machines.py`.
+**Tests.** `test_old_machines_that_start_again_take_no_number_and_stop_nothing` in `tests/ledger/membership/test_old_machines.py`.

@@ -15,4 +15,4 @@ Letting a restored disk never yield to the old ledger would let one stray folder
 
 **Cost.** A process makes five more connections at its start, and its first call waits up to 2 s if a replica is silent. The file of moves has a new form, and the old one still opens.
 
-**Tests.** `test_an_earlier_ledgers_moves_do_not_redirect_a_restored_one`, `test_a_replica_on_its_earlier_folder_is_refilled_whatever_moves_that_holds`, `test_old_machines_with_a_quorum_at_listed_addresses_serve_no_client_of_the_restored` in `tests/ledger/test_old_machines.py`.
+**Tests.** `test_an_earlier_ledgers_moves_do_not_redirect_a_restored_one`, `test_a_replica_on_its_earlier_folder_is_refilled_whatever_moves_that_holds`, `test_old_machines_with_a_quorum_at_listed_addresses_serve_no_client_of_the_restored` in `tests/ledger/membership/test_old_machines.py`.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 1. Found by the testing of the clients ([script](scripts/clients4/forked_client.py)).
+Rank 1. Found by the testing of the clients (script (`journal/bugs/scripts/clients4/forked_client.py` at 3b2959cd)).
 
 **How it showed.** One client made a call, and then served a `multiprocessing` pool. 8 of 40 searches returned the protocol of another size, with no error.
 

@@ -12,4 +12,4 @@ Rank 3. Found by the testing of the operator's tools, on release 0.4.0.
 
 **Tests.**
 
-- `test_no_ledger_is_made_inside_a_backup` in [test_backups.py](../../tests/ledger/test_backups.py)
+- `test_no_ledger_is_made_inside_a_backup` in [test_backups.py](../../tests/ledger/storage/test_backups.py)

@@ -10,4 +10,4 @@ Rank 1. Found by the testing of inputs.
 
 **Fix.** The [grammar](stray-or-weakens-model.md) keeps signs. A number with the unit of another column, and `4.000` steps, are asked about too.
 
-**Test.** `tests/fleet/test_kinds.py`.
+**Test.** `tests/fleet/inventory/test_kinds.py`.

@@ -13,6 +13,6 @@ that would have mended what was lacking.
 **Fix.** A log is written whole, or the node stops and says why over its control socket, which needs no disk. A log counts only if its node answers
 afterwards. What is lacking stands only once the timeouts have passed.
 
-**Test.** The first three tests of `tests/live/test_false_alarms.py`. [The script](scripts/jobs/full_disk_disputes_sound_protocol.py) shows it on 0.4.0, but only on a machine with cores to spare.
+**Test.** The first three tests of `tests/live/test_false_alarms.py`. The script (`journal/bugs/scripts/jobs/full_disk_disputes_sound_protocol.py` at 3b2959cd) shows it on 0.4.0, but only on a machine with cores to spare.
 
 **Cost.** One more round trip to each correct node at each audit. Disputes that are already saved stay.

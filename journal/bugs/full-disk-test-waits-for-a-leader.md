@@ -25,4 +25,4 @@ the leader, or the moment of a write, for granted.
 
 Each test that needs the leader's number now waits for one.
 
-**Test.** [test_disk_faults.py](../../tests/ledger/test_disk_faults.py)
+**Test.** [test_disk_faults.py](../../tests/ledger/storage/test_disk_faults.py)

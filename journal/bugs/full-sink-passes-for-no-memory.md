@@ -11,7 +11,7 @@ Without a cluster, the same ring at n=32 with `--memory 16 --max-states 1000` gi
 
 **Cause.** A `Sink` that reaches its `capacity`, which follows from the limit, reports `NO_MEMORY` as a failed allocation does. `shard._problem_of` takes each such `MemoryError` for the machine's, and so does `Store.raise_if_full` if the store has room.
 
-**Script.** `scripts/fleet3/full_sink_passes_for_no_memory.py`.
+**Script.** `journal/bugs/scripts/fleet3/full_sink_passes_for_no_memory.py` at 3b2959cd.
 
 **Fix.** A full sink has a status of its own, which is a limit's.
 

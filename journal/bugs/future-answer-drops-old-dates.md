@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 1. Found by the testing of upgrades and inventories (`scripts/upgrades/future_answer_drops_old_dates.py`, with 0.6.0 as `RBF_OLD` or without). It is new since 0.6.0.
+Rank 1. Found by the testing of upgrades and inventories (`journal/bugs/scripts/upgrades/future_answer_drops_old_dates.py` at 3b2959cd, with 0.6.0 as `RBF_OLD` or without). It is new since 0.6.0.
 
 **How it showed.** One controller of five is planned for 2030. Release 0.6.0 asks about that date, gets `future."Install date" = "skip"`, and rolls out four.
 With the same two files, today's dry run asks nothing and proposes `removed rtu-5`, although that row says `Active`. Its date is `31-05-15`, `1999-12-31` or `1970-01-01`, and `0000-00-00` is dropped too.
@@ -16,4 +16,4 @@ An unsure end date is asked about by its own value instead. In both releases `19
 
 **Fix.** `skip` under `future` drops only dates that are surely ahead, and each unsure one is then asked about by its value. `count` still settles them all, which spares a file of `dd-mm-yy` dates hundreds of questions.
 
-**Test.** `tests/fleet/test_spans_and_dates.py`. The script needs `RBF_OLD`, since the first rollout now waits for that question.
+**Test.** `tests/fleet/inventory/test_spans_and_dates.py`. The script needs `RBF_OLD`, since the first rollout now waits for that question.

@@ -5,7 +5,7 @@ Status: fixed
 Rank 1: a split, by one liar after any change. Found by the simulator's [cunning liars](../testing/cunning-liars.md) (seeds 20078 and 40226), and
 repeated on real processes. No release had it.
 
-**How it showed.** `scripts/epochs/gap_told_to_one.py`. A liar that has not handed over tells a alone that it has pruned five of its old lines. a reports them as `missed`.
+**How it showed.** `journal/bugs/scripts/epochs/gap_told_to_one.py` at b61f0fd7. A liar that has not handed over tells a alone that it has pruned five of its old lines. a reports them as `missed`.
 The liar then broadcasts a line that must follow them, or carries the sixth. a delivers it, and the others wait for ever.
 
 **Cause.** [A lone member is believed](gap-before-handover.md) about what it has pruned, and each member decided that by itself. One skip is too few reports for the rest to follow,

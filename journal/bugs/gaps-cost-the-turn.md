@@ -11,7 +11,7 @@ If the first keeps four searches open instead, the second gets 38 CPU-seconds an
 
 **Cause.** `Shares._charge` sets `waited` to 0 whenever the engineer gets a worker. That happens for some milliseconds between the other's requests, so the turn of [many-origins-get-no-worker](many-origins-get-no-worker.md) never comes.
 
-**Script.** `scripts/fleet3/gaps_cost_the_turn.py`.
+**Script.** `journal/bugs/scripts/fleet3/gaps_cost_the_turn.py` at 3b2959cd.
 
 **Fix.** Time with a worker is taken off the time waited, and no longer wipes it out.
 

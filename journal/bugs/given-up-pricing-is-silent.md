@@ -10,4 +10,4 @@ Rank 1. Found by the review of the code for requests, on release 0.6.0.
 
 **Fix.** Pages are bounded by bytes. A search records the jobs that did not finish, the answer names them, and it is not reused for a repeat.
 
-**Test.** `test_an_answer_says_that_a_job_was_given_up` in `tests/coordinator/test_outcomes_last.py`.
+**Test.** `test_an_answer_says_that_a_job_was_given_up` in `tests/coordinator/faults/test_kept_answers.py`.

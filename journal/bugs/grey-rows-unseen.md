@@ -20,6 +20,6 @@ text, are a style.
 
 **Tests.**
 
-- `test_a_grey_row_among_other_greys` in [test_workbooks.py](../../tests/fleet/test_workbooks.py)
+- `test_a_grey_row_among_other_greys` in [test_workbooks.py](../../tests/fleet/inventory/test_workbooks.py)
 
-**Script.** [grey_rows_unseen.py](scripts/clients/grey_rows_unseen.py). Control: the same row in a table with no other grey.
+**Script.** `journal/bugs/scripts/clients/grey_rows_unseen.py` at 3b2959cd. Control: the same row in a table with no other grey.

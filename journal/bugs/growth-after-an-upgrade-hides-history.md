@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 1. Found by the testing of the controller's fixes, on real processes (`scripts/holes/growth_after_an_upgrade_hides_history.py`, with 0.5.0 as `OLD_RBF`).
+Rank 1. Found by the testing of the controller's fixes, on real processes (`journal/bugs/scripts/holes/growth_after_an_upgrade_hides_history.py` at 3b2959cd, with 0.5.0 as `OLD_RBF`).
 
 **How it showed.** A pair with 20 broadcasts is upgraded as it is. The next epoch makes it seven under `byzantine:2`, and nothing fails. All five new members are `up` with none of the 20, no `missed` and no alarm.
 With four under `byzantine:1`, and one old folder lost during the change, three of four lack them in the same way. If the members are first added under `crash:1`, all seven get all 20.

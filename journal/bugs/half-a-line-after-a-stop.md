@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 1. Found by the testing of the clients (`scripts/clients6/half_a_line_after_a_stop.py`).
+Rank 1. Found by the testing of the clients (`journal/bugs/scripts/clients6/half_a_line_after_a_stop.py` at 3b2959cd).
 
 **How it showed.** A program wrote whole lines, such as `feeder00123.trip_limit=04021`, through a buffer, and kept the pipe across a restart. Every member delivered `021`.
 
@@ -11,7 +11,7 @@ Rank 1. Found by the testing of the clients (`scripts/clients6/half_a_line_after
 **Fix.** The file `input` in the data folder names the pipe while a line may be half read. The next life on that pipe refuses its first line, after a stop or a kill.
 Once a read has ended inside a line, the mark is set before each read and cleared after it. A program that writes each line whole never causes a mark.
 
-The test of this fix (`scripts/core8`) found it incomplete: a read that was waiting took half a line while the node exited, an open file that lives share had no check,
+The test of this fix (`journal/bugs/scripts/core8` at 3b2959cd) found it incomplete: a read that was waiting took half a line while the node exited, an open file that lives share had no check,
 and a stop in the middle of `cat` left a mark on a FIFO that was then empty. So a stop now ends the reading, and takes the rest of a begun line if that has come. A file says by itself where it stands.
 
 **Cost.** One `select` for each read. Two small writes for each read of such a pipe, with no sync. After a kill in the middle of a read, a whole line may be refused.

@@ -11,7 +11,7 @@ It never gets any of the five. Nothing restarts. Without the historian it gets a
 
 **Cause.** `Bookmark.move` without a hold moves every hold that is `by_hand`, even if the calling task has its own, and even past events that a hold's loop was never given.
 
-**Script.** `scripts/nodes/two_readers.py by-hand`.
+**Script.** `journal/bugs/scripts/nodes/two_readers.py by-hand` at 3b2959cd.
 
 **Fix.** It moves the calling task's loop, or else the only one that gave that position.
 

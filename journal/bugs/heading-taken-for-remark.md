@@ -17,7 +17,7 @@ a remark, both groups get a problem.
 
 **Tests.**
 
-- `test_a_heading_is_not_taken_for_a_remark` in [test_rows.py](../../tests/fleet/test_corpus.py)
-- `test_a_remark_where_a_heading_stands_leaves_both_groups_in_doubt` in [test_rows.py](../../tests/fleet/test_corpus.py)
+- `test_a_heading_is_not_taken_for_a_remark` in [test_rows.py](../../tests/fleet/inventory/test_corpus.py)
+- `test_a_remark_where_a_heading_stands_leaves_both_groups_in_doubt` in [test_rows.py](../../tests/fleet/inventory/test_corpus.py)
 
-**Script.** [heading_taken_for_remark.py](scripts/clients/heading_taken_for_remark.py). Control: the heading "East".
+**Script.** `journal/bugs/scripts/clients/heading_taken_for_remark.py` at 3b2959cd. Control: the heading "East".

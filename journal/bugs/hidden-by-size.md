@@ -10,4 +10,4 @@ Rank 1. Found by the testing of unusual files.
 
 **Fix.** Widths, the sheet's default sizes and the sections for zero and text are read too.
 
-**Test.** `tests/fleet/test_shown.py`.
+**Test.** `tests/fleet/inventory/test_shown.py`.

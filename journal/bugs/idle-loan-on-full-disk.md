@@ -10,4 +10,4 @@ Rank 3. Found by a reading of the code.
 
 **Fix.** They are ended before that is decided.
 
-**Test.** `test_an_idle_loan_ends_while_the_disks_are_full` in [test_rejoining.py](../../tests/ledger/test_rejoining.py)
+**Test.** `test_an_idle_loan_ends_while_the_disks_are_full` in [test_rejoining.py](../../tests/ledger/storage/test_rejoining.py)

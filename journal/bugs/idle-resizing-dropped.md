@@ -14,4 +14,4 @@ so the ledger's format is unchanged.
 
 **Cost.** The first request of that size repeats the resizing and its proof.
 
-**Test.** `test_a_resized_text_that_needs_shards_is_served_though_idle_workers_met_it_first` in [test_trouble.py](../../tests/coordinator/test_trouble.py).
+**Test.** `test_a_resized_text_that_needs_shards_is_served_though_idle_workers_met_it_first` in [test_trouble.py](../../tests/coordinator/faults/test_trouble.py).

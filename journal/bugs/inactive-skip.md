@@ -13,9 +13,9 @@ status, never drop a row. A struck row no longer makes a table's bands look grey
 
 **Tests.**
 
-- `test_what_only_a_retired_row_says_of_its_group_still_holds` in [test_columns.py](../../tests/fleet/test_corpus.py)
-- `test_a_status_code_means_nothing_in_another_column` in [test_columns.py](../../tests/fleet/test_corpus.py)
-- `test_skip_drops_no_row_that_may_be_in_service` in [test_columns.py](../../tests/fleet/test_corpus.py)
-- `test_skip_leaves_the_bands_of_a_table_that_has_a_struck_row` in [test_workbooks.py](../../tests/fleet/test_workbooks.py)
+- `test_what_only_a_retired_row_says_of_its_group_still_holds` in [test_columns.py](../../tests/fleet/inventory/test_corpus.py)
+- `test_a_status_code_means_nothing_in_another_column` in [test_columns.py](../../tests/fleet/inventory/test_corpus.py)
+- `test_skip_drops_no_row_that_may_be_in_service` in [test_columns.py](../../tests/fleet/inventory/test_corpus.py)
+- `test_skip_leaves_the_bands_of_a_table_that_has_a_struck_row` in [test_workbooks.py](../../tests/fleet/inventory/test_workbooks.py)
 
 **Costs and choices.** [Accounting for every row and column](../live/inventory-accounting.md) has the design and its cost.

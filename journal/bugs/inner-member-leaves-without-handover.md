@@ -19,4 +19,4 @@ c2 also never counts as taken. With two sites under `outage:1@site`, a member th
 
 **Tests.** `test_a_removed_member_hands_over_through_its_removed_neighbours` in `tests/controller/runtime/test_leaving.py`, and `tests/controller/machine/test_exits.py`.
 
-**Scripts.** `scripts/groups/inner_member_leaves_without_handover.py`, also with `--calm`, and `scripts/groups/inner_member_is_awaited.py`.
+**Scripts.** `journal/bugs/scripts/groups/inner_member_leaves_without_handover.py` at 3b2959cd, also with `--calm`, and `journal/bugs/scripts/groups/inner_member_is_awaited.py` at 3b2959cd.

@@ -14,4 +14,4 @@ c2, which has links only to those two, still runs after 150 s, and says that it 
 
 **Fix and test.** The same as for that bug. `Exits` takes a removed member's links from its own last certificate alone.
 
-**Script.** `scripts/groups/inner_member_never_stops.py`.
+**Script.** `journal/bugs/scripts/groups/inner_member_never_stops.py` at 3b2959cd.

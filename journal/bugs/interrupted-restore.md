@@ -13,4 +13,4 @@ draft that 0.4.0 left.
 
 **Tests.**
 
-- `test_an_interrupted_restore_is_not_taken_for_an_empty_ledger` in [test_backups.py](../../tests/ledger/test_backups.py)
+- `test_an_interrupted_restore_is_not_taken_for_an_empty_ledger` in [test_backups.py](../../tests/ledger/storage/test_backups.py)

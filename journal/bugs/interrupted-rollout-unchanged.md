@@ -13,8 +13,8 @@ keys.
 then every run reports the group as `new` or `changed`. A further change must be safe from each epoch that may be running. The states are in the
 report and the tables too, and a lock keeps a second run out. A folder of 0.4.0 has no such files, so its epochs count as reported.
 
-**Test.** `tests/fleet/test_rollout.py::test_what_a_run_wrote_before_it_was_cut_short_is_reported_by_the_next` and
+**Test.** `tests/fleet/rollout/test_rollout.py::test_what_a_run_wrote_before_it_was_cut_short_is_reported_by_the_next` and
 `test_a_change_must_be_safe_from_the_epoch_that_was_last_reported`;
-`tests/fleet/test_command.py::test_a_rollout_whose_output_was_lost_is_reported_again`.
+`tests/fleet/answers/test_command.py::test_a_rollout_whose_output_was_lost_is_reported_again`.
 
 **Cost.** A run that is killed just after it printed is reported twice. The tables of a rollout have three more columns.

@@ -4,7 +4,7 @@ Status: fixed
 
 Rank 3. Found by the testing of the core, on real processes.
 
-**How it showed.** `scripts/core2/joiner_gets_new_alarm_replayed.py`. An origin accepts its first urgent line since a member joined, and has to send it again after a
+**How it showed.** `journal/bugs/scripts/core2/joiner_gets_new_alarm_replayed.py` at b61f0fd7. An origin accepts its first urgent line since a member joined, and has to send it again after a
 change or a restart. The others get a `delivery`, and that member gets `replayed`, although it passes `--after`. So does a member that once started without a position.
 
 **Cause.** A repeat may be of something old, and only a first sending in the same lane ended that doubt. An urgent lane may have none for months.

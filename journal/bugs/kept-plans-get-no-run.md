@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 3. Found by the testing of upgrades (`scripts/upgrades/kept_plans_get_no_run.py`, with 0.6.0 as `RBF_OLD`).
+Rank 3. Found by the testing of upgrades (`journal/bugs/scripts/upgrades/kept_plans_get_no_run.py` at 3b2959cd, with 0.6.0 as `RBF_OLD`).
 
 **How it showed.** Under 0.6.0, a new tariff gives a group cheaper plans, and `--roll-back` puts the earlier ones back. Its dossier is complete.
 After the upgrade the group is `unchanged` and the cluster has no job left, but each new dossier says that the plans have "no record of a confirmed live run". Running `fleet` again does not help.

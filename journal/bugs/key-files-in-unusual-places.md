@@ -10,6 +10,6 @@ Rank 3. Found by the testing of unusual files.
 
 **Fix.** Without links, the name is claimed and then replaced. New keys are locked with the composed form; opening tries the other spellings too.
 
-**Test.** `tests/system/test_durable.py`, `tests/fleet/test_passphrases.py`.
+**Test.** `tests/system/test_durable.py`, `tests/fleet/rollout/test_passphrases.py`.
 
 **Cost.** On such a disk, a crash can leave an empty file.

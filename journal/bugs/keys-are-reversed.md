@@ -4,7 +4,7 @@ Status: fixed
 
 Rank 1. Found by the testing of controllers under faults.
 
-**How it showed.** `journal/bugs/scripts/nodes/record_nodes.py` saw confirmed broadcasts out of order in two runs. Their versions were right. Two scripts beside it each show one way:
+**How it showed.** `journal/bugs/scripts/nodes/record_nodes.py` at 3b2959cd saw confirmed broadcasts out of order in two runs. Their versions were right. Two scripts beside it each show one way:
 
 - `blip_reverses_keys.py`: a member that catches up has its links reset once. It delivers `breaker7=open` before the earlier `breaker7=closed`.
 - `closing_reverses_keys.py`: after two changes of key and a closing, a member on an empty folder got the third key's broadcasts before the second's, six times of six.

@@ -19,5 +19,5 @@ up nobody.
 **Test.** In `tests/controller/test_payload_shares.py` at b61f0fd:
 `test_a_liars_files_come_no_faster_for_being_in_many_streams_and_each_stream_has_its_turn`.
 
-**Since 0.6.0.** `test_retired_reports.py` counts the files that pass an alarm on its way to a program, over real sockets. `scripts/nodes/large_flood.py` times a real node's standard output, with the report's limit of 500 ms.
+**Since 0.6.0.** `test_retired_reports.py` counts the files that pass an alarm on its way to a program, over real sockets. `journal/bugs/scripts/nodes/large_flood.py` at 3b2959cd times a real node's standard output, with the report's limit of 500 ms.
 In both, the flood comes from a real member's two lanes, so at most a share of each is unstable.

@@ -12,6 +12,6 @@ Rank 2. Found by the testing of inventories, on release 0.4.0.
 
 **Tests.**
 
-- `test_controllers_that_were_added_at_the_end` in [test_rows.py](../../tests/fleet/test_corpus.py)
+- `test_controllers_that_were_added_at_the_end` in [test_rows.py](../../tests/fleet/inventory/test_corpus.py)
 
 **Costs and choices.** [Accounting for every row and column](../live/inventory-accounting.md) has the design and its cost.

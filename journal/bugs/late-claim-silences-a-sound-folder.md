@@ -15,4 +15,4 @@ Later c and d stop, and a restarts on its sound folder. It calls that folder "em
 
 **Test.** `test_a_lost_folders_claim_that_came_late_does_not_silence_a_sound_folder` in `tests/controller/simulation/test_clocks.py`.
 
-**Script.** `journal/bugs/scripts/nodes/late_claim_silences_a_sound_folder.py`.
+**Script.** `journal/bugs/scripts/nodes/late_claim_silences_a_sound_folder.py` at 3b2959cd.

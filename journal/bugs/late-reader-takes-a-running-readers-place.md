@@ -11,7 +11,7 @@ Meanwhile the program is stopped cleanly and started. The actuator never gets an
 
 **Cause.** If no hold has ended, `Bookmark.held` marks another task's running one as relieved. That hold is dropped when its loop ends before its next event.
 
-**Script.** `scripts/nodes/two_readers.py late`.
+**Script.** `journal/bugs/scripts/nodes/two_readers.py late` at 3b2959cd.
 
 **Fix.** A new task takes only the place of a loop that has ended.
 

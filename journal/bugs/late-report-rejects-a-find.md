@@ -10,4 +10,4 @@ Rank 1. Found by a search for more bugs like [the dropped installed plans](withd
 
 **Fix.** A job that saved its result before the latest dispute, withdrawal or restore, and reports it afterwards, is run again.
 
-**Test.** `test_it_keeps_a_find_whose_proof_is_saved_before_and_reported_after` in tests/coordinator/test_open_in_doubt.py.
+**Test.** `test_it_keeps_a_find_whose_proof_is_saved_before_and_reported_after` in tests/coordinator/faults/test_open_in_doubt.py.

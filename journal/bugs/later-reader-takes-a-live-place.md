@@ -5,7 +5,7 @@ Status: fixed
 Rank 1. Found by the testing of the fixes for controllers' programs.
 
 **How it showed.** An actuator and a historian read `deliveries()` of one embedded controller. The actuator has not finished the first of five confirmed commands. It never gets that one again, nor the other four, nor a `missed`
-(`journal/bugs/scripts/nodes/later_reader_takes_a_live_place.py`). There are three ways:
+(`journal/bugs/scripts/nodes/later_reader_takes_a_live_place.py` at 3b2959cd). There are three ways:
 
 1. The actuator's task has left its loop, and waits to try again. The historian begins, and the program then restarts cleanly. Release 0.6.0 has this too.
 2. The historian begins while the actuator is busy in its loop. The actuator then gives up, one more event comes, and it is begun again as a new task (`--busy`). This needs no restart.

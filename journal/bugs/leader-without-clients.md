@@ -13,9 +13,9 @@ and backups work that way too. `chaos` has the fault as `cut-clients`.
 
 **Tests.**
 
-- `test_calls_go_through_a_follower_with_their_own_role` in [test_detour.py](../../tests/ledger/test_detour.py)
-- `test_a_backup_comes_from_a_follower` in [test_detour.py](../../tests/ledger/test_detour.py)
-- `test_only_a_replica_may_speak_for_another_role` in [test_detour.py](../../tests/ledger/test_detour.py)
+- `test_calls_go_through_a_follower_with_their_own_role` in [test_detour.py](../../tests/ledger/replication/test_detour.py)
+- `test_a_backup_comes_from_a_follower` in [test_detour.py](../../tests/ledger/replication/test_detour.py)
+- `test_only_a_replica_may_speak_for_another_role` in [test_detour.py](../../tests/ledger/replication/test_detour.py)
 
 **Costs and choices.** One more hop during the cut, and 2 s to notice a silent one. Unseating the leader was rejected: two clients with different cuts
 would unseat one after another.

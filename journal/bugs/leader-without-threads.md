@@ -6,7 +6,7 @@ Rank 2: one replica at its limit of tasks or memory stops all proofs and checks.
 
 **Promise.** The ledger works while two replicas fail, and one bad replica does not slow it. No role crashes, and no call gets an internal error.
 
-**How it shows.** `scripts/core/leader_without_threads.py`. A preloaded library fails `pthread_create` at the leader alone, before it has vetted a command.
+**How it shows.** `journal/bugs/scripts/core/leader_without_threads.py` at 3b2959cd. A preloaded library fails `pthread_create` at the leader alone, before it has vetted a command.
 A check of 700 characters gets 400, "internal error: RuntimeError("can't start new thread")". An easy request is still open after 70 s, and
 `ledger status` says "5 of 5 replicas are current". In the control both end at once. Under load, with a low `RLIMIT_AS` on the replicas for a few
 seconds, the active coordinator also exited with a traceback, when its report got this answer.
@@ -21,5 +21,5 @@ while applying, and the client tries the next leader.
 
 **Tests.**
 
-- `test_a_leader_that_cannot_start_a_thread_vets_all_the_same` in [test_vetting.py](../../tests/ledger/test_vetting.py)
-- `test_a_lack_of_memory_ends_the_leaders_life_and_rejects_no_command` in [test_vetting.py](../../tests/ledger/test_vetting.py)
+- `test_a_leader_that_cannot_start_a_thread_vets_all_the_same` in [test_vetting.py](../../tests/ledger/commands/test_vetting.py)
+- `test_a_lack_of_memory_ends_the_leaders_life_and_rejects_no_command` in [test_vetting.py](../../tests/ledger/commands/test_vetting.py)

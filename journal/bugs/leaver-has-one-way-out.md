@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 1. Found by the testing of the fixes for removals, on real processes (`scripts/wills/leaver_has_one_way_out.py`).
+Rank 1. Found by the testing of the fixes for removals, on real processes (`journal/bugs/scripts/wills/leaver_has_one_way_out.py` at 3b2959cd).
 
 **How it showed.** On a ring of seven, d dies, and d to g are removed. e accepts an alarm while it is cut off for three seconds, and f and g stop meanwhile.
 The alarm does not reach the group, e is never told, and a, b and c confirm nothing, since d and e are untold. With no cut, e's broadcasts arrive, but e never stops.

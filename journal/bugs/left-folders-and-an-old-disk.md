@@ -11,7 +11,7 @@ The five start a ledger, and a saved request gives 404. They start none if 4 is 
 
 **Cause.** Old folders 2 and 3 know that 1 was left, but `disks_in_place` only takes 1 out of the count. They and the image still make three. The argument in `ledger/places.py` assumes that the other two disks are empty.
 
-**Script.** `scripts/places/left_folders_and_an_old_disk.py`.
+**Script.** `journal/bugs/scripts/places/left_folders_and_an_old_disk.py` at 3b2959cd.
 
 **Fix.** A disk also keeps the addresses that each replica has left. If any disk finds a replica back at one of them with no move, there is no cold start, whatever the others hold.
 
@@ -19,4 +19,4 @@ The five start a ledger, and a saved request gives 404. They start none if 4 is 
 
 **Cost.** To go back to an earlier address during a stop needs `ledger move`, even if the list alone had changed it.
 
-**Tests.** `test_an_old_disk_neither_helps_left_folders_to_start_nor_holds_up_the_ledger` in `tests/ledger/test_new_lists.py`, and the one after it. `simulate_new_lists` now has old images too, and 1,000 seeds pass.
+**Tests.** `test_an_old_disk_neither_helps_left_folders_to_start_nor_holds_up_the_ledger` in `tests/ledger/membership/test_new_lists.py`, and the one after it. `simulate_new_lists` now has old images too, and 1,000 seeds pass.

@@ -10,4 +10,4 @@ Rank 3. Found by the check of upgrades from 0.5.0.
 
 **Fix.** A group's short codes that differ only in the last letter are plain.
 
-**Test.** `tests/fleet/test_files.py::test_names_that_count_in_letters_roll_out`.
+**Test.** `tests/fleet/inventory/test_files.py::test_names_that_count_in_letters_roll_out`.

@@ -4,7 +4,7 @@ Status: fixed
 
 Rank 2. Found by the testing of the fix of [restored-member-is-mute](restored-member-is-mute.md), on real processes. No release had it.
 
-**How it showed.** `scripts/core3/liar_makes_origin_repeat_history.py`. Long after an upgrade and a change to liars, the origin restarts while one peer is eight seconds late. It sends
+**How it showed.** `journal/bugs/scripts/core3/liar_makes_origin_repeat_history.py` at b61f0fd7. Long after an upgrade and a change to liars, the origin restarts while one peer is eight seconds late. It sends
 30,000 old lines again, and its new line takes a minute.
 
 **Cause.** `Stranded` knew only in memory that enough peers had reported those lines. After a start, a quorum with a silent liar in it had too few holders.

@@ -6,7 +6,7 @@ Rank 1. Found by the testing of the fixes to controllers, on real processes.
 
 **Promise.** A liar uses only its own share of each member's memory, history and processor, and holds up no correct origin.
 
-**How it shows.** `scripts/epochs/liar_opens_streams.py`. Four members under `byzantine:1` change their keys. The liar never says that it has handed over,
+**How it shows.** `journal/bugs/scripts/epochs/liar_opens_streams.py` at b61f0fd7. Four members under `byzantine:1` change their keys. The liar never says that it has handed over,
 and reports 500 new streams of its own a second as pruned in the sealed epoch. After a minute a correct member's urgent lines are overdue, where they
 took 0.05 s, and health shows a correct member as `behind`. The load outlasts the liar's connection. The same bytes from a liar that has said that it has
 handed over cost 0.01 cores.

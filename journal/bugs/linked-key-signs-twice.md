@@ -10,4 +10,4 @@ Rank 2. Found by the testing with ordinary files.
 
 **Fix.** It lies beside the key itself. One beside the link is still read.
 
-**Tests.** `test_a_link_to_the_key_shares_its_record` in `tests/fleet/test_restored.py`.
+**Tests.** `test_a_link_to_the_key_shares_its_record` in `tests/fleet/rollout/test_restored.py`.

@@ -11,7 +11,7 @@ With a row for each controller, both files raise a question.
 
 **Cause.** `groups._lesser_block` and `_in_whole_blocks` count rows, and not controllers.
 
-**Script.** `scripts/fleet2/listed_groups_are_merged.py`.
+**Script.** `journal/bugs/scripts/fleet2/listed_groups_are_merged.py` at 3b2959cd.
 
 **Fix.** Blocks are measured in controllers.
 

@@ -12,4 +12,4 @@ Rank 1. Found by the testing of the fixes for inventories.
 
 **Cost.** One group with an empty row in its middle is now a question.
 
-**Test.** `test_two_groups_of_one_name_that_little_tells_apart` in `tests/fleet/test_layouts.py`.
+**Test.** `test_two_groups_of_one_name_that_little_tells_apart` in `tests/fleet/inventory/test_layouts.py`.

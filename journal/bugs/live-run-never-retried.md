@@ -18,5 +18,5 @@ ever.
 - `test_a_live_run_that_does_not_finish_is_handed_back_with_its_reason` in [test_setbacks.py](../../tests/worker/test_setbacks.py)
 - `test_a_winner_that_format_4_gave_up_running_is_run` in [test_runs.py](../../tests/catalog/test_runs.py)
 
-**Costs and choices.** `search` and `fleet` wait until the fault is repaired. So [the script](scripts/jobs/live_run_never_retried.py) repairs it while `fleet`
+**Costs and choices.** `search` and `fleet` wait until the fault is repaired. So the script (`journal/bugs/scripts/jobs/live_run_never_retried.py` at 3b2959cd) repairs it while `fleet`
 runs.

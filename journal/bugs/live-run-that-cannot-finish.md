@@ -20,7 +20,7 @@ We also looked for a sound protocol whose run cannot finish on healthy workers. 
 **Tests.**
 
 - `test_a_live_run_that_needs_more_than_the_usual_time_finishes_in_the_end` in [test_setbacks.py](../../tests/worker/test_setbacks.py)
-- `test_a_request_ends_though_no_worker_can_ever_finish_its_live_run` in [test_open_limits.py](../../tests/coordinator/test_open_limits.py), expected to fail
+- `test_a_request_ends_though_no_worker_can_ever_finish_its_live_run` in [test_open_limits.py](../../tests/coordinator/faults/test_open_limits.py), expected to fail
 
 ## In 0.6.0
 

@@ -10,6 +10,6 @@ Rank 3. Found by the testing of inventories.
 
 **Fix.** A location is always compared. The exception is deleted.
 
-**Test.** `tests/fleet/test_networks.py::test_a_location_is_compared_whatever_it_calls_the_sites`.
+**Test.** `tests/fleet/rollout/test_networks.py::test_a_location_is_compared_whatever_it_calls_the_sites`.
 
 **Cost.** One question if two sites each have a "Panel 1" under Location.

@@ -10,7 +10,7 @@ Rank 3. Found by the testing of the fix for [renewed authorities](login-keeps-ol
 
 **Cause.** `recall` in `access.py` uses the copy only if the path cannot be read.
 
-**Script.** `scripts/operator7/login_follows_another_authority.py`.
+**Script.** `journal/bugs/scripts/operator7/login_follows_another_authority.py` at 3b2959cd.
 
 **Fix.** The saved token goes with the saved copy. Only another token makes a client read the original file again, since a renewal brings new tokens.
 

@@ -10,11 +10,11 @@ Rank 4. Found by the testing of the fixes for a fleet's outcomes.
 
 **Cause.** `_lack` in `fleet/solve.py` wants most of a core for each distinct origin, which the manual does not say.
 
-**Script.** `scripts/places2/lone_network_group_unfinished.py`.
+**Script.** `journal/bugs/scripts/places2/lone_network_group_unfinished.py` at 3b2959cd.
 
 **Tried and undone.** Asking for no more cores than the cluster has workers made [paused workers change an answer](paused-workers-give-none-found.md). `unfinished` is true of such a search, so the manual and the reason now state the rule, and the script still shows `unfinished`.
 
 **Fix.** A group whose search had at least a core is no longer cut short, and is asked for again until each kind of origin has had its CPU time. So fewer cores cost time, and no answer.
 Asking for only one core was tried first, and would have brought back the bug with paused workers.
 
-**Test.** `tests/fleet/test_lone_group.py` and `tests/fleet/test_on_time.py`.
+**Test.** `tests/fleet/answers/test_lone_group.py` and `tests/fleet/answers/test_on_time.py`.

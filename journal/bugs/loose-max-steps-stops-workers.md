@@ -12,4 +12,4 @@ Rank 1. Found by the testing of processes, on release 0.4.0.
 
 **Tests.**
 
-- `test_a_loose_limit_on_steps_reaches_the_workers_as_none` in [test_trouble.py](../../tests/coordinator/test_trouble.py)
+- `test_a_loose_limit_on_steps_reaches_the_workers_as_none` in [test_trouble.py](../../tests/coordinator/faults/test_trouble.py)

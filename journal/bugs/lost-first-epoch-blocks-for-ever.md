@@ -11,4 +11,4 @@ controller, but none ever had files. `--offline` does not help. In release 0.6.0
 
 **Fix.** Only the operator can know that no controller got the files. The message names the records to delete in that case. `--offline` does not say that much, so it does not lift the block.
 
-**Tests.** `test_a_group_that_a_restore_has_lost_gets_no_rival_but_a_deleted_one_may_begin_anew` in `tests/fleet/test_restored.py`.
+**Tests.** `test_a_group_that_a_restore_has_lost_gets_no_rival_but_a_deleted_one_may_begin_anew` in `tests/fleet/rollout/test_restored.py`.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 1. Found by the testing of the operator's tools and connectors, on real processes (`scripts/tools/lost_folder_takes_half_a_line.py`).
+Rank 1. Found by the testing of the operator's tools and connectors, on real processes (`journal/bugs/scripts/tools/lost_folder_takes_half_a_line.py` at 3b2959cd).
 
 **How it showed.** A program writes whole lines through a buffer, and keeps its pipe across the node's restarts. The node is killed, and starts on an empty folder.
 A peer gets `it=1500`, the end of a setting, as a `delivery`. On its own folder the node refuses that piece.

@@ -10,6 +10,6 @@ Rank 1. Found by the check of clients' records, on release 0.6.0.
 
 **Fix.** Both kinds of search share `LostFinds`.
 
-**Test.** `test_a_plan_that_is_lost_before_its_proof_is_searched_for_again` in `tests/coordinator/test_outcomes_last.py`.
+**Test.** `test_a_plan_that_is_lost_before_its_proof_is_searched_for_again` in `tests/coordinator/faults/test_kept_answers.py`.
 
 **Cost.** Such a request is searched for again.

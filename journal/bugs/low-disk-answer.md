@@ -12,5 +12,5 @@ Rank 1. Found by the testing of the cluster under faults, on release 0.4.0.
 
 **Tests.**
 
-- `test_a_request_waits_for_the_proof_of_its_only_protocol_however_long` in [test_trouble.py](../../tests/coordinator/test_trouble.py)
-- `test_a_finished_check_that_waits_for_the_ledger_stays_on_its_worker` in [test_trouble.py](../../tests/coordinator/test_trouble.py)
+- `test_a_request_waits_for_the_proof_of_its_only_protocol_however_long` in [test_trouble.py](../../tests/coordinator/faults/test_trouble.py)
+- `test_a_finished_check_that_waits_for_the_ledger_stays_on_its_worker` in [test_trouble.py](../../tests/coordinator/faults/test_trouble.py)

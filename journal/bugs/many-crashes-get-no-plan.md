@@ -10,6 +10,6 @@ Found by the cluster's recorder with seed 1, once its check of timed searches wa
 
 **Fix.** If a build leaves a node out, there is no plan yet, and no placement has a liar or is uniform, the search starts once from a flood.
 
-**Test.** tests/search/test_many_crashes.py. Of 1,726 small problems that the recorder draws, over 40 had no plan within 0.6 s, and now all have one.
+**Test.** tests/search/networks/test_many_crashes.py. Of 1,726 small problems that the recorder draws, over 40 had no plan within 0.6 s, and now all have one.
 
 **Cost.** None.

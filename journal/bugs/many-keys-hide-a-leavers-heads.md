@@ -5,7 +5,7 @@ Status: fixed
 Rank 1. Found by the testing of controllers under faults.
 
 **How it showed.** After 130 changes of key, each key having used both lanes, a member was removed while it alone held an accepted broadcast. It exited with 3, and the broadcast never arrived, with no `missed`
-(`journal/bugs/scripts/nodes/many_keys_hide_a_leavers_heads.py`). A group of 16 has as many keys after eight renewals.
+(`journal/bugs/scripts/nodes/many_keys_hide_a_leavers_heads.py` at 3b2959cd). A group of 16 has as many keys after eight renewals.
 
 **Promise.** A removed member hands over what it holds before it exits with 3.
 

@@ -12,8 +12,8 @@ All three are still `queued`. With a single such request the split is 64 to 5 af
 **Cause.** `_Engineer.price` in coordinator/shares.py counts each origin that waits in line as having had `LINE_SECONDS`. So 36 origins that have had nothing cost 81, against at most a few times 3 or 9 for the other's workers.
 `recent` forgets in four seconds, so waiting earns nothing, and a share of less than one worker becomes none. By reading, the same holds for more workers with more origins, as in a fleet, and for that engineer's requests without a network.
 
-**Script.** `scripts/clients/many_origins_get_no_worker.py`.
+**Script.** `journal/bugs/scripts/clients/many_origins_get_no_worker.py` at 3b2959cd.
 
 **Fix.** An engineer who has had no worker for 10 s has the full weight for one worker during the next 10 s, also if a job takes it for a moment. Counting only real CPU time would just have put the starving off.
 
-**Test.** `tests/coordinator/test_small_shares.py`.
+**Test.** `tests/coordinator/sharing/test_small_shares.py`.

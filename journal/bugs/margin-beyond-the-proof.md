@@ -11,4 +11,4 @@ Rank 1, in 0.6.0. Found by the testing of fleets on networks, and of limits and 
 **Fix.** `controller/margin.py` counts only the models and placements that allow the known liars, and finds the running members that a placement must include. Health names those, and `fleet status` does not count them as up.
 There, one of an accuser and the accused counts as a liar.
 
-**Test.** The tests with `last_of_a_site` and `known_liar` in their names, in `tests/controller/simulation/test_health.py` and `tests/fleet/test_assessment.py`.
+**Test.** The tests with `last_of_a_site` and `known_liar` in their names, in `tests/controller/simulation/test_health.py` and `tests/fleet/status/test_assessment.py`.

@@ -10,4 +10,4 @@ Rank 1. Found by the testing of unusual files.
 
 **Fix.** A meaning holds only where one column can be meant. Elsewhere the value is asked about.
 
-**Test.** `tests/fleet/test_reach.py::test_a_meaning_that_may_be_another_columns`.
+**Test.** `tests/fleet/inventory/test_reach.py::test_a_meaning_that_may_be_another_columns`.

@@ -10,4 +10,4 @@ Rank 1. Found by the testing of inputs.
 
 **Fix.** The shown value holds for each row and each column of values. A covered value that differs is asked about.
 
-**Test.** `tests/fleet/test_shown.py`.
+**Test.** `tests/fleet/inventory/test_shown.py`.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 1. Found by the testing of inventories (`scripts/upgrades/merged_cells_lost_in_csv.py`).
+Rank 1. Found by the testing of inventories (`journal/bugs/scripts/upgrades/merged_cells_lost_in_csv.py` at 3b2959cd).
 
 **How it showed.** Each workbook is read rightly. Saved as CSV, it gives another group that is clear, with no question:
 
@@ -20,4 +20,4 @@ Rank 1. Found by the testing of inventories (`scripts/upgrades/merged_cells_lost
 **Fix.** A blank requirement below a value is a question if the file has merged regions, or if the column says "none" in another way. A blank below an end date on a merged group's first row is a question for that group.
 A CSV file with neither sign has the same bytes as one whose blanks mean "none", and is read as that.
 
-**Test.** `tests/fleet/test_spans_and_dates.py`.
+**Test.** `tests/fleet/inventory/test_spans_and_dates.py`.

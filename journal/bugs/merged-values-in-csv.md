@@ -13,9 +13,9 @@ first row holds for its other rows.
 
 **Tests.**
 
-- `test_a_value_that_may_have_been_merged_over_two_groups` in [test_columns.py](../../tests/fleet/test_corpus.py)
-- `test_a_merged_port_is_every_controllers` in [test_columns.py](../../tests/fleet/test_corpus.py)
-- `test_a_number_that_is_merged_sideways` in [test_workbooks.py](../../tests/fleet/test_workbooks.py)
+- `test_a_value_that_may_have_been_merged_over_two_groups` in [test_columns.py](../../tests/fleet/inventory/test_corpus.py)
+- `test_a_merged_port_is_every_controllers` in [test_columns.py](../../tests/fleet/inventory/test_corpus.py)
+- `test_a_number_that_is_merged_sideways` in [test_workbooks.py](../../tests/fleet/inventory/test_workbooks.py)
 
 **Costs and choices.** A file of that form whose blanks do mean "none" needs an edit. The two cannot be told apart, and filling down would be a guess.
 [Accounting for every row and column](../live/inventory-accounting.md) has the design and its cost.

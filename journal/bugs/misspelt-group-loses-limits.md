@@ -10,6 +10,6 @@ Rank 1. Found by the testing of inputs.
 
 **Fix.** Any group that one of two joined tables lacks is a question.
 
-**Test.** `tests/fleet/test_layouts.py::test_a_group_in_only_one_of_two_joined_tables`.
+**Test.** `tests/fleet/inventory/test_layouts.py::test_a_group_in_only_one_of_two_joined_tables`.
 
 **Cost.** A sheet that lists only some groups costs one answer.

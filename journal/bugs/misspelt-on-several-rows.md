@@ -13,7 +13,7 @@ names tell them apart.
 
 **Tests.**
 
-- `test_a_name_that_is_misspelt_on_several_rows_far_away` in [test_rows.py](../../tests/fleet/test_corpus.py)
+- `test_a_name_that_is_misspelt_on_several_rows_far_away` in [test_rows.py](../../tests/fleet/inventory/test_corpus.py)
 
 **Costs and choices.** "Barton" and "Burton" with the same requirements need a size column. A slip in a first letter, or in a word of under five letters, is
 found only as before. [Accounting for every row and column](../live/inventory-accounting.md) has the design and its cost.

@@ -11,8 +11,8 @@ Five current disks, none of which ever had another address, start nothing: "The 
 
 **Cause.** A cold start's candidate and voters call `places.save(unsure=...)` without `unfound`. So the right address is saved as left, though nothing has answered at the wrong one.
 
-**Script.** `scripts/places2/mistyped_list_in_a_cold_start.py`.
+**Script.** `journal/bugs/scripts/places2/mistyped_list_in_a_cold_start.py` at 3b2959cd.
 
 **Fix.** `Places` itself keeps track of who has answered, so every save tests it. Two swapped addresses had the same effect, since both answer. So an address is not left while its replica says that it is still there.
 
-**Tests.** `tests/ledger/test_left_addresses.py`, and `testbed/ledger/wandering.py` with a planted error.
+**Tests.** `tests/ledger/membership/test_left_addresses.py`, and `testbed/ledger/wandering.py` with a planted error.

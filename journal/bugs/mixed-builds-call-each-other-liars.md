@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 2. Found by the testing of the controller's fixes, on real processes (`scripts/holes/mixed_builds.py`, with 35dcdcca as `OLD_RBF`).
+Rank 2. Found by the testing of the controller's fixes, on real processes (`journal/bugs/scripts/holes/mixed_builds.py` at 3b2959cd, with 35dcdcca as `OLD_RBF`).
 
 **How it showed.** Three members are restarted one by one on today's build, and show each other as `up`. At the first broadcast of 100 kB, the old ones mark the new one as `liar` and ignore it. Broadcasts stall until the last is upgraded. Short broadcasts pass.
 

@@ -10,4 +10,4 @@ Rank 3. Found by the testing of inventories.
 
 **Fix.** Titles are matched without the marks for weight and colour. A struck-out, tiny or raised part still makes a title unknown.
 
-**Test.** `tests/fleet/test_shown.py::test_a_title_with_a_word_in_another_format`.
+**Test.** `tests/fleet/inventory/test_shown.py::test_a_title_with_a_word_in_another_format`.

@@ -15,7 +15,7 @@ a commit. `status` names the replicas to upgrade, and `attest` refuses.
 
 **Tests.**
 
-- `test_replicas_that_missed_the_upgrade_are_named_and_nothing_else_is_advised` in [test_attesting.py](../../tests/ledger/test_attesting.py)
-- `test_a_leader_that_saves_nothing_is_not_called_healthy` in [test_attesting.py](../../tests/ledger/test_attesting.py)
+- `test_replicas_that_missed_the_upgrade_are_named_and_nothing_else_is_advised` in [test_attesting.py](../../tests/ledger/membership/test_attesting.py)
+- `test_a_leader_that_saves_nothing_is_not_called_healthy` in [test_attesting.py](../../tests/ledger/membership/test_attesting.py)
 
 **Costs and choices.** While releases are mixed, each replica logs the messages that it refuses.

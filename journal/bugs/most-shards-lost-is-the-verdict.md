@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 2. Found by the testing of the fixes to jobs (`most_shards_lost_is_the_verdict.py` in [scripts/operator2](scripts/operator2)).
+Rank 2. Found by the testing of the fixes to jobs (`most_shards_lost_is_the_verdict.py` in `journal/bugs/scripts/operator2` at 3b2959cd).
 
 **How it showed.** Three of four workers were killed for 15 s while another engineer's check began. A check that four workers verify was saved as `inconclusive`.
 

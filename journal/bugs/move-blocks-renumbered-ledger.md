@@ -11,8 +11,8 @@ Moving replicas 1 and 2 to their present addresses, with `--old-folder-is-gone`,
 
 **Cause.** `is_copy` in `Places.use` needs all five in `_changed`. The move takes one out, and so relists the other four.
 
-**Script.** `scripts/places/move_blocks_renumbered_ledger.py`.
+**Script.** `journal/bugs/scripts/places/move_blocks_renumbered_ledger.py` at 3b2959cd.
 
 **Fix.** Five addresses that all differ from the saved ones make a copy, whether or not a move led to some. A disk now saves a moved address too, or two moves and three later copies would pass for five new addresses.
 
-**Tests.** `test_so_it_does_if_one_is_moved_before_that_start` and the next in `tests/ledger/test_new_lists.py`.
+**Tests.** `test_so_it_does_if_one_is_moved_before_that_start` and the next in `tests/ledger/membership/test_new_lists.py`.

@@ -10,4 +10,4 @@ Rank 3. Found by the testing of the ledger under restores and moves.
 
 **Fix.** It is.
 
-**Tests.** `test_a_replica_may_move_after_another_has_taken_its_address` in `tests/ledger/test_old_machines.py`.
+**Tests.** `test_a_replica_may_move_after_another_has_taken_its_address` in `tests/ledger/membership/test_old_machines.py`.

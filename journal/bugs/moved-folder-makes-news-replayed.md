@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 2. Found by the testing of the fixes for controllers, on real processes ([script](scripts/programs2/moved_folder_makes_news_replayed.py)). It came with [the fix for an earlier run's broadcasts](earlier-run-passes-for-news.md): commit 2488c30d gives a `delivery`.
+Rank 2. Found by the testing of the fixes for controllers, on real processes (script (`journal/bugs/scripts/programs2/moved_folder_makes_news_replayed.py` at 3b2959cd)). It came with [the fix for an earlier run's broadcasts](earlier-run-passes-for-news.md): commit 2488c30d gives a `delivery`.
 
 **How it showed.** A member of five is stopped, and its folder is copied to another disk. Meanwhile an origin restarts, has an alarm confirmed, and dies or restarts again.
 The member's program goes on from its saved position, which the folder accepts, and gets the alarm as `replayed`. Nobody has lost anything, and no folder of that member ever had the alarm.

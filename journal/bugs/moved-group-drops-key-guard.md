@@ -10,7 +10,7 @@ Rank 2. Found by the testing of the fixes for fleets.
 
 **Cause.** `epochs._own_groups` leaves out a group for as long as it has `operator.key`, even after this rollout's key has signed its latest epoch. The manual does not say to delete that file. `fleet log` checks nothing if it finds no signer.
 
-**Script.** `scripts/fleet2/moved_group_drops_key_guard.py`.
+**Script.** `journal/bugs/scripts/fleet2/moved_group_drops_key_guard.py` at 3b2959cd.
 
 **Fix.** A group that brought its key counts again once a run in this folder's log has signed for it.
 

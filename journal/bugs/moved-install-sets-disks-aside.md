@@ -15,7 +15,7 @@ it would have rejected a command there alone.
 
 **Tests.**
 
-- `test_a_folder_opens_after_the_installation_has_been_removed` in [test_rejoining.py](../../tests/ledger/test_rejoining.py)
-- `test_a_file_that_cannot_be_read_just_now_is_no_damage` in [test_rejoining.py](../../tests/ledger/test_rejoining.py)
-- `test_a_disk_that_fails_again_before_it_is_filled_leaves_no_second_folder` in [test_rejoining.py](../../tests/ledger/test_rejoining.py)
-- `test_a_disk_whose_setting_aside_was_interrupted_ends_up_in_one_folder` in [test_rejoining.py](../../tests/ledger/test_rejoining.py)
+- `test_a_folder_opens_after_the_installation_has_been_removed` in [test_rejoining.py](../../tests/ledger/storage/test_rejoining.py)
+- `test_a_file_that_cannot_be_read_just_now_is_no_damage` in [test_rejoining.py](../../tests/ledger/storage/test_rejoining.py)
+- `test_a_disk_that_fails_again_before_it_is_filled_leaves_no_second_folder` in [test_rejoining.py](../../tests/ledger/storage/test_rejoining.py)
+- `test_a_disk_whose_setting_aside_was_interrupted_ends_up_in_one_folder` in [test_rejoining.py](../../tests/ledger/storage/test_rejoining.py)

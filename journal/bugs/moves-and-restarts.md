@@ -10,4 +10,4 @@ Rank 3. Found by the testing of the operator's tools, and as a lead of the testi
 
 **Fix.** It listens at the listed address and at the one in its saved moves, at whichever it can. A save that failed is tried again each second.
 
-**Tests.** `test_a_moved_replica_that_is_started_with_the_old_list_rejoins` and `test_moves_that_could_not_be_saved_are_saved_once_the_disk_works` in `tests/ledger/test_moves.py`.
+**Tests.** `test_a_moved_replica_that_is_started_with_the_old_list_rejoins` and `test_moves_that_could_not_be_saved_are_saved_once_the_disk_works` in `tests/ledger/membership/test_moves.py`.

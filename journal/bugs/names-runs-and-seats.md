@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Everything ran on the real programs, as separate processes on loopback. The scripts are in [scripts/identity](scripts/identity). Run them from the project's root with `PYTHONPATH=.`.
+Everything ran on the real programs, as separate processes on loopback. The scripts are in `journal/bugs/scripts/identity` at 3b2959cd. Run them from the project's root with `PYTHONPATH=.`.
 They take the program from `RBF`, and 0.7.0 from `RBF_EARLIER`. A reboot was played by a kill and the removal of the replica's file in `/dev/shm`, and a snapshot with memory by a copy of that file.
 
 ## What was found

@@ -17,4 +17,4 @@ A rollout cannot give that word for the operator: the folder that it writes is a
 
 **Test.** `test_a_new_group_without_first_start_is_up_once_a_member_that_never_ran_is_replaced` is expected to fail.
 
-**Script.** `scripts/removals/never_installed_is_awaited.py`.
+**Script.** `journal/bugs/scripts/removals/never_installed_is_awaited.py` at 3b2959cd.

@@ -4,7 +4,7 @@ Status: fixed
 
 Rank 3, and in no release. Found by the testing of the fix for [liars-old-id](liars-old-id.md), on real processes.
 
-**How it showed.** `scripts/core3/new_lines_replayed_after_skip.py`. In a group with liars, a member is killed, and returns on its own disk without `--after`. It gets
+**How it showed.** `journal/bugs/scripts/core3/new_lines_replayed_after_skip.py` at b61f0fd7. In a group with liars, a member is killed, and returns on its own disk without `--after`. It gets
 `missed`, and then as `replayed` all that its peers still keep, although none of that was sent before the crash.
 
 **Cause.** After any skip, a member without a position doubted every id up to its peers' highest.

@@ -10,6 +10,6 @@ Rank 1. Found by the testing of verdicts, on release 0.6.0.
 
 **Fix.** The ledger notes the ranks that each origin was shown, and pricing tries them.
 
-**Test.** `test_no_origin_loses_the_plan_that_it_was_shown` in `tests/coordinator/test_outcomes_last.py`.
+**Test.** `test_no_origin_loses_the_plan_that_it_was_shown` in `tests/coordinator/faults/test_kept_answers.py`.
 
 **Cost.** An answer writes up to one more row for each origin.

@@ -15,7 +15,7 @@ Rank 1. Found by the testing of requests, on release 0.4.0.
 
 - `test_the_next_winner_is_run_once_the_first_is_disputed` in [test_runs.py](../../tests/catalog/test_runs.py)
 - `test_an_old_answers_winner_is_run_once_it_has_been_proved_again` in [test_runs.py](../../tests/catalog/test_runs.py)
-- `test_after_a_restore_idle_workers_search_the_cells_that_were_asked_about` in [test_closing.py](../../tests/coordinator/test_closing.py)
-- [next_winner_never_run.py](scripts/jobs/next_winner_never_run.py) shows it on real processes. A full disk no longer disputes anything, so it gets its disputes from a planted build. On 0.4.0 all four new winners stay unrun.
+- `test_after_a_restore_idle_workers_search_the_cells_that_were_asked_about` in [test_closing.py](../../tests/coordinator/sizes/test_closing.py)
+- `journal/bugs/scripts/jobs/next_winner_never_run.py` at 3b2959cd shows it on real processes. A full disk no longer disputes anything, so it gets its disputes from a planted build. On 0.4.0 all four new winners stay unrun.
 
 **Costs and choices.** The review takes about a minute for each 100,000 requests. Until its run, the new winner shows as not yet run.

@@ -10,6 +10,6 @@ Rank 1. Found by the testing of unusual files.
 
 **Fix.** An end is past only if every valid reading is after 2001-01-01 and before today. Any other is asked about by its own value.
 
-**Test.** `tests/fleet/test_reach.py::test_an_end_date_that_may_mean_none`.
+**Test.** `tests/fleet/inventory/test_reach.py::test_an_end_date_that_may_mean_none`.
 
 **Cost.** Each real end date before 2001 costs an answer.

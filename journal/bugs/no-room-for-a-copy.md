@@ -26,13 +26,13 @@ ledger until an operator attested. The life now goes on, and its leader forgets 
 
 **Tests.**
 
-- In [test_rejoining.py](../../tests/ledger/test_rejoining.py): `test_a_replica_without_room_for_a_copy_says_so_and_goes_on_once_it_has`,
+- In [test_rejoining.py](../../tests/ledger/storage/test_rejoining.py): `test_a_replica_without_room_for_a_copy_says_so_and_goes_on_once_it_has`,
   `test_a_replica_whose_own_state_takes_the_room_for_a_copy_is_filled`, `test_a_folder_that_is_being_emptied_opens_as_it_was_or_as_one_that_missed_all` and
   `test_an_emptied_folder_is_not_restored_as_an_empty_ledger`
 - In the same file: `test_a_replica_that_makes_room_goes_on_though_two_machines_are_lost_meanwhile` and `test_a_leader_starts_again_with_a_follower_that_has_emptied_its_disk`
-- `test_seeds_pass_with_replicas_that_empty_themselves_to_make_room` in [test_simulation.py](../../tests/ledger/test_simulation.py), with a planted error beside it
+- `test_seeds_pass_with_replicas_that_empty_themselves_to_make_room` in [test_simulation.py](../../tests/ledger/replication/test_simulation.py), with a planted error beside it
 - `test_a_replica_whose_set_aside_folder_takes_the_room_for_a_copy_is_filled`, in test_rejoining.py, was expected to fail
-- [own_state_takes_the_room.py](scripts/operator/own_state_takes_the_room.py) has it on a real small disk
+- `journal/bugs/scripts/operator/own_state_takes_the_room.py` at 3b2959cd has it on a real small disk
 
 **Costs.** If three disks are lost while such a copy is under way, the emptied folder is no longer an old copy to restore from.
 

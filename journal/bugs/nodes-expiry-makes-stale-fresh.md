@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 1. Found by the testing of the controllers' programs, on real processes ([script](scripts/programs/nodes_expiry_makes_stale_fresh.py)).
+Rank 1. Found by the testing of the controllers' programs, on real processes (script (`journal/bugs/scripts/programs/nodes_expiry_makes_stale_fresh.py` at 3b2959cd)).
 
 **How it showed.** The nodes run with `--expire PULSE=2`. A `PULSE` line waits 5 s, and a peer then gets it as a `delivery`, dated 5 s after it was written. There are three ways:
 

@@ -14,9 +14,9 @@ worker if something is to be resized.
 
 **Tests.**
 
-- `test_a_grown_text_is_shrunk_if_that_is_cheaper_than_growing_its_source` in [test_trouble.py](../../tests/coordinator/test_trouble.py)
-- `test_a_text_that_is_beaten_at_its_own_size_is_resized_too` in [test_trouble.py](../../tests/coordinator/test_trouble.py)
-- `test_a_request_for_the_ledger_alone_waits_for_a_worker_to_resize_and_says_so` in [test_closing.py](../../tests/coordinator/test_closing.py)
+- `test_a_grown_text_is_shrunk_if_that_is_cheaper_than_growing_its_source` in [test_trouble.py](../../tests/coordinator/faults/test_trouble.py)
+- `test_a_text_that_is_beaten_at_its_own_size_is_resized_too` in [test_trouble.py](../../tests/coordinator/faults/test_trouble.py)
+- `test_a_request_for_the_ledger_alone_waits_for_a_worker_to_resize_and_says_so` in [test_closing.py](../../tests/coordinator/sizes/test_closing.py)
 
 **Costs and choices.** There is more to resize. Growing and shrinking again can improve a cell by itself: it took a committee of five at 7 nodes from 30
 messages to 28.

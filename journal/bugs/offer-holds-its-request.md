@@ -11,4 +11,4 @@ Rank 2. Found by the review of the code for requests and the check of clients' r
 **Fix.** One exhaustive `match` says which jobs may end. A refused file is `unfit`, and a crash on one file does not keep the others from their
 proofs.
 
-**Test.** `test_a_request_goes_on_if_its_offers_can_never_be_proved` in `tests/coordinator/test_outcomes_last.py`.
+**Test.** `test_a_request_goes_on_if_its_offers_can_never_be_proved` in `tests/coordinator/faults/test_kept_answers.py`.

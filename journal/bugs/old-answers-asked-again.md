@@ -10,6 +10,6 @@ Rank 3. Found by the testing of inventories.
 
 **Fix.** Release 0.6.0 wrote each question, with both names, in a comment above its key. `load_answers` takes the pair from there, and the answer holds for that pair alone.
 
-**Test.** `tests/fleet/test_old_answers.py`.
+**Test.** `tests/fleet/inventory/test_mappings_of_0_6_0.py`.
 
 **Cost.** An answer without that comment is asked for once more. To honour it for any similar name would let it settle a pair that it never showed, and so split a group.

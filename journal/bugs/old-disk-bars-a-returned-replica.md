@@ -11,10 +11,10 @@ The ledger does not start: "The list has an earlier address for replica 1 ... St
 
 **Cause.** `disks_in_place` heeds `returned` from any disk, even if three with later logs are sure of that address.
 
-**Script.** `scripts/places2/returns_tour.py list_and_rolling_restart`.
+**Script.** `journal/bugs/scripts/places2/returns_tour.py list_and_rolling_restart` at 3b2959cd.
 
 **Fix.** Reports and votes carry the disk's places. A disk is overruled about a return by one that is no earlier, has the replica in place, and knows that it has left the address which the first disk holds.
 
 **What was rejected.** Heeding only the latest logs is simpler, but the one left folder that knows of a change may have stopped before it got an entry of the new view.
 
-**Tests.** `tests/ledger/test_left_addresses.py`, and `testbed/ledger/wandering.py` with a planted error.
+**Tests.** `tests/ledger/membership/test_left_addresses.py`, and `testbed/ledger/wandering.py` with a planted error.

@@ -12,8 +12,8 @@ Moving replicas 1 and 2 to their present addresses, with `--old-folder-is-gone`,
 
 **Cause.** `disks_in_place` takes the union of all five disks' `relisted`. So the old disk's addresses overrule those of four disks that have run since.
 
-**Script.** `scripts/places/old_disk_blocks_cold_start.py`, also with `--two`.
+**Script.** `journal/bugs/scripts/places/old_disk_blocks_cold_start.py` at 3b2959cd, also with `--two`.
 
 **Fix.** Only disks whose logs end in the latest view say who is relisted.
 
-**Test.** `test_an_old_disk_neither_helps_left_folders_to_start_nor_holds_up_the_ledger` in `tests/ledger/test_new_lists.py`.
+**Test.** `test_an_old_disk_neither_helps_left_folders_to_start_nor_holds_up_the_ledger` in `tests/ledger/membership/test_new_lists.py`.

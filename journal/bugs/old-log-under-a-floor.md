@@ -13,7 +13,7 @@ those commands in its state in place of an acknowledged one. `status` showed not
 **Fix.** A follower compares the entry before the leader's next with its own, also where it takes that for saved. If they differ, its disk is set aside and
 filled again. Until then its log cannot win an election. A life that a disk error stopped makes the same comparison before it goes on.
 
-**Tests.** In [test_rejoining.py](../../tests/ledger/test_rejoining.py): `test_an_old_log_under_a_later_floor_is_set_aside` and
+**Tests.** In [test_rejoining.py](../../tests/ledger/storage/test_rejoining.py): `test_an_old_log_under_a_later_floor_is_set_aside` and
 `test_after_a_disk_error_a_life_does_not_go_on_with_an_old_log_under_its_floor`.
 
 **Cost.** None in format or speed. Until such a replica hears a leader, it may tell a coordinator of a revocation that was sent and never saved.

@@ -12,8 +12,8 @@ Then 4 and 5 are empty, and start with the first list, as do the three old machi
 **Cause.** Any answer puts a replica in `Places._found`, even one from a replaced process that never recovers. `_next` then saves the list's address as sure, and drops it from `left`, though the leader says that it was left.
 So folders 2 and 3 find replica 1 in place, although the ledger has not run with it there since.
 
-**Script.** `scripts/places3/rivals_tour.py old_machine_answers`.
+**Script.** `journal/bugs/scripts/places3/rivals_tour.py old_machine_answers` at 3b2959cd.
 
 **Fix.** At a left address, a replica counts as found only once it reports that it is past recovering, for which three others must answer it there.
 
-**Test.** `test_a_process_at_a_left_address_is_back_only_once_three_others_have_taken_it_in` in `tests/ledger/test_left_addresses.py`.
+**Test.** `test_a_process_at_a_left_address_is_back_only_once_three_others_have_taken_it_in` in `tests/ledger/membership/test_left_addresses.py`.

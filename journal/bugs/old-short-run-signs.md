@@ -10,4 +10,4 @@ Rank 1. Found by the testing of the fixes for upgrades.
 
 **Fix.** A rollout signs no new protocol on an earlier release's run. A dossier takes the ledger's run in its place, and has a gap if there is none. Proposals of 0.6.0 that change a protocol must be made again.
 
-**Tests.** `test_a_run_that_an_earlier_release_confirmed_signs_no_epoch` and the next in `tests/fleet/test_after_fixes.py`.
+**Tests.** `test_a_run_that_an_earlier_release_confirmed_signs_no_epoch` and the next in `tests/fleet/rollout/test_evidence.py`.

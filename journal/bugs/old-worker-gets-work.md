@@ -10,4 +10,4 @@ Rank 2. Found by the testing of the fixes for requests.
 
 **Fix.** The poll has a new tag, and `status` names a worker that sends the old one.
 
-**Tests.** `test_a_worker_of_an_earlier_release_is_named_until_it_has_gone` in `tests/coordinator/test_deposed.py`.
+**Tests.** `test_a_worker_of_an_earlier_release_is_named_until_it_has_gone` in `tests/coordinator/faults/test_deposed.py`.

@@ -10,4 +10,4 @@ Rank 2. Found by the testing of the operator's tools, on release 0.6.0.
 
 **Fix.** A replica that gets no copy from the leader asks the others in turn. After an upgrade only the leader has its basis, so one with no room sends its rows instead, which writes nothing. Preferring another winner would not help if the leader alone has the latest log.
 
-**Tests.** `test_replacements_copy_a_followers_state_if_the_leader_cannot_lend` in `tests/ledger/test_processes.py`, `test_an_upgrade_ends_though_the_last_leader_has_no_room_for_a_snapshot` in `tests/ledger/test_upgrade.py`, and `tests/ledger/test_rows.py`.
+**Tests.** `test_replacements_copy_a_followers_state_if_the_leader_cannot_lend` in `tests/ledger/replication/test_processes.py`, `test_an_upgrade_ends_though_the_last_leader_has_no_room_for_a_snapshot` in `tests/ledger/replication/test_upgrade.py`, and `tests/ledger/storage/test_rows.py`.

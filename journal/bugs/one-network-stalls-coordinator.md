@@ -10,6 +10,6 @@ Rank 2. Found by the check of clients' records, on release 0.6.0.
 
 **Fix.** A review looks at 128, shared among the engineers, and 16 of an engineer's are priced at a time.
 
-**Test.** `test_a_review_looks_at_few_of_many_requests_and_all_are_answered` in `tests/coordinator/test_backlogs.py`.
+**Test.** `test_a_review_looks_at_few_of_many_requests_and_all_are_answered` in `tests/coordinator/sharing/test_backlogs.py`.
 
 **Cost.** The requests of such a flood may end some seconds later.

@@ -2,7 +2,7 @@
 
 Status: fixed, by [named readers](../controller/named-readers.md)
 
-Rank 3. Found by the testing of the fixes for controllers, with an embedded member and two real peers ([script](scripts/programs2/one_reader_goes_back.py)). It is the cost of [the fix for a retry](retry-begins-past-the-bookmark.md): commit 2488c30d does not have it.
+Rank 3. Found by the testing of the fixes for controllers, with an embedded member and two real peers (script (`journal/bugs/scripts/programs2/one_reader_goes_back.py` at 3b2959cd)). It is the cost of [the fix for a retry](retry-begins-past-the-bookmark.md): commit 2488c30d does not have it.
 
 **How it showed.** A program with one reader reads once in its main task, then under `wait_for`, and then under `wait_for` through a second function. The third loop gets all that the second has handled, as `Replayed`. Nothing is skipped.
 

@@ -11,7 +11,7 @@ Nothing starts: "The list has an earlier address for replica 5".
 
 **Cause.** By reading, `_is_comparable` looks only at the sender's address, on which these lists agree. So the empty disk still borrows the leader's address for replica 5, and then counts it as left, though that replica never moved.
 
-**Script.** `scripts/last/one_replica_behind_proxies.py`.
+**Script.** `journal/bugs/scripts/last/one_replica_behind_proxies.py` at 3b2959cd.
 
 **Fix.** An answer counts as an old machine's only if the replica's own word on its address is one that was left.
 

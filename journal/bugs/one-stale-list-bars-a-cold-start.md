@@ -13,10 +13,10 @@ If the change was made during that stop, the last list with which the ledger ran
 **Cause.** Voter 3 does not reach 1, so `Places._next` takes the candidate's address for it and saves its own list's as left. Its vote then has 1 as `returned`, and nobody overrules that, since the others have not left the address that 3 now holds.
 The candidate and the voters have by then saved the old address as left, though the ledger never ran without it.
 
-**Script.** `scripts/places3/slips_tour.py one_keeps_the_last_list` and `one_is_left_out_of_the_restarts`.
+**Script.** `journal/bugs/scripts/places3/slips_tour.py one_keeps_the_last_list` at 3b2959cd and `one_is_left_out_of_the_restarts`.
 
 **Fix.** A disk's word that a replica has returned is not heeded if that replica's own disk is from the address which the first one holds, since it is then no left folder.
 
 **What remains.** A start still waits for the right list if the replica that went has the latest log or an empty disk, if the one with the old list has the latest log, or if two other disks are bad.
 
-**Test.** `test_one_list_that_is_not_brought_up_to_date_holds_up_no_start` in `tests/ledger/test_left_addresses.py`.
+**Test.** `test_one_list_that_is_not_brought_up_to_date_holds_up_no_start` in `tests/ledger/membership/test_left_addresses.py`.

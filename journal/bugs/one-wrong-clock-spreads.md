@@ -4,7 +4,7 @@ Status: fixed
 
 Rank 1, and in no release. Found by the testing of the fix for [lost-disk-wrong-clock](lost-disk-wrong-clock.md), on real processes.
 
-**How it showed.** `scripts/core3/one_wrong_clock_spreads.py`. Of three members, one's clock is ten years ahead and one is down. The third restarts, and its settings then
+**How it showed.** `journal/bugs/scripts/core3/one_wrong_clock_spreads.py` at b61f0fd7. Of three members, one's clock is ten years ahead and one is down. The third restarts, and its settings then
 outrank every other origin's for ten years. The same happened in a pair.
 
 **Cause.** A start followed the median clock of the peers that had answered, which can be one.

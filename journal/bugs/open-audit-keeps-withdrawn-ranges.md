@@ -11,6 +11,6 @@ The idle workers' audit did begin again, and then stood at 0 for good if a worke
 
 **Fix.** A withdrawal resets every open audit, and a range's id includes the number of withdrawals. An audit that has ended stays a record of its time.
 
-**Test.** `test_an_open_audit_does_again_what_a_withdrawn_rechecker_did` in tests/coordinator/test_what_is_left.py.
+**Test.** `test_an_open_audit_does_again_what_a_withdrawn_rechecker_did` in tests/coordinator/faults/test_audits_and_cancels.py.
 
 **Cost.** An audit that is open during a withdrawal does all its work again.

@@ -13,7 +13,7 @@ Rank 2. Found by the testing of the cluster under faults, on release 0.4.0.
 
 **Tests.**
 
-- `test_a_page_of_open_requests_reads_only_that_page` in [test_conversion.py](../../tests/catalog/test_conversion.py)
-- `test_a_turn_of_queries_ends_by_the_clock` in [test_turns.py](../../tests/ledger/test_turns.py)
+- `test_a_page_of_open_requests_reads_only_that_page` in [test_conversion.py](../../tests/catalog/test_older_rows.py)
+- `test_a_turn_of_queries_ends_by_the_clock` in [test_turns.py](../../tests/ledger/commands/test_turns.py)
 
 **Costs and choices.** Two more rows for each open request.

@@ -12,6 +12,6 @@ Rank 3. Found by a reading of the fixes for requests.
 
 **What was tried.** Taking whichever is open is not safe: a cancel of one's own task that is repeated after a lost reply would end the other's.
 
-**Tests.** The two about operators in tests/coordinator/test_what_is_left.py.
+**Tests.** The two about operators in tests/coordinator/faults/test_audits_and_cancels.py.
 
-**Script.** `journal/bugs/scripts/answers/shared_id_is_not_cancelled.py`.
+**Script.** `journal/bugs/scripts/answers/shared_id_is_not_cancelled.py` at 3b2959cd.

@@ -17,6 +17,6 @@ for a mixture, which the cell asks for.
 
 **Tests.**
 
-- `test_and_or_is_not_the_weaker_or` in [test_columns.py](../../tests/fleet/test_corpus.py)
+- `test_and_or_is_not_the_weaker_or` in [test_columns.py](../../tests/fleet/inventory/test_corpus.py)
 
-**Script.** [or_both_read_as_either.py](../../tests/fleet/test_corpus.py). Control: "3 crashes plus 2 liars" is read rightly.
+**Script.** [or_both_read_as_either.py](../../tests/fleet/inventory/test_corpus.py). Control: "3 crashes plus 2 liars" is read rightly.

@@ -9,7 +9,7 @@ Rank 2. Found by the testing of access and clients, on release 0.4.0.
 **Cause.** A role bound whatever its name resolved to on its own machine, and always as IPv4.
 
 **Fix.** A replica or coordinator whose name resolves to loopback listens on all addresses, and the family comes from the look-up. `up` on loopback
-gives out its address, and refuses `--advertise`. [own_name_on_loopback.py](scripts/operator/own_name_on_loopback.py) tries it on real processes.
+gives out its address, and refuses `--advertise`. `journal/bugs/scripts/operator/own_name_on_loopback.py` at 3b2959cd tries it on real processes.
 
 **Tests.**
 

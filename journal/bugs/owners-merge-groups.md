@@ -10,6 +10,6 @@ Rank 1. Found by the testing of inventories.
 
 **Fix.** A total ends a part of a table, as a heading does. Buildings and owners are compared as locations are. A lesser column, such as Room, raises a question if each of its blocks could be a whole group.
 
-**Test.** `tests/fleet/test_layouts.py::test_a_subtotal_ends_a_group` and `test_adjacent_groups_of_one_name_that_a_column_tells_apart`.
+**Test.** `tests/fleet/inventory/test_layouts.py::test_a_subtotal_ends_a_group` and `test_adjacent_groups_of_one_name_that_a_column_tells_apart`.
 
 **Cost.** One question if a group has a subtotal within it, or three controllers for each of two owners.

@@ -16,4 +16,4 @@ Rank 1. Found in the testing of the changes to controllers' starts, by a random 
 
 **Test.** `test_a_change_of_epoch_does_not_reverse_the_keys_of_a_pair` in `tests/controller/simulation/test_starts.py`.
 
-**Scripts.** `journal/bugs/scripts/nodes/pair_reverses_keys.py`. `walk_starts.py ab crash:1 42 130 --new-keys` met the same symptom with no change of certificate during the catching up.
+**Scripts.** `journal/bugs/scripts/nodes/pair_reverses_keys.py` at 3b2959cd. `walk_starts.py ab crash:1 42 130 --new-keys` met the same symptom with no change of certificate during the catching up.

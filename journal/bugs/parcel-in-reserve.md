@@ -4,7 +4,7 @@ Status: fixed; the use of such a key is [stolen-old-key](stolen-old-key.md)
 
 Rank 2. Found by the testing of the fixes to controllers, on real processes.
 
-**How it showed.** `scripts/core2/parcel_in_reserve.py`. A liar gets a harmless parcel decided at one member, and says that it has handed over. All are `up`,
+**How it showed.** `journal/bugs/scripts/core2/parcel_in_reserve.py` at b61f0fd7. A liar gets a harmless parcel decided at one member, and says that it has handed over. All are `up`,
 so the change counts as finished. Later it vouches for that parcel, which lands and lets it carry a forgery.
 
 **Cause.** Health went by the member's word alone.

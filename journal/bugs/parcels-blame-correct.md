@@ -4,7 +4,7 @@ Status: fixed
 
 Rank 3. Found by the testing of the fixes to controllers, on real processes.
 
-**How it showed.** `scripts/core2/parcels_blame_correct.py`. While a liar carries 50 parcels a second, the correct members show each other as `behind`.
+**How it showed.** `journal/bugs/scripts/core2/parcels_blame_correct.py` at b61f0fd7. While a liar carries 50 parcels a second, the correct members show each other as `behind`.
 
 **Cause.** Each parcel that lands undoes every member's word that it has handed over, sooner than it can be said again.
 

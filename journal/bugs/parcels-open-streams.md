@@ -17,7 +17,7 @@ slot 0 of a new generation in the old epoch. A correct member opens and keeps a 
 | `crash:1`, all in one stream | 1,000 | 2 | 146,562 | 0.03 |
 | `byzantine:1` | 300 | 9 | 53,624 | 0.03 |
 
-On real processes, `scripts/epochs/parcels_open_streams.py` left 4,101 streams after 40 seconds, and a correct member still used 0.92 cores five seconds
+On real processes, `journal/bugs/scripts/epochs/parcels_open_streams.py` at b61f0fd7 left 4,101 streams after 40 seconds, and a correct member still used 0.92 cores five seconds
 after the flood. With `--control`, 18,850 parcels left 2 streams and 0.01 cores. Each ran once, and the delay of correct origins was not measured there.
 
 **Cause.** `is_sound` in `machine/signatures.py` applies `GENERATIONS` only if the parcel's epoch had liars. `Handover._may_land` in `machine/handover.py`

@@ -16,4 +16,4 @@ Rank 1. Found by the testing of answers and live runs.
 
 **Cost.** None. A key that an earlier release disputed in this way stays disputed.
 
-**Script.** `journal/bugs/scripts/answers/pause_disputes_sound_protocol.py`, with `--command` for the first case.
+**Script.** `journal/bugs/scripts/answers/pause_disputes_sound_protocol.py` at 3b2959cd, with `--command` for the first case.

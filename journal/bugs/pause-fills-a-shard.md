@@ -4,7 +4,7 @@ Status: fixed
 
 Rank 2. Found by the testing of the operator's tools.
 
-**How it showed.** In [the script](scripts/operator4/pause_fills_a_shard.py), a check fits four shards with a third of their memory spare. If one host was paused for 3 s, about one check in three ended with a full shard.
+**How it showed.** In the script (`journal/bugs/scripts/operator4/pause_fills_a_shard.py` at 3b2959cd), a check fits four shards with a third of their memory spare. If one host was paused for 3 s, about one check in three ended with a full shard.
 
 **Cause.** The first fill at full strength was the result, but a fill depends on timing. Ranges move to the faster shards, whatever they will need. And a late batch can unpack many finished ranges at once.
 

@@ -7,7 +7,7 @@ Rank 2: a hang. Found by the testing of the core.
 **Promise.** Pausing any process costs only time, and a live run that a request waits for moves to another worker within 1.5 s.
 A run that does not finish goes to another worker.
 
-**How it shows.** `scripts/core/paused_template.py`. SIGSTOP goes to one machine's `live-template` process. A default request whose
+**How it shows.** `journal/bugs/scripts/core/paused_template.py` at 3b2959cd. SIGSTOP goes to one machine's `live-template` process. A default request whose
 live run lands on that machine is still `confirming` after 240 s, twice the run's own deadline. Its worker shows `live`, two workers
 of another machine are idle, and `status` has no warning about it. The control ends at once.
 

@@ -10,8 +10,8 @@ Rank 3. Found by the testing of the fixes for a fleet's outcomes. It is new: com
 
 **Cause.** `solve._lack` takes the size of the cluster from `status().workers` after the search. That leaves out `silent_workers`, and by reading also workers that died or are restarting.
 
-**Script.** `scripts/fleet3/paused_workers_give_none_found.py`.
+**Script.** `journal/bugs/scripts/fleet3/paused_workers_give_none_found.py` at 3b2959cd.
 
 **Fix.** The change that counted workers is undone, since nothing tells a small cluster from one whose workers have died.
 
-**Test.** `tests/fleet/test_lone_group.py`.
+**Test.** `tests/fleet/answers/test_lone_group.py`.

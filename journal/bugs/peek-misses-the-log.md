@@ -5,7 +5,7 @@ Status: fixed
 Rank 2. Found by testing the neighbours of the fix for [revoked tokens](revoked-token-reads-status.md). No release had the first part.
 
 **How it showed.** A ledger was restored for the second time, and three of its replicas were started. A new token got 401, and a token from before the restore got `status`.
-[restored_without_quorum.py](scripts/operator/restored_without_quorum.py) shows it. A replica that was killed likewise knew of no revocation since its last flush.
+`journal/bugs/scripts/operator/restored_without_quorum.py` at 3b2959cd shows it. A replica that was killed likewise knew of no revocation since its last flush.
 
 **Cause.** A replica that started applied nothing until it had a leader, and the notice of a restore is in the log. The coordinator also held what it had heard
 of a restore against every later call, before it asked again. So one stray disk could bar good tokens until there was a quorum.

@@ -5,7 +5,7 @@ Status: fixed
 Rank 3. Found by the testing of controllers under faults.
 
 **How it showed.** A peer started on a copy from before a closing. The origin, which had run all along, reported six broadcasts as `unconfirmed`, and raised an alarm that it had lost its folder
-(`journal/bugs/scripts/nodes/peers_old_copy_unconfirms.py`).
+(`journal/bugs/scripts/nodes/peers_old_copy_unconfirms.py` at 3b2959cd).
 
 **Promise.** `unconfirmed` comes only in the cases that the manual lists.
 

@@ -10,6 +10,6 @@ Rank 1. Found by the testing of the fixes for requests.
 
 **Fix.** A plan is tied to every twin. A dispute crosses a tie once both keys have a pass, also if that pass comes after the dispute. So a key that nobody has checked raises no alarm, and a disputed failure takes out no plan.
 
-**Tests.** `test_a_plan_falls_with_a_protocol_that_was_proved_after_it` and the two after it in `tests/coordinator/test_what_falls.py`.
+**Tests.** `test_a_plan_falls_with_a_protocol_that_was_proved_after_it` and the two after it in `tests/coordinator/faults/test_what_falls.py`.
 
 **Cost.** One or two rows of about 200 bytes for each twin: up to about 600 rows for each key of a plan on 16 nodes.

@@ -17,4 +17,4 @@ Every peer delivers that one first, and then the 21. Their versions are right. U
 
 **Test.** `test_a_new_keys_lines_come_after_those_that_only_its_folder_holds` in `tests/controller/simulation/test_starts.py`.
 
-**Script.** `journal/bugs/scripts/nodes/present_holder_reverses_keys.py`.
+**Script.** `journal/bugs/scripts/nodes/present_holder_reverses_keys.py` at 3b2959cd.

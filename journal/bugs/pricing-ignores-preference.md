@@ -10,6 +10,6 @@ Rank 3. Found by the review of the code for requests and the testing of verdicts
 
 **Fix.** It has the whole question, and ranks as the ledger does.
 
-**Test.** `test_a_new_tariff_gives_the_plan_that_is_preferred` in `tests/coordinator/test_outcomes_last.py`.
+**Test.** `test_a_new_tariff_gives_the_plan_that_is_preferred` in `tests/coordinator/faults/test_kept_answers.py`.
 
 **Cost.** For `fastest` it works out the delay of every start within the budget.

@@ -12,6 +12,6 @@ Rank 2. Found by a reading of the fixes to jobs.
 
 **Tests.**
 
-- `test_a_proof_that_other_checks_leave_no_host_holds_up_only_a_request_with_no_protocol` in [test_slow_proofs.py](../../tests/coordinator/test_slow_proofs.py)
+- `test_a_proof_that_other_checks_leave_no_host_holds_up_only_a_request_with_no_protocol` in [test_slow_proofs.py](../../tests/coordinator/sizes/test_slow_proofs.py)
 
 **Cost.** Such a request can close without the cheaper find, which has already outgrown one worker. The find shows as `cheaper` once it is proved.

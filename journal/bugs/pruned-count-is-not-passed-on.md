@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 1. Found by the testing of the fixes for upgrades, on real processes (`scripts/wills/pruned_count_is_not_passed_on.py`).
+Rank 1. Found by the testing of the fixes for upgrades, on real processes (`journal/bugs/scripts/wills/pruned_count_is_not_passed_on.py` at 3b2959cd).
 
 **How it showed.** Three members prune on 0.5.0, and are upgraded. Each in turn loses its folder, and all are `up` in between. The last gets 665 of 900 broadcasts, with no `missed` and no alarm.
 

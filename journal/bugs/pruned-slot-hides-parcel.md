@@ -4,7 +4,7 @@ Status: fixed
 
 Rank 1. Found by the testing of the fixes to controllers, on real processes, and by the simulator (changing seed 202090).
 
-**How it showed.** `scripts/core2/pruned_slot_hides_parcel.py`. A liar carries a second value for an old slot. Members with a short history never deliver it,
+**How it showed.** `journal/bugs/scripts/core2/pruned_slot_hides_parcel.py` at b61f0fd7. A liar carries a second value for an old slot. Members with a short history never deliver it,
 and get no `missed`. A member that had skipped the slot lacked two broadcasts, and had been told of one.
 
 **Cause.** `Handover._place` took every slot without a digest for a skipped one, and a skipped one for counted unless the parcel proved a dispute. Members

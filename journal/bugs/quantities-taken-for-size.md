@@ -16,6 +16,6 @@ the group's own, repeated on each controller's row. `fleet/columns.py` takes `Qt
 
 **Tests.**
 
-- `test_a_quantity_on_each_row_is_not_the_groups_size` in [test_columns.py](../../tests/fleet/test_corpus.py)
+- `test_a_quantity_on_each_row_is_not_the_groups_size` in [test_columns.py](../../tests/fleet/inventory/test_corpus.py)
 
-**Script.** [quantities_taken_for_size.py](scripts/clients/quantities_taken_for_size.py). Control: two rows of 3 get a problem.
+**Script.** `journal/bugs/scripts/clients/quantities_taken_for_size.py` at 3b2959cd. Control: two rows of 3 get a problem.

@@ -16,10 +16,10 @@ where 1 was enough on a crowded cluster.
 
 **Tests.**
 
-- `test_a_request_waits_for_the_proof_of_its_only_protocol_however_long` in [test_trouble.py](../../tests/coordinator/test_trouble.py)
-- `test_a_cheaper_protocols_allowance_is_not_used_up_while_its_proof_waits` in [test_trouble.py](../../tests/coordinator/test_trouble.py)
-- `test_a_find_that_is_lost_with_its_coordinator_and_worker_is_searched_for_again` in [test_trouble.py](../../tests/coordinator/test_trouble.py)
-- `test_a_search_that_has_had_little_cpu_time_is_not_given_up` in [test_trouble.py](../../tests/coordinator/test_trouble.py)
+- `test_a_request_waits_for_the_proof_of_its_only_protocol_however_long` in [test_trouble.py](../../tests/coordinator/faults/test_trouble.py)
+- `test_a_cheaper_protocols_allowance_is_not_used_up_while_its_proof_waits` in [test_trouble.py](../../tests/coordinator/faults/test_trouble.py)
+- `test_a_find_that_is_lost_with_its_coordinator_and_worker_is_searched_for_again` in [test_trouble.py](../../tests/coordinator/faults/test_trouble.py)
+- `test_a_search_that_has_had_little_cpu_time_is_not_given_up` in [test_trouble.py](../../tests/coordinator/faults/test_trouble.py)
 
 **Costs and choices.** Hopeless requests take longer on a crowded cluster. A cell's record has two more fields.
 [trouble-costs-time.md](../requests/trouble-costs-time.md) has the figures. Saving the finds' texts was rejected, since every report of the coordinator would

@@ -10,7 +10,7 @@ Found by the testing of the fix for [long-absent workers](check-forgets-long-abs
 
 **Cause.** `Roster.heard` gives away a place only at the newcomer's first poll, when the silent worker still counts as present.
 
-**Script.** `scripts/places/quick_replacement_swells_roster.py`. It takes thirteen minutes.
+**Script.** `journal/bugs/scripts/places/quick_replacement_swells_roster.py` at 3b2959cd. It takes thirteen minutes.
 
 **Why it stayed at first.** Between two polls of one worker, a coordinator sees the same whether that worker stopped and was then replaced, or a worker was added and the first then paused. In the second case the cluster has had both,
 and a check that ended without the paused one would be `inconclusive` because of a fault. Counting a late poll as absence would narrow the window and not close it, and was not tried. So the check was left to wait.
@@ -24,4 +24,4 @@ If that one had only paused, a check still hopes for it for ten minutes, because
 
 **Cost.** A worker that goes silent between a new one's first poll and its own next, which is at most two seconds, and stays away for over ten minutes, is not awaited. A takeover within the five seconds leaves both on the roster.
 
-**Tests.** The last three in `tests/coordinator/test_roster.py`. The first of them was an expected failure.
+**Tests.** The last three in `tests/coordinator/sharing/test_roster.py`. The first of them was an expected failure.

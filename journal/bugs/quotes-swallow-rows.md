@@ -12,7 +12,7 @@ Rank 1. Found by the testing of inventories, on release 0.4.0.
 
 **Tests.**
 
-- `test_stray_quotation_marks_swallow_no_rows` in [test_rows.py](../../tests/fleet/test_corpus.py)
-- `test_a_remark_of_several_lines_with_commas` in [test_rows.py](../../tests/fleet/test_corpus.py)
+- `test_stray_quotation_marks_swallow_no_rows` in [test_rows.py](../../tests/fleet/inventory/test_corpus.py)
+- `test_a_remark_of_several_lines_with_commas` in [test_rows.py](../../tests/fleet/inventory/test_corpus.py)
 
 **Costs and choices.** [Accounting for every row and column](../live/inventory-accounting.md) has the design and its cost.

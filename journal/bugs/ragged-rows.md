@@ -10,6 +10,6 @@ Rank 1. Found by the testing of unusual files.
 
 **Fix.** Such a row is a `fields` question. Several share one.
 
-**Test.** `tests/fleet/test_layouts.py::test_a_row_of_another_width`, `tests/fleet/test_edits.py`.
+**Test.** `tests/fleet/inventory/test_layouts.py::test_a_row_of_another_width`, `tests/fleet/inventory/test_edits.py`.
 
 **Cost.** A program that leaves out the last empty fields costs one answer. Two files of the corpus now ask.

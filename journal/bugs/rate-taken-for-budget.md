@@ -13,9 +13,9 @@ is a problem.
 
 **Tests.**
 
-- `test_a_rate_or_another_unit_is_no_budget` in [test_columns.py](../../tests/fleet/test_corpus.py)
-- `test_a_remark_leaves_the_budget_as_it_is` in [test_columns.py](../../tests/fleet/test_corpus.py)
-- `test_a_budget_that_is_not_what_its_digits_say` in [test_columns.py](../../tests/fleet/test_corpus.py)
+- `test_a_rate_or_another_unit_is_no_budget` in [test_columns.py](../../tests/fleet/inventory/test_corpus.py)
+- `test_a_remark_leaves_the_budget_as_it_is` in [test_columns.py](../../tests/fleet/inventory/test_corpus.py)
+- `test_a_budget_that_is_not_what_its_digits_say` in [test_columns.py](../../tests/fleet/inventory/test_corpus.py)
 
 **Costs and choices.** A harmless remark of one or two unknown words needs `--column`. [Accounting for every row and column](../live/inventory-accounting.md)
 has the design and its cost.

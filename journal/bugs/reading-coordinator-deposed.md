@@ -10,4 +10,4 @@ Rank 2. Found by the check of clients' records, on release 0.6.0.
 
 **Fix.** It tells the ledger that it is reading. It is also no longer sent offered texts.
 
-**Test.** `test_a_coordinator_is_not_deposed_for_the_workers_that_wait_while_it_reads` in `tests/coordinator/test_backlogs.py`.
+**Test.** `test_a_coordinator_is_not_deposed_for_the_workers_that_wait_while_it_reads` in `tests/coordinator/sharing/test_backlogs.py`.

@@ -22,9 +22,9 @@ cell is a problem. A mixture must be covered by one model.
 
 **Tests.**
 
-- `test_a_kind_that_stands_only_on_a_retired_row` in [test_columns.py](../../tests/fleet/test_corpus.py)
-- `test_what_is_no_status_of_the_controller` in [test_columns.py](../../tests/fleet/test_corpus.py)
-- `test_a_name_and_a_serial_in_each_cell_are_not_two_controllers` in [test_rows.py](../../tests/fleet/test_corpus.py)
-- `test_a_mixture_is_not_covered_by_each_kind_alone` in [test_columns.py](../../tests/fleet/test_corpus.py)
+- `test_a_kind_that_stands_only_on_a_retired_row` in [test_columns.py](../../tests/fleet/inventory/test_corpus.py)
+- `test_what_is_no_status_of_the_controller` in [test_columns.py](../../tests/fleet/inventory/test_corpus.py)
+- `test_a_name_and_a_serial_in_each_cell_are_not_two_controllers` in [test_rows.py](../../tests/fleet/inventory/test_corpus.py)
+- `test_a_mixture_is_not_covered_by_each_kind_alone` in [test_columns.py](../../tests/fleet/inventory/test_corpus.py)
 
-**Script.** [reading_gaps.py](../../tests/fleet/test_corpus.py). Control: the same files without that detail.
+**Script.** [reading_gaps.py](../../tests/fleet/inventory/test_corpus.py). Control: the same files without that detail.

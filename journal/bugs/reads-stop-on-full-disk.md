@@ -5,7 +5,7 @@ Status: fixed, and [in 0.8.0](../ledger/ledger-identity.md#reads-on-full-disks) 
 Rank 2. Found by following docs/recovery.md on real processes.
 
 **How it showed.** Another program filled the disk while an engineer submitted, or the leader restarted on a full one. Three replicas went to `disk fault`,
-and every read failed until space was freed. [reads_stop_on_full_disk.py](scripts/operator2/reads_stop_on_full_disk.py) shows it.
+and every read failed until space was freed. `journal/bugs/scripts/operator2/reads_stop_on_full_disk.py` at 3b2959cd shows it.
 
 **Cause.** Opening a folder and voting both write a little. Nothing was held back for that, and a replica did not try again with less than 16 MiB free.
 
@@ -27,7 +27,7 @@ there the replica would keep its 12 MiB, and `floor` would stay behind for as lo
 
 **Cost.** 12 MiB of disk for each running replica.
 
-**Tests.** `test_queries_are_answered_on_disks_that_were_filled_to_the_last_byte` in [test_disk_faults.py](../../tests/ledger/test_disk_faults.py).
+**Tests.** `test_queries_are_answered_on_disks_that_were_filled_to_the_last_byte` in [test_disk_faults.py](../../tests/ledger/storage/test_disk_faults.py).
 `test_queries_are_answered_while_another_program_takes_every_free_byte`, in the same file, is expected to fail.
 
 ## In 0.6.0

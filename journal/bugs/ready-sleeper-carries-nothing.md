@@ -12,7 +12,7 @@ ready, or it comes back in the middle of the next change.
 **Fix.** It has also overslept if a peer had sealed first, and no correct one has said in the last three seconds that the epoch was open.
 
 That left four ways. Void keys reach it within those three seconds. It has never met a member that stays (scheming seed 4970183). [A second sleeper](second-sleeper-hides-other-value.md) calls the epoch open.
-Or it is a quorum by itself and seals alone, which `scripts/epochs/sleeper_seals_alone.py` shows on real processes.
+Or it is a quorum by itself and seals alone, which `journal/bugs/scripts/epochs/sleeper_seals_alone.py` at b61f0fd7 shows on real processes.
 
 They share a cause: the member guessed whether it had overslept, since carrying at every seal would send every origin's last lines again from every member. Now one that sees no sign of it checks
 (`machine/comparisons.py`). It asks each peer for the digests of what a sleeper would carry, and of the 128 entries before. Once more peers differ in a stream than can lie, it carries those slots.

@@ -6,7 +6,7 @@ Rank 2. Found by the testing of the operator's tools.
 
 **Promise.** A restored ledger keeps its answers, and proves its passes again by itself. Roles may start in any order, and proofs to redo stay queued.
 
-**How it showed.** `scripts/operator/redone_check_loses_pass.py` (2 minutes). A check of 3.6 million states is verified on four workers with
+**How it showed.** `journal/bugs/scripts/operator/redone_check_loses_pass.py` at 3b2959cd (2 minutes). A check of 3.6 million states is verified on four workers with
 `--shard-memory 64`. After a backup and a restore the same workers are started, one of them 20 s before the others. That one redoes the check
 alone and fills its shard. With all four back, the check reads `inconclusive` (memory-limit), its key is `unconfirmed`, and nothing tries again.
 It repeated 2 of 2. With `--control` the workers start together, and it is verified.

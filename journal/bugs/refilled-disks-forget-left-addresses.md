@@ -11,7 +11,7 @@ Then 4 is put back from an early image, 5 is empty, and both start with the firs
 
 **Cause.** Only a disk that saw a change has it in `Place.left`. One that is filled again saves the present list with nothing left, so it later finds replica 1 relisted but not returned, and 2, 3 and the image make three.
 
-**Script.** `scripts/places2/refilled_disks_forget_left_addresses.py`.
+**Script.** `journal/bugs/scripts/places2/refilled_disks_forget_left_addresses.py` at 3b2959cd.
 
 **Fix.** A leader's entries and heartbeats, a follower's acknowledgements and a candidate's request for votes carry the places on the sender's disk. A disk saves the left addresses among them before it counts again. That covers a disk that is put back from an image too.
 
@@ -19,4 +19,4 @@ Then 4 is put back from an early image, 5 is empty, and both start with the firs
 
 **Cost.** About 150 bytes in each message between the leader and a follower.
 
-**Tests.** `tests/ledger/test_left_addresses.py`, and `testbed/ledger/wandering.py` with a planted error.
+**Tests.** `tests/ledger/membership/test_left_addresses.py`, and `testbed/ledger/wandering.py` with a planted error.

@@ -13,8 +13,8 @@ at once a find that is already listed.
 
 **Tests.**
 
-- `test_a_resized_text_that_needs_shards_is_still_proved_if_a_request_has_nothing_else` in [test_trouble.py](../../tests/coordinator/test_trouble.py)
-- `test_a_resized_text_that_was_too_large_bars_no_later_find_of_it` in [test_trouble.py](../../tests/coordinator/test_trouble.py)
+- `test_a_resized_text_that_needs_shards_is_still_proved_if_a_request_has_nothing_else` in [test_trouble.py](../../tests/coordinator/faults/test_trouble.py)
+- `test_a_resized_text_that_was_too_large_bars_no_later_find_of_it` in [test_trouble.py](../../tests/coordinator/faults/test_trouble.py)
 - `test_a_find_that_was_rejected_before_it_was_made_bars_no_other` in [test_setbacks.py](../../tests/worker/test_setbacks.py)
 
 **Costs and choices.** A request waits for such a proof, up to 4 million states. Idle workers do not take one to shards, and it then counts as tried.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 3. Found by the recorder of the controllers' programs, on real processes ([script](scripts/programs/refused_position_hides_damage.py)).
+Rank 3. Found by the recorder of the controllers' programs, on real processes (script (`journal/bugs/scripts/programs/refused_position_hides_damage.py` at 3b2959cd)).
 
 **How it showed.** A member's `history.db` is damaged. Its next start, with the position that its program has saved, moves the files to `damaged-TIME` and exits with 2. It says only that the position is wrong,
 and that the disk may be new or an old copy. The start without a position raises no alarm either. So the operator never hears of the bad disk, nor that what was accepted and not confirmed may be lost. Without `--after` there is an alarm.

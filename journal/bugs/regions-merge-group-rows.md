@@ -10,6 +10,6 @@ Rank 1. Found by the testing of inventories.
 
 **Fix.** Rows that each give a size raise `group` if they stand in two parts, unless their tables have different requirements. Any unknown row between two groups ends a part, even if it is ignored.
 
-**Test.** `tests/fleet/test_layouts.py::test_two_regions_with_a_row_for_each_group`.
+**Test.** `tests/fleet/inventory/test_layouts.py::test_two_regions_with_a_row_for_each_group`.
 
 **What failed.** Asking about equal rows within one part too. A table that is pasted twice must read as it does once.

@@ -10,7 +10,7 @@ Rank 1. Found by the testing of inputs.
 
 **Fix.** Order is judged by the length of runs. A group under two headings, or in two locations with three controllers each, is asked about.
 
-**Test.** `tests/fleet/test_layouts.py::test_two_regions_that_number_their_groups_alike`.
+**Test.** `tests/fleet/inventory/test_layouts.py::test_two_regions_that_number_their_groups_alike`.
 
 **Cost.** A table sorted by something else first costs one answer. Of 40 shuffled files of two groups, 5 ask, where 1 did; with three groups or more, none does.
 

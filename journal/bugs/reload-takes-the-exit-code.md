@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 3. Found by the testing of the controllers' signals, on real processes ([script](scripts/programs/reload_takes_the_exit_code.py)).
+Rank 3. Found by the testing of the controllers' signals, on real processes (script (`journal/bugs/scripts/programs/reload_takes_the_exit_code.py` at 3b2959cd)).
 
 **How it showed.** A removed member that got SIGHUP every 5 ms died of it in 10 runs of 10, and did not exit with 3. So did a node that had got SIGTERM, in 15 of 20. Nothing was lost.
 Files are reloaded at the very time when a removed member leaves, and a supervisor restarts one that does not exit with 3.

@@ -13,10 +13,10 @@ a problem.
 
 **Tests.**
 
-- `test_footers` in [test_rows.py](../../tests/fleet/test_corpus.py)
-- `test_remarks_between_groups` in [test_rows.py](../../tests/fleet/test_corpus.py)
-- `test_names_that_are_counted` in [test_rows.py](../../tests/fleet/test_corpus.py)
-- `test_a_row_that_could_be_read_in_two_ways` in [test_rows.py](../../tests/fleet/test_corpus.py)
+- `test_footers` in [test_rows.py](../../tests/fleet/inventory/test_corpus.py)
+- `test_remarks_between_groups` in [test_rows.py](../../tests/fleet/inventory/test_corpus.py)
+- `test_names_that_are_counted` in [test_rows.py](../../tests/fleet/inventory/test_corpus.py)
+- `test_a_row_that_could_be_read_in_two_ways` in [test_rows.py](../../tests/fleet/inventory/test_corpus.py)
 
 **Costs and choices.** In a file with a heading for each group and the requirements on every row, a short remark such as "Second floor" in a heading's place
 still reads as a group. Nothing in the file tells them apart. [Accounting for every row and column](../live/inventory-accounting.md) has the design and its

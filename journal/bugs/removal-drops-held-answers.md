@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 2. Found by the recorder of the controllers' programs (seed 82, in a change of key), on real processes ([script](scripts/programs2/removal_drops_held_answers.py)). Commit 2488c30d has it too.
+Rank 2. Found by the recorder of the controllers' programs (seed 82, in a change of key), on real processes (script (`journal/bugs/scripts/programs2/removal_drops_held_answers.py` at 3b2959cd)). Commit 2488c30d has it too.
 
 **How it showed.** A line on standard input waits, as an ordinary one does on a copied folder. The alarm after it goes out and is delivered, and its `accepted` is held back to keep the answers in order.
 The member is then removed, and exits with 3. Neither line is answered. In the recorder, 16 delivered lines got no answer.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 3. Found by the testing of [the fix for held answers](removal-drops-held-answers.md), on real processes ([script](scripts/programs2/removal_hides_unwritten_answers.py)). Commit 2488c30d has it too.
+Rank 3. Found by the testing of [the fix for held answers](removal-drops-held-answers.md), on real processes (script (`journal/bugs/scripts/programs2/removal_hides_unwritten_answers.py` at 3b2959cd)). Commit 2488c30d has it too.
 
 **How it showed.** A program has stopped reading, and its pipe of 1 MiB is just full. The member is removed and exits with 3. Of 1,850 delivered lines, 1,800 have an answer, and nothing says that the rest were broadcast. After SIGTERM it exits with 1.
 It takes a pipe that cannot be widened, such as one that an earlier stop has widened.

@@ -13,6 +13,6 @@ broadcasts or fed in the earlier group's. `journal/bugs/scripts/clients/renumber
 on, and blocks a folder that was renamed or renumbered.
 
 **Test.** `tests/controller/test_sealing.py::test_a_folder_with_broadcasts_of_another_line_of_epochs_is_refused`;
-`tests/fleet/test_rollout.py::test_a_folder_that_was_renamed_is_not_continued`.
+`tests/fleet/rollout/test_rollout.py::test_a_folder_that_was_renamed_is_not_continued`.
 
 **Cost.** Such a controller exits with 2 until its data folder is emptied.

@@ -10,7 +10,7 @@ Rank 3. Found by the testing of the fix for [unsigned runs](unsigned-run-passes.
 
 **Cause.** `records.edited_runs` compares `follows` only between consecutive numbers, and accepts a run that follows one which is not there.
 
-**Script.** `scripts/fleet2/renumbered_run_passes.py`.
+**Script.** `journal/bugs/scripts/fleet2/renumbered_run_passes.py` at 3b2959cd.
 
 **Fix.** Each run is held against the next that is present.
 

@@ -5,7 +5,7 @@ Status: fixed
 Rank 2. Found by the testing of controllers under faults.
 
 **How it showed.** An embedded member stopped on a full disk. Once there was room, the program entered the same `Controller` again, which works after a clean close. It stayed `recovering`, and `broadcast` had not returned after 30 s
-(`journal/bugs/scripts/nodes/reopened_controller_hangs.py`). A new object works.
+(`journal/bugs/scripts/nodes/reopened_controller_hangs.py` at 3b2959cd). A new object works.
 
 **Promise.** The calls raise `ControllerStopped` if the disk fails. The manual does not say whether an object may be entered twice.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 2. Found by the testing of the controllers' programs, with an embedded member and two real peers ([script](scripts/programs/reopened_controller_keeps_old_calls.py)).
+Rank 2. Found by the testing of the controllers' programs, with an embedded member and two real peers (script (`journal/bugs/scripts/programs/reopened_controller_keeps_old_calls.py` at 3b2959cd)).
 
 **How it showed.** A program leaves `async with node`, and enters the same object again, which [is meant to work](reopened-controller-hangs.md).
 

@@ -10,4 +10,4 @@ Rank 3. Found by the review of the code for requests, on release 0.6.0.
 
 **Fix.** Each family has a counter that only rises.
 
-**Test.** `test_a_repeat_gets_a_cheaper_plan_though_its_own_is_the_newest_again` in `tests/coordinator/test_outcomes_last.py`.
+**Test.** `test_a_repeat_gets_a_cheaper_plan_though_its_own_is_the_newest_again` in `tests/coordinator/faults/test_kept_answers.py`.

@@ -10,4 +10,4 @@ Rank 1. Found by the testing of the fixes for inventories.
 
 **Fix.** A header that cuts a group into blocks which could each be a whole group raises a question. So does one between two different rows that each give its size.
 
-**Test.** `test_repeated_header_merges_groups` in `tests/fleet/test_after_fixes.py`.
+**Test.** `test_repeated_header_merges_groups` in `tests/fleet/inventory/test_headers.py`.

@@ -12,4 +12,4 @@ Rank 2. Found by the testing of the ledger under restores and moves.
 
 **Tried.** Without the exception for an attestation, three attested replicas never claimed. Four replaced processes that reach each other can still claim.
 
-**Tests.** `test_old_machines_that_start_again_take_no_number_and_stop_nothing` in `tests/ledger/test_old_machines.py`.
+**Tests.** `test_old_machines_that_start_again_take_no_number_and_stop_nothing` in `tests/ledger/membership/test_old_machines.py`.

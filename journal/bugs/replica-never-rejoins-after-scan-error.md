@@ -13,4 +13,4 @@ lock error.
 
 **Tests.**
 
-- `test_a_table_opens_again_while_the_error_that_closed_it_is_alive` in [test_rejoining.py](../../tests/ledger/test_rejoining.py)
+- `test_a_table_opens_again_while_the_error_that_closed_it_is_alive` in [test_rejoining.py](../../tests/ledger/storage/test_rejoining.py)

@@ -12,4 +12,4 @@ Rank 1. Found by the testing of requests, on release 0.4.0.
 
 **Tests.**
 
-- `test_a_request_follows_no_size_whose_texts_it_does_not_admit` in [test_trouble.py](../../tests/coordinator/test_trouble.py)
+- `test_a_request_follows_no_size_whose_texts_it_does_not_admit` in [test_trouble.py](../../tests/coordinator/faults/test_trouble.py)

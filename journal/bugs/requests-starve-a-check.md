@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 2. Found by the check of a record of clients' calls (seed 9302), and then with no fault (`requests_starve_a_check.py` in [scripts/operator2](scripts/operator2)).
+Rank 2. Found by the check of a record of clients' calls (seed 9302), and then with no fault (`requests_starve_a_check.py` in `journal/bugs/scripts/operator2` at 3b2959cd).
 
 **How it showed.** On two workers, one engineer sent 630 requests. Another's check at n=4 was still queued after 42 s, and takes no time alone.
 
@@ -23,4 +23,4 @@ Seed 9302 then held. A worker that `status` shows as idle under such a flood is 
 
 **What is left.** Live runs that follow their answers, and proofs to redo, are in nobody's name. Each of those two lanes is served oldest first.
 
-**Tests.** [test_turns.py](../../tests/coordinator/test_turns.py)
+**Tests.** [test_turns.py](../../tests/coordinator/sharing/test_turns.py)

@@ -13,11 +13,11 @@ meet, the group gets a problem. So does a footer that does, and another sheet th
 
 **Tests.**
 
-- `test_a_column_of_liars_is_read` in [test_columns.py](../../tests/fleet/test_corpus.py)
-- `test_an_unread_column_that_asks_for_more_is_named_and_can_be_settled` in [test_columns.py](../../tests/fleet/test_corpus.py)
-- `test_harmless_columns_are_only_listed` in [test_columns.py](../../tests/fleet/test_corpus.py)
-- `test_a_footer_that_asks_for_more` in [test_rows.py](../../tests/fleet/test_corpus.py)
-- `test_another_sheet_that_adds_to_a_group_is_not_passed_over` in [test_workbooks.py](../../tests/fleet/test_workbooks.py)
+- `test_a_column_of_liars_is_read` in [test_columns.py](../../tests/fleet/inventory/test_corpus.py)
+- `test_an_unread_column_that_asks_for_more_is_named_and_can_be_settled` in [test_columns.py](../../tests/fleet/inventory/test_corpus.py)
+- `test_harmless_columns_are_only_listed` in [test_columns.py](../../tests/fleet/inventory/test_corpus.py)
+- `test_a_footer_that_asks_for_more` in [test_rows.py](../../tests/fleet/inventory/test_corpus.py)
+- `test_another_sheet_that_adds_to_a_group_is_not_passed_over` in [test_workbooks.py](../../tests/fleet/inventory/test_workbooks.py)
 
 **Costs and choices.** Refusing every file with such a title was rejected: fleets keep histories of faults and messages. A requirement under a title with no
 known word is still only listed. [Accounting for every row and column](../live/inventory-accounting.md) has the design and its cost.

@@ -12,4 +12,4 @@ Rank 2. Found by trying a lead from the testing of the ledger under restores and
 
 **What remains.** These two reads go through the kernel's cache, so they do not see rot beneath a page that is still cached.
 
-**Tests.** `test_a_lost_table_file_and_a_rotten_meta_or_log_are_met_too` in `tests/ledger/test_scrubber.py`.
+**Tests.** `test_a_lost_table_file_and_a_rotten_meta_or_log_are_met_too` in `tests/ledger/storage/test_scrubber.py`.

@@ -12,4 +12,4 @@ Rank 1. Found by the testing of the operator's tools.
 
 **Cost.** Undoing a roll-back needs the epoch's number.
 
-**Tests.** `test_a_roll_back_that_is_run_again_does_not_undo_itself` in `tests/fleet/test_restored.py`.
+**Tests.** `test_a_roll_back_that_is_run_again_does_not_undo_itself` in `tests/fleet/rollout/test_restored.py`.

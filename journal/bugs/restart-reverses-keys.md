@@ -18,4 +18,4 @@ although a holder is in reach. In the recorded runs the versions were right. Wit
 
 **Test.** `test_a_restart_while_it_catches_up_does_not_reverse_the_keys` in `tests/controller/simulation/test_first_deliveries.py`.
 
-**Scripts.** `scripts/groups/restart_reverses_keys.py` and `scripts/groups/restart_reverses_keys_in_a_pair.py`.
+**Scripts.** `journal/bugs/scripts/groups/restart_reverses_keys.py` at 3b2959cd and `journal/bugs/scripts/groups/restart_reverses_keys_in_a_pair.py` at 3b2959cd.

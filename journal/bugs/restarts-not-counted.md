@@ -12,4 +12,4 @@ Rank 3. Found by the testing of the console.
 local cluster which each command starts and stops raises no warning.
 
 **Tests.** `test_restarts_of_all_five_that_nobody_watched` and `test_a_cluster_that_is_stopped_and_started_on_purpose_is_not_reported` in
-[test_processes.py](../../tests/ledger/test_processes.py).
+[test_processes.py](../../tests/ledger/replication/test_processes.py).

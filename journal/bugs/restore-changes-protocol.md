@@ -11,4 +11,4 @@ cheapest protocol, with the reason "its budget is now 23". Release 0.6.0 has it 
 
 **Fix.** Without the latest bundle, only the members and the faults are compared with the inventory.
 
-**Tests.** `test_a_group_is_not_changed_because_a_backups_protocol_is_over_its_budget` in `tests/fleet/test_restored.py`.
+**Tests.** `test_a_group_is_not_changed_because_a_backups_protocol_is_over_its_budget` in `tests/fleet/rollout/test_restored.py`.

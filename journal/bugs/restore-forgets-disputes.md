@@ -25,7 +25,7 @@ Each other place that could remember one was weighed:
 
 **Tests.**
 
-- `test_a_restored_ledger_does_not_serve_a_key_that_was_disputed_after_the_backup` in [test_open_limits.py](../../tests/ledger/test_open_limits.py)
+- `test_a_restored_ledger_does_not_serve_a_key_that_was_disputed_after_the_backup` in [test_open_limits.py](../../tests/ledger/replication/test_open_limits.py)
 
 ## In 0.6.0
 

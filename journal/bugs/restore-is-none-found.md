@@ -10,4 +10,4 @@ Rank 1. Found by the check of clients' records and the testing of disputes and l
 
 **Fix.** It also sees those that await a new proof, and the request has its choice proved. If that gets no proof, the next is tried.
 
-**Test.** `test_after_a_restore_a_request_has_what_the_atlas_held_proved_again` in `tests/coordinator/test_outcomes_last.py`.
+**Test.** `test_after_a_restore_a_request_has_what_the_atlas_held_proved_again` in `tests/coordinator/faults/test_kept_answers.py`.

@@ -12,6 +12,6 @@ Rank 2. Found by the testing of the operator's tools, on release 0.4.0.
 
 **Tests.**
 
-- `test_two_restores_of_one_backup_have_different_lineages` in [test_conversion.py](../../tests/catalog/test_conversion.py)
+- `test_two_restores_of_one_backup_have_different_lineages` in [test_conversion.py](../../tests/catalog/test_older_rows.py)
 
 **Costs and choices.** The learner of a ledger that was restored earlier reads it once more after the upgrade.

@@ -6,7 +6,7 @@ Rank 2. Found by the testing of the operator's tools.
 
 **Promise.** Only an engineer's own backlog slows that engineer, and a restored ledger queues its new proofs by itself.
 
-**How it shows.** `scripts/operator/restore_locks_out.py` (3 minutes). Five engineers have had 2,100 files verified each, never more than 16
+**How it shows.** `journal/bugs/scripts/operator/restore_locks_out.py` at 3b2959cd (3 minutes). Five engineers have had 2,100 files verified each, never more than 16
 at a time. After a backup and a restore, a sixth engineer's first search gets "the cluster has 10,000 open requests, the limit".
 With `--one` (30 s), an engineer with 2,100 old passes is refused alike. It lasts until enough of the old checks have been redone.
 Each repeated; with `--control` the ledger is only restarted, and every request is taken.
@@ -18,4 +18,4 @@ tests. By the code a withdrawal does the same, and also for failed checks. The q
 
 **Tests.**
 
-- `test_checks_that_a_restore_queues_again_count_toward_no_limit` in [test_conversion.py](../../tests/catalog/test_conversion.py)
+- `test_checks_that_a_restore_queues_again_count_toward_no_limit` in [test_conversion.py](../../tests/catalog/test_older_rows.py)

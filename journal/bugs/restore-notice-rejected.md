@@ -13,7 +13,7 @@ tokens still counted.
 
 **Cost.** A restore from a replica's folder applies the log's tail once more for each copy.
 
-**Test.** `test_a_restore_fails_if_the_new_ledger_would_go_on_trusting_the_backups_proofs` in [test_backups.py](../../tests/ledger/test_backups.py).
+**Test.** `test_a_restore_fails_if_the_new_ledger_would_go_on_trusting_the_backups_proofs` in [test_backups.py](../../tests/ledger/storage/test_backups.py).
 
 The trial runs on a copy of the state. At first it kept its result, so `test_three_lost_disks_are_refused_with_a_reason`, whose replicas run another
 application, found its unflushed entries rejected.

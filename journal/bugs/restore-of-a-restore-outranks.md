@@ -11,8 +11,8 @@ The two that stayed set their disks aside, and a coordinator that restarts refus
 
 **Cause.** The births are B+1, B+2 and B+1. `youth_of` compares the times of the restores only between equal births, although both names hold one.
 
-**Script.** `scripts/places/restore_of_a_restore_outranks.py`.
+**Script.** `journal/bugs/scripts/places/restore_of_a_restore_outranks.py` at 3b2959cd.
 
 **Fix.** All that descend from a ledger born in the future share one birth. The times of their restores order them, and each time is later than its source's.
 
-**Test.** `test_a_restore_of_such_a_restore_comes_after_it_and_before_a_later_one` in `tests/ledger/test_old_machines.py`.
+**Test.** `test_a_restore_of_such_a_restore_comes_after_it_and_before_a_later_one` in `tests/ledger/membership/test_old_machines.py`.

@@ -19,4 +19,4 @@ When b's disk is then replaced, a finds damage as it serves the history, stops, 
 
 **Test.** `test_a_backup_that_is_copied_over_a_killed_runs_files_opens_as_it_was` and the one after it, in `tests/controller/runtime/test_restore_in_place.py`.
 
-**Script.** `journal/bugs/scripts/nodes/restore_over_a_killed_member.py`.
+**Script.** `journal/bugs/scripts/nodes/restore_over_a_killed_member.py` at 3b2959cd.

@@ -12,4 +12,4 @@ Rank 2. Found by the testing of the operator's tools, on release 0.4.0.
 
 **Tests.**
 
-- `test_a_restore_takes_no_modes_from_a_write_protected_source` in [test_backups.py](../../tests/ledger/test_backups.py)
+- `test_a_restore_takes_no_modes_from_a_write_protected_source` in [test_backups.py](../../tests/ledger/storage/test_backups.py)

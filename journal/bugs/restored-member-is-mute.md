@@ -6,7 +6,7 @@ Rank 2: confirmed lines reach nobody, after a rare trigger. Found by the testing
 
 **Promise.** A member with an old disk is one fault until it is level again. Confirmed broadcasts reach every correct member.
 
-**How it shows.** `scripts/epochs/restored_member_is_mute.py`. A member's folder and files are put back to a copy from an epoch in which one member is a
+**How it shows.** `journal/bugs/scripts/epochs/restored_member_is_mute.py` at b61f0fd7. A member's folder and files are put back to a copy from an epoch in which one member is a
 quorum. It confirms one line there, and then gets the newest files. Its later lines are `confirmed`, and no peer delivers them. The peers show all as
 `up`, with no warning. It shows them as `behind`. Without that one line, all arrive.
 

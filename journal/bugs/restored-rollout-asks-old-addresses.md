@@ -10,4 +10,4 @@ Rank 2. Found by the testing of guards.
 
 **Fix.** If too few answer there, the inventory's are asked.
 
-**Tests.** `test_controllers_are_also_asked_where_the_inventory_has_them` in `tests/fleet/test_restored.py`.
+**Tests.** `test_controllers_are_also_asked_where_the_inventory_has_them` in `tests/fleet/rollout/test_restored.py`.

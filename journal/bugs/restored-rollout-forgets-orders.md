@@ -12,4 +12,4 @@ Rank 1. Found by the testing of the operator's tools.
 
 **Cost.** A lost epoch that only removed a key is taken for the start of a renewal.
 
-**Tests.** `test_a_roll_back_and_a_renewal_outlast_a_restore`, `test_no_order_interruption_or_restore_splits_a_group_or_undoes_an_order` in `tests/fleet/test_restored.py`.
+**Tests.** `test_a_roll_back_and_a_renewal_outlast_a_restore`, `test_no_order_interruption_or_restore_splits_a_group_or_undoes_an_order` in `tests/fleet/rollout/test_restored.py`.

@@ -10,4 +10,4 @@ Rank 2. Found by the seeded test of orders, interruptions and restores.
 
 **Fix.** The group is blocked while that controller answers with a replaced key, and the message names `--new-key`.
 
-**Tests.** `test_no_order_interruption_or_restore_splits_a_group_or_undoes_an_order[7]` in `tests/fleet/test_restored.py`.
+**Tests.** `test_no_order_interruption_or_restore_splits_a_group_or_undoes_an_order[7]` in `tests/fleet/rollout/test_restored.py`.

@@ -10,4 +10,4 @@ Rank 2. Found by the testing of the operator's tools.
 
 **Fix.** A key that a chain has retired is replaced by a fresh one.
 
-**Tests.** `test_a_replaced_status_key_does_not_come_back` in `tests/fleet/test_restored.py`.
+**Tests.** `test_a_replaced_status_key_does_not_come_back` in `tests/fleet/rollout/test_restored.py`.

@@ -14,6 +14,6 @@ never moved on, in which epoch 2 is the right thing to write.
 not name, so new members could not believe them. Files' times of birth would show that the folder is a copy, but not that it is old. Every
 folder that was moved, checked out or restored whole would then be refused, with nothing to settle it but the engineer's word. The manual has the step that puts the folder right.
 
-**Test.** `tests/fleet/test_rollout.py::test_a_folder_that_was_put_back_writes_no_second_epoch_of_one_number`, which was expected to fail until 0.6.0.
+**Test.** `tests/fleet/rollout/test_rollout.py::test_a_folder_that_was_put_back_writes_no_second_epoch_of_one_number`, which was expected to fail until 0.6.0.
 
 Since then a record beside the signing key holds what it has signed, and a restored folder goes on from there ([certificates](../controller/certificates.md)).

@@ -10,4 +10,4 @@ Rank 1. Found by the testing of inventories.
 
 **Fix.** The rows from a retired heading to the next heading raise `retired`.
 
-**Test.** `tests/fleet/test_layouts.py::test_controllers_under_a_retired_heading_beside_a_current_one`.
+**Test.** `tests/fleet/inventory/test_layouts.py::test_controllers_under_a_retired_heading_beside_a_current_one`.

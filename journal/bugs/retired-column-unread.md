@@ -16,6 +16,6 @@ a `_WORKING_TITLE` column only if it holds a tick, and matches that title whole 
 **Fix.** `event` in `fleet/wording.py` reads a title by its words, less those such as "is", "date" and "flag". Only a tick or a date in the past is plain. A "Retirement date"
 that lies ahead says nothing, and a date of commissioning that lies ahead is unclear.
 
-**Test.** [test_wording.py](../../tests/fleet/test_corpus.py): `test_a_column`.
+**Test.** [test_wording.py](../../tests/fleet/inventory/test_corpus.py): `test_a_column`.
 
-**Script.** [retired_column_unread.py](../../tests/fleet/test_corpus.py). Control: no row is marked.
+**Script.** [retired_column_unread.py](../../tests/fleet/inventory/test_corpus.py). Control: no row is marked.

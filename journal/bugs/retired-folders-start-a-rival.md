@@ -16,5 +16,5 @@ Once three folders know of no move, nothing can help: with two empty ones they h
 
 **Cost.** Once a ledger has started, at most two replicas move at a time. If three addresses are gone, the operator must [vouch that their folders are too](no-way-back-for-three.md). Beside two empty disks, old machines can still end a moved replica's vote for 10 s.
 
-**Tests.** `test_three_replicas_are_not_moved_at_once` and `test_the_old_folders_of_three_moved_replicas_start_no_ledger_with_two_empty_ones` in `tests/ledger/test_moves.py`.
+**Tests.** `test_three_replicas_are_not_moved_at_once` and `test_the_old_folders_of_three_moved_replicas_start_no_ledger_with_two_empty_ones` in `tests/ledger/membership/test_moves.py`.
 Without the first rule, 72 of 300 seeds of `simulate_rivals` in `testbed/ledger/operations.py` fail, and without the second, 3.

@@ -17,6 +17,6 @@ the problem advises, those groups are left out with a note. The script does not 
 **Fix.** A heading is any phrase that says so of controllers and is no sentence. `fleet/sections.py` ends one that stands inside a group's block at the next new group.
 Where that is not clear, the later group gets a problem that `heading=retired` does not settle.
 
-**Test.** [test_wording.py](../../tests/fleet/test_corpus.py): `test_a_heading` and `test_a_heading_inside_a_groups_block_drops_no_later_group`.
+**Test.** [test_wording.py](../../tests/fleet/inventory/test_corpus.py): `test_a_heading` and `test_a_heading_inside_a_groups_block_drops_no_later_group`.
 
-**Script.** [retired_heading_unseen.py](../../tests/fleet/test_corpus.py). Control: the heading "Retired".
+**Script.** [retired_heading_unseen.py](../../tests/fleet/inventory/test_corpus.py). Control: the heading "Retired".

@@ -10,6 +10,6 @@ Rank 1. Found by the testing of inputs.
 
 **Fix.** A group's replaced row gives nothing. The other cases are questions, and a repeated role is refused.
 
-**Test.** `tests/fleet/test_layouts.py`, `tests/fleet/test_reach.py`.
+**Test.** `tests/fleet/inventory/test_layouts.py`, `tests/fleet/inventory/test_reach.py`.
 
 **Cost.** Two files of the corpus now ask.

@@ -2,7 +2,7 @@
 
 Status: fixed, by [named readers](../controller/named-readers.md)
 
-Rank 2. Found by the testing of the fixes for embedded readers (`scripts/wills/retry_begins_past_the_bookmark.py`).
+Rank 2. Found by the testing of the fixes for embedded readers (`journal/bugs/scripts/wills/retry_begins_past_the_bookmark.py` at 3b2959cd).
 
 **How it showed.** A program's main task leaves its loop on the first of five commands. Another task reads the log and ends. The main task then tries again under `wait_for`, and gets only later events. The five come after the next start.
 

@@ -26,7 +26,7 @@ Refusing `whoami` alone would stop `login` and the console's Health page during 
 
 **Tests.** In [test_guards.py](../../tests/web/test_guards.py): `test_a_coordinator_that_is_behind_reads_the_revocations_before_whoami` and
 `test_without_a_quorum_one_replica_that_knows_better_is_enough`. `test_a_coordinator_that_cannot_read_the_revocations_refuses_a_revoked_token` is expected to
-fail. [revoked_without_quorum.py](scripts/operator/revoked_without_quorum.py) shows the fix on real processes.
+fail. `journal/bugs/scripts/operator/revoked_without_quorum.py` at 3b2959cd shows the fix on real processes.
 
 **Cost.** Without a quorum both calls take a second, and half a second more if a replica is silent.
 

@@ -16,6 +16,6 @@ applies the same `_is_plain`, so the dropped column cannot object. For the years
 **Fix.** A remark in brackets now leaves a title's role alone unless it names a unit, a rate, money or the past. Those are closed classes, where harmless remarks are not.
 Two such columns are read if they agree and refused if not, and a title with no remark wins over one with, which then objects. Years count as lower titles.
 
-**Test.** [test_demands.py](../../tests/fleet/test_corpus.py): `test_two_columns_for_one_role_must_agree`.
+**Test.** [test_demands.py](../../tests/fleet/inventory/test_corpus.py): `test_two_columns_for_one_role_must_agree`.
 
-**Script.** [rival_column_in_brackets.py](../../tests/fleet/test_corpus.py). Control: both columns agree.
+**Script.** [rival_column_in_brackets.py](../../tests/fleet/inventory/test_corpus.py). Control: both columns agree.

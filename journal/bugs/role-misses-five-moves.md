@@ -18,4 +18,4 @@ Rank 2. Found by the cluster's fault tests.
 
 **Cost.** Two more waiting calls for each worker, renewed every 20 s.
 
-**Tests.** `test_a_worker_and_a_coordinator_that_missed_all_five_moves_hear_from_a_coordinator` in `tests/ledger/test_moves.py`. The next has a coordinator that was cut off, and the last is expected to fail.
+**Tests.** `test_a_worker_and_a_coordinator_that_missed_all_five_moves_hear_from_a_coordinator` in `tests/ledger/membership/test_moves.py`. The next has a coordinator that was cut off, and the last is expected to fail.

@@ -10,4 +10,4 @@ Rank 1. Found by the testing of the operator's tools, on release 0.6.0.
 
 **Fix.** With an order to roll back, the present protocol is proved again and pinned. The group is blocked if it no longer fits.
 
-**Tests.** `test_a_roll_back_to_the_present_protocol_signs_no_other` in `tests/fleet/test_restored.py`.
+**Tests.** `test_a_roll_back_to_the_present_protocol_signs_no_other` in `tests/fleet/rollout/test_restored.py`.

@@ -12,4 +12,4 @@ Rank 3. Found by the testing of answers and live runs.
 
 **Why it stays.** A roll-back returns to what the group has run in service, as a change of keys keeps it. The protocol is proved again, and is refused if any run has violated it. The cluster repeats the runs of winners only, so a demand for a new run could block a roll-back for ever. It is a *new* protocol that is never signed on an old run.
 
-**Script.** `journal/bugs/scripts/answers/roll_back_on_old_run.py`.
+**Script.** `journal/bugs/scripts/answers/roll_back_on_old_run.py` at 3b2959cd.

@@ -10,6 +10,6 @@ Found by a reading of the rules for sharded checks.
 
 **Fix.** Some worker must die with the job twice. After seven deaths the job goes back to one of those workers.
 
-**Test.** `test_a_rolling_restart_that_follows_a_job_does_not_end_it` in [test_true_answers.py](../../tests/coordinator/test_true_answers.py).
+**Test.** `test_a_rolling_restart_that_follows_a_job_does_not_end_it` in [test_true_answers.py](../../tests/coordinator/faults/test_true_answers.py).
 
 **Cost.** A deadly job goes on, with rests of 30 s, until one of its earlier workers is free.

@@ -12,6 +12,6 @@ Rank 1. Found by the testing of inventories, on release 0.4.0.
 
 **Tests.**
 
-- `test_row_numbers_are_no_count` in [test_columns.py](../../tests/fleet/test_corpus.py)
+- `test_row_numbers_are_no_count` in [test_columns.py](../../tests/fleet/inventory/test_corpus.py)
 
 **Costs and choices.** [Accounting for every row and column](../live/inventory-accounting.md) has the design and its cost.

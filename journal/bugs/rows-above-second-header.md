@@ -12,7 +12,7 @@ Rank 1. Found by the testing of inventories, on release 0.4.0.
 
 **Tests.**
 
-- `test_no_header_hides_a_row` in [test_rows.py](../../tests/fleet/test_corpus.py)
-- `test_a_row_that_could_be_read_in_two_ways` in [test_rows.py](../../tests/fleet/test_corpus.py)
+- `test_no_header_hides_a_row` in [test_rows.py](../../tests/fleet/inventory/test_corpus.py)
+- `test_a_row_that_could_be_read_in_two_ways` in [test_rows.py](../../tests/fleet/inventory/test_corpus.py)
 
 **Costs and choices.** [Accounting for every row and column](../live/inventory-accounting.md) has the design and its cost.

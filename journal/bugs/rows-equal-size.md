@@ -10,4 +10,4 @@ Rank 1. Found by the testing of inputs.
 
 **Fix.** Only an identifier can make them controllers, and rows that differ in a place never are.
 
-**Test.** `tests/fleet/test_layouts.py::test_as_many_rows_as_the_size_that_each_gives`.
+**Test.** `tests/fleet/inventory/test_layouts.py::test_as_many_rows_as_the_size_that_each_gives`.

@@ -24,9 +24,9 @@ file names. Rows below a heading such as "Retired" get a problem.
 
 **Tests.**
 
-- `test_a_requirement_on_a_groups_second_row_is_not_a_remark` in [test_rows.py](../../tests/fleet/test_corpus.py)
-- `test_rows_below_a_heading_that_retires_them` in [test_rows.py](../../tests/fleet/test_corpus.py)
-- `test_a_header_of_two_rows` in [test_columns.py](../../tests/fleet/test_corpus.py)
-- `test_a_group_that_is_named_like_a_total` in [test_rows.py](../../tests/fleet/test_corpus.py)
+- `test_a_requirement_on_a_groups_second_row_is_not_a_remark` in [test_rows.py](../../tests/fleet/inventory/test_corpus.py)
+- `test_rows_below_a_heading_that_retires_them` in [test_rows.py](../../tests/fleet/inventory/test_corpus.py)
+- `test_a_header_of_two_rows` in [test_columns.py](../../tests/fleet/inventory/test_corpus.py)
+- `test_a_group_that_is_named_like_a_total` in [test_rows.py](../../tests/fleet/inventory/test_corpus.py)
 
-**Script.** [rows_left_out_hold_meaning.py](../../tests/fleet/test_corpus.py). Control: the same facts on the row itself, or in the header.
+**Script.** [rows_left_out_hold_meaning.py](../../tests/fleet/inventory/test_corpus.py). Control: the same facts on the row itself, or in the header.

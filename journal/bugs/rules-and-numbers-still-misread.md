@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 1. Found by the testing of the fixes for inventories (`scripts/wills/inventory_rules_and_numbers.py`).
+Rank 1. Found by the testing of the fixes for inventories (`journal/bugs/scripts/wills/inventory_rules_and_numbers.py` at 3b2959cd).
 
 **How it showed.** Seven and five controllers of one name, with `---,---,---,---` between them, are a clear group of 12. An empty row there is a question.
 An unquoted `1,200` is a clear budget of 1 with 200 steps, if two of three rows fill the next column, or if it is written `<=1,200`.

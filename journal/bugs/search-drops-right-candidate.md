@@ -22,4 +22,4 @@ The walk still writes such a relay as a `send`, so it does not propose one.
 **Tests.**
 
 - `test_a_candidate_that_relies_on_a_relay_taking_an_empty_lock_passes` and `test_a_relay_that_needs_two_different_liars_is_not_floodable_by_one` in test_screens.py
-- `test_a_walk_proves_a_net_that_relies_on_a_relay_taking_an_empty_lock` in [test_nets.py](../../tests/search/test_nets.py)
+- `test_a_walk_proves_a_net_that_relies_on_a_relay_taking_an_empty_lock` in [test_nets.py](../../tests/search/sizes/test_nets.py)

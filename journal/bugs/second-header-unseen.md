@@ -22,7 +22,7 @@ uses the usual names.
 
 **Tests.**
 
-- `test_a_chosen_column_under_a_second_header` in [test_rows.py](../../tests/fleet/test_corpus.py)
-- `test_no_header_hides_a_row` in [test_rows.py](../../tests/fleet/test_corpus.py)
+- `test_a_chosen_column_under_a_second_header` in [test_rows.py](../../tests/fleet/inventory/test_corpus.py)
+- `test_no_header_hides_a_row` in [test_rows.py](../../tests/fleet/inventory/test_corpus.py)
 
-**Script.** [second_header_unseen.py](scripts/clients/second_header_unseen.py). Control: second headers that repeat the titles, in their places.
+**Script.** `journal/bugs/scripts/clients/second_header_unseen.py` at 3b2959cd. Control: second headers that repeat the titles, in their places.

@@ -10,4 +10,4 @@ Rank 2. Found by the testing of the operator's tools.
 
 **Fix.** It makes every present key due.
 
-**Tests.** `test_a_second_renewal_replaces_the_keys_that_the_first_had_made` in `tests/fleet/test_restored.py`.
+**Tests.** `test_a_second_renewal_replaces_the_keys_that_the_first_had_made` in `tests/fleet/rollout/test_restored.py`.

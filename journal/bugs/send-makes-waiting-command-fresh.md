@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 1. Found by the testing of the operator's tools and connectors, on real processes (`scripts/tools/send_makes_waiting_command_fresh.py`).
+Rank 1. Found by the testing of the operator's tools and connectors, on real processes (`journal/bugs/scripts/tools/send_makes_waiting_command_fresh.py` at 3b2959cd).
 
 **How it showed.** A program writes to `until rbfoundry send a.socket --expire 2; do sleep 0.5; done`. While the node is down, it writes `PULSE breaker7`. A peer gets that as a `delivery` 8.5 s later.
 If the node is paused for as long, the peer gets `expired`.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 1. Found by the testing of the operator's tools and connectors, on real processes (`scripts/tools/send_takes_half_a_line.py`).
+Rank 1. Found by the testing of the operator's tools and connectors, on real processes (`journal/bugs/scripts/tools/send_takes_half_a_line.py` at 3b2959cd).
 
 **How it showed.** A program writes whole lines through a buffer to `until rbfoundry send a.socket --confirm; do sleep 0.5; done`. The node is stopped cleanly and started again, which ends the first `send`.
 The second broadcasts `0303.limit=1500`, the end of `set feeder00303.limit=1500`, and exits with 0. A peer gets it as a `delivery`. An open file as the input does the same (`--file`).

@@ -17,7 +17,7 @@ part alone.
 
 **Tests.**
 
-- `test_a_row_with_no_kind_still_speaks_when_kinds_are_separate` in [test_columns.py](../../tests/fleet/test_corpus.py)
-- `test_uniform_on_one_kinds_row_holds_for_the_others_that_do_not_say` in [test_columns.py](../../tests/fleet/test_corpus.py)
+- `test_a_row_with_no_kind_still_speaks_when_kinds_are_separate` in [test_columns.py](../../tests/fleet/inventory/test_corpus.py)
+- `test_uniform_on_one_kinds_row_holds_for_the_others_that_do_not_say` in [test_columns.py](../../tests/fleet/inventory/test_corpus.py)
 
-**Script.** [separately_drops_uniform.py](scripts/clients/separately_drops_uniform.py). Control: "yes" on each row that has a kind.
+**Script.** `journal/bugs/scripts/clients/separately_drops_uniform.py` at 3b2959cd. Control: "yes" on each row that has a kind.

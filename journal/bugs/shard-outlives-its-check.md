@@ -18,6 +18,6 @@ They get the 10 s of a lease instead. That timer decides only whether states are
 
 **Tests.**
 
-- [test_hosting.py](../../tests/coordinator/test_hosting.py)
+- [test_hosting.py](../../tests/coordinator/sharing/test_hosting.py)
 - `test_no_worker_keeps_a_shard_of_a_check_that_ended_during_a_takeover` in [test_shard_cluster.py](../../tests/worker/test_shard_cluster.py)
 - `test_a_host_takes_no_shard_of_a_dropped_check_until_that_is_allowed_again` in [test_shard_processes.py](../../tests/worker/test_shard_processes.py)

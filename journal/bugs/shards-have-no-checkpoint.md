@@ -8,7 +8,7 @@ Rank 2. Found by a reading of the project's own records.
 
 **Cause.** A state is held once, in memory. Only the states that led to a lost range can make it again.
 
-**What was tried.** [A trial](scripts/jobs/checkpoint_trial.py) adds checkpoints to the production machines in the simulator. Each shard copies each of its ranges by itself, with no common cut. A range that
+**What was tried.** A trial (`journal/bugs/scripts/jobs/checkpoint_trial.py` at 3b2959cd) adds checkpoints to the production machines in the simulator. Each shard copies each of its ranges by itself, with no common cut. A range that
 begins a tenure loads its copy, and settles with all the others as if they had changed hands. That needs no new message. Its disk is free, instant and shared by all workers.
 
 | Trial | Result |

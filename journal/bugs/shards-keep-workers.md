@@ -4,7 +4,7 @@ Status: fixed
 
 Rank 2. Found by the testing of the core.
 
-**How it showed.** In [the script](scripts/core/shards_keep_workers.py), another engineer's small sharded check never ended, and searches got none of the workers back.
+**How it showed.** In the script (`journal/bugs/scripts/core/shards_keep_workers.py` at 3b2959cd), another engineer's small sharded check never ended, and searches got none of the workers back.
 
 **Cause.** A loan was renewed whole, and a second borrower got what was left. A worker also directed only one check at a time.
 
@@ -13,8 +13,8 @@ Progress is reported for each job, so a worker can direct several. A check that 
 
 **Tests.**
 
-- `test_each_engineer_gets_a_share_of_the_hosts` in [test_loans.py](../../tests/coordinator/test_reservations.py)
-- `test_a_long_search_takes_half_back_and_always_the_same_half` in [test_loans.py](../../tests/coordinator/test_reservations.py)
+- `test_each_engineer_gets_a_share_of_the_hosts` in [test_loans.py](../../tests/coordinator/sharing/test_reservations.py)
+- `test_a_long_search_takes_half_back_and_always_the_same_half` in [test_loans.py](../../tests/coordinator/sharing/test_reservations.py)
 - `test_a_worker_that_stays_out_of_the_loan_is_let_go` in [test_keeping_on.py](../../tests/shard/test_keeping_on.py)
 - `test_a_full_shard_is_the_answer_only_at_full_strength` in [test_proving.py](../../tests/worker/test_proving.py)
 

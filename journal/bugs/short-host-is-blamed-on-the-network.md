@@ -12,7 +12,7 @@ Other sharded checks still end, and this one ends 20 s after the limit is lifted
 
 **Cause.** `Director._leaves_out` keeps the short addresses to itself and logs nothing. `_Fills._rest` takes every host that did not stay for one that is cut off.
 
-**Script.** `scripts/last/short_host_and_small_shards.py too_large_for_all`.
+**Script.** `journal/bugs/scripts/last/short_host_and_small_shards.py too_large_for_all` at 3b2959cd.
 
 **Fix.** The reason now names the hosts that did not stay, and both causes.
 

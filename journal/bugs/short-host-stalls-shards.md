@@ -11,7 +11,7 @@ After 180 s it has been handed back ten times, by all three workers, and is stil
 
 **Cause.** `_require_memory` in `Prover._on_shards` hands the job back from the director, though it is a host that lacks memory. The next director borrows all hosts again, with that one. Nothing shuns it, and the job's `delay` names ranges and not the worker.
 
-**Script.** `scripts/fleet3/short_host_stalls_shards.py`.
+**Script.** `journal/bugs/scripts/fleet3/short_host_stalls_shards.py` at 3b2959cd.
 
 **Fix.** The director counts such a host as lost, and does not invite it again. The check is handed back only if every host is short.
 

@@ -10,6 +10,6 @@ Rank 1. Found by the testing of inventories.
 
 **Fix.** A row that ends with a separator is in question if it is shorter than the header, or than a third of the rows (at least two) that end so too. If every row ends so, one longer row is enough.
 
-**Test.** `tests/fleet/test_layouts.py::test_a_short_row_among_rows_that_end_with_a_separator`.
+**Test.** `tests/fleet/inventory/test_layouts.py::test_a_short_row_among_rows_that_end_with_a_separator`.
 
 **Cost.** In such a file one split cell holds up every group, since the two cases have the same shape. `test_edits.py` forbade that, and now allows it for this case alone.

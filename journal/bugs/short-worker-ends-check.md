@@ -12,7 +12,7 @@ ends `inconclusive`: "the shard of ranges 0, 2, 4 and 13 more is full: no room f
 **Cause.** `Prover.evidence` raises `Unable` for `NO_MEMORY` only if the proof is `local`. Otherwise it takes a failed allocation for the limit of 512 MiB, and moves to shards. `Shard` reports a failed allocation as it does a full
 `--shard-memory`, and `_Fills.is_final` accepts that once every host has taken part. By reading, the proofs of finds and installed plans take the same way.
 
-**Script.** `scripts/clients/short_worker_ends_check.py`.
+**Script.** `journal/bugs/scripts/clients/short_worker_ends_check.py` at 3b2959cd.
 
 **Fix.** A store that fails while its limits allow another state reports that the machine ran out of memory. A worker hands back every check that ends so, alone or on shards. The cost is that a check stays queued, with that reason, while no worker can allocate what the limits allow.
 

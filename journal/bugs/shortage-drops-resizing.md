@@ -6,7 +6,7 @@ Rank 2: a wrong answer after a passing fault of one worker. Found by the testing
 
 **Promise.** No answer is dearer than what the ledger could get by resizing. A worker that cannot start a process hands the job back, and that is no try.
 
-**How it shows.** `scripts/core/shortage_drops_resizing.py`. The ledger holds a protocol for n=5, `byzantine:1`. The only worker has room for just two more
+**How it shows.** `journal/bugs/scripts/core/shortage_drops_resizing.py` at 3b2959cd. The ledger holds a protocol for n=5, `byzantine:1`. The only worker has room for just two more
 open files, for 5 s. A `--time 0` request for n=16 with a budget of 500 ends `none-found`, and so does another 15 s after the shortage is over. The
 control finds both. Under load, the same fault gave a default request 96 messages where resizing gives 87. It also made checks and winners'
 live runs `inconclusive` for good within seconds, with no 30 s of patience.

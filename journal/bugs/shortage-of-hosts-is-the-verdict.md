@@ -4,7 +4,7 @@ Status: fixed
 
 Rank 2. Found by checking a record of clients' calls under faults.
 
-**How it showed.** In [the script](scripts/operator2/shortage_of_hosts_is_the_verdict.py), four workers verify a check. With two of them away for 15 s it ended at the memory limit, and so did 3 of 20
+**How it showed.** In the script (`journal/bugs/scripts/operator2/shortage_of_hosts_is_the_verdict.py` at 3b2959cd), four workers verify a check. With two of them away for 15 s it ended at the memory limit, and so did 3 of 20
 when two engineers asked at once.
 
 **Cause.** A full shard was the result if the check had had all the hosts that it could get at that moment, or had filled one four times.
@@ -23,9 +23,9 @@ Until that worker returns the two cases look the same, so any rule that ends the
 **Tests.**
 
 - `test_a_check_that_fills_its_shards_waits_for_absent_workers_until_the_cluster_has_shrunk` in [test_proving.py](../../tests/worker/test_proving.py)
-- `test_checks_that_have_filled_their_shards_get_all_hosts_one_after_the_other` in [test_loans.py](../../tests/coordinator/test_reservations.py)
-- `test_a_coordinator_that_never_saw_the_absent_workers_counts_them` in [test_loans.py](../../tests/coordinator/test_reservations.py)
-- `test_a_cluster_does_not_shrink_while_it_has_no_worker` in [test_loans.py](../../tests/coordinator/test_reservations.py)
+- `test_checks_that_have_filled_their_shards_get_all_hosts_one_after_the_other` in [test_loans.py](../../tests/coordinator/sharing/test_reservations.py)
+- `test_a_coordinator_that_never_saw_the_absent_workers_counts_them` in [test_loans.py](../../tests/coordinator/sharing/test_reservations.py)
+- `test_a_cluster_does_not_shrink_while_it_has_no_worker` in [test_loans.py](../../tests/coordinator/sharing/test_reservations.py)
 - `test_a_check_waits_for_workers_that_come_back_after_the_cluster_was_thought_to_have_shrunk` in [test_proving.py](../../tests/worker/test_proving.py), expected to fail
 
 The script now checks n=13 in 22 MiB, since its first check [fits two shards](more-shards-hold-less.md).
@@ -41,6 +41,6 @@ Draining already tells the cluster that a worker is being removed. So each check
 A host that is lent and does not stay is no longer given up either. A worker that had been gone for longer when the check began is no fault during it, and is not counted.
 
 The cost is that a check which is too large stays open if workers are removed without draining while it runs, or cannot be reached by the others. Its `delay` says so, and it can be cancelled.
-The tests are `test_a_check_waits_for_workers_that_are_away_for_over_ten_minutes` and the one after it in `tests/coordinator/test_reservations.py`, and `test_a_host_that_does_not_stay_is_waited_for_however_long_that_takes`.
+The tests are `test_a_check_waits_for_workers_that_are_away_for_over_ten_minutes` and the one after it in `tests/coordinator/sharing/test_reservations.py`, and `test_a_host_that_does_not_stay_is_waited_for_however_long_that_takes`.
 
 Those counts later gave way to [a roster](check-forgets-long-absent-workers.md).

@@ -10,7 +10,7 @@ Rank 3. Found by the testing of the cluster and its clients, by reading the code
 
 **Cause.** `_least` in catalog/resizing.py allows one step fewer only if every listener is dropped. But `_shrunk` drops those that are sent most, and they may be the slowest. So the estimate is no lower bound, and the resizing is never tried.
 
-**Script.** `scripts/clients/shrinking_saves_a_step.py`.
+**Script.** `journal/bugs/scripts/clients/shrinking_saves_a_step.py` at 3b2959cd.
 
 **Fix.** Every shrinking is now expected to take the fewest steps that the theorems allow, which is a true lower bound. The ledger's rules use the estimate, so this came with format 8.
 

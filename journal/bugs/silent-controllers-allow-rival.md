@@ -12,4 +12,4 @@ Rank 2. Found by the review of the project's own records.
 
 **Cost.** A group that is down, or not yet installed, needs `--offline` for a further epoch.
 
-**Tests.** `test_no_epoch_is_signed_while_too_few_controllers_answer` in `tests/fleet/test_restored.py`.
+**Tests.** `test_no_epoch_is_signed_while_too_few_controllers_answer` in `tests/fleet/rollout/test_restored.py`.

@@ -10,6 +10,6 @@ Rank 3. Found by the testing of plain use.
 
 **Fix.** Any column that names the file's sites is compared, blanks repeat the site above, and listed sites are harmless.
 
-**Test.** `tests/fleet/test_networks.py`.
+**Test.** `tests/fleet/rollout/test_networks.py`.
 
 **What failed.** Judging a column without the rows of listed sites made a lone "Scrapyard" look like the one place of its group.

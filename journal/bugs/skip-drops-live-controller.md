@@ -21,6 +21,6 @@ Rank 1. Found by the testing of the inventory reader, on commit 6ae9ff3.
 **Fix.** `fleet/wording.py` calls words plain only if they open the cell, or follow words with no other subject, and speak of now, with nothing after them that takes them back. A column's title gives the subject of its
 cells: under a part they say nothing, and under an unknown title they are unclear. Two statuses that disagree, and a name that is partly struck out, are unclear.
 
-**Test.** [test_wording.py](../../tests/fleet/test_corpus.py): `test_a_remark`, `test_a_column` and `test_an_old_name_that_is_struck_out_before_the_new`.
+**Test.** [test_wording.py](../../tests/fleet/inventory/test_corpus.py): `test_a_remark`, `test_a_column` and `test_an_old_name_that_is_struck_out_before_the_new`.
 
-**Script.** [skip_drops_live_controller.py](../../tests/fleet/test_corpus.py). Control: the same files without those words.
+**Script.** [skip_drops_live_controller.py](../../tests/fleet/inventory/test_corpus.py). Control: the same files without those words.

@@ -4,7 +4,7 @@ Status: fixed
 
 Rank 1: a split, after a rare sequence. Found by the testing of the fix of [restored-member-is-mute](restored-member-is-mute.md), on real processes.
 
-**How it showed.** `scripts/core3/sleeper_of_old_release_loses_lines.py`. Under `crash:3` on release 0.3.0, d delivers a line alone, restarts, and is switched off. The others upgrade and move
+**How it showed.** `journal/bugs/scripts/core3/sleeper_of_old_release_loses_lines.py` at b61f0fd7. Under `crash:3` on release 0.3.0, d delivers a line alone, restarts, and is switched off. The others upgrade and move
 to `byzantine:1`. When d returns, that line reaches nobody, and all show as `up`.
 
 **Cause.** `Stranded` sends again only what was stable, and a converted stream of an earlier life is not known to be.

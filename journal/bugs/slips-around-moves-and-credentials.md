@@ -14,4 +14,4 @@ Rank 3. Found by the testing of the guards, and as a lead of the testing of the 
 | `up` on a full disk pointed to logs that it could not write | It never looked at the disk | It names the disk (`tests/launch/test_full_disk.py`) |
 | After `login --ca FILE`, deleting that file broke later commands | Only its path was saved | A copy is saved beside the token |
 
-**Tests.** The four after `test_a_blank_disk_takes_the_moves_that_it_was_offered_as_soon_as_it_knows_its_ledger` in `tests/ledger/test_moves.py`, the last of `test_detour.py`, and `test_a_login_outlasts_its_authoritys_file` in `tests/net/test_tokens.py`.
+**Tests.** The four after `test_a_blank_disk_takes_the_moves_that_it_was_offered_as_soon_as_it_knows_its_ledger` in `tests/ledger/membership/test_moves.py`, the last of `test_detour.py`, and `test_a_login_outlasts_its_authoritys_file` in `tests/net/test_tokens.py`.

@@ -10,4 +10,4 @@ Rank 3. Found by `test_a_search_has_lessons_for_every_head_and_a_failure_to_carr
 
 **Cost.** Where every such check is slower than that, they can take over 3% of a search's time.
 
-**Test.** `tests/search/test_slow_examination.py`.
+**Test.** `tests/search/networks/test_slow_examination.py`.

@@ -14,4 +14,4 @@ Rank 3. Found in the testing of the changes to controllers' starts, by reading t
 
 **Test.** `test_a_clock_that_was_always_slow_costs_half_a_pair_no_line` in `tests/controller/simulation/test_clocks.py`.
 
-**Script.** `journal/bugs/scripts/nodes/slow_clock_refuses_in_a_pair.py`.
+**Script.** `journal/bugs/scripts/nodes/slow_clock_refuses_in_a_pair.py` at 3b2959cd.

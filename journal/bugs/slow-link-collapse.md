@@ -16,7 +16,7 @@ bound by the time for that whole transfer, as one that trickles is.
 **What was tried.** The first change alone left some cases undone after twelve times the time that the bytes take. Keeping 2 MiB for each peer broke the test of a liar's share of memory.
 
 **What it broke.** The testing of this fix found that kept bytes counted as a transfer under way, so a member that had skipped waited for ever for a dead origin's later stream,
-and delivered none of its confirmed lines (rank 1; `scripts/core5/half_a_payload_holds_a_flow.py`). Only transfers with a source count now.
+and delivered none of its confirmed lines (rank 1; `journal/bugs/scripts/core5/half_a_payload_holds_a_flow.py` at b61f0fd7). Only transfers with a source count now.
 
 **Cost.** Up to 1 MiB more memory for each peer, while transfers from it have timed out. Links still carry more than is owed: 1.3 to 1.7 times in simulated time.
 

@@ -6,7 +6,7 @@ Rank 1. Found by the testing of the operator's tools.
 
 **Promise.** Writes go on with two replicas gone. `ledger status` needs no quorum and says what is true.
 
-**How it shows.** `scripts/operator/slow_names.py`. The replicas are listed by name, as docs/deploy.md has it. Machines 1 and 2 go,
+**How it shows.** `journal/bugs/scripts/operator/slow_names.py` at 3b2959cd. The replicas are listed by name, as docs/deploy.md has it. Machines 1 and 2 go,
 and the name server does not answer for their names, so each look-up takes the C library's default 10 s. The other three names are in
 `/etc/hosts`, and those replicas are healthy.
 

@@ -13,7 +13,7 @@ Rank 1. Found by reading the manual's own limits, on release 0.4.0.
 
 **Tests.**
 
-- `test_a_request_waits_for_the_proof_of_its_only_protocol_however_long` in [test_trouble.py](../../tests/coordinator/test_trouble.py)
-- `test_a_checked_find_does_not_wait_behind_the_slow_proof_of_a_cheaper_one` in [test_trouble.py](../../tests/coordinator/test_trouble.py)
+- `test_a_request_waits_for_the_proof_of_its_only_protocol_however_long` in [test_trouble.py](../../tests/coordinator/faults/test_trouble.py)
+- `test_a_checked_find_does_not_wait_behind_the_slow_proof_of_a_cheaper_one` in [test_trouble.py](../../tests/coordinator/faults/test_trouble.py)
 
 **Costs and choices.** A request whose only find needs shards waits for them.

@@ -14,6 +14,6 @@ only gives up. None of 600 runs is stuck, with syncs of up to 12 s. `chaos` has 
 
 **Tests.**
 
-- `test_a_leader_is_elected_and_serves_however_slow_the_syncs_stay` in [test_simulation.py](../../tests/ledger/test_simulation.py)
+- `test_a_leader_is_elected_and_serves_however_slow_the_syncs_stay` in [test_simulation.py](../../tests/ledger/replication/test_simulation.py)
 
 **Costs and choices.** No timer changed. Doubling the timeouts was rejected, since it would slow the next failover too.

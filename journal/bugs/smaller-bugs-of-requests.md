@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by the testing of requests, and by a review of their code. The tests are in [test_true_answers.py](../../tests/coordinator/test_true_answers.py).
+Found by the testing of requests, and by a review of their code. The tests are in [test_true_answers.py](../../tests/coordinator/faults/test_true_answers.py).
 
 | How it showed | Cause | Fix and cost |
 |---|---|---|

@@ -8,4 +8,4 @@ Rank 3, in 0.6.0. Found by the testing of the operator's tools.
 
 **Fix.** Each is now done or said.
 
-**Test.** The tests in `tests/fleet/test_statements.py`.
+**Test.** The tests in `tests/fleet/rollout/test_statements.py`.

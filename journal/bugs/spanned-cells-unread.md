@@ -21,7 +21,7 @@ that looks merged, is a problem.
 
 **Tests.**
 
-- `test_a_status_that_spans_rows` in [test_rows.py](../../tests/fleet/test_corpus.py)
-- `test_a_number_that_is_merged_sideways` in [test_workbooks.py](../../tests/fleet/test_workbooks.py)
+- `test_a_status_that_spans_rows` in [test_rows.py](../../tests/fleet/inventory/test_corpus.py)
+- `test_a_number_that_is_merged_sideways` in [test_workbooks.py](../../tests/fleet/inventory/test_workbooks.py)
 
-**Script.** [spanned_cells_unread.py](scripts/clients/spanned_cells_unread.py). Control: every cell written out.
+**Script.** `journal/bugs/scripts/clients/spanned_cells_unread.py` at 3b2959cd. Control: every cell written out.

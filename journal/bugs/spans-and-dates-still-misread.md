@@ -14,8 +14,8 @@ Rank 1. Found by the testing of the fixes for inventories. Commit 2488c30d has a
 
 **Promise.** Merged cells apply to each row that they span, also after saving as CSV. A blank is a question where the column says "none" in another way, and `skip` under `future` drops no date that may be unset.
 
-**Script.** `scripts/fleet3/spans_and_dates_still_misread.py`.
+**Script.** `journal/bugs/scripts/fleet3/spans_and_dates_still_misread.py` at 3b2959cd.
 
 **Fix.** The cells' own readers say what means "none". An end may span every blank row that follows a row which it has ended, so each next group is asked about until one is counted. The last day of 9999 may be unset.
 
-**Test.** `tests/fleet/test_spans_and_dates.py`.
+**Test.** `tests/fleet/inventory/test_spans_and_dates.py`.

@@ -17,7 +17,7 @@ It takes three ways of writing one replica's address: its own, the earlier leade
 The leader still lists it. In a cold start the replica is still recovering, so `_is_found` does not find it at a left address. The earlier leader then saves the candidate's address, with its own as left, and reports that replica as returned from then on.
 In the recorder's run, replica 3 listed port 41317 for replica 1 and held `["45267", 0, false, ["41317"]]`. Replicas 4 and 5 also held 41317 as left.
 
-**Script.** `scripts/last/spelling_counts_as_left.py`.
+**Script.** `journal/bugs/scripts/last/spelling_counts_as_left.py` at 3b2959cd.
 
 It also failed `test_every_promise_holds_and_the_judge_would_see_each_broken`, whose links have proxies too.
 

@@ -8,4 +8,4 @@ Rank 1. Found by the testing of the fixes for inventories.
 
 **Fix.** A budget and its neighbour that spell one number are a question, if the neighbour's column is mostly empty.
 
-**Test.** `test_a_split_number_that_fills_an_empty_column` in `tests/fleet/test_layouts.py`.
+**Test.** `test_a_split_number_that_fills_an_empty_column` in `tests/fleet/inventory/test_layouts.py`.

@@ -8,4 +8,4 @@ Rank 1. Found by the testing of the fixes for inventories.
 
 **Fix.** The two fields need only begin with a grouped number.
 
-**Test.** `test_a_split_number_with_more_digits_after_it` in `tests/fleet/test_layouts.py`.
+**Test.** `test_a_split_number_with_more_digits_after_it` in `tests/fleet/inventory/test_layouts.py`.

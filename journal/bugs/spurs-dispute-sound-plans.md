@@ -10,7 +10,7 @@ Rank 1. Found by the testing of the fixes for fleets.
 
 **Cause.** By reading: since 1643d8c3, `Starting.has_caught_up` waits until a quorum has spoken. A live node dials only its neighbours, and `DisturbedMachine.start_alone` waives only the older wait.
 
-**Script.** `scripts/fleet2/spurs_dispute_sound_plans.py`.
+**Script.** `journal/bugs/scripts/fleet2/spurs_dispute_sound_plans.py` at 3b2959cd.
 
 **Fix.** A sound start does not wait for its peers a second time. An alarm that never left its origin makes a run `unfinished`, and disputes nothing.
 

@@ -10,6 +10,6 @@ Rank 2. Found by the testing of fleets and rollouts.
 
 **Fix.** Once the new report is written, the files in `protocols/` that are named for a key and are not in it are removed.
 
-**Test.** `tests/fleet/test_command.py::test_a_report_keeps_no_protocol_of_an_earlier_one`.
+**Test.** `tests/fleet/answers/test_command.py::test_a_report_keeps_no_protocol_of_an_earlier_one`.
 
 **Cost.** None.

@@ -14,4 +14,4 @@ Rank 1, and in no release. Found in the testing of the changes to controllers' s
 
 **Test.** `test_a_start_leaves_the_users_files_alone` in `tests/controller/runtime/test_restore_in_place.py`.
 
-**Script.** `journal/bugs/scripts/nodes/start_deletes_files_named_seal.py`.
+**Script.** `journal/bugs/scripts/nodes/start_deletes_files_named_seal.py` at 3b2959cd.

@@ -11,7 +11,7 @@ The four sound disks are set aside, and `status` advises a restore from the copy
 
 **Cause.** A copy keeps the ledger's name, and entries are compared by view and number. The copy's log was the latest, or had the same views. A copy at five other addresses did the same, so the missing addresses under `up` are not the cause.
 
-**Script.** `scripts/places2/started_copy_put_back.py`.
+**Script.** `journal/bugs/scripts/places2/started_copy_put_back.py` at 3b2959cd.
 
 **Fix.** Reports name the sender's last saved entry. A log that would win a cold start, but lacks those of three others, is set aside.
 `status` no longer advises deleting a folder that was set aside for differing entries.
@@ -21,4 +21,4 @@ with [two objectors](two-objectors-lose-to-a-copy.md) or a [busy copy](busy-copy
 
 **What remains.** A copy's folder with the same views as the original's joins unnoticed. One with later views still wins in those two cases. A copy would need its own identity, as a restored ledger has.
 
-**Tests.** `tests/ledger/test_forks.py`, where three are expected to fail.
+**Tests.** `tests/ledger/membership/test_forks.py`, where three are expected to fail.

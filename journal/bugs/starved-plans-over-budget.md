@@ -12,8 +12,8 @@ Rank 3. Found by the testing of the fixes for requests.
 **Cause.** The cluster is not told such a group's budget, so its request has an answer and ends by the clock. `fleet/solve.py` applies `_was_starved` only to groups without a network.
 [The fix for tight twins](fleet-overruns-its-time.md) left this case out.
 
-**Script.** `journal/bugs/scripts/searches/starved_plans_over_budget.py`.
+**Script.** `journal/bugs/scripts/searches/starved_plans_over_budget.py` at 3b2959cd.
 
 **Fix.** The same rule holds on a network, for each distinct origin whose plan is not optimal.
 
-**Test.** In tests/fleet/test_on_time.py.
+**Test.** In tests/fleet/answers/test_on_time.py.

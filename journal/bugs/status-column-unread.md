@@ -12,8 +12,8 @@ Rank 1. Found by the testing of inventories, on release 0.4.0.
 
 **Tests.**
 
-- `test_a_status_under_another_title` in [test_columns.py](../../tests/fleet/test_corpus.py)
-- `test_what_is_no_status_of_the_controller` in [test_columns.py](../../tests/fleet/test_corpus.py)
+- `test_a_status_under_another_title` in [test_columns.py](../../tests/fleet/inventory/test_corpus.py)
+- `test_what_is_no_status_of_the_controller` in [test_columns.py](../../tests/fleet/inventory/test_corpus.py)
 
 **Costs and choices.** Taking every title that ends in "status" or "state" was rejected: warranties, links and Ohio have those too. [Accounting for every row
 and column](../live/inventory-accounting.md) has the design and its cost.

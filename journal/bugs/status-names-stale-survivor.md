@@ -10,4 +10,4 @@ Rank 1. Found by the testing of the operator's tools.
 
 **Fix.** While a disk is unread, status names it and advises no restore. Nor does it advise deleting a set-aside folder of another ledger.
 
-**Tests.** `test_status_advises_no_restore_while_a_disk_that_may_hold_more_is_unread` in `tests/ledger/test_old_machines.py`.
+**Tests.** `test_status_advises_no_restore_while_a_disk_that_may_hold_more_is_unread` in `tests/ledger/membership/test_old_machines.py`.

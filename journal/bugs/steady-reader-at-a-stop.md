@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 3. Found by the testing of the clients (`scripts/clients6/steady_reader_at_a_stop.py`).
+Rank 3. Found by the testing of the clients (`journal/bugs/scripts/clients6/steady_reader_at_a_stop.py` at 3b2959cd).
 
 **How it showed.** Of 1,500 lines that were broadcast, some 700 got `accepted`, if the program took 50 ms for each event. The node exited with no word.
 

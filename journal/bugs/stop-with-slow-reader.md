@@ -5,7 +5,7 @@ Status: fixed
 Rank 2. Found by the testing of clients and connectors.
 
 **How it showed.** Over 500 broadcasts that the program never had came as `replayed`, and its last line was half an object. The script is
-[stop_with_slow_reader.py](scripts/clients/stop_with_slow_reader.py).
+`journal/bugs/scripts/clients/stop_with_slow_reader.py` at 3b2959cd.
 
 **Cause.** Events counted as offered while they were still queued in the process, and the stop came in the middle of a large write.
 

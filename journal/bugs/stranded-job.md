@@ -14,7 +14,7 @@ and a worker stays marked until the ledger answers it. `status` names such worke
 
 **Tests.**
 
-- `test_a_job_moves_on_until_it_finds_a_worker_that_advances` in [test_trouble.py](../../tests/coordinator/test_trouble.py)
+- `test_a_job_moves_on_until_it_finds_a_worker_that_advances` in [test_trouble.py](../../tests/coordinator/faults/test_trouble.py)
 - `test_a_worker_stays_stalled_after_its_job_has_gone_until_the_ledger_answers` in [test_setbacks.py](../../tests/worker/test_setbacks.py)
 - `test_a_job_advances_only_while_its_child_computes` in [test_setbacks.py](../../tests/worker/test_setbacks.py)
 

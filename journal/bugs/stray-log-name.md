@@ -6,7 +6,7 @@ Rank 3. Found by the testing of the operator's tools.
 
 **Promise.** A replica sets aside only a bad disk, and is then filled again. It never moves or deletes what it did not put in its folder.
 
-**How it shows.** `scripts/operator/stray_log_name.py`. With a folder `log-archive` in its folder, a restarted replica sets its healthy disk aside,
+**How it shows.** `journal/bugs/scripts/operator/stray_log_name.py` at 3b2959cd. With a folder `log-archive` in its folder, a restarted replica sets its healthy disk aside,
 makes another `set-aside-*` each second, and never rejoins. A file `log-notes.txt` is deleted. It repeated 2 of 2. With `--control` the names begin with `my-`.
 
 **Cause.** `SegmentLog._load` (ledger/storage/segments.py) takes all of `log-*` for its own, while `own_files` (ledger/storage/folder.py) moves only `log-[0-9]*`.
@@ -15,4 +15,4 @@ makes another `set-aside-*` each second, and never rejoins. A file `log-notes.tx
 
 **Tests.**
 
-- `test_an_operators_own_files_in_a_replicas_folder_are_left_alone` in [test_rejoining.py](../../tests/ledger/test_rejoining.py)
+- `test_an_operators_own_files_in_a_replicas_folder_are_left_alone` in [test_rejoining.py](../../tests/ledger/storage/test_rejoining.py)

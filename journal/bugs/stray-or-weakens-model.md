@@ -10,7 +10,7 @@ Rank 1. Found by the testing of inputs.
 
 **Fix.** A grammar must use every word and sign. Only what stands between or around the two kinds says how they combine.
 
-**Test.** `tests/fleet/test_kinds.py`.
+**Test.** `tests/fleet/inventory/test_kinds.py`.
 
 **Cost.** Wordings outside the grammar cost a `value` answer.
 

@@ -10,4 +10,4 @@ Rank 1. Found by the testing of unusual files.
 
 **Fix.** They are found by the text's index. Alternatives are resolved first, and a missing style is asked about.
 
-**Test.** `tests/fleet/test_shown.py`.
+**Test.** `tests/fleet/inventory/test_shown.py`.

@@ -10,4 +10,4 @@ Rank 2. Found while trying [retired folders](retired-folders-start-a-rival.md) o
 
 **Fix.** It reports what its disk held, as one with a disk fault does.
 
-**Tests.** `tests/ledger/test_superseded.py`.
+**Tests.** `tests/ledger/membership/test_superseded.py`.

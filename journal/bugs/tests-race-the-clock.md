@@ -9,4 +9,4 @@ the process within those would fail them. Given 3 ms, none of 40 seeds halved th
 
 **Fix.** Their clock advances by a millisecond at each look, which allows 300 looks where 0.3 s allowed about 1,400. Of 1,500 seeds, all halved the text, and none took over 80 looks.
 
-**Tests.** [test_polish.py](../../tests/coordinator/test_polish.py)
+**Tests.** [test_polish.py](../../tests/coordinator/sizes/test_polish.py)

@@ -6,7 +6,7 @@ Rank 1. Found by the testing of the fix for [retired folders](retired-folders-st
 
 **Promise.** `move` keeps three old folders from starting a ledger beside two empty ones, and a restored ledger that has yet to start may move any number (docs/recovery.md).
 
-**How it shows.** [The script](scripts/operator7/three_move_before_a_start.py). After a restore, or an upgrade from 0.3.0, three replicas move on copies of their folders. Later the old machines start beside two empty replacements,
+**How it shows.** The script (`journal/bugs/scripts/operator7/three_move_before_a_start.py` at 3b2959cd). After a restore, or an upgrade from 0.3.0, three replicas move on copies of their folders. Later the old machines start beside two empty replacements,
 and a saved request gives 404. After an upgrade from 0.5.0 or 0.6.0, the moves are refused.
 
 **Cause.** `move` (replica/moves.py) asks for no witnesses if no folder is `settled`, as if none could be left behind then.
@@ -18,4 +18,4 @@ A move then needs two witnesses, so of any four folders one knows of it. Every o
 
 **Cost.** A ledger that loses two folders before its first start must be made again or attested. To move four at once needs `--old-folder-is-gone`.
 
-**Tests.** `test_three_folders_that_were_left_before_the_first_start_start_no_ledger` and the next two in `tests/ledger/test_moves.py`.
+**Tests.** `test_three_folders_that_were_left_before_the_first_start_start_no_ledger` and the next two in `tests/ledger/membership/test_moves.py`.

@@ -11,7 +11,7 @@ Later the three old machines start beside two empty replacements, and a saved re
 
 **Cause.** No folder recorded the addresses with which it last ran. So the ledger started on the copies, and they witnessed each other's moves.
 
-**Script.** `scripts/operator7/three_move_on_the_new_list.py`.
+**Script.** `journal/bugs/scripts/operator7/three_move_on_the_new_list.py` at 3b2959cd.
 
 **Fix.** `meta` holds the five addresses (`ledger/places.py`). A replica whose address has changed with no move witnesses no move, and does not count as a disk with data in a cold start. So three copies start nothing.
 One or two do, but each voter first saves the change, and so does each recovered replica. Of any three folders that are left in that way, one then knows that another was left.
@@ -27,5 +27,5 @@ A folder of 0.6.0 or earlier names no addresses, so copies that are made during 
 
 **Cost.** After a change of the list with no move, a cold start waits for `ledger move` if changed addresses and empty disks total three or more. `status` says so. `meta` and three messages have one more field, and the format stays 7.
 
-**Tests.** `tests/ledger/test_new_lists.py`, and `simulate_new_lists` in `testbed/ledger/operations.py` with a planted error for each of the three rules. 2,000 seeds pass.
+**Tests.** `tests/ledger/membership/test_new_lists.py`, and `simulate_new_lists` in `testbed/ledger/operations.py` with a planted error for each of the three rules. 2,000 seeds pass.
 The expected failure had the ledger run on the three new addresses and then asked for a refusal, by which time the rival exists. The first of the new tests asks for the same refusal, and that the ledger does not run.

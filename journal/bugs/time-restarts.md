@@ -12,4 +12,4 @@ Rank 2. Found by the testing of the cluster under faults, on release 0.4.0.
 
 **Tests.**
 
-- `test_a_takeover_restarts_no_timed_search_on_the_last_page` in [test_trouble.py](../../tests/coordinator/test_trouble.py)
+- `test_a_takeover_restarts_no_timed_search_on_the_last_page` in [test_trouble.py](../../tests/coordinator/faults/test_trouble.py)

@@ -10,6 +10,6 @@ Rank 1. Found by the testing of requests.
 
 **Fix.** It takes only groups with two correct nodes.
 
-**Test.** `tests/search/test_tiny_groups.py`.
+**Test.** `tests/search/networks/test_tiny_groups.py`.
 
 **Cost.** The learner's format is now 5, so it reads the ledger again once, which also cleans a spoiled library.

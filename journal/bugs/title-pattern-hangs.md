@@ -10,4 +10,4 @@ Rank 2. Found by the testing of inputs.
 
 **Fix.** Each repeat is atomic.
 
-**Test.** `tests/fleet/test_layouts.py::test_a_long_row_of_one_titles_words_is_no_title`.
+**Test.** `tests/fleet/inventory/test_layouts.py::test_a_long_row_of_one_titles_words_is_no_title`.

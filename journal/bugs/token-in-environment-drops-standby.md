@@ -5,7 +5,7 @@ Status: fixed
 Rank 3. Found by the testing of clients and connectors, on release 0.4.0.
 
 **How it showed.** With both coordinators in the saved login and the first paused, the command waited for that one alone.
-[token_in_environment_drops_standby.py](scripts/clients/token_in_environment_drops_standby.py) shows it.
+`journal/bugs/scripts/clients/token_in_environment_drops_standby.py` at 3b2959cd shows it.
 
 **Cause.** The saved addresses were taken only with the saved token.
 

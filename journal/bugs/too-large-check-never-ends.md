@@ -4,7 +4,7 @@ Status: fixed in part, by choice
 
 Rank 2. Found by the testing of the fix for [a shortage of hosts](shortage-of-hosts-is-the-verdict.md), which caused it.
 
-**How it showed.** In [the script](scripts/foundry3/too_large_check_never_ends.py), one of four workers has its shard port closed. A check that filled the other three went from director to director for ever.
+**How it showed.** In the script (`journal/bugs/scripts/foundry3/too_large_check_never_ends.py` at 3b2959cd), one of four workers has its shard port closed. A check that filled the other three went from director to director for ever.
 
 **Cause.** A worker that polls counted as a host. A check whose hosts did not stay was handed back, and that never counts against a job.
 

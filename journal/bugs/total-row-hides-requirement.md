@@ -10,4 +10,4 @@ Rank 1. Found by the testing of inputs.
 
 **Fix.** A requirement must sum or repeat the rows that the total covers. An unlabelled row with any requirement but a budget is no total.
 
-**Test.** `tests/fleet/test_layouts.py::test_a_requirement_that_only_a_total_gives`, `tests/fleet/test_layouts.py::test_a_requirement_under_a_merged_name_is_no_total`.
+**Test.** `tests/fleet/inventory/test_layouts.py::test_a_requirement_that_only_a_total_gives`, `tests/fleet/inventory/test_layouts.py::test_a_requirement_under_a_merged_name_is_no_total`.

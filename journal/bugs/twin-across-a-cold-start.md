@@ -39,11 +39,11 @@ The first three let a standing outlast a cold start, and the last two let it out
 
 The price is that one or two recovered voters have no vote until the winner tells them that it has saved its first entry. If it dies before they hear that, all five may be needed again.
 At first they had to catch up as well. With voters that were behind, losing two machines just after the first write then stopped the ledger in 8 of 80 simulated runs. That now happens in none of those, as under the old rules
-([test_cold_voters.py](../../tests/ledger/test_cold_voters.py)).
+([test_cold_voters.py](../../tests/ledger/replication/test_cold_voters.py)).
 So that three recovered replicas never pay this, a candidate drops its cold start if the votes show three.
 Since 0.7.0, [any replica can tell a voter who won](electors-wait-for-the-winner.md).
 
 The simulator's twins had found none of the six, since they wake after 15 ticks and no clock is ahead. `testbed/ledger/twins.py` adds long pauses, any clock and two replicas with twins.
 It is a weak search: it found the first loss in 1 of 75 seeds. So the scripts and the argument in `ledger/claims.py` are the main evidence, and no model covers these rules.
 
-**Tests.** [test_replaced.py](../../tests/ledger/test_replaced.py), and `test_nor_can_a_process_that_slept_through_a_cold_start_and_is_moved_back_to` in [test_coming_back.py](../../tests/ledger/test_coming_back.py).
+**Tests.** [test_replaced.py](../../tests/ledger/replication/test_replaced.py), and `test_nor_can_a_process_that_slept_through_a_cold_start_and_is_moved_back_to` in [test_coming_back.py](../../tests/ledger/membership/test_coming_back.py).

@@ -12,8 +12,8 @@ Rank 1. Found by the testing of inventories, on release 0.4.0.
 
 **Tests.**
 
-- `test_names_that_are_counted` in [test_rows.py](../../tests/fleet/test_corpus.py)
-- `test_a_cell_that_may_be_more_or_less_than_one_controller` in [test_rows.py](../../tests/fleet/test_corpus.py)
-- `test_a_separator_that_every_name_has_is_part_of_it` in [test_rows.py](../../tests/fleet/test_corpus.py)
+- `test_names_that_are_counted` in [test_rows.py](../../tests/fleet/inventory/test_corpus.py)
+- `test_a_cell_that_may_be_more_or_less_than_one_controller` in [test_rows.py](../../tests/fleet/inventory/test_corpus.py)
+- `test_a_separator_that_every_name_has_is_part_of_it` in [test_rows.py](../../tests/fleet/inventory/test_corpus.py)
 
 **Costs and choices.** [Accounting for every row and column](../live/inventory-accounting.md) has the design and its cost.

@@ -22,4 +22,4 @@ The five have the same folders, lists and credentials in both, and hear from nob
 
 **What was tried.** With every cold start needing four disks with data, the test below passes. But `test_two_destroyed_and_a_third_restarted_waits_for_replacements` then fails, which is the first run. It was not kept.
 
-**Test.** `test_two_empty_disks_start_no_earlier_ledger_while_the_moved_replicas_are_silent` in `tests/ledger/test_old_machines.py` is expected to fail.
+**Test.** `test_two_empty_disks_start_no_earlier_ledger_while_the_moved_replicas_are_silent` in `tests/ledger/membership/test_old_machines.py` is expected to fail.

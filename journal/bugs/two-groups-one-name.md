@@ -14,8 +14,8 @@ fleet's groups plainly span substations, or a size is given.
 
 **Tests.**
 
-- `test_one_name_in_two_places_whatever_the_order` in [test_rows.py](../../tests/fleet/test_corpus.py)
-- `test_a_group_that_plainly_spans_places` in [test_rows.py](../../tests/fleet/test_corpus.py)
+- `test_one_name_in_two_places_whatever_the_order` in [test_rows.py](../../tests/fleet/inventory/test_corpus.py)
+- `test_a_group_that_plainly_spans_places` in [test_rows.py](../../tests/fleet/inventory/test_corpus.py)
 
 **Costs and choices.** A group that really is three and three under one crash needs `--column region=none`. In a fleet whose groups often span substations, two
 groups of under four each can still be merged, with a note. [Accounting for every row and column](../live/inventory-accounting.md) has the design and its cost.

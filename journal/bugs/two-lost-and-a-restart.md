@@ -30,9 +30,9 @@ restart cannot both be had. Empty replacements or `attest` end the wait.
 
 **Tests.**
 
-- `test_with_two_machines_lost_a_third_rejoins_after_a_disk_error` in [test_rejoining.py](../../tests/ledger/test_rejoining.py)
-- `test_seeds_pass_with_passing_disk_errors_and_invited_disks` in [test_simulation.py](../../tests/ledger/test_simulation.py), with a planted error beside it
-- `test_with_two_machines_lost_a_third_may_restart` in [test_open_limits.py](../../tests/ledger/test_open_limits.py)
+- `test_with_two_machines_lost_a_third_rejoins_after_a_disk_error` in [test_rejoining.py](../../tests/ledger/storage/test_rejoining.py)
+- `test_seeds_pass_with_passing_disk_errors_and_invited_disks` in [test_simulation.py](../../tests/ledger/replication/test_simulation.py), with a planted error beside it
+- `test_with_two_machines_lost_a_third_may_restart` in [test_open_limits.py](../../tests/ledger/replication/test_open_limits.py)
 
 ## In 0.6.0
 
@@ -75,7 +75,7 @@ every design, but stopping or restarting the replica had always made a snapshot 
 started again also stayed until the next reboot: 47 after twenty minutes of tests.
 
 The code is in `benchmarks/alternatives/handover.patch`. `test_with_two_machines_lost_the_process_of_a_third_may_restart` is expected to fail again, and the second trial is in
-[test_coming_back.py](../../tests/ledger/test_coming_back.py).
+[test_coming_back.py](../../tests/ledger/membership/test_coming_back.py).
 
 ## A correction
 

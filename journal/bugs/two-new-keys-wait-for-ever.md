@@ -2,7 +2,7 @@
 
 Status: fixed in the manual
 
-Rank 3. Found by the testing of the fixes for removals, on real processes (`scripts/wills/record_removals.py five-renew-two`).
+Rank 3. Found by the testing of the fixes for removals, on real processes (`journal/bugs/scripts/wills/record_removals.py five-renew-two` at 3b2959cd).
 
 **How it showed.** In a group of five for one crash, `keys` accepts `--new-key d --new-key e`. Both still run after 150 s, and the old epoch goes on. Restarting them with their new keys ends the wait, and nothing is lost. It was the same at 35dcdcca.
 

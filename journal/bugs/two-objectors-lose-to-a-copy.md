@@ -15,4 +15,4 @@ The copy's disk leads, the sound disks 1 and 2 are set aside, and the request gi
 
 **Cause.** The skipped views make the copy's log the latest. `require_saved_entries` wants three disks to object, but a saved entry may be left on only one, and a replica that was down has nothing to object with.
 
-**Script.** `scripts/places3/copies_tour.py one_was_down` and `two_were_down`.
+**Script.** `journal/bugs/scripts/places3/copies_tour.py one_was_down` at 3b2959cd and `two_were_down`.

@@ -13,4 +13,4 @@ to replicas of the old ledger.
 
 **Fix.** A replica asks the listed addresses again when another ledger's replica calls it, and probes them. Asking alone failed, since a replica that hears its old leader sent no probes. The two are then refilled, and their clients follow. Having clients watch the addresses that moves had left [let a drill capture them](drill-captures-clients.md), and was undone.
 
-**Tests.** `test_two_earlier_folders_keep_neither_themselves_nor_a_client_in_the_earlier_ledger` in `tests/ledger/test_old_machines.py`.
+**Tests.** `test_two_earlier_folders_keep_neither_themselves_nor_a_client_in_the_earlier_ledger` in `tests/ledger/membership/test_old_machines.py`.

@@ -14,7 +14,7 @@ nothing, and ends when it hears so. None of 400 runs fails.
 
 **Tests.**
 
-- `test_a_replaced_process_that_runs_on_counts_for_nothing` in [test_simulation.py](../../tests/ledger/test_simulation.py)
+- `test_a_replaced_process_that_runs_on_counts_for_nothing` in [test_simulation.py](../../tests/ledger/replication/test_simulation.py)
 
 **Costs and choices.** One more round trip at each start, and about 100 bytes a message. Claims are not saved, so they are forgotten if all four
 others restart while they cannot hear the later process. Two processes that are both reached displace each other every 10 s. The Promela model does

@@ -24,5 +24,5 @@ a liar's own broadcast, which is still one `delivery`, and every member ends wit
 **What was tried.** Putting a raised time into the id gives a correct origin's broadcast another id than `accepted` did, and only renames the liar's two
 events. Letting the first win splits the versions for good.
 
-**Test.** `test_a_liars_id_comes_once_with_one_version` in `tests/controller/test_open_limits.py` at b61f0fd. `scripts/liars/two_versions.py`
+**Test.** `test_a_liars_id_comes_once_with_one_version` in `tests/controller/test_open_limits.py` at b61f0fd. `journal/bugs/scripts/liars/two_versions.py` at b61f0fd7
 shows it on real processes.

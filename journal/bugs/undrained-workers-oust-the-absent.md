@@ -11,10 +11,10 @@ Ten minutes later a check ends `inconclusive`, though it is verified once b is b
 
 **Cause.** `Roster.heard` strikes a draining worker, and takes it for a new one when it returns. It then gets an absent worker's place, so the roster shrinks from four to two.
 
-**Script.** `scripts/places/undrained_workers_oust_the_absent.py`. It takes twelve minutes.
+**Script.** `journal/bugs/scripts/places/undrained_workers_oust_the_absent.py` at 3b2959cd. It takes twelve minutes.
 
 **Fix.** A drained worker's place stays on the roster, vacant. A worker that joins takes a vacant place if there is one, and only otherwise an absent worker's. That also covers a drained machine that is replaced by one with another name.
 
 **Cost.** In a cluster that has been made smaller, new workers fill the vacant places first. A lost machine must then be drained before a check that is too large ends.
 
-**Test.** `test_workers_that_follow_drained_ones_take_no_absent_ones_place` in `tests/coordinator/test_roster.py`.
+**Test.** `test_workers_that_follow_drained_ones_take_no_absent_ones_place` in `tests/coordinator/sharing/test_roster.py`.

@@ -4,7 +4,7 @@ Status: fixed
 
 Rank 2. Found by the testing of the core, and on record as a limit of 0.4.0.
 
-**How it showed.** In [the script](scripts/core/unreachable_director.py), the check ended `inconclusive` after 185 s beside two healthy workers. So did any check whose shards were silent for 60 s, or whose range moved 41 times.
+**How it showed.** In the script (`journal/bugs/scripts/core/unreachable_director.py` at 3b2959cd), the check ended `inconclusive` after 185 s beside two healthy workers. So did any check whose shards were silent for 60 s, or whose range moved 41 times.
 
 **Cause.** The director tried three times and saved `lost` as the result. As it gave up, it also told the shards to drop their states.
 

@@ -10,7 +10,7 @@ Rank 3. Found by the testing of the fixes for fleets.
 
 **Cause.** `records.edited_runs` takes all unsigned runs at the start for those of 0.6.0. A signature covers neither the run's number nor the runs before it.
 
-**Script.** `scripts/fleet2/unsigned_run_passes.py`.
+**Script.** `journal/bugs/scripts/fleet2/unsigned_run_passes.py` at 3b2959cd.
 
 **Fix.** Each run signs a digest of the one before. A log that has lost every signature looks like one of 0.6.0, and `fleet log` and the dossier say that it is not signed. The key's record [now tells them apart](log-can-be-edited.md).
 

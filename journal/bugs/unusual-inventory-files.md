@@ -10,6 +10,6 @@ Rank 3. Found by the testing of inputs.
 
 **Fix.** Each is read or refused by name. A worksheet's extent is checked before it is loaded.
 
-**Test.** `tests/fleet/test_files.py`.
+**Test.** `tests/fleet/inventory/test_files.py`.
 
 **Cost.** A worksheet's rows times its columns may be at most 10 million.

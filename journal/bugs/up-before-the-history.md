@@ -5,7 +5,7 @@ Status: fixed
 Rank 1. Found by the testing of controllers under faults.
 
 **How it showed.** A pair with default settings had confirmed 60 broadcasts of 1 MB. One member got a new disk, and its link was reset once as it caught up. `rbfoundry health` then exited with 0 at both. The other member
-got a new disk, and 25 of the 60 were at no member. Both reported them as `missed` (`journal/bugs/scripts/nodes/up_before_the_history.py`). A cut of five seconds does the same (`--cut`).
+got a new disk, and 25 of the 60 were at no member. Both reported them as `missed` (`journal/bugs/scripts/nodes/up_before_the_history.py` at 3b2959cd). A cut of five seconds does the same (`--cut`).
 
 **Promise.** After a lost folder, a member counts as one fault only until it and its peers show each other as `up`. A confirmed broadcast survives any allowed faults.
 

@@ -12,4 +12,4 @@ Rank 3. Found by the testing of the operator's tools, on release 0.4.0.
 
 **Tests.**
 
-- `test_the_atlas_counts_earlier_requests_with_later_ones` in [test_conversion.py](../../tests/catalog/test_conversion.py)
+- `test_the_atlas_counts_earlier_requests_with_later_ones` in [test_conversion.py](../../tests/catalog/test_older_rows.py)

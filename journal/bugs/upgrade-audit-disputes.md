@@ -14,6 +14,6 @@ verdicts are refused as before.
 
 **Tests.**
 
-- `test_a_newer_limit_on_keys_refuses_new_verdicts_and_disputes_no_saved_one` in [test_conversion.py](../../tests/catalog/test_conversion.py)
+- `test_a_newer_limit_on_keys_refuses_new_verdicts_and_disputes_no_saved_one` in [test_conversion.py](../../tests/catalog/test_older_rows.py)
 
 **Costs and choices.** A key that 0.4.0 has disputed stays so.

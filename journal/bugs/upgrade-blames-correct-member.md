@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 2. Found by the testing of upgrades, on real processes. `scripts/tools/folders_walk.py --abrupt` showed it with four members of 0.3.0, and `scripts/tools/upgrade_blames_correct_member.py` repeats it with 0.5.0 as `RBF_OLD`.
+Rank 2. Found by the testing of upgrades, on real processes. `journal/bugs/scripts/tools/folders_walk.py --abrupt` at 3b2959cd showed it with four members of 0.3.0, and `journal/bugs/scripts/tools/upgrade_blames_correct_member.py` at 3b2959cd repeats it with 0.5.0 as `RBF_OLD`.
 
 **How it showed.** Two members had stopped before the rest, at different points. At the first start of today's release, `a` says that "b has sent a broadcast that no earlier release can have delivered, and is ignored until the next epoch", and its `faults_left` falls by one.
 That happened in three of seven starts, and in none of eight with only one member behind.

@@ -13,8 +13,8 @@ withdrawal lists the request.
 
 **Tests.**
 
-- `test_a_cancelled_request_keeps_the_protocols_that_it_showed` in [test_conversion.py](../../tests/catalog/test_conversion.py)
-- `test_a_doubted_protocol_is_retracted_from_it` in [test_conversion.py](../../tests/catalog/test_conversion.py)
+- `test_a_cancelled_request_keeps_the_protocols_that_it_showed` in [test_conversion.py](../../tests/catalog/test_older_rows.py)
+- `test_a_doubted_protocol_is_retracted_from_it` in [test_conversion.py](../../tests/catalog/test_older_rows.py)
 
 **Costs and choices.** The old rows do not say when a text was proven. So the answer is what the request last showed, and may be better than what it
 held when it was cancelled.

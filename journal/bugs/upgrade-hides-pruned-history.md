@@ -12,7 +12,7 @@ A program that asks for the settings again on `missed` is never told to.
 
 **Cause.** `Import.add` counts only the broadcasts that are still in the folder, so `imported_total`, which `HasImported` carries, leaves out those that the earlier release had pruned. The converted log knows their number, as its own first `Missed`.
 
-**Script.** `scripts/groups/upgrade_hides_pruned_history.py`, also with `--empty`.
+**Script.** `journal/bugs/scripts/groups/upgrade_hides_pruned_history.py` at 3b2959cd, also with `--empty`.
 
 **Fix.** A member also tells how many the earlier release had pruned, and the last such id of each lane. A peer that lacks one of those ids, or began empty, counts the difference. Counts alone would raise false reports, since repeats used up positions.
 

@@ -12,4 +12,4 @@ Rank 1. Found by the testing of the fixes for requests.
 
 **Tests.** `test_a_request_for_uniform_against_liars_alone_gets_the_refusal_and_no_plans` in `tests/upgrade/test_scenes.py`.
 
-Answers without a network, from the releases that still took such a model, go through the same rule: `test_an_early_answer_for_uniform_against_liars_alone_is_marked` in [test_true_answers.py](../../tests/coordinator/test_true_answers.py).
+Answers without a network, from the releases that still took such a model, go through the same rule: `test_an_early_answer_for_uniform_against_liars_alone_is_marked` in [test_true_answers.py](../../tests/coordinator/faults/test_true_answers.py).

@@ -12,4 +12,4 @@ Rank 3. Found by the testing of the operator's tools, on release 0.4.0.
 
 **Tests.**
 
-- `test_an_open_request_that_a_newer_theorem_rules_out_ends_as_impossible` in [test_conversion.py](../../tests/catalog/test_conversion.py)
+- `test_an_open_request_that_a_newer_theorem_rules_out_ends_as_impossible` in [test_conversion.py](../../tests/catalog/test_older_rows.py)

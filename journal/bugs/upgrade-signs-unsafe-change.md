@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 1. Found by the testing of the operator's tools, on real processes (`scripts/tools/upgrade_signs_unsafe_change.py`, with 0.5.0 as `RBF_OLD`).
+Rank 1. Found by the testing of the operator's tools, on real processes (`journal/bugs/scripts/tools/upgrade_signs_unsafe_change.py` at 3b2959cd, with 0.5.0 as `RBF_OLD`).
 
 **How it showed.** A rollout of 0.5.0 has four controllers under `byzantine:1`. The inventory replaces three of them, and today's dry run and apply call that `changed`. All start as the message says.
 The three new controllers lack all 80 confirmed broadcasts and get no `missed`, and `fleet status` says `ok`. With one replaced, it gets them all.

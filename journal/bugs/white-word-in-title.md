@@ -10,4 +10,4 @@ Rank 1. Found by the testing of the fixes for inventories.
 
 **Fix.** A part in the colour of its cell's fill is marked as invisible. Keeping every colour's mark refused a title with a red word again.
 
-**Tests.** `test_white_word_in_title` in `tests/fleet/test_after_fixes.py`.
+**Tests.** `test_white_word_in_title` in `tests/fleet/inventory/test_headers.py`.

@@ -4,7 +4,7 @@ Status: fixed
 
 Rank 1. Found by the testing of the cluster.
 
-**How it showed.** In [the script](scripts/cluster/withdrawal_drops_installed_plans.py), a cluster is upgraded from 0.6.0, and that release's checker is withdrawn 2 s before a request's time is up.
+**How it showed.** In the script (`journal/bugs/scripts/cluster/withdrawal_drops_installed_plans.py` at 3b2959cd), a cluster is upgraded from 0.6.0, and that release's checker is withdrawn 2 s before a request's time is up.
 The answer replaced six of nine installed plans by others of the same price. Of each it said that it "has no proof under these faults, and may be unsafe". Without the withdrawal, none is replaced.
 
 **The promise.** An installed plan that is right and within the limits is [kept](../../docs/networks.md#searching-for-plans) unless another is 5% cheaper. A withdrawal costs an open request only time.
@@ -14,4 +14,4 @@ It closes while their repeated proofs wait behind the atlas's, and `plan_request
 
 **Fix.** After any dispute, withdrawal or restore, an open request has its installed plans indexed again in its own turn. The warning is worked out at each read, so it comes and goes with the proof.
 
-**Tests.** tests/coordinator/test_open_in_doubt.py.
+**Tests.** tests/coordinator/faults/test_open_in_doubt.py.

@@ -10,4 +10,4 @@ Rank 3. Found by the testing of the fixes for requests.
 
 **Fix.** The listing also reads the index of plans, and names the answers that hold an entry that the build priced. An entry that is priced again keeps a note of its earlier builds, so the list stays whole.
 
-**Tests.** `test_a_withdrawal_lists_the_answers_that_its_build_only_priced` in `tests/coordinator/test_what_falls.py`.
+**Tests.** `test_a_withdrawal_lists_the_answers_that_its_build_only_priced` in `tests/coordinator/faults/test_what_falls.py`.

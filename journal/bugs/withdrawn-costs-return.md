@@ -11,6 +11,6 @@ Rank 1. Found by the testing of disputes and learning, on release 0.6.0.
 **Fix.** A plan's entry names the builds and the era that priced it, and is overwritten once they fall. An answer's copy counts only while the entry
 has the same charges. A protocol's entry counts only while its proof has the same costs. An offer's result falls with its verdict.
 
-**Test.** `test_the_charges_of_a_withdrawn_build_are_not_served_on_anothers_proof` in `tests/coordinator/test_what_falls.py`.
+**Test.** `test_the_charges_of_a_withdrawn_build_are_not_served_on_anothers_proof` in `tests/coordinator/faults/test_what_falls.py`.
 
 **Cost.** Format 7. After a restore or a withdrawal, each answered tariff has its plans priced again.

@@ -13,7 +13,7 @@ again on the spot, so a restore does not re-key a fleet. The ledger is asked abo
 only `verified` is signed.
 If no worker is left to search, `fleet` cancels its requests and goes on, so that it still names the groups that are hit.
 
-**Test.** `tests/fleet/test_rollout.py::test_a_withdrawn_recheck_casts_doubt`, `test_a_protocol_that_the_ledger_lacks_is_proved_again` and
+**Test.** `tests/fleet/rollout/test_rollout.py::test_a_withdrawn_recheck_casts_doubt`, `test_a_protocol_that_the_ledger_lacks_is_proved_again` and
 `test_a_winner_that_the_ledger_no_longer_vouches_for_is_not_signed`.
 
 **Cost.** One more read of the ledger for each group, and one proof for each protocol that the ledger lacks.

@@ -12,6 +12,6 @@ Rank 1. Found by the testing of jobs, on release 0.4.0.
 
 **Tests.**
 
-- `test_a_worker_of_another_ledger_gets_no_work_and_is_named` in [test_trouble.py](../../tests/coordinator/test_trouble.py)
+- `test_a_worker_of_another_ledger_gets_no_work_and_is_named` in [test_trouble.py](../../tests/coordinator/faults/test_trouble.py)
 
 **Costs and choices.** A worker makes one more query for each lease.

@@ -8,7 +8,7 @@ Found by the testing of the core, from a lead.
 **Promise.** A worker that cannot do a job hands it back, and that costs no try. Faults cost time and never a right
 answer. An acknowledged request ends.
 
-**How it shows.** `scripts/core/workers_without_threads.py`. A preloaded library fails `fork` and `pthread_create` with EAGAIN.
+**How it shows.** `journal/bugs/scripts/core/workers_without_threads.py` at 3b2959cd. A preloaded library fails `fork` and `pthread_create` with EAGAIN.
 
 - Eight such workers and two healthy ones. A request for n=10, `crash:1`, budget 200 is still `searching` when the script gives up,
   with 0 CPU-seconds. Four of the broken workers hold the search, the healthy ones are idle, and `status` has no warning about it.

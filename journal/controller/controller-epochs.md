@@ -61,7 +61,7 @@ apart never counted its holders again, and each seal or start gave removed membe
 ## Costs
 
 Each value is 56 bytes longer. An origin signs it in about 30 microseconds, and every other member checks it in about 100.
-Sixteen members on one quiet 32-core machine, three runs each of `python -m benchmarks.live_load`. The later build also has the checksums in the data folder.
+Sixteen members on one quiet 32-core machine, three runs each of `python -m benchmarks.controller.live_load`. The later build also has the checksums in the data folder.
 
 | | Release 0.4.0 | With signatures |
 |---|---|---|

@@ -65,7 +65,7 @@ These fail with every rule in place. `LIMITS` in `cases.py` has a run for each.
   stable. It cannot drop the debt, since a confirmed batch with slow holders looks the same. [Loose slots](streams-sweeps.md) have since ended this, and the model has both of their clauses.
 - **If n ≤ 3f, a second running copy can reverse confirmed broadcasts,** beside a lost folder or a gone key.
 - **An image can vote twice,** unless its witness answers before it votes, and before the slot moves on.
-- **Under `uniform`, what a folder delivered in an open slot can be lost** if an image then replaces it, and another member dies.
+- **Under `uniform`, what a folder delivered in an open slot can be lost** if an image then replaces it, and another member dies. [A later clause](streams-last-holes.md) has ended this.
 - **With crashes beside liars, an empty folder's ordinary broadcast can overtake a confirmed one,** if the liar denies it and one holder is slow.
 - **A removed member can deliver on a lost folder's count after its closing.** One more crash then loses that batch, which was never confirmed.
 

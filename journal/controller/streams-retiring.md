@@ -42,4 +42,4 @@ and paces the rest at the usual price. A blank folder is the pair's one fault, s
 
 ## What is left
 
-The liar can still have an unconfirmed broadcast that its partner has lost reported as `missed`. The exhaustive model has none of the pair's rules.
+The liar could still have an unconfirmed broadcast that its partner had lost reported as `missed`, until [marks were signed](streams-last-holes.md). The exhaustive model has none of the pair's rules.

@@ -8,7 +8,7 @@ controls, and each fact that one rule deletes while another relies on it.
 
 ## Holes that a written case shows
 
-The cases are in `tests/controller/streams/test_review.py`. Each but the last also passed with its trigger taken out.
+The cases are in `tests/controller/streams/test_corner_cases.py`. Each but the last also passed with its trigger taken out.
 "Mixed" is six members under `byzantine:1,crash:1`.
 
 | Hole | Faults | Cause | Proposed mend |

@@ -72,11 +72,27 @@ Seeds 9100000 to 9199999 ran on 36e318bc, and two failed. Both were the machine'
 I had suspected the loose slots for the first, since its group has crashes beside liars. They played no part.
 For the second, counting only a quorum that is in reach would be simpler. But once a liar has left, the correct members that remain may be the only ones who can show a peer its stream.
 
-One failure from another run is open, as an expected failure in the tests: `--group lying-pair --upheaval --first 1051`. In a group of four, a member is shown as `recovering` while another is down.
+One failure from another run was [mended later](streams-last-holes.md): `--group lying-pair --upheaval --first 1051`. In a group of four, a member is shown as `recovering` while another is down.
 Only those two have an old batch. `Witnesses._lacks` counts the absent one towards what a third member is sure to get, so that member keeps doubting the one that is present. That count is deliberate, since a peer may rely on what a lost folder had, so dropping it needs an argument of its own.
 
 ## The size
 
-The controller has 14,700 lines against an aim of 9,500. Of those, 4,500 are blank, imports or docstrings. A search found no unused function, and one duplicate worth removing.
+The controller has 15,060 lines against an aim of 9,500, and 10,200 of them are code. A search for unused names found none, and the tests that run in one process reach 99% of the statements in `streams/`. So nothing of any size is dead.
+
+| Part | Lines | Of code | What they are for |
+|---|---|---|---|
+| The nine rules, and the pair's | 2,460 | 1,790 | `starting/`, `votes/` and one module for each other rule. The mutants show a case that fails without most of their clauses. |
+| What the rules share | 2,430 | 1,600 | Messages, stored rows, statuses, sets of members, bundles, and the order of a tick |
+| Bodies | 630 | 470 | Pushing and pulling in pieces, paced so that an alarm passes a file |
+| Readers | 650 | 410 | The log, positions, named readers and `replayed` |
+| Health | 390 | 300 | Faults left, and whom a member waits for |
+| Runtime | 960 | 650 | The embedded `Controller`, its events and its limits |
+| Storage | 650 | 440 | A redo file before SQLite, checksums, and telling a copy |
+| Links | 700 | 480 | The handshake, encryption and the monitor's query |
+| Networks | 850 | 560 | Forwarding, routes, datagrams, and the bytes on each link |
+| Certificates | 2,050 | 1,310 | Group files, keys, safe changes and bundles. Much of it is the operator's tooling. |
+| The process | 1,920 | 1,340 | Pipes, the socket, its client and metrics |
+| Migration | 1,380 | 870 | Six earlier formats of the data folder |
+
+The machine alone, which is the first five rows, has 6,560 lines. Reaching 9,500 in all would take the removal of the last three rows and more, which are documented behaviour.
 The three records of peers' first answers (`witnesses.py`, `recovering.py`, `meetings.py`) look alike but cannot be one: a liar's count is never reached, so only the second may cap it, and only at the time of the answer.
-What is left to cut is behaviour: the migration (1,400 lines), the pipes' handling of torn lines and slow readers (about 700), and relays and datagrams (about 700).

@@ -23,6 +23,18 @@ Two microseconds remain, and only a flood notices them. The manifest and RocksDB
 space stayed under 10 MiB. A small state is rewritten whole every few seconds, and the blocks of the replaced files stayed until the cache was full, at 512 MiB. `uncache_aggressiveness` drops them with their file.
 The soak's replica that is never killed went through 47, 75, 100, 121, 133, 146 and 158 MiB in 15 minutes before. In 10 minutes now it went through 47, 67, 74, 79, 84, 85 and 84, with at most 2 MiB in the cache.
 
+**Why it was 220, 327 and 425 MiB at 1, 10 and 100 million.** The benchmark now shows what the memory holds. After 40,000 look-ups:
+
+| MiB in the largest replica | 1 million | 10 million | 100 million |
+|---|---|---|---|
+| In all | 269 | 350 | 396 |
+| The block cache, capped at 256 | 170 | 254 | 254 |
+| Unflushed writes, which follow the run's length | 9 | 39 | 61 |
+| The rest | 90 | 57 | 81 |
+
+At 10 and 100 million the cache was full after the first 10,000, and then only the unflushed writes grew. The smallest ledger's cache does not fill. Open files were 61, 74 and 256, which is one for each table file until the cap:
+ledgers of 1,501 and 2,201 files both held 544.
+
 ## Who lends
 
 The plan was to make the snapshot on a thread. But the binding holds the interpreter's lock: at 9,000 files a checkpoint stopped every thread for 0.13 s, opening it for 0.3 s and listing the files for 0.03 s.
@@ -42,8 +54,18 @@ lacks its start, up to 4 GiB. A backup pins nothing now.
 | **Fetch only the table files that this disk lacks** | Chosen. One rule covers both ends' restarts, backups and a copy that outlasts the log, whose successor links the files that were just installed |
 
 Its price is that replicas share no files, so a lender that is lost for good costs the whole copy. A backup's test of its checksums, a restore and a loan of rows still start from the beginning.
-[recovery.md](../../docs/recovery.md#what-a-year-needs) has the figures at 1, 10 and 100 million. There the five replicas start from hard links to one table, so any lender would have served after the interruption.
-`tests/ledger/test_large.py` covers replicas with files of their own. The ingested files of those ledgers had partitions of 4 KiB.
+At 1, 10 and 100 million, a backup that was interrupted halfway took 1.9, 15 and 165 s, and a refill 2.6, 10 and 95 s. None moved the lead, and the slowest save took 0.49 s. There the five replicas start from hard links to one table, so any lender would have served after the interruption.
+`tests/ledger/storage/test_large.py` covers replicas with files of their own. The ingested files of those ledgers had partitions of 4 KiB.
+
+### How a file is known
+
+| By | Outcome |
+|---|---|
+| Name, size and time | Two replicas wrote files that matched in all three. RocksDB then refused each copy for its wrong id, and the refill failed for ever |
+| Those and the lender's inode | Rarer, and still a guess: a folder that is put back in place keeps all four. A change of times cost the whole copy |
+| A checksum of the whole file | Not built. Both ends would read the whole ledger at each try |
+| RocksDB's id for each file, listed in the loan | Not built. The binding does not give it, and a lender would read 30,000 files before each loan, even one that resumes nothing |
+| **The file's last 4 KiB, which hold that id** | Chosen. The borrower fetches them only for files that it has by name and size. The loan lost its list of stamps |
 
 ## What the simulator found
 

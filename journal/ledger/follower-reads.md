@@ -35,7 +35,7 @@ The second case is still wasteful, because an alarm lists all of its requests at
 
 ## Turns for engineers, and pages for alarms
 
-Distinct scans still stood in one line at each coordinator. `benchmarks.fair_reads` has one engineer filter 3,000 requests on 100 connections, while another lists ten. The runs alternated, on a machine with a load of about 50.
+Distinct scans still stood in one line at each coordinator. `benchmarks.interfaces.fair_reads` has one engineer filter 3,000 requests on 100 connections, while another lists ten. The runs alternated, on a machine with a load of about 50.
 
 | | One line | Engineers take turns |
 |---|---|---|

@@ -14,7 +14,7 @@ In the simulator, five folders were copied, both ledgers ran, and one or two of 
 | Membership in the log alone | Not built. A copy has the same members |
 | Three random ids: the ledger's name, a run for each cold start, and a disk id for each seat | Chosen. [The manual](../../docs/internals/ledger.md#identity) has the rules |
 
-Each rule is needed by itself. `tests/ledger/test_operations.py` takes each out, and the simulator then loses records or sound disks. With runs alone, 1,500 seeds of the copies passed, of which 63 waited for the operator.
+Each rule is needed by itself. `tests/ledger/replication/test_operations.py` takes each out, and the simulator then loses records or sound disks. With runs alone, 1,500 seeds of the copies passed, of which 63 waited for the operator.
 
 ## Choices within the rules
 

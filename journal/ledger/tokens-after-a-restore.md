@@ -20,4 +20,4 @@ We had turned this down because it seemed to need a running ledger. It does not.
 states it without a quorum. Only a restored ledger looks at the field, so on any other a token made from the credentials alone works as before.
 On a restored one such a token is refused, with the options to add. That is the safe way to fail.
 
-`tests/ledger/test_restore.py` restores with a clock that is a day behind.
+`tests/ledger/storage/test_restore.py` restores with a clock that is a day behind.

@@ -63,7 +63,7 @@ protocols: requests for one pair closed at different moments, each with the best
 deploy them all. So such groups share the cheapest confirmed protocol that any of them got.
 
 That made most requests needless. Two designs, timed alternately three times on a quiet 32-core machine, on the example with each budget
-raised by 0 to 39 (`benchmarks.interfaces varied-fleet`):
+raised by 0 to 39 (`benchmarks.interfaces.engineers varied-fleet`):
 
 | Design | Wall time | CPU seconds, with a second run from the ledger | Messages, summed over the groups |
 |---|---|---|---|

@@ -36,7 +36,7 @@ Three drawn networks of 12 to 14 nodes then took 0.32 to 0.43 s. The command kee
 
 - The seven example answers: 0.3 to 1.2 s at 10 ms, and 0.6 to 1.9 CPU-seconds. Every counted price was the plan's.
 - `python -m benchmarks.live_plans 80`, half on only the links that the plan uses: all 205 right plans were confirmed, and blind runs caught 113 of 115 wrong ones.
-- `benchmarks/network_clients.py`, on four workers at a load of 50 on 32 cores: a first request took 10.4 to 14.4 s, of which 9.2 to 11.6 s were search. A repeat took 0.2 to 0.9 s from Python
+- `benchmarks/interfaces/network_clients.py`, on four workers at a load of 50 on 32 cores: a first request took 10.4 to 14.4 s, of which 9.2 to 11.6 s were search. A repeat took 0.2 to 0.9 s from Python
   and 0.5 to 0.9 s from the command line. The console's page took 0.2 s, and `live` 1 s.
 
 ## Vetting

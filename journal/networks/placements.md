@@ -5,7 +5,7 @@
 For thresholds the checker puts the faults on the first members of each role, and tries only placements that use every fault. The accounts counted placements by the
 same two rules. On a network both rules lose violations, so a wrong plan would have passed with balanced accounts. Of the 96 known answers, 32 are such plans.
 
-Every reduction in `check/` and its kernel was read for what it assumes of the faults. The table in [the checker's page](../../docs/internals/checker.md#placements) has the result.
+Every reduction in `check/` and its kernel was read for what it assumes of the faults. The docstring of [space.py](../../src/rbfoundry/check/space.py) has the result.
 Besides those two rules, four things had to change:
 
 - `uniform` was one flag for the whole space. With several fault models it belongs to a placement. The uniform placements now come first in the list, and the kernel is told how many there are.

@@ -84,3 +84,21 @@ Votes among peers got slower, because a sample of the sweep runs out of batches 
 
 With the sweep forced on in every branch, no verdict differed from the re-checker's in four samples of 63,000 near misses in all. The last 21,000 were on the final kernel,
 as were 10,629 edits of the search's finds and the records, of which 3,437 pass.
+
+## Twice as wide
+
+The sweep had room for 64 wires, and for 64 rules and 32 sets of senders at a node. Plans that are [constructed](../search/construction.md) for sparse networks often need a little more, and their proofs then took minutes or never ended.
+All three limits are now 128. A node's faulty messages have a byte for each counter in place of four bits, and the answers are transposed 64 wires at a time. The argument for the sweep is unchanged.
+
+| A plan for "three crash, or two lie" on | Wires; sets of senders | Before | Now |
+|---|---|---|---|
+| A cube of eight sites of two | 74; 54 | Undecided in 20 s | 849 states, 0.5 s |
+| The circulant of 13 nodes with gaps 1, 2 and 3 | 91; 50 | Undecided in 20 s | 482 states, 0.7 s |
+| The circulant of 16 nodes with gaps 1, 4 and 5 | 97; 53 | Undecided in 20 s | 849 states, 1.0 s |
+| Draw 20003 of `benchmarks.topologies`, which also has a cut | 59; 42 | Undecided in 8 minutes | 9,561 states, 2.1 s |
+
+Four sweeps that fitted before took 39, 16, 263 and 114 ms, and now take 39, 16, 253 and 116. Room for 400 sets of faulty messages at a node, in place of 96, gained nothing.
+The limit on sets of senders was 64 at first, until a plan with 66 was not proved in ten minutes.
+
+With the sweep forced on, no verdict differed from the re-checker's on 1,000 near misses of three constructed plans, of which 423 fail. Each plan has 74 to 91 wires and a node with 38 to 54 sets of senders.
+A Byzantine node's wires are left out, so some placements of the smaller two have 64 or fewer. That run had the limit of 64 sets. Three planted bugs in the new code each pass a plan that lacks a rule, and `tests/check/test_sweep.py` catches them.

@@ -42,7 +42,7 @@ in 7 of 147 record checks. Branching on deliveries too, once all else is decided
 is left out cannot have taken help that makes it deliver.
 
 Neither losing prototype is kept, as neither wins on any input against the pair that shipped. The solver alone can
-still be timed with `python -m benchmarks.recheck_latency --against solver`.
+still be timed with `python -m benchmarks.check.recheck_latency --against solver`.
 
 ## What each change gains
 

@@ -19,7 +19,7 @@ as the load changed, so only larger gaps mean much.
 | 33 known passes, median | 1.6 to 2.0 s, 16 or 17 undecided at 2 s | 9.2 to 9.7 ms |
 | 6 textbook protocols at n=32 | all undecided at 2 s | median 87 to 157 ms |
 
-That is three alternating runs of `python -m benchmarks.recheck_latency --unrolled --seconds 2`. The comparison
+That is three alternating runs of `python -m benchmarks.check.recheck_latency --unrolled --seconds 2`. The comparison
 flatters the winner, because the loser (`benchmarks/alternatives/recheck_unrolled.py`) also lacks symmetry and
 shared counters. That makes it a good oracle, and the tests use it as one.
 

@@ -69,8 +69,57 @@ by less than the noise: from 6% less processor time to 19% more, and 6% more in 
 
 500 of 500 further seeds of `python -m benchmarks.shard.simulation`, whose storms now also damage disks, ended as one process does.
 
+## Where the time went with thick borders
+
+A change of hands makes every shard expand again all that it expanded since the range's last mark, however few ranges moved. So the cost is the number of such passes times their length. We logged each grant's debt.
+These are simulated runs of 20 workers (`--workers 20 --n 7 --reduce placements --simulate 2`), as times the calm 24 s. Seeds differ by as much as most single changes do.
+
+| One kill every 1.2 s | Seeds 1, 3, 4 | Outcome |
+|---|---|---|
+| Before | 3.20, 2.74, 2.68 | Some shard owed over 1,000 states for half of seed 1, and never caught up |
+| Streams stay in order while they are repaid, and are marked on the way | 2.79, 2.39 | Dropped. With the next two rows it gave 2.20, 2.09 and 2.19, no better than without it, and a loss with no checkpoints rose from 1.34 to 1.75 expansions a state. It is `benchmarks/alternatives/shard_streams_in_order.patch` |
+| And a pass waits until all adopters have asked | 2.39, 2.24, 2.39 | Kept. Each ask had begun its own pass, so a state was expanded up to four times |
+| That wait alone, and a target remembers marks 8 and 16 saves apart | 2.29, 2.09, 2.19 | Kept. A backup that was two saves behind shared no mark with its targets. Its range then owed its whole border, and again at each further kill. Such grants fell from 5,000 a run to 3 |
+| The third row, and heirs take over only together with a loss | 2.29, 2.43, 2.91 | Dropped |
+| The third row, and each owner's backups are spread evenly | 2.09, 2.39, 2.50 | Dropped |
+
+A backlog a quarter as large after losses cut the states repaid for each kill on real processes from 4.5 to 3.3 million. But the run was slower, on a machine too busy to say why, so that was dropped too.
+
+When a tenth of the workers die at once, some range nearly always loses both its copies, and is away until they return.
+
+| Two kills every 2.4 s | Seeds 1, 2 | Outcome |
+|---|---|---|
+| With the two changes above | 4.05 | |
+| Workers are invited 16 times as often while a range has no owner | 2.80, 3.07 | Kept |
+| And successors for a range that is away are parked, not dropped | 2.99 | We expected most from this. It gained nothing while a range took a stale checkpoint rather than wait |
+| The invitations, and a range waits longer for its latest checkpoint | 2.90, 3.27 | Waiting cost as much as staleness |
+| **All three** | 2.45, 2.30 | Kept |
+| And heirs are chosen while a range has no owner | 2.39, 3.15 | Dropped |
+
+With all that was kept, seeds 5 and 6, which had not been tried before, gave 2.62 and 2.37 for single kills and 2.00 and 2.44 for pairs. Forty workers, killed four at a time, had not ended at 3.3 times the calm time before the second table's changes, and were not measured to the end after them.
+
+On a calm machine, 8 real processes with the first two changes took 1.61 times their calm 41.5 s under kills, where they had taken 1.87 times 36.9 s. Those are single runs: a time limit that we had set too low cut two more pairs short.
+After a restart of all they made 1.03, 1.11 and 1.07 expansions a state. Checkpoints cost 18, 8 and 10% of the calm time, in runs whose CPU time varied as much.
+
+## Giving up after lost checkpoints
+
+A check whose checkpoints were wiped had to pass its most states ever before any death was forgiven, so eight kills from outside ended it. Forgiving any try that gets beyond its own start would never give up a check
+that runs its machines out of memory, since that too makes progress from each checkpoint. So a death is forgiven once the check passes its peak before that death by 2% of its most states. Deaths near a ceiling are never passed, and add up.
+
+## A wait that never ended
+
+A range that has lost both its copies waits for them, and only the director timed that wait. So each new director began it afresh. In [a recorded run](../testing/last-check-of-0.8.md#the-check-that-stayed-open), a check stood still for a minute with 46 of its 48 ranges saved.
+In the simulator, one deleted head and a new director every quarter of the calm time stopped a check for good.
+
+| Choice | Outcome |
+|---|---|
+| Do not wait once the check has as many workers as before | Not built. They may be spares, while the two that hold the range are on their way back |
+| The coordinator hands the wait to the next director | Not built. It needs two more messages, and is lost with the coordinator |
+| **Each shard notes for how long some range has had no owner, in a small file beside its checkpoints, and a new director counts the longest** | Kept. The simulated check ends. A wrong value only shortens or lengthens a wait |
+
 ## What stands in the way
 
-- A machine that dies in silence is noticed after 5 s, and with thick borders the work of those seconds is done twice. Senders still hold the batches that it never acknowledged, and could give them to the adopter. That was not built. Ten simulated workers with thick borders and such a death every 2.5 s were stopped before they ended.
+- A pass over the border for a range that started empty leaves no marks until one source has finished it. If all workers also restart every quarter of the calm time, the simulated check above gains at each start, but takes 8.5 times the calm time. With no range lost it takes 1.4 times.
+- A machine that dies in silence is noticed after 5 s, and with thick borders the work of those seconds is done twice. Senders still hold the batches that it never acknowledged, and could give them to the adopter. That was not built. Ten simulated workers with thick borders and such a death every 2.5 s take 3.09 times the calm time, which is a miss.
 - The check can end only at a moment when every range has an owner. So kills must be further apart than it takes to fence a worker and load its ranges, for at least a moment.
 - `shard/` grew from 2,300 lines to 3,300. Only about 40 lines of the old recovery could go, since the new one is built on its tenures and borders.

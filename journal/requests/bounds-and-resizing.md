@@ -8,7 +8,7 @@ held 62@4 at n=12 answered 83 to 85 at n=16, where four more listeners give 82@4
 
 ## Bounds
 
-The old bound was (f+1)(n-1). The new ones are in docs/bounds.md. Each proof was worked through again before it was coded, with attention to
+The old bound was (f+1)(n-1). The new ones are in journal/proof/bounds.md. Each proof was worked through again before it was coded, with attention to
 the places where such proofs usually slip:
 
 | Doubt | Outcome |

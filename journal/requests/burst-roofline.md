@@ -39,3 +39,41 @@ was the 33,000 page faults of new processes, and that nodes which serve run afte
 
 They saved 12%: 1.18 against 1.35 CPU-seconds, over 20 runs of each at the same time, of which 19 reused their nodes. Page faults fell to 8,300 and the kernel's time by half, but the time in Python did not fall.
 A burst could reuse at most two thirds of its nodes, and would keep hundreds of idle processes, so this was dropped. [Fleets later made it worthwhile](../live/kept-processes.md).
+
+## A second attempt, for a p99 of 3.5 s
+
+**It was missed.** These are bursts of seed 1 on a calm machine of 32 cores. The first two rows were run in turn.
+
+| Variant | p99, s | Outcome |
+|---|---|---|
+| Before, at 5670d6d5 | 5.39, 4.83, 5.17, 5.41, 4.62, 4.99 | |
+| Clients poll less often while replies are late | 5.10, 5.17, 4.58, 4.68, 4.71, 4.61 | Kept. The leader gets 1,300 reads instead of 3,100, and the clients take 1.6 CPU-seconds instead of 2.7 |
+| That, and a search of 1 s on a crowded cluster | 4.39, 4.94, 4.92 | Dropped |
+| That, and the winner is run half a second early there too | 5.50, 4.95, 4.90 | Dropped. The open problems' answers were up to 6% dearer in sum |
+| That, and the second coordinator is asked only after 0.9 s | 4.97, 4.91, 4.44 | Dropped. A frozen coordinator would cost that much more |
+
+The machine computes for 123 to 139 CPU-seconds, which is 3.9 to 4.3 s of all its cores. So the burst is within 1.2 times of the limit for this much work.
+The replicas and coordinators take about 11 of those seconds. The rest was not split on that machine. The searches reported 20 to 30, and would shrink to fit. The 55 live runs, at 0.55 to 1.9 each, are about half, and are [four or five times their own roofline](../live/kept-processes.md).
+
+The slowest requests are a chain on that busy machine. The last request is saved after 1.1 s. A family's lead is searched for 2 s, its find is proved and resized to the other sizes, which may improve it in turn,
+and then about 30 live runs start together and take 1.2 s. A proof takes 0.23 s there and a resizing 0.4 s, against 0.02 s on an idle machine.
+
+### The worst answer is no worse than in 0.7.0
+
+Three runs had suggested that it was. In nine bursts each, in turn on a contended machine, the worst answer was this far over the benchmark's record:
+
+| | Percent | Median |
+|---|---|--:|
+| 0.7.0 | 10.0, 10.0, 11.1, 11.1, 11.8, 13.2, 14.5, 17.8, 21.1 | 11.8 |
+| Now | 6.6, 7.9, 10.0, 11.1, 11.1, 13.2, 14.5, 17.5, 17.5 | 11.1 |
+
+The searchers are level too. For `byzantine:2` and `crash:3` at n=9, 60 seeds of either release gave medians of 85, 83 and 81 messages after 0.5, 1 and 2 CPU-seconds, and a range of 78 to 94 after the first.
+A burst gives that problem about 2.5 CPU-seconds, split among several workers, so its answer is one draw from a wide range.
+
+### Tight budgets
+
+Three runs of 18 requests had medians of 1.1 s, and worst waits of 2.7, 2.8 and 5.9 s, against an aim of 1.5 s. The waits over 2 s have two causes.
+
+- **`byzantine:2` and `crash:3` from n=10 on are not tight.** The benchmark's record for them is 76 + 6(n − 9), but the search now reaches 71 at n=10 and 88 at n=13. The answer is then 11 to 19% below the drawn budget,
+  and the rule gives such a request 1.6 to 2.4 s of search on purpose. The best of 48 searchers gains at most 2.2% after its first second, so halving that allowance would save about 0.8 s for about that price. It was left, and so was the benchmark, so that releases stay comparable.
+- **A budget within a message or two of a hard record waits for the search itself.** `byzantine:2` at n=8 took 5.9 s to reach 41, with all 32 cores. No change to the scheduler shortens that.

@@ -7,7 +7,7 @@ vetting 45 ms on six processes, preparing a request 60 to 80 ms on each coordina
 open and polled each. On 504 real workers, a fleet of 4,000 never finished.
 
 All figures below are CPU time on a shared machine with a load of 50 to 100 on 32 cores, where one run differs from the next by up to a quarter.
-`benchmarks/serial_costs.py` plays every role in one process, on a real table, with the fleet of `benchmarks.network_fleet`. A group has 12 origins and 3 new plans on average.
+`benchmarks/scheduler/serial_costs.py` plays every role in one process, on a real table, with the fleet of `benchmarks.network_fleet`. A group has 12 origins and 3 new plans on average.
 
 ## Where it stands
 

@@ -37,5 +37,5 @@ finds it, in pages. The tests' cancels all go through a standby that knows nothi
 **The find that was left out.** The ledger already had the cost of each unproven find, in case its text was lost. A closed request now shows the cheapest as `unproven`. It is beside the answer,
 like `cheaper`, since an answer never changes.
 
-**Tests.** [test_tasks.py](../../tests/coordinator/test_tasks.py), `test_status_lists_a_check_and_cancel_ends_it` in [test_real_cluster.py](../../tests/web/test_real_cluster.py), and
+**Tests.** [test_tasks.py](../../tests/coordinator/sharing/test_tasks.py), `test_status_lists_a_check_and_cancel_ends_it` in [test_real_cluster.py](../../tests/web/test_real_cluster.py), and
 `test_a_find_that_was_left_out_is_named_and_its_proof_can_be_stopped` in [test_console_truth.py](../../tests/web/test_console_truth.py).

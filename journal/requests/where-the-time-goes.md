@@ -9,6 +9,9 @@ The smallest cluster that answers it has 63 worker machines of 8 cores, five rep
 It is asked once before the scheduler hands out whole groups, and once after. The second time also asks how long other engineers wait meanwhile, and what it costs if the leader,
 the active coordinator and a tenth of the workers die.
 
+The third and fourth times ask what the second left open. With slow proofs bounded, cheaper writes and fewer of them, is the tail gone, do the workers still wait for the ledger, and do other engineers now pass?
+Both use a fleet that nothing was tuned on (`--seed 7`). The third leaves time to mend what it finds, and the fourth confirms the release.
+
 ## The method
 
 `benchmarks.timeline.sampler` runs on every machine, and reads the kernel's accounts twice a second. `benchmarks.network_fleet --timeline` records when each
@@ -97,6 +100,40 @@ Four things now stand in the way, the largest first.
 
 The faults cost 2 s at the 90%, and the whole run took 1.1 times as long.
 
+## The release, at 83eebb36
+
+These fleets have seed 7, which nothing was tuned on. The replicas now have 8 cores each, since the followers vet. The first column of each pair is d310f94b, on machines of which some or all lacked AVX-512, and the second is 83eebb36, on other machines, of which all had it.
+So a pair does not show the gain of the code between them. Another engineer asks every 4 s beside the larger fleet. In the last column the leader, the active coordinator and 48 workers are killed at 28 s.
+
+| | 400, before | 400 | 4,000, before | 4,000 | 4,000 with faults |
+|---|---|---|---|---|---|
+| It took | 33 s | **33 s** | 91 s | **81 s** | 89 s |
+| The limit with this work: the workers' CPU seconds over their cores | 7.0 s | 2.5 s | 35 s | 26 s | 28 s |
+| Requests saved: half, 90%, all | 3.3, 4.9, 8.2 | 2.3, 2.5, 3.4 | 14, 18, 19 | 13, 16, 18 | 18, 23, 26 |
+| Workers end searching | 20, 23, 25 | 4.8, 7.7, 26 | 72, 74, 77 | 44, 61, 70 | 64, 70, 74 |
+| Workers end proving | 6.3, 22, 30 | 5.0, 6.4, 30 | 54, 70, 85 | 44, 58, 74 | 52, 64, 77 |
+| Workers end live runs | 8.9, 13, 32 | 6.1, 11, 32 | 52, 57, 87 | 44, 51, 75 | 68, 69, 79 |
+| Requests answered | 7.0, 11, 32 | **6.5, 11, 32** | 36, 54, 87 | **33, 49, 75** | 47, 67, 79 |
+| 99% answered | 17 | 20 | 57 | 52 | 69 |
+| Workers' cores up to the 90%: computing, the kernel included | 31% | 29% | 65% | 66% | 50% |
+| Sending, and waiting for disk | Under 1% | Under 1% | 1% | 1% | 1% |
+| Idle while the command is saturated | 18% | 14% | 19% | 19% | 19% |
+| Idle while a replica or the coordinator is | 24% | 22% | 12% | 9% | 23% |
+| Idle otherwise, or taken by the host | 26% | 35% | 5% | 7% | 8% |
+| Other engineers: median, worst | | | 5.5, 9.2 s | 4.5, **8.9 s** | 5.2, **18 s** |
+| Why the last were last | More work | More work | More work | More work | More work, and tasks done again |
+
+The faults made the run 1.1 times as long, which meets its target. The other three targets are missed, and this is what stands in the way.
+
+1. **One group's own chain.** A search is serial, and the 400 groups need only 2.5 s of the cluster. The last group had 16 nodes and a lying vendor beside a crash. Each of its origins was searched for 4 to 8 s and proved for 2 to 3 s,
+   in three waves one after the other. The common ring of 15 ended at 20 s. Even the median group, whose chain is about 4 s, ends after 6 s, since the command needs 2.3 s to start, read and submit. In the large runs, the last five all had that vendor's fault.
+2. **The command reads the whole inventory before it asks,** since one row can put any group in doubt. That took 11 s for 4,000 groups, and the report took 5 s more after the last answer.
+   I profiled the reading for a cheap gain and found none: a quarter lists placements, a quarter parses network files, and the rest is spread thinly. Reading the networks in a pool of processes could save about half.
+3. **The centre takes about 100 groups a second,** which is 40 s for 4,000. [The write queue's entry](write-queue.md) has its profile.
+4. **Other engineers' own requests take 4 to 6 s on an idle cluster,** as the first ones of each run show. The batch adds up to about 4 s, and a takeover about 10.
+
+With no tail at all, the large run would end at about 57 s.
+
 ## On 32 cores
 
 These are three runs each on a calm machine, of 400 groups of which two thirds face no liar. Stages are in seconds of wall time, summed over the workers.
@@ -118,7 +155,7 @@ Here the machine is busy, so it must be given less to do. All but the search alr
 With many liars, the first commit took 152 to 194 s at prices 1.17 to 1.20 times 0.7.0's, and the second did not end within 300 s, its check included.
 
 With the whole library and the bounds on slow proofs, [the fleet with many liars](../search/shapes.md#results) took 111 and 118 s, and the other 50 s. Its searches held the workers for 2,560 to 3,000 s,
-although the same searches take 656 CPU seconds one after another outside a cluster. That gap is not explained, and is the first thing to measure next.
+although the same searches take 656 CPU seconds one after another outside a cluster. [Most of that gap](a-fleet-on-one-machine.md) was vectors that are too wide for the benchmark's processor, and that entry has the release's accounts for one machine.
 
 ## Single requests without a network
 

@@ -18,7 +18,7 @@ The first run, with untuned numbers and voters that I had picked, reached 530 on
 
 ## Results
 
-`python -m benchmarks.networks known --seeds 1`: one run of 30 searchers with 8 CPU seconds each, or 2 for the last four rows. The walks alone had 32 searchers of 9 s.
+`python -m benchmarks.search.networks known --seeds 1`: one run of 30 searchers with 8 CPU seconds each, or 2 for the last four rows. The walks alone had 32 searchers of 9 s.
 
 | Network | Limit, ms | Best known | The walks alone | Found | Within 5%, s | Longest proof, s | Most lines |
 |---|---|---|---|---|---|---|---|

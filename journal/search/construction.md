@@ -87,7 +87,35 @@ With 150 seconds, three still got nothing. The fourth, number 10173, got a candi
 Draws 20000 to 20199, on 7839876b, gave 135 found, 61 impossible and 4 neither. With 150 seconds three still got nothing. The fourth, 20003, has no limit on delay, and gave no verdict within eight minutes.
 
 Networks in which every node has just six links are the hardest for "three crash, or two lie". A cube of eight sites of two gets its first candidate after 12 s, and such a proof has taken over a minute.
-The circulant graphs of 13 and 16 nodes that were tried get nothing, since their circuits pass 512 rules or 100 forwarders. A sweep of 128 signals and 64 sets of senders would probably make the first kind quick.
+The circulant graphs of 13 and 16 nodes that were tried get nothing, since their circuits pass 512 rules or 100 forwarders.
+
+## The plans that were still missed
+
+| Miss | Cause | Now |
+|---|---|---|
+| Draw 20003; the circulants of 13 to 15 nodes; the cube's slow proof | A plan was built, but was just too large for the checker's sweep | [The sweep is twice as wide](../proof/checker-sweep.md#twice-as-wide). They take 5 to 12 CPU seconds to find, and mostly under 5 to prove. The re-checker needs 20 to 40 s for some of 16 nodes |
+| Draw 10173, which has a cut and a limit on delay | Forwarders were added to make a plan possible, never to make it quick. About 1% of the runs were late, or fewer | With shortcuts, 9 tries of 12 succeed, against none of 14. Taking the best of 20 sets of voters by their delays gave 13 of 13, against 7 of 10 |
+| A bipartite network of 14 with a limit on delay | For each new trigger, a node went through all the cases that it could not learn again | They are skipped until it hears more. One try fell from 30 s to 2 |
+| A limit of 13 sends on a hypercube of 16 | Nothing heeded that limit | Thinning the busiest senders first lowered the most sends from 15.8 to 15.3 in the mean, and spreading forwarders then to 14.9. On two such networks 5 searches of 6 now meet 13. The original network was not kept, so these are like ones |
+
+Trying 30 threats for each path in place of 5 saves about 6 signals on the largest circuits. Choosing the most compact voters saved none, and caching what arrives past a cut saved no time.
+
+Three sets of 200 fresh draws ran on a busy machine, with the library, one searcher and 20 CPU seconds an origin.
+
+| Draws | Commit | Found | Impossible | Neither |
+|---|---|---|---|---|
+| 40000 to 40199 | Just before 2a4eef9c | 116 | 78 | 6 |
+| 50000 to 50199 | 2a4eef9c | 115 | 80 | 5 |
+| 60000 to 60199 | d562a55b | 125 | 71 | 4 |
+
+Every miss has a limit on delay. Each was searched again with another seed, for over 20 s by the search that still had the walk, and all but one for 45 to 100 s by the new one. That found plans for draw 40181, whose voters must include a far site.
+So when tries are quick, half of them now take the sites in a random order, and shortcuts take the quickest path. It was then found in 7 to 13 s from each of three seeds, and the third set was drawn after that change.
+Each of the other 14 misses has an origin for which no plan is known.
+
+The voters that seem quickest are the wrong ones for one origin of draw 10173, so every other try ignores that estimate. With the benchmark's seed that origin still needs 25 s, and the other six need 10 to 14. A default request with four workers got all seven, in two minutes with their proofs.
+
+Of 105 requests on wheels, ladders, tori, circulants, bipartite graphs, tiers and random graphs, 67 were found and 33 were impossible. The five misses are the bipartite network above, two others with limits on delay, and the following two.
+Some circulants of 16 nodes are missed in most searches. With gaps 1, 2 and 3 the circuits have about 127 signals and 526 rules, where a file has 512, and one try in three fits. One network of 13 with 16,000 placements needs 22 CPU seconds for its first try.
 
 ## What did not work
 
@@ -102,5 +130,3 @@ Plans under dense faults with cuts are still dear. These are single runs of 6 CP
 
 Three stages in which the whole core must become ready are dear however they are routed. Seeding the search with the plan for no cut gained nothing, and neither did giving the annealer 95% of the time.
 It reaches wirings at 866 and 1,465 on the second and third rows, but does not remove their last flaws. That is where to look next. Signed requests suffer less: they cost 687, 508, 1,750 and 428.
-
-Dropping the busiest senders' messages first, under a limit on sends, lowered the best of eleven tries only from 14 to 13, and was not kept.

@@ -4,7 +4,7 @@ The figures for thresholds are of release 0.4.0. Those for networks are of a4917
 
 ## Reaching the records
 
-`python -m benchmarks.records --cluster ADDRESS` asks for the budget and steps of each of the 32 protocols in `testbed/data/records`, with `--first`. Each run
+`python -m benchmarks.search.records --cluster ADDRESS` asks for the budget and steps of each of the 32 protocols in `testbed/data/records`, with `--first`. Each run
 had an empty ledger, an untrained policy and 32 workers on four of those machines. There were ten runs of each, and a run was stopped after 60 s.
 The search's constants were fitted on most of these requests.
 
@@ -28,7 +28,7 @@ On 504 workers there are too few runs to say whether the target of 8 times soone
 ## The search
 
 These are CPU seconds on 8-core AMD EPYC virtual machines with AVX-512, from no weights and no seeds. They include the checker's first verdict and leave out
-start-up, the re-check and saving. Each command starts with `python -m benchmarks.search`.
+start-up, the re-check and saving. Each command starts with `python -m benchmarks.search.sizes`.
 
 `optima`, one search, to the lower bound at n=7 to 16 (100 runs each):
 
@@ -57,7 +57,7 @@ and the others 8 and 19. [The journal](search-against-peers.md) compares an earl
 
 ### On a network
 
-`python -m benchmarks.networks known` gives 32 simulated workers 9 CPU seconds each for all the origins of a network, at the delay of its best known plans. Both checkers prove every plan.
+`python -m benchmarks.search.networks known` gives 32 simulated workers 9 CPU seconds each for all the origins of a network, at the delay of its best known plans. Both checkers prove every plan.
 These mean prices are of release 0.6.0, from one seed on a busy machine. The target is 5% over the best known, and a whole cluster has not been timed.
 
 | Network | Found | Best known before | With a tighter delay: found | Best known before |

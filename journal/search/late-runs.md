@@ -7,7 +7,7 @@ The second is cured here. **The first is not, and its cause is not isolated.**
 
 ## The ablation
 
-Simulated teams had 4.5 CPU seconds a searcher, and a find reached the others only once its check had ended. `benchmarks/networks.py` shares a find in the turn in which its check began, which flatters the ring.
+Simulated teams had 4.5 CPU seconds a searcher, and a find reached the others only once its check had ended. `benchmarks/search/networks.py` shares a find in the turn in which its check began, which flatters the ring.
 Each figure is the median of seven teams. Differences of under 3% mean little.
 
 | The earlier search | `ring-15`, 12 searchers | A spoke of `dual-hub-16` within 50 ms, 6 searchers |

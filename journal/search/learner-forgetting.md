@@ -38,7 +38,15 @@ A real learner also rests four times as long as the leader took.
 | The checkpoint | 48 kB | 62 kB |
 
 The most that is read for one dispute is two terms. Those passes' notes close no rounds. A term full of real notes also needs its rounds fitted again, which was not timed.
-Ledgers of 10 and 100 million verdicts were not run.
+
+Later runs used the tables of `benchmarks.ledger.larger`, in which every verdict has a note:
+
+| | 1 million | 10 million | 100 million |
+|---|---|---|---|
+| Reading everything | 22 s | 195 s | 2,052 s |
+| A verdict in a middle term, or with no note for the tables | 0.15 to 0.22 s | 0.10 to 0.15 s | 0.16 to 0.17 s |
+| With such a note, in the current term | 1.8 s (213,568 verdicts) | 0.3 s (38,528) | 1.0 s (123,136) |
+| With such a note, in the first term | 3.8 s (475,712) | 2.2 s (300,672) | 2.9 s (385,280) |
 
 ## What still grows
 

@@ -1,6 +1,6 @@
 # The search against its prototype and the last release
 
-CPU seconds an answer on 8-core AMD EPYC virtual machines, from `python -m benchmarks.search`.
+CPU seconds an answer on 8-core AMD EPYC virtual machines, from `python -m benchmarks.search.sizes`.
 
 `reach`, one search of at most 5 s, on requests that nothing was fitted on. Each budget is 4% above what 12 cores found in 7 s. The prototype is the C++ program that
 preceded this search, untrained, from whichever of its two kinds of start did better. All three ran on the same machine, 48 times each (24 for 0.3.0; 16 and 8 at n=13).

@@ -78,7 +78,7 @@ One search, old and new side by side on the same machines, about 20 runs each. T
 | `byzantine:2`, n=11 | 57.8, 56.0 | 58.3, 57.0 |
 | `byzantine:1,crash:1`, n=13 in three steps | 63.3, 61.3 | 65.2, 61.9 |
 
-The 12 requests of `benchmarks.search reach` are met 1.7 times as fast by the geometric mean, from 0.7 to 10 times. Two of them were not clean tests, since their results
+The 12 requests of `benchmarks.search.sizes reach` are met 1.7 times as fast by the geometric mean, from 0.7 to 10 times. Two of them were not clean tests, since their results
 led to the second sets. The close budgets of `benchmarks.grid --drawn held-out` went unanswered in 15 runs of 324, against 37.
 
 ## A loss that I could not explain

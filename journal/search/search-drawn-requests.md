@@ -36,12 +36,12 @@ The held-out half, in three runs of each in turn on a quiet machine (`benchmarks
 |---|---|---|
 | Tight, with and without a limit on steps, of 960 | 2, 0, 2 | 0, 0, 0 |
 | Close, of 486 | 71, 60, 61 | 55, 53, 55 |
-| Answered in `benchmarks.search deep`, of 128 | 69, 64, 69 | 76, 75, 77 |
+| Answered in `benchmarks.search.sizes deep`, of 128 | 69, 64, 69 | 76, 75, 77 |
 
 That is a small gain, since few requests have so many faults. **One figure got worse**: the slowest tight request for six workers went from at most 0.16 s to between 0.22 and 0.93 s. n=25 `crash:5` is now
 checked inside the slice, where the grid counts it. Before, it was handed back, and its proof was off the clock. Its whole wait is the same: 1.5 to 2.2 s on two workers, against 1.9 to 2.9 s.
 
-The records did not move (`benchmarks.records`, four runs of each, not in turn). All 13 were met every time, and 12 within 2 s. n=16 `crash:3,uniform` 72@4 took 15, 30, 46 and 56 s before, and 21, 40, 42 and 44 s after.
+The records did not move (`benchmarks.search.records`, four runs of each, not in turn). All 13 were met every time, and 12 within 2 s. n=16 `crash:3,uniform` 72@4 took 15, 30, 46 and 56 s before, and 21, 40, 42 and 44 s after.
 
 ## Close budgets: nothing else helped
 

@@ -72,7 +72,7 @@ The first release and this search, in turn, on a quiet 32-core machine. The last
 
 | | First release | Now |
 |---|---|---|
-| Slowest of 27 whole waits (`benchmarks/waits.py untuned`), three runs | 10.2, 5.1, 10.8 s | 0.68, 0.67, 0.56 s |
+| Slowest of 27 whole waits (`benchmarks/interfaces/waits.py untuned`), three runs | 10.2, 5.1, 10.8 s | 0.68, 0.67, 0.56 s |
 | `benchmarks.grid --cap 4`, tight, one worker: median, p90, runs stopped of 496 | 0.39, 2.7, 31 | 0.06, 0.19, 0 |
 | The same with a step limit | 0.36, 3.6, 44 | 0.06, 0.35, 1 |
 | Close budgets: runs stopped of 188; requests of 47 that four workers all missed | 107; 20 | 12; 1 |

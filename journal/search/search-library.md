@@ -6,8 +6,8 @@ The aim is that a trained search is 3 times as fast as an untrained one with the
 than 0.9. [Races between values](search-races.md) gave 1.06, and attacks from saved traces 0.94. Before building anything I measured what a perfect
 learner of each thing could give.
 
-Three sets of requests were fixed first. **Training** is the 20 requests of `benchmarks/tuning.py`, each searched by a team of 8 for 8 s. **Development** is
-the 12 old held-out requests and 8 more, to which I later added 8 in larger groups. The **final** 16 are in `benchmarks/learning.py`. Half of those have
+Three sets of requests were fixed first. **Training** is the 20 requests of `benchmarks/search/tuning.py`, each searched by a team of 8 for 8 s. **Development** is
+the 12 old held-out requests and 8 more, to which I later added 8 in larger groups. The **final** 16 are in `benchmarks/search/learning.py`. Half of those have
 faults that training never met. No search ran on them until the design was fixed. All times are CPU seconds on 8-core AMD EPYC virtual machines.
 
 ## The ceilings

@@ -7,7 +7,7 @@ five workers, against 1.5 s in 0.1.0. At n=16, three steps stopped at 94 or 95 m
 had a p99 of 2.1 s on one worker. All three have a limit on steps, which I did not notice until I counted.
 
 Before any change I ran 0.1.0 and 0.2.0 three times for 40 s on 32 requests, and took the cheapest result as each one's budget. Sixteen were put aside
-(`benchmarks.search deep`), and the search was not changed for what they showed. The other 16, with two more, are the tuning set.
+(`benchmarks.search.sizes deep`), and the search was not changed for what they showed. The other 16, with two more, are the tuning set.
 
 Each experiment gave every run a random setting of up to 17 knobs, in 160 to 530 runs of 2.5 to 7 CPU seconds on a busy machine. The figure is the *excess*: how many percent the best
 verified protocol is over the budget, in the later part of a run. **Twice the time is worth 1.4 points**, and differences under 0.6 are noise. With so many knobs, some above it are luck.
@@ -55,7 +55,7 @@ Repairing the near misses that passed the most trials was worse, and so was givi
 ## Learning
 
 A search with no answer taught the learner nothing about edits, since only answers carried their trail. Now each nearer miss does too. On the requests put aside, four workers
-on one core, 20 seeds, stopped at 6 s (`benchmarks.learning together --deep --cap 6`):
+on one core, 20 seeds, stopped at 6 s (`benchmarks.search.learning together --deep --cap 6`):
 
 | | Answered of 320 | CPU seconds an answer |
 |---|---|---|

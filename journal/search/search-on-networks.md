@@ -12,7 +12,7 @@ differences of under 10% mean little.
 
 ## Results
 
-`python -m benchmarks.networks known --seeds 1`: 32 searchers that share their finds four times a second, each with 9 CPU seconds. Prices are means over the origins, and the limit is the best known plans' worst
+`python -m benchmarks.search.networks known --seeds 1`: 32 searchers that share their finds four times a second, each with 9 CPU seconds. Prices are means over the origins, and the limit is the best known plans' worst
 delay. *Threshold* is the best known protocol for the smallest threshold model that covers the faults. On the ring and the hubs, it and Bracha's need missing links, and are charged the cheapest route. Both checkers proved every plan.
 
 | Network | Limit, ms | Bracha | Threshold | Best known | Found | First plans, s | Within 5%, s |
@@ -66,7 +66,7 @@ now count as far apart when the core grows. Numbers 12 to 23 were held out, and 
 ## One walk for both kinds of request
 
 The walk takes a table of links, or none. With none it draws the same random numbers as before, and four searches of 900 steps gave the same finds at the same steps as release 0.5.0. In eight runs of each, side
-by side, they took 12.3 to 13.8 CPU seconds, against 12.0 to 13.5. `benchmarks.search early` gave the same medians for all 11 requests. The exception is a seed whose signals share a lock, which is described below.
+by side, they took 12.3 to 13.8 CPU seconds, against 12.0 to 13.5. `benchmarks.search.sizes early` gave the same medians for all 11 requests. The exception is a seed whose signals share a lock, which is described below.
 
 The prototype timed every edit that passed the pool under every set of silent nodes, and fined missing links. Here a gate simply cannot read over a missing link, and only 32 silent sets are timed for an edit.
 The rest are timed for each anchor, and one that makes it late takes a lane, as an attack does.

@@ -59,7 +59,7 @@ read every record back as a net, which is now a test.
 
 ## Fitting the constants
 
-`benchmarks/tuning.py` perturbs all constants at once and regresses the loss on them: six steps, 6,000 to 11,000 runs each.
+`benchmarks/search/tuning.py` perturbs all constants at once and regresses the loss on them: six steps, 6,000 to 11,000 runs each.
 
 | Mean over a run, with perturbed constants | Second step (1.5 s) | Fifth step (2 s) |
 |---|---|---|

@@ -18,7 +18,7 @@ for their replacement was 3 times on held-out requests. It gives about 1.06.
 
 ## Results
 
-`benchmarks/learning.py`. Training was 1,440 searches of 4 s on the tuning requests, which saved 2,157 verdicts with 5,011 races (1,920 searches and 6,146 races for
+`benchmarks/search/learning.py`. Training was 1,440 searches of 4 s on the tuning requests, which saved 2,157 verdicts with 5,011 races (1,920 searches and 6,146 races for
 the flat values). The test is 12 held-out requests, with 96 searches each. The figure is the geometric mean of CPU seconds an answer. Arms ran on different
 virtual machines, four each, so differences of a tenth can be noise.
 

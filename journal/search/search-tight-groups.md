@@ -66,7 +66,7 @@ A team that shares a 74 of the wrong kind seems to settle on it. So with three f
 In alternate runs on 32 cores, that met 73 in **9 runs of 15**, in 2.3 to 8.1 s, against 3 of 15 with full sharing. The build that was timed dropped those finds, where the product keeps them for later.
 With full sharing the rate has varied from 3 of 15 to 6 of 9 between builds, and was 1 of 6 for teams of 32 in one process, so this gain is likely but not certain.
 
-`benchmarks.tight_groups --held-out` gave these CPU seconds a find, from nine single searches of 8 s. The new build includes the search over crowds, and still had the probation.
+`benchmarks.search.tight_groups --held-out` gave these CPU seconds a find, from nine single searches of 8 s. The new build includes the search over crowds, and still had the probation.
 
 | Request | 0.5.0 (finds) | New (finds) |
 |---|---|---|

@@ -34,7 +34,7 @@ Each row is a separate run on a busy machine, and they share their first 24 time
 
 No gain is shown under outages of sites. The first row shows how noisy one family's figure is.
 
-## The curve does not show that gain
+## The first curve did not show that gain
 
 I expected the steps to a proven plan to fall as the cluster learned. They did not, in either of two forms, while the requests had default options.
 
@@ -44,7 +44,30 @@ I expected the steps to a proven plan to fall as the cluster learned. They did n
 | Came within 5% of that price, which is what is shown | 135, 157, 182 | 169, 163, 174 |
 
 The share of plans that began as a shape rose from 52% and 60% in the first 25 to about 85%, and stayed there. My guess is that a trained search spends its gain on a cheaper plan, so the target moves with it.
-That was not measured. A curve that shows the gain needs a control, such as one search in eight without the cluster's shapes, which would cost those requests some price.
+That was not measured.
+
+## A curve with a control
+
+| Control | Verdict |
+|---|---|
+| One real search in eight has no learned shapes | Those requests would cost more, and requests differ so much that unpaired times say little |
+| A second search runs beside a real one, before its plan is handed over | The request waits for it. Only the best of several seeds is proved, which would favour the real search even with no learning |
+| Races on idle workers | A busy cluster would have no curve |
+| **Two extra searches of a new problem race in a child process, at low priority** | Chosen. The result travels in the worker's next note, so it needs no new message |
+
+The race is to the dearer of the two final prices, which both sides reach, so no time is cut off unless one side has no plan. A coin decides the order. One race's logarithm has a standard deviation of 1.3 doublings, so a point of 25 is good to a factor of about 1.45.
+
+`python -m benchmarks.trained_cluster curve` starts a real cluster of two workers with no shapes, and prints its curve. Each point has 25 races, and about 100 plans. The machine was busy.
+
+| Cluster | The points in order | All its races |
+|---|---|---|
+| Learning, 771 plans | 1.59, 1.63, 1.73, 1.49, 1.64, 2.12, 1.18 | **1.6** (1.4 to 1.8) |
+| `--no-library`, 589 plans | 1.33, 1.40, 0.93, 1.01, 1.32, 0.74 | **1.09** (0.94 to 1.27) |
+| Learning, before both sides were warmed, 537 plans | 1.40, 1.71, 1.94, 1.44, 1.47, 1.91 | 1.6 |
+| `--no-library`, likewise, 297 plans | 0.98, **1.92**, 1.07 | 1.3 |
+
+So the curve rises from 1 to 1.6 within the first hundred plans, and shows no further rise in 800. That is less than the benchmark's 2, whose goal is the shipped library's price and so harder.
+The 1.92 without learning is 3.6 standard errors from 1. I looked for a bias and found none: the two sides are the same code, no result was counted twice in the later run, and 100 races outside a cluster gave 0.89 (0.75 to 1.06). Read several points, and not one.
 
 ## Idle workers
 

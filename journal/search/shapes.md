@@ -7,7 +7,8 @@ A prototype that kept each proven plan as a shape was 6.6 times as fast on its o
 
 ## Results
 
-These are from 32 cores that ran nothing else. `python -m benchmarks.shapes` ran both sides in one go, on 49 requests from `benchmarks/network_requests.py`, with three seeds each. Training never uses that generator.
+They were measured while the per-node walk still ran on networks, and before the annealers' vectors and the stopping rule changed.
+These are from 32 cores that ran nothing else. `python -m benchmarks.shapes` ran both sides in one go, on 49 requests from `benchmarks/search/network_requests.py`, with three seeds each. Training never uses that generator.
 I did read it before I wrote the training generator, and 26 of its other draws served for tuning. The goal is the price that 0.7.0 has after 20 CPU seconds, and a miss counts as 20 s.
 
 | What | Target | Measured |
@@ -61,10 +62,67 @@ I did not try traces as a screen before the repair, since the prototype found th
 **The six tables for networks are gone,** with their notes and 350 lines of C. That was a trade. On a thin library, the tables of edits, audits and motifs together made a repair 2.4% ± 0.4 cheaper, which is worth about 1.5 times.
 Alone they gave 0.9, 0.5 and 1.3%. The placer needed their room in the C, and they needed a training of their own. The dials' usual values became constants. The first 6,000 requests of training still ran with those three tables.
 
-**The walk stays on networks.** Under `byzantine:2` or `crash:3`, 229 of the first 311 plans that came from a shape came from one of its nets. Elsewhere nets won under 3%, and displaced the wirings that they had only polished,
-so now a wiring within 3% is kept in their place. The walk also repairs built starts, which are still the fall-back.
+**The per-node walk has left networks,** with the built starts that it repaired. That removed 1,400 lines. I had first kept it, since under `byzantine:2` or `crash:3` 600 of the 872 plans that came from a shape came from one of its nets.
+But winning is not gaining: without them another shape ends at about the same price. Each row pairs searches with one seed, with and without the walk, its nets and the built starts.
 
-**Wirings and committees share one scheduler and one placer, but their annealers were not merged.** So the search's Python grew by about 900 lines, and its C fell by 200. Requests without a network do not use shapes, and their search is unchanged.
+| Requests | Pairs | Price without, over price with | Over 5% dearer; cheaper |
+|---|---|---|---|
+| The held-out generator | 88 | 1.002 | 8; 5 |
+| The same, with ten times the patience | 25 | 1.013 | 3; 0 |
+| `benchmarks.topologies`, and the training generator | 190 | 1.000 | 14; 13 |
+| `byzantine:2`, alone and with `crash:3` | 89 | 1.008 | 17; 9 |
+| Six CPU seconds each | 24 | 0.999 | 0; 1 |
+| `mesh-12` and `mesh-12-outage` at their tightest delays, six seeds each | 12 | 1.018 and 0.951 | 4; 5 |
+| These and the other example networks | 473 | 1.002, in the same CPU time | 47; 33 |
+
+One loss shows on the examples. From one site of `triangle-9` the walk reached 282 in half of the searches of 2 s, and without it they all end at 298. That is 2% of that network's mean price.
+
+Each side found one plan that the other did not. On 1,138 small requests with odd faults, cuts and limits, none lost its plan. Three things had depended on the walk:
+
+- On LANs the stored nets are records of the search without a network, and prices rose 4% without them. So a net is still offered wherever it fits unchanged.
+- Two nodes cannot vote, and now get the flood.
+- On ten cloud regions the walk mended late threshold protocols, and met a budget of 737 at 256 ms from 5 seeds of 6. Without it that fell to 2 of 6. The search for two steps finds its record within 500 slices or hardly ever, so it now starts afresh then,
+  and gets half of the time while the annealers have nothing. That gives 10 of 12 new seeds. Restarts after 300 slices gave 11 of 12. I also guessed that seeking two steps alone would be quicker, but it found the record from 2 seeds of 24, against 8.
+
+**Wirings and committees share one scheduler and one placer, but their annealers were not merged.**
+
+## Shapes without a network
+
+A request without a network is a LAN whose links all cost 1, so the library can serve it as it is. These are the messages after one CPU second of the usual search, and after half a second of the search on such a LAN, for three seeds.
+
+| Request | Usual search | From shapes | Best known |
+|---|---|---|---|
+| `byzantine:2`, n=7 | 44, 44, 44 | 43, 43, 43 | 38 |
+| n=11 | 54, 54, 55 | 54, 54, 54 | |
+| n=16 | 79, 80, 81 | 79, 79, 79 | 78 |
+| `byzantine:1,crash:1`, n=8 | 33, 33, 33 | 33, 33, 33 | |
+| n=12 | 49, 51, 48 | 49, 49, 49 | 48 |
+| `byzantine:2` and `crash:3`, n=10 | 86, 98, 88 | **71, 71, 71** | |
+| n=14 | 94, 98, 103 | 98, 98, 98 | |
+| `byzantine:3`, n=13 | 120, 124, 120 | 120, 120, 120 | 113 |
+
+Another half second of the usual search, seeded with that plan, gained one message in 2 runs of 24. So shapes give the usual first answers, and no record. The one large gain is a stored protocol that happened to fit. I did not build this in.
+A cluster's [library of protocols](search-library.md) already gives that kind of gain, and a shipped one would end the claim that these requests are searched from nothing.
+
+## The records without a network
+
+These are teams of four searchers that share their finds, with six CPU seconds each, by `attempt` of `benchmarks/search/tight_groups.py`. Release 0.7.0 ran beside today's search on a busy machine, with the same 19 seeds.
+A team is much smaller than a default cluster, so that a loss would show.
+
+| Record | Met by 0.7.0 | Met now |
+|---|---|---|
+| `byzantine:2`: 38 at n=7 | 7 | 10 |
+| 40 in four steps | 19 | 19 |
+| 44 at n=9 | 9 | 8 |
+| 78 at n=16 | 8 | 6 |
+| `byzantine:2` and `crash:3`: 73 at n=9 | 11 | 16 |
+| 89 at n=13 | 19 | 19 |
+| All 114, and their CPU seconds | 73 in 1,570 | 78 in 1,520 |
+
+## `hard-ring-16`
+
+In 20 default requests with three workers, the mean price was 470.4 in 15 and 459 to 465 in the rest, after 3 to 6 s. So the target of under 470 every time is missed by 0.1%. Three of the four distinct origins end within 0.4% of one price from every seed.
+The fourth stands for five nodes. Half of its searches end at 523, and the others at 486 to 496. The target would need more searches of that origin than a default request has, or a better shape for it. Training on this network would give one, and would prove nothing.
 
 ## Stopping
 

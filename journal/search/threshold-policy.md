@@ -31,7 +31,7 @@ I built no filter of edits and no learned order of placements. Edits that the po
 
 ## Training
 
-The shipped tables had 7,600 searches, or about four CPU hours, on the 31 requests of `benchmarks/threshold_requests.py`. No record's size and faults are among them. The settings changed twice on the way, so
+The shipped tables had 7,600 searches, or about four CPU hours, on the 31 requests of `benchmarks/search/threshold_requests.py`. No record's size and faults are among them. The settings changed twice on the way, so
 `benchmarks.training` has only the last ones, and has not been run from nothing with those. The first 5,600 searches lasted 1.4 s and were scored from 0.35 s on. They taught the policy to give the crowds 27 times their share,
 which starved the per-node search and its value, which had only five rounds. The last 2,000 lasted 2.8 s.
 
@@ -105,3 +105,15 @@ I ran the held-out contest again, with 8 runs an arm and searches of at most 6 C
 The earlier 0.72 for two liars did not recur. With liars and crashes together, the ratios of the totals were 0.40 to 0.79 with all tables. In a separate trial of 14 searches an arm, the excursions' and nets' tables
 alone ended no cheaper than untrained on any of five such requests. So the excursions' table is no longer used or trained there. With one liar and crashes the totals were 0.52 and 0.59, and nine such requests ended no cheaper after 2.5 s,
 so the policy ships switched off for that family. These choices used the held-out requests.
+
+## The table of motifs went
+
+`python -m benchmarks.threshold_policy compare all searches+excursions searches --runs 6 --seconds 5` ran on the same 44 requests, on a busy machine. The arms share one untrained arm.
+
+| Tables | Times as fast as untrained | Ratio of the totals |
+|---|---|---|
+| All three | 1.30 [1.07, 1.59] | 1.14 |
+| Without `threshold-nets` | 1.26 [1.07, 1.51] | 1.24 |
+| `threshold-searches` alone | 1.07 [0.90, 1.29] | 1.00 |
+
+So the value of motifs gave nothing measurable, and was deleted with its 190 lines and two dials. The other two tables stay. [The records](shapes.md#the-records-without-a-network) are met as often without it.

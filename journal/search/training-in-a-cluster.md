@@ -27,7 +27,7 @@ My first allowance let every trained search take notes while its worker had byte
 so all its requests would pay for that. And at 500 workers each may save a note every three minutes, so two notes would seldom come from the same problem, though most tables learn by comparing such notes.
 Problems now take turns, by a hash of their id and the wall clock. The clock only paces the notes.
 
-The allowance counts a verdict's compressed size. `benchmarks/training_cost.py` ran 500 allowances against a real ledger for ten simulated hours. At 8 kB a second the state grew by 27.9 MB an hour, or 0.67 GB a day,
+The allowance counts a verdict's compressed size. `benchmarks/search/training_cost.py` ran 500 allowances against a real ledger for ten simulated hours. At 8 kB a second the state grew by 27.9 MB an hour, or 0.67 GB a day,
 as intended. I had forgotten the log, which keeps a quarter of the state's size up to 1 GiB. With it and a young policy's extra notes, a first day came to 1.1 GB on paper. The rate is now 6.5 kB a second.
 Four hours with a young policy then gave 164 MB in the first and 21.3 MB in each later one, which makes 0.65 GB for that day, or about 0.83 with the log.
 

@@ -35,7 +35,7 @@ The three parents load their libraries side by side, so only the slowest counts.
 controller and `cryptography` (75 ms), nor Jinja (35), nor Prometheus's library (20). Each is now loaded at its first use. Loading only the first late would have gained
 50 ms, since the coordinators would then have been last. A cluster that outlives its command still loads the live run beforehand. A command's own cluster pays for it when it first confirms a protocol, so a default request gains nothing there.
 
-On a quiet machine, in two sets of three alternating runs of `benchmarks.start_up`, the command took 154, 188 and 216 ms longer than 0.3.0, and then 104, 114 and 202.
+On a quiet machine, in two sets of three alternating runs of `benchmarks.interfaces.start_up`, the command took 154, 188 and 216 ms longer than 0.3.0, and then 104, 114 and 202.
 The second set also has that day's changes to the search and the checkers.
 
 ## Ledger hits

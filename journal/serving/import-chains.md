@@ -13,8 +13,8 @@ virtual machine.
 ## The result
 
 Three alternating runs of each commit on an otherwise idle 32-core virtual machine, whose host was shared. The cold commands are
-`benchmarks/waits.py cold --seed 9203`, 20 a run on 32 cores and 10 on fewer, and every answer was proved again. The hits are
-`benchmarks/start_up.py --hits 30`, through `scripts/rbfoundry`. The search and the scheduler also changed between these commits.
+`benchmarks/interfaces/waits.py cold --seed 9203`, 20 a run on 32 cores and 10 on fewer, and every answer was proved again. The hits are
+`benchmarks/interfaces/start_up.py --hits 30`, through `scripts/rbfoundry`. The search and the scheduler also changed between these commits.
 
 | Milliseconds | 0.2.0, median | Worst | `cc95584`, median | Worst |
 |---|---|---|---|---|
@@ -85,8 +85,8 @@ The aims were the same, and **neither was reached**. One change was kept. `scrip
 command's own Python compares the files with the stamp: 4 ms of every command, in 150 alternating pairs. Comparing the files' times in the shell would be as quick, but misses an
 upgrade from an archive with fixed times.
 
-Three alternating runs on an otherwise idle 32-core virtual machine, whose host was shared. The cold commands are `benchmarks/waits.py cold --seed 5527`, 20 a run
-on 32 cores and 10 on fewer, and every answer was proved again. The hits are `benchmarks/start_up.py --hits 100`. The search and the scheduler also changed
+Three alternating runs on an otherwise idle 32-core virtual machine, whose host was shared. The cold commands are `benchmarks/interfaces/waits.py cold --seed 5527`, 20 a run
+on 32 cores and 10 on fewer, and every answer was proved again. The hits are `benchmarks/interfaces/start_up.py --hits 100`. The search and the scheduler also changed
 between these commits, and every pair of ranges but one overlaps.
 
 | Milliseconds | `214837d`, median | p99 | `0719987`, median | p99 |

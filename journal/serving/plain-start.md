@@ -18,7 +18,7 @@ machine, in milliseconds above 0.3.0. The changes in a row were measured togethe
 | All taken out, with aiohttp and urllib3 | +490 | +159 | +372 |
 | With summaries in `cli/main.py`, `cryptography` (48 ms) loaded only to make certificates, and `gc.freeze` at exit | -34 | +96 | +177 |
 
-I thought that was enough. On a quiet machine with 32 workers, it was not (`benchmarks.start_up`, three alternating runs of 8 samples, median and range):
+I thought that was enough. On a quiet machine with 32 workers, it was not (`benchmarks.interfaces.start_up`, three alternating runs of 8 samples, median and range):
 
 | | The request is saved | The command exits |
 |---|---|---|

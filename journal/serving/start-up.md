@@ -57,7 +57,7 @@ saved 592, exit 648.
 
 ## A second look, for nothing
 
-`benchmarks/start_up.py` reads this time line from the logs. At 0.1.0, on a quiet 32-core machine, the medians of 20 commands in each of three
+`benchmarks/interfaces/start_up.py` reads this time line from the logs. At 0.1.0, on a quiet 32-core machine, the medians of 20 commands in each of three
 runs were: supervisor 146 to 157 ms, workers and coordinators started 273 to 317, first lease 363 to 388, first winner 467 to 515, exit 563 to 637.
 So half of the wait is imports. I tried two things, alternating with that commit:
 

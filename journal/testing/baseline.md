@@ -23,11 +23,11 @@ start, so it already beats several records.
 ## Against the baseline
 
 The two commits were timed alternately, three runs each, on an otherwise idle machine with 32 AMD EPYC cores. Both ran the later commit's
-`benchmarks/waits.py`, with `--seed 7141`, which no tuning had used. Every answer was proved again, and all were right. `cold` and `idle`
+`benchmarks/interfaces/waits.py`, with `--seed 7141`, which no tuning had used. Every answer was proved again, and all were right. `cold` and `idle`
 timed commit `baab81b`. The rest timed `d625aa9`, whose client leaves a frozen coordinator sooner.
 
 **The baseline was patched.** Its `up` fails on its own readiness call, so it was built after
-`sed -i s/limit=0/limit=1/ src/rbfoundry/cli/commands/up.py`. `faults` was not run on it.
+`sed -i s/limit=0/limit=1/ src/rbfoundry/cli/commands/cluster/up.py`. `faults` was not run on it.
 
 | Scenario | Figure | Baseline | Later | Result |
 |---|---|---|---|---|

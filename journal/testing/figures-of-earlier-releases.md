@@ -1,6 +1,6 @@
-# Figures of releases 0.4.0 and 0.5.0
+# Figures of earlier releases
 
-These stood in the manual until release 0.6.0, and keep their wording. They are of release 0.4.0 unless they say otherwise. Commands run from a checkout, with `.venv/bin/python`.
+[The last section](#releases-060-and-070-and-early-builds-of-080) has those of 0.6.0 and 0.7.0. The others stood in the manual until release 0.6.0, and keep their wording. They are of release 0.4.0 unless they say otherwise. Commands run from a checkout, with `.venv/bin/python`.
 A figure in bold misses its target. [Figures](../../docs/figures.md) has those of the present release.
 
 ## Waiting for an answer
@@ -43,7 +43,7 @@ The first 20 groups were then started from their folders, one group at a time, a
 
 ## The library
 
-`python -m benchmarks.learning`, on 8-core AMD EPYC virtual machines. The figures say how many times as fast as an untrained search each arm is, as the geometric mean of CPU seconds
+`python -m benchmarks.search.learning`, on 8-core AMD EPYC virtual machines. The figures say how many times as fast as an untrained search each arm is, as the geometric mean of CPU seconds
 an answer over 16 held-out requests, with about 230 searches each. Half of the requests have faults that training never met. For one request, a difference of a tenth can be noise.
 
 | The search is given | All requests | Faults met in training | New faults | By request |
@@ -58,7 +58,7 @@ was 1.1 and 1.4 times as short with the learner as without it, in two trials of 
 
 ## Polishing
 
-`python -m benchmarks.search polish testbed/data/records FOLDER --seconds 60` shortens each record on one core of a busy 32-core AMD EPYC. Of the 23 records
+`python -m benchmarks.search.sizes polish testbed/data/records FOLDER --seconds 60` shortens each record on one core of a busy 32-core AMD EPYC. Of the 23 records
 of over 20 lines, 22 end with at most two thirds of their lines, and the median has 38% of them. `byzantine2-n8-40-at-7` goes from 45 lines to **31, where two thirds is 30**.
 The search's own protocols in `examples/records` match or beat 18 of those 23. For 17 there is one with at most two thirds of the lines; **`byzantine2-n7-49-at-4` has 26 against 22**.
 
@@ -81,7 +81,7 @@ verdict with the re-checker's. The finds, the edited records and the irregular v
 
 Heavily edited protocols with three votes in a row at n=16 are **not decided within 10 s** ([journal](../proof/checker-sweep.md#what-is-left)).
 
-`python -m benchmarks.checker` starts with small checks, in wall time:
+`python -m benchmarks.check.checker` starts with small checks, in wall time:
 
 | Check, in process | Median | p99 |
 |---|---|---|
@@ -98,7 +98,7 @@ and 29,988 of the cases have one role a node. The checker left 539 undecided at 
 
 These are CPU times on one core of a 32-core AMD EPYC that was busy with other work, from one run. They include both costs.
 
-`python -m benchmarks.recheck_latency --seed 7 --seconds 20`:
+`python -m benchmarks.check.recheck_latency --seed 7 --seconds 20`:
 
 | Protocols | Median | p99 | Slowest |
 |---|---|---|---|
@@ -205,7 +205,7 @@ slow and full disks, and a lossy network. One replica's machine was replaced. At
 
 ## Starting a command
 
-Measured on a 32-core AMD EPYC virtual machine that ran nothing else, with `.venv/bin/python -m benchmarks.start_up --samples 8 --hits 10`.
+Measured on a 32-core AMD EPYC virtual machine that ran nothing else, with `.venv/bin/python -m benchmarks.interfaces.start_up --samples 8 --hits 10`.
 Each figure is the median of three runs' medians, from process start to exit, with the range of those medians.
 
 | `rbfoundry search --first`, against two liars | Milliseconds |
@@ -216,7 +216,7 @@ Each figure is the median of three runs' medians, from process start to exit, wi
 
 ## Commands and calls
 
-`python -m benchmarks.interfaces commands api` gives these medians, in milliseconds, with 4 workers and 5,000 saved requests. They come from one
+`python -m benchmarks.interfaces.engineers commands api` gives these medians, in milliseconds, with 4 workers and 5,000 saved requests. They come from one
 run on a 32-core AMD EPYC virtual machine that was busy with other work (load average about 70), so compare the columns with each other
 rather than with the other sections. A command's time includes starting Python.
 
@@ -244,7 +244,7 @@ rather than with the other sections. A command's time includes starting Python.
 | `show`, `status`, `alarms`, `atlas` | 5 to 18 | | |
 | The console's pages | 5 to 28 | | requests, keys, lists, health and atlas |
 
-`python -m benchmarks.administration` times an operator's commands, here under the same conditions.
+`python -m benchmarks.interfaces.administration` times an operator's commands, here under the same conditions.
 
 | Command | One request saved | 5,000 requests saved |
 |---|---|---|
@@ -278,3 +278,278 @@ member uses about two thirds of a core. Between sites the benchmark delays and d
 
 Bytes and segments are the kernel's count, without TCP's headers and bare acknowledgements. A run of `rate` lasts only two to three seconds.
 The medians, `spam`, `idle`, `lone` and the first row of `sites` are from earlier runs of this release. Sixteen members that all flooded the group with files peaked at 96 MiB in one run.
+
+## Releases 0.6.0 and 0.7.0, and early builds of 0.8.0
+
+This is the whole of the manual's page as it stood at ad3b774f, in its wording. "This release" means a build between 0.7.0 and that commit.
+
+Each figure has its command and machine. They are of release 0.6.0, unless they say otherwise. Those of plans on a network and of the library are of this release. Commands run from a checkout, with `.venv/bin/python`. A figure in bold misses its target.
+[The journal](release-timing.md#050-against-060) compares this release with 0.5.0, run by run.
+
+[The figures of earlier releases](figures-of-earlier-releases.md) cover what was not measured again: mixes of requests, unseen fault models, answers from the ledger, writing a rollout, the library, polishing,
+the checkers' speed and agreement without a network, evidence folders, many live runs at once, the ledger, the foundry's fault tests, and most commands and calls.
+
+### Waiting for an answer
+
+These ran on an idle 32-core AMD EPYC virtual machine with 32 workers and default options, each from an empty ledger and to the live-confirmed answer. Each row covers three runs.
+The first and last are of this release, in turn with 0.7.0 and with `--seed` 15501 to 15503, and the others are of 0.7.0. All answers were checked afterwards, and their protocols proved again. All were right, and none was
+dearer than an earlier one. Each command starts `python benchmarks/mixes.py`. With under 100 requests, the p99 is the worst.
+
+| What | Command | p50 | p99 | Target for the p99 |
+|---|---|---|---|---|
+| A first-time request with a tight budget; all 36 got a protocol | `tight --samples 10` | 1.0 to 1.1 s | **1.6 to 2.8 s**, against 1.8 to 2.9 s | 1.5 s |
+| A first-time request with a loose budget, for `crash:C` or `byzantine:1`; all 36 were optimal | `settled --samples 10` | 0.30 to 0.37 s | 0.43 to 0.46 s | 1 s |
+| The same for `byzantine:2`, uniform, mixed or two models | `open --samples 6` | 1.9 to 2.0 s | 3.2 to 3.7 s | 5 s |
+| A burst of 200 over 50 shapes | `burst` | 2.4 to 3.5 s | **4.8 to 5.5 s**, against 5.5 to 5.9 s | 3.5 s |
+
+- A tight budget is the optimum for `crash:3` and `byzantine:1`. For the four sets of models of `open`, it is drawn between the record and 8% over it. The search was tuned on these models.
+- For `byzantine:2` with `crash:3`, the record above n=9 is the one at n=9 with listeners added. The search often beats that by 6 to 14%, so those budgets are less tight than the others.
+- No answer of `open` was dearer than the record. The target is 8% over it.
+- In a burst each set of models gets little CPU time. The median answer equalled the record. The worst of each run was 10.5 to 18.4% over it, against 9.2 to 11.1% in 0.7.0.
+
+These ran on 32 idle cores with 0.6.0. The first row is one run, from before the last changes to the scheduler, and the second covers three.
+
+| `python -m benchmarks.scheduler.` | Measured | Target |
+|---|---|---|
+| `networks fleet --groups 500 --others --strike --seconds 110`: the first 110 s of 500 requests, while the leader, a coordinator and a fifth of the workers fail | Workers were 98% busy. Ten first-time requests of others took at most 7.3 s, and their repeats at most **0.13 s** | 90%, 15 s and 0.1 s |
+| `stand_ins --seconds 5`: 2,000 workers and 5,000 searches | The longest turn of the coordinator took 17 to 20 ms, it used at most 338 MiB, and a takeover took **2.7 to 3.2 s** | 20 ms, 500 MiB and 2 s |
+
+### Fleet
+
+In three runs of 0.7.0 on 32 idle cores, `python -m benchmarks.fleet` answered and confirmed all 389 groups of the example fleet in 56 to 58 s, against a target of 60 s.
+The worst group was at most 2.5% over its record, against a target of 3%.
+
+`python benchmarks/inventory.py` reads 42,000 controllers with 14 columns. In three runs on a busy machine, start-up included, a CSV file took 2.3 to 2.7 s and 121 MiB,
+and a workbook 3.5 to 4.3 s and 233 MiB. The targets are 5 s and 300 MiB. Of 40 inventories that were written without sight of the reader, none was misread, and 16 of the 20 ordinary ones asked nothing.
+
+`python -m benchmarks.fleet --proposals` and `python -m benchmarks.fleet_status` time the changing of that fleet, on 32 idle cores and from a warm ledger.
+
+| What | Seconds | Target |
+|---|---|---|
+| A dry run in which all 389 groups are new | 2.9 to 3.3 | 5 |
+| A dry run that renews the keys of all groups, with `--offline`, on a busy machine | 3.8 to **5.4** | 5 |
+| The same without it, when no controller answers | 4.5 to **5.9** | 5 |
+| The same when stand-ins on that machine answer | **6 to 7** | 5 |
+| Applying a proposal for all groups | 12.5 to 13.1 | |
+| `fleet status` for 4,200 stand-ins, of which a tenth are silent | 6.9 to 7.3 | 10 |
+
+### On 504 workers
+
+The workers ran on 63 virtual machines of 8 cores, with each replica and coordinator on a machine of its own. The machines are joined by tunnels, and their processors may differ by up to a factor of two.
+These are single runs of `python -m benchmarks.network_fleet --cluster ADDRESS`, and all their plans were proved again. They are of this release, but from before a batch stopped waiting long for a slow proof,
+and before its writes yielded to other engineers'. [The journal](../requests/where-the-time-goes.md) shows where the time went.
+
+| Groups on networks | 90% are answered in | The command takes | Target |
+|---|---|---|---|
+| 400, which took 33 s in an earlier release | 13 s | **59 s** | 6 s |
+| 4,000 | 71 s | **174 s** | 60 s |
+| The same, while the leader, the active coordinator and 48 workers die | 73 s | 191 s | 1.5 times as long |
+
+Beside the 4,000 groups, other engineers waited **up to 17 s** for a new network, against a target of 5 s.
+
+In release 0.6.0, `python -m benchmarks.hardest ADDRESS` met five hard budgets in medians of 4.7 to 40 s on 32 workers, and of 1.9 to 5.5 s on 504. That is **1.7, 2.5, 4.3, 5.0** and 13 times sooner, against a target of ten.
+
+### Reaching the records
+
+`python -m benchmarks.search_targets records` asks for each budget with default options, from an empty ledger, on a 32-core AMD EPYC virtual machine.
+A wait runs from the command's start to a proven, saved and live-confirmed answer. The target is 10 s in 9 runs of 10, and the search was tuned on these requests.
+
+| Request | Budget | Runs within 10 s, with `--runs 6` | Seconds |
+|---|---|---|---|
+| `byzantine:2`, n=7 | 38 | 6 of 6 | 2.2 to 2.8 |
+| The same in 4 steps | 40 | 6 of 6 | 1.4 to 1.7 |
+| `byzantine:2`, n=9 | 44 | 6 of 6 | 1.9 to 3.8 |
+| `byzantine:2`, n=16 | 78 | 6 of 6 | 2.0 to 7.8 |
+| `byzantine:2` and `crash:3`, n=9 | 73 | 6 of 6 | 2.2 to 7.2 |
+| `byzantine:2` and `crash:3`, n=13 | 89 | 6 of 6 | 1.5 to 2.6 |
+
+Six runs are too few to show 9 in 10. Before the last changes to the search, the budget of 78 was met in time in **13 runs of 15**, and that of 73 in **7 of 9**. Their slowest runs took 13.9 and 23.4 s.
+On that build, a loose budget gave 70 to 76 messages in 4.2 to 4.5 s for the two models at n=9, in nine runs. For three liars at n=18 it gave 139 to 146 in 3.2 to 5.3 s, in six.
+In three earlier runs, a loose budget for five liars at n=24 gave 389 to 397 messages in 4.7 to 5.0 s, against 449 in 4.4 to 6.0 s in release 0.5.0.
+
+`python -m benchmarks.grid --drawn held-out` times one search on held-out requests from n=4 to 32. Tight budgets took a median of 0.01 CPU seconds, and those close to the
+best known 0.07, against 0.04 and 0.22 in release 0.5.0. [The journal](../search/figures-before-the-crowds.md) has the earlier search's figures, also on 504 workers.
+
+### Plans on a network
+
+`python -m benchmarks.network_targets` asks for each example network at the delay of its best known plans, in the same way and on the same machine. Every plan is proved again. The target is 5% over the
+best known price in 10 s. These are from one run on idle cores. The search was tuned on these networks.
+
+| Network | Delay, ms | Best known before | Mean price | Seconds |
+|---|---|---|---|---|
+| `pair-8` | 14 | 78 | 78, which is optimal | 1.1 |
+| `vendors-12` | 16 | 87 | 87, which is optimal | 1.3 |
+| `triangle-9` | 61 | 284 | 294 | 3.7 |
+| | 50 | 285 | 289 | 3.4 |
+| `mesh-12` | 66 | 666 | 676 | 4.7 |
+| | 34 | 2,324 | 711 | **11.1** |
+| `mesh-12-outage` | 47 | 522 | 533 | 4.3 |
+| | 34 | 599 | 584 | 7.4 |
+| `ring-15` | 37 | 501 | 523 | 9.7 |
+| `dual-hub-16` | 74 | 798 | 802 | 5.3 |
+| | 50 | 814 | 820 | **14.7** |
+| `hard-ring-16` | any | none | 470 | 5.3 |
+
+In 20 more runs, `hard-ring-16` cost 462 to 470.
+
+`python -m benchmarks.shapes --release OLD/.venv/bin/python` times single searches on 49 networks from a generator that [the library](../../docs/internals/shapes.md) was not trained on. They reach the price that 0.7.0 has after 20 CPU seconds
+**2.3 times** as fast (1.6 to 3.6), against a target of 10. The ratio of the total times is **1.65**, against 5, and that of the weakest families is about **0.9**.
+
+`python -m benchmarks.network_fleet` confirmed all of its 400 groups in 111 and 118 s, with 1,122 searches and 4,847 plans. Their mean price was 0.997 and 0.999 times that of 0.7.0. But **6 and 33 groups** were over 5% dearer, and the worst 1.84 times.
+With `--few-liars` three runs took **52 to 54 s**, against a target of 20, and 1, 5 and 6 groups were over 5% dearer. [The journal](../search/shapes.md) has each idea's gain.
+
+`python -m benchmarks.study` answered about 4,100 variants of 400 groups in 102, 108 and 112 s, with no inversion, against a target of 200 s. Equal and impossible variants are not searched, so those were about 370 requests.
+
+The next table and the next section were measured before the search had a library.
+
+`python -m benchmarks.dense_networks 3 4 5 6` asks in the same way for drawn networks with many faults, which the search was not tuned on. Each row covers three runs.
+
+| Nodes at each site | Faults | Lower bound | Mean price | Seconds |
+|---|---|---|---|---|
+| 3, 5, 3, 4 | `byzantine:2` and `crash:3` | 448 | 913 to 920 | 7 to 9 |
+| 5, 4, 3, 3 | `byzantine:3` | 949 | 1,548 to 1,556 | 8 to 9 |
+| 4, 3, 2, 2 | `byzantine:2,crash:1` | 653 | 1,285 to 1,286 | 7 to 8 |
+| 2, 3, 3, 5, 2 | `byzantine:2,outage:1@site` | 973 | 2,807 to 2,831 | 8.7 to 9.7 |
+
+### Signed plans and drawn networks
+
+These are of this release, on a loaded machine. `python -m benchmarks.signed_plans OLD/.venv/bin/python --workers 3` compares signed answers with 0.7.0's, by the median of three runs, and proves every plan again.
+
+| Network | `pair-8` | `triangle-9` | `vendors-12` | `mesh-12` | `mesh-12-outage` | `ring-15` | `dual-hub-16` | `hard-ring-16` |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Price in 0.7.0 | 78 | 295 | 87 | 657 | 528 | 608 | 818 | 481 |
+| Signed | 54 | 212 | 60 | 477 | 335 | 373 | 607 | 302 |
+
+`python -m benchmarks.topologies 10000 10199` draws 200 rings, chains, hubs, meshes and LANs that the search was not tuned on, and gives each origin 20 CPU seconds.
+In one run, 124 got plans and 72 were `impossible`, with or without signatures. **Four got neither,** all with a limit on delay.
+
+### The policy
+
+`python -m benchmarks.trained_cluster thresholds --workers 10 --start shipped --start tuned` trains two clusters of five workers for 30 minutes. It then times their policies against `--policy none` on 138 held-out requests,
+with one worker and no library, in CPU time to the cost that an untrained trial reached in 4 s. A search is cut off at 16 CPU seconds. The machine was busy. Figures are geometric means over the requests, with 95% intervals.
+
+| Times as fast | From the shipped tables | From the tuned constants | Target |
+|---|---|---|---|
+| All requests | **1.69** (1.45 to 1.98) | **1.30** (1.13 to 1.48) | 3, and at least 2 |
+| On networks | 2.15 (1.76 to 2.65) | 1.53 (1.29 to 1.83) | |
+| Without a network | 1.19 (0.98 to 1.43) | 1.03 (0.85 to 1.23) | |
+| All, counting the worker's proofs too | 1.49 | 1.25 | |
+| The ratio of the total CPU times | 1.23 | 1.12 | |
+| The weakest family, which had two requests | **0.77** | **0.55** | 0.9 |
+
+An earlier run gave 1.63 and 1.30. After the last change to the annealer, the first policy gave 2.28 (1.77 to 2.97) on 68 further network requests. [The journal](../search/trained-cluster.md) has every run.
+Training saved 2.6 MB on each replica in that half hour. Workers share one allowance, which comes to 0.53 GB a day at 500 workers.
+
+On networks, [shapes](../search/shapes.md) have since replaced the policy.
+
+Without a network, `python -m benchmarks.threshold_policy compare --runs 10` gave **1.13** times (0.99 to 1.30) on 44 requests with all tables in use, and no gain in total CPU time.
+[A second contest](../search/threshold-policy.md#where-each-table-helps), of 8 runs, gave 1.91 without liars and 1.43 with three or more. The two requests for two liars gave **0.72** in the first contest and 1.52 in the second.
+Liars and crashes together gave **0.84** to 1.06, so the shipped policy uses fewer tables there, or none. That combination was chosen on the second contest and was not timed again.
+The search was changed twice after earlier runs of those requests, so they are not strictly held out.
+
+### The checker
+
+`python -m benchmarks.check.planted_bugs` plants 95 bugs. The tests catch all of them, and none gets a wrong protocol past the re-check.
+
+`python -m benchmarks.network_differential` makes 101,782 different near-miss plans for 2 to 7 nodes, of which 42.5% are verified, in 2,100 CPU seconds. The checker,
+the re-checker and a twin with no reductions agree on the verdict and all five costs of each. The two checkers also agree on 4,648 edits of plans for 8 to 16 nodes.
+With `--count 0 --large 0 --cuts 57000 --signed 50000 --seed 1`, all three agree on 52,838 plans under cut links and on 51,130 signed ones, of which 8,851 are verified only with the signature.
+Proving one of the plans in `testbed/data/networks` with both takes 10 to 140 ms.
+
+### Live runs
+
+These are from one run of `python benchmarks/live_cost.py --runs 4` on 32 idle cores, and give the median wall time and the mean CPU time. The command also starts Python and runs the checker.
+The target for a run is 0.6 s and 1.5 CPU seconds.
+
+| `rbfoundry live` | Seconds | CPU seconds |
+|---|---|---|
+| A ring for `crash:3`, n=16 | 0.51 | **1.91** |
+| The per-node record for `byzantine:2`, n=16 | 0.49 | **1.96** |
+| The record for `crash:3,uniform`, n=16 | 0.53 | **1.93** |
+| The per-node record for `byzantine:2`, n=7 | 0.44 | 0.91 |
+| The same as a call of `run_live` | 0.20 | 0.64 |
+
+| `python -m benchmarks.live_campaign`, on a busy machine | Wrong protocols caught |
+|---|---|
+| `traces --runs 100`: failed cases of the known answers | 100 of 100 |
+| `wrong --blind --each 10`: wrong example files, and right ones outside their models | 110 of 110 |
+| `unseen --blind --runs 200 --seed 777`: failed near misses | 197 of 200 |
+
+### Fault tests of controllers
+
+| Run | Result |
+|---|---|
+| [`chaos member` on seven machines](../controller/separate-machines.md), for a pair, `crash:3`, and `byzantine:2` with one and two liars, through 14 power losses | No promise was broken, with 142,721 confirmed broadcasts. An earlier run had broken one, by a bug that is fixed |
+| [A separate recorder and judge](recording-the-streams.md), in its last 16 runs of real processes, on networks too | All held, with 101,849 confirmed broadcasts |
+
+[The simulator's entry](../controller/streams-judge.md) lists its sweeps of seeds.
+
+### Controllers
+
+These figures are of today's rules. Each member is a process on one quiet 32-core AMD EPYC virtual machine, and all sync to one disk. This code and release 0.7.0 took turns on the same traffic, three
+times each, and every run is listed. Every correct member's deliveries are compared with what each origin sent, in order. Misses are in bold.
+
+```sh
+python benchmarks/controller/targets.py --seconds 8 --seed 6301     # in each checkout in turn
+```
+
+Sixteen members run a discovered protocol of 99 messages in 3 steps for `byzantine:2`. They send 500 alarms of 300 bytes a second at random times, half of them from one
+member. A delay runs from when an alarm is due until a member's program has it. Times are in ms.
+
+| Scenario | Target for the p99 | p99 | p99 of 0.7.0 | Median | Median of 0.7.0 |
+|---|---|---|---|---|---|
+| `loopback` | 20 | **27, 30, 33** | 42, 37, 38 | 13 to 15 | 17 to 18 |
+| `sites`: four sites with a round trip of 20 ms, 1% loss each way, and two members of one site down | 100 | 70, 71, **157** | 79, 97, 78 | 38 to 40 | 44 to 57 |
+| `spam`: two liars broadcast alarms as fast as the group takes them | 100 | 42, 49, 44 | 54, 82, 58 | 16 to 20 | 20 to 30 |
+| `files`: the liars broadcast payloads of 1 MiB | 100 | 83, 90, 79 | 129, 107, 106 | 25 to 29 | 53 to 54 |
+
+Nine more runs of `sites`, on a host that was busy at times, had a median p99 of 83 ms against 97. The worst were **278** and 292. [The journal](../controller/streams-speed.md) lists them all.
+
+At this rate most batches hold one alarm, so batching saves nothing. An alarm waits for four syncs in a row, and the busiest
+member uses about two thirds of a core. Between sites the benchmark delays and drops IP packets, so the kernel's TCP recovers them, at a cost of at least one round trip each.
+With `--round-trip-ms 40`, release 0.6.0 had a p99 of **128 to 132** ms there, or 85 to 87 ms with `--datagrams`.
+
+| Figure | Target | Measured | 0.7.0 |
+|---|---|---|---|
+| `rate`: alarms a second, when all 16 send as fast as they can | 10,000 | 28,700; 27,400; 28,600 | 18,900; 21,900; 21,400 |
+| `idle`: bytes a second that seven members send in all | 500 | 294 each time | 392 each time |
+| `lone`: segments in three seconds with one alarm, for seven members and 43 messages | 85, of which 42 are heartbeats | 85 each time | 85 each time |
+| The same in bytes | | 15,133 each time | 13,422; 13,054; 13,790 |
+| The largest member's peak memory in any scenario | 100 MiB | 80, 79, 79 | 71, 74, 72 |
+
+Bytes and segments are the kernel's count, without TCP's headers and bare acknowledgements. A run of `rate` lasts only two to three seconds.
+
+The next table is for a large setting under `byzantine:2`, with a 2 Mbit/s uplink for each member. The whole group and its proxies are in one process. Delays are medians in ms,
+until the last member has the alarm, and each cell has the range of three runs.
+
+```sh
+python -m benchmarks.controller.links --n 7 --protocol testbed/data/records/n7/byzantine2-n7-49-at-4.rbp
+python -m benchmarks.controller.links --n 16 --kib 128
+```
+
+| Group and setting | Copies for each peer (target 1.3) | The setting takes | Others' alarms, calm | Beside the setting (target: 200 ms more) | Its origin's urgent alarms |
+|---|---|---|---|---|---|
+| n=7, 256 KiB | 1.06 to 1.07 | 6.8 to 6.9 s | 22 to 26 | 27 to 31 | 58 to 75, at worst 163 |
+| The same with 0.7.0 | 1.05 to 1.06 | 6.8 s | 23 to 29 | 27 to 29 | 51 to 73, at worst 154 |
+| n=16, 128 KiB | 1.19 to 1.20 | 8.7 s | 47 to 55 | 63 to 82 | 170 to 203, at worst 343 |
+| The same with 0.7.0 | 1.11 | 8.6 to 8.7 s | 45 to 52 | 73 to 85 | 181 to 182, at worst 419 |
+
+### Starting a command
+
+The three easy requests of `python -m benchmarks.search_targets families` take **0.47 to 0.54 s** with `--first`, from an empty folder on 32 idle cores. These are medians of five, in three runs, and four of the nine
+met the target of 0.5 s. The slowest request took 0.62 s. With its live run, `crash:3` at n=7 takes 0.82 to 0.91 s. Later changes added about 7 ms on a busy machine.
+
+When a running cluster answers a request on a ring of 15 from its ledger, the command uses 0.18 CPU seconds on a busy machine.
+
+### Missed targets for speed and cost
+
+Benchmarks measure these, so they have no tests.
+
+| Part | What is missed |
+|---|---|
+| Search | A rare origin ends at two to four times its usual price. Where a vendor lies beside a crash, the cheapest plan can take minutes to prove |
+| Search | A budget of 78 for `byzantine:2` at n=16 took over 10 s in 2 runs of 21. A loose budget for `byzantine:2` with `crash:3` at n=9 gives 70 to 76 messages, and the best known is 67 |
+| Policy | It gains less than two times. The gain comes from the shipped tables, which a small cluster hardly changes in half an hour. Some requests are slower with it, and the guard needs about 8,000 contests to see a loss of 10% |
+| Scheduler | In a burst of 200 requests on 32 cores, answers can be dearer than when asked alone. With thousands of open requests for the same few sizes and faults, a worker waits about 0.1 s between jobs |
+| Scheduler | With over 600 workers, a paused worker's search may take 2.4 s to move instead of 1 s. With 2,000 workers and 5,000 searches, a takeover takes over 2 s |
+| Scheduler | A repeated request on a network waits for a worker if the atlas has meanwhile gained a plan that must be priced for it |

@@ -8,6 +8,8 @@ Everything ran on one shared machine of 32 cores, at a load of 60 to 150.
 
 ## The recorders
 
+The last two are scripts that commit 3b2959cd still has.
+
 ```
 python -m testbed.recorders.controllers.starts GROUP --seed SEED --seconds SECONDS
 python journal/bugs/scripts/programs/record_programs.py GROUP --seed SEED --seconds SECONDS
@@ -61,7 +63,7 @@ The liars added 11,295 broadcasts. On ad0d65a4, before the last change, 17 furth
 
 ## The latest fixes
 
-The scripts are in [last-nodes](../bugs/scripts/last-nodes). They found no new bug.
+The scripts are in `journal/bugs/scripts/last-nodes` at 3b2959cd. They found no new bug.
 
 | Script | Commit | Result |
 |---|---|---|

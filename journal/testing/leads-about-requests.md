@@ -30,7 +30,7 @@ Four rounds of testing on 0.6.0 left suspicions that came from reading the code.
 
 ## Tried on real processes
 
-Each is a function of [leads.py](../bugs/scripts/answers/leads.py). None gave a wrong answer.
+Each is a function of `journal/bugs/scripts/answers/leads.py` at 3b2959cd. None gave a wrong answer.
 
 | Lead | What was done | Result |
 |---|---|---|

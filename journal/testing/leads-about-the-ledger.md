@@ -1,6 +1,6 @@
 # Leads about the ledger and sharded checks
 
-The scripts are in [operator7](../bugs/scripts/operator7), and run real processes on one machine, each on a loopback address of its own.
+The scripts are in `journal/bugs/scripts/operator7` at 3b2959cd, and run real processes on one machine, each on a loopback address of its own.
 
 ## Tried now
 

@@ -1,6 +1,6 @@
 # Scripts of the ledger's known bugs that needed a port
 
-Since 0.8.0 [every process is told its ledger](../ledger/ledger-identity.md). [The patch](../bugs/scripts/six-ports.patch) changes only the steps that this affects, and loosens no verdict.
+Since 0.8.0 [every process is told its ledger](../ledger/ledger-identity.md). [The patch](../bugs/scripts/ports.patch) changes only the steps that this affects, and loosens no verdict.
 
 | Script | What the original does | The port |
 |---|---|---|

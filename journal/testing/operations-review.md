@@ -9,8 +9,8 @@ It extended the [separate recorder](cluster-promises.md) to cover them. Everythi
 |---|---|---|
 | A replica that went on after a clean stop could vote saved records away | Reading, then real processes | [The design was taken out](../bugs/two-lost-and-a-restart.md#why-it-was-taken-out-again) |
 | A replaced process could count again after a cold start | Reading, then the simulator and real processes | [Fixed](../bugs/twin-across-a-cold-start.md) |
-| A request with a wrong installed plan stayed open until the coordinators restarted. The worker's report came before the ledger's change, and a failed proof changes no front, so nothing looked at the search again | The recorder | Fixed, with `tests/coordinator/test_late_changes.py` |
-| A follower passed `/readyz` with a hung disk, a hung loop, or a link that lost its acknowledgements, while `status` did not count it | Reading | The leader now tells each follower what `status` would say, and a loop that has not ticked for 2.4 s fails the probe. See `tests/ledger/test_readiness.py` |
+| A request with a wrong installed plan stayed open until the coordinators restarted. The worker's report came before the ledger's change, and a failed proof changes no front, so nothing looked at the search again | The recorder | Fixed, with `tests/coordinator/faults/test_late_changes.py` |
+| A follower passed `/readyz` with a hung disk, a hung loop, or a link that lost its acknowledgements, while `status` did not count it | Reading | The leader now tells each follower what `status` would say, and a loop that has not ticked for 2.4 s fails the probe. See `tests/ledger/membership/test_readiness.py` |
 | A check that waited for shards showed no states or seconds, and `down` left a false warning about semaphores in the log | The recorder | Both fixed, with tests |
 
 The judge had passed the record with the open request, because the recorder's own restart at the end closed it. Only the run's length gave it away. The judge now demands that each job ends before that.
@@ -73,7 +73,7 @@ Another model, which had written none of it, read the change of the consensus ru
 | The judge's 409 | The old judge was wrong, since a request can arrive between the listing and the cancel. The new one was too loose: it accepted a request for only some of the task's models, and a 409 for a live run of that size. It now demands work for the atlas, with exactly that size and those models |
 
 The recorder's moves were then repeated, and failed on seed 3973588. All five replicas moved within 4 s, and each coordinator's client for waiting calls missed every move, since it paused for 1 to 3 s after each dead address.
-Nothing was lost, but every waiting call got a 503 from then on. A client now asks for moves as soon as another replica answers its calls (`tests/ledger/test_moves.py`). One that is idle throughout can still miss five such moves. With that fix the seed passes.
+Nothing was lost, but every waiting call got a 503 from then on. A client now asks for moves as soon as another replica answers its calls (`tests/ledger/membership/test_moves.py`). One that is idle throughout can still miss five such moves. With that fix the seed passes.
 
 ## What is not covered
 

@@ -132,3 +132,87 @@ Each run of 0.6.0 went on to other benchmarks, which 0.5.0 did not run.
 The records' waits are sorted, and the output for live calls at n=16 was not kept. In 0.4.0 the live command at n=16 took 1.39 to 1.44 CPU seconds.
 `hard-ring-16` had cost 464 in the manual's earlier run, and [454 to 462](../search/policy-on-networks.md) in three more. The benchmark has no price for it, and so calls 1,004 met. The cause was not examined.
 An early build of 0.6.0 had met the budget of 73 in time in 1 run of 12, and 7fefff65 in 7 of 9.
+
+## 0.7.0 against 0.8.0
+
+da520680 (0.7.0) and 83eebb36 took turns on a 32-core AMD EPYC virtual machine without AVX-512 that ran nothing else, three times each and with no warm-up. Both ran the new commit's benchmarks.
+The two fleets of `benchmarks.network_fleet --seed 7` were written once. Nothing was tuned on that seed, but half of any fleet's groups have the example networks. Then came `mixes.py burst tight --samples 10`, on seeds 16701 to 16703.
+Every run is listed, in order. Bold is a missed target, or worse than 0.7.0 in the same turn.
+
+| What | 0.7.0 | 83eebb36 |
+|---|---|---|
+| 400 groups, with a target of 45 s | 224.4, 231.9, 226.4 s | **79.6, 60.0, 58.0** s |
+| Its largest worker process, MiB | 265, 319, 259 | **302, 332, 337** |
+| A worker with its live nodes and children | 571, 587, 643 | 340, 292, 285 |
+| Any other process | 268, 270, 274 | 168, 158, 158 |
+| Price over the lower bound: common designs; one-offs | 1.261; 1.490, in the first run | **1.265, 1.267, 1.264**; 1.423, 1.422, 1.422 |
+| `--few-liars`, with a target of 20 s | 136.8, 132.4, 128.4 s | **33.0, 34.8, 32.3** s |
+| Its largest worker process, MiB | 221, 213, 234 | **285, 294, 315** |
+| A worker with its live nodes and children | 197, 194, 209 | **233, 284, 262** |
+| Any other process | 209, 198, 201 | 128, 126, 130 |
+| Price over the lower bound: common designs; one-offs | 1.170; 1.235, in the first run | 1.166, 1.165, 1.164; 1.213, 1.213, 1.212 |
+| `burst`, median of 200 | 2.40, 2.37, 2.26 s | 2.33, 2.04, **2.59** s |
+| Its p99, with a target of 3.5 s | 5.46, 5.75, 5.11 s | **4.94, 5.12, 5.05** s |
+| Its worst cost over the record | 12.5, 5.0, 10.0% | 10.0, **12.5**, 10.0% |
+| `tight`, median of 12 | 1.12, 0.93, 1.07 s | **1.18**, 0.90, 0.79 s |
+| Its worst wait, with a target of 1.5 s | 2.51, 2.76, 2.65 s | **2.61, 3.02, 2.46** s |
+| CPU seconds that the turn waited for the host | 38, 4, 3 | 8, 1, 1 |
+| CPU seconds used, with the proving again | 12,294; 11,440; 11,147 | 4,336; 3,920; 3,831 |
+
+In every run, all 400 groups had plans that passed their live run. All 4,831 plans of each fleet were proved again in every new run, and in the first old one. Of each release's 636 other answers, none was wrong,
+more expensive than an earlier one, or without a passed live run.
+
+By the medians, both fleets are about four times as quick (3.8 and 4.0). The first new run took a third longer than the others. The host does not explain that, and the cause was not examined. Tight requests have not gained.
+
+Each run's prices were compared with those of every old run before it. A cell has the geometric mean of the groups' ratios, the number of groups that are over 5% more expensive, and the worst ratio. No group lost its plans.
+
+| Run | Against old run | Default | `--few-liars` |
+|---|---|---|---|
+| New 1 | 1 | 0.979; 2; 1.06 | 0.990; 0; 1.05 |
+| New 2 | 1 | 0.980; 2; 1.07 | 0.989; 0; 1.05 |
+| | 2 | 0.976; 2; 1.07 | 0.990; 0; 1.05 |
+| New 3 | 1 | 0.978; 2; 1.07 | 0.989; 0; 1.03 |
+| | 2 | 0.975; 4; 1.07 | 0.989; 0; 1.03 |
+| | 3 | 0.979; 2; 1.06 | 0.991; 0; 1.05 |
+| Old 2 | 1 | 1.003; 31; 1.99 | 0.999; 9; 1.45 |
+| Old 3 | 1 | 1.000; 16; 1.55 | 0.998; 9; 1.66 |
+| | 2 | 0.997; 10; 1.57 | 0.999; 6; 1.65 |
+
+So the targets for prices are met, and 0.7.0 does not meet the second of them against itself.
+
+## The baseline against 0.8.0
+
+d739433 and 0153794a took turns on the same kind of machine, three times each. The requests are the five loose ones that `benchmarks.releases` draws with `--seed 16801`, which no tuning had used. Every answer was proved again.
+Its tight request, 75 messages for `byzantine:2` at n=15, was left out, since a miss takes the baseline 120 s. Between 83eebb36 and 0153794a, only the controllers and the sharded checks changed their behaviour.
+
+| Request | Baseline: messages | Seconds | 0153794a: messages | Seconds |
+|---|---|---|---|---|
+| n=8, `crash:3` | 28, 28, 28 | 11.5, 11.4, 11.4 | 28, 28, 28 | 1.0, 0.9, 0.9 |
+| n=12, `byzantine:1,crash:1` | 54, 53, 53 | 11.6, 11.6, 11.6 | 48, 48, 48 | 2.6, 2.5, 2.7 |
+| n=15, `byzantine:2` | 82, 82, 79 | 11.7, 11.6, 11.6 | 74, 74, 73 | 2.3, 2.2, 2.2 |
+| n=14, `byzantine:2` and `crash:3` | 115, 114, 110 | 11.7, 11.5, 11.5 | 95, 95, 95 | 3.6, 3.9, 3.6 |
+| n=13, `byzantine:3` | 139, 139, 137 | 11.6, 11.6, 11.5 | 115, 119, 113 | 4.4, 4.3, 4.2 |
+
+The three rounds waited 28, 2 and 2 CPU seconds for the host. The baseline always searches for 10 s, so much of the gain in time comes from knowing when to stop.
+
+Between those rounds, 0153794a ran other benchmarks alone, once each. Bold is a missed target.
+
+| Benchmark | What | Result |
+|---|---|---|
+| `network_targets`, with targets of 5% and 3 s | `pair-8`; `vendors-12` | 78 in 1.3 s; 87 in 1.5 s |
+| | `triangle-9`, at its two delays | 295 (+3.9%) in 3.0 s; 296 (+3.9%) in 2.5 s |
+| | `mesh-12` | 671 (+0.8%) in 2.7 s; 723 (-68.9%) in **4.6** s |
+| | `mesh-12-outage` | 533 (+2.1%) in 2.9 s; 564 (-5.8%) in **3.6** s |
+| | `dual-hub-16` | 802 (+0.5%) in **4.6** s; 838 (+3.0%) in **4.3** s |
+| | `ring-15`; `hard-ring-16` | **531 (+6.0%)** in **4.9** s; 470 in **4.4** s |
+| `mixes.py settled open --samples 8 --seed 16802` | Median and worst of `settled`; of `open` | 0.36 and 0.48 s; 1.86 and 3.39 s. None was over its record |
+| `controller/targets.py --seconds 8 --seed 16803` | `loopback`: median, p99, worst | 11.0, **22.8**, 44.7 ms |
+| | `sites` | 35.9, 66.5, 103.9 ms |
+| | `spam` | 13.7, 35.7, 59.1 ms |
+| | `files` | 25.8, 91.4, 116.7 ms, with 80 MiB in the largest member |
+| | `rate` | 30,521 a second |
+| `fleet` | The example fleet | 389 of 389 passed in 55.5 s, and none was over its record |
+| `search_targets records --runs 1` | `byzantine:2`: 38 at n=7; 40 in 4 steps; 44 at n=9; 78 at n=16 | 2.32; 1.24; 2.42; 4.63 s |
+| | With `crash:3`: 73 at n=9; 89 at n=13 | 2.07; 2.12 s |
+
+An earlier run of `network_targets`, at 43e294fa, took 1.7 to 7.5 s, and `ring-15` was 6.2% over. The controllers' `idle` and `lone`, and `live_cost.py`, were not run.

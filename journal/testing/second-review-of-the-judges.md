@@ -112,5 +112,5 @@ One gap stays. A removed holder of old history that has exited counts as gone, e
 `record_programs.py --n 3 --seed 82` reported that once. A second run was clean: none of 758 commands was dated more than 7 ms after the recorder's stamp, or after the end of its write to a pipe.
 
 The recorder stamps a command before it hands it over, and allows 0.5 s. The node dates a line from its last look at an input without it. So a write that waits at a full pipe, or a recorder that is held up, gives that report although the node keeps its rule.
-[A script](../bugs/scripts/programs/blocked_write_looks_fresh.py) shows the first on real processes: a command with an expiry of 2 s, whose write waited 4.5 s, came as a `delivery`. With room in the pipe it came as `expired`.
+A script (`journal/bugs/scripts/programs/blocked_write_looks_fresh.py` at 3b2959cd) shows the first on real processes: a command with an expiry of 2 s, whose write waited 4.5 s, came as a `delivery`. With room in the pipe it came as `expired`.
 That is the likely cause, but the first run's record was not examined. The recorder's check is unchanged, and it now also notes when each write ended, so another report will tell.

@@ -44,5 +44,5 @@ and an earlier epoch's files are ignored instead of refused. An abandoned certif
 ## What was read
 
 - **In full:** every file of 0.5.0's `tests/controller` that the second reading did not read in full, except the rigs, `test_simulation.py`, `test_mishaps.py` and `test_model.py`. Their seeds and models belong to the old machine.
-  Also the changes to the tests of rollouts and of `keys`, and the controller's scripts in five folders of reports and in `journal/bugs/scripts/core8`.
-- **Not read:** the scripts about rollouts and readers in `journal/bugs/scripts/clients*`, the scripts that are no longer in the tree, and the changed tests of the search. No old script was run.
+  Also the changes to the tests of rollouts and of `keys`, and the controller's scripts in five folders of reports and in `journal/bugs/scripts/core8` at 3b2959cd.
+- **Not read:** the scripts about rollouts and readers in `journal/bugs/scripts/clients*` at 3b2959cd, the scripts that are no longer in the tree, and the changed tests of the search. No old script was run.

@@ -25,8 +25,8 @@ SLOW_SYNC_SECONDS = (0.2, 2.0)
 SLOW_VOTE_SECONDS = (1.3, 2.0)
 REPEATS, MOST_REPEATS = 3, 12
 """Of a fault that has only a moment in which to meet a write. It gets more while it is seen to miss."""
-BACKLOG_CHECKS, BACKLOG_CHECK_BYTES = 140, 250_000
-"""Together they are more than one frame can carry."""
+BACKLOG_CHECKS, BACKLOG_CHECK_BYTES = 170, 250_000
+"""Together they are more than one frame can carry, even compressed."""
 
 
 class _Faults(Steps):

@@ -5,6 +5,7 @@ It is all that the recorder and the judge share. Times are seconds on one machin
 
 import asyncio
 import contextlib
+import gc
 import hashlib
 import os
 import threading
@@ -318,7 +319,13 @@ class History:
 
     @classmethod
     def read(cls, paths: Sequence[Path]) -> Self:
-        return cls([event for path in paths for event in _read(path)])
+        """Searching millions of new objects for cycles would take four times as long as decoding them."""
+        gc.disable()
+        try:
+            return cls([event for path in paths for event in _read(path)])
+        finally:
+            gc.freeze()
+            gc.enable()
 
     def of(self, kind: type[E]) -> list[E]:
         return [event for event in self.events if isinstance(event, kind)]

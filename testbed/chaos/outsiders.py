@@ -13,9 +13,9 @@ from rbfoundry import api
 from rbfoundry.catalog.commands import GetTotals, Join, Revoke, SaveVerdicts, Withdraw
 from rbfoundry.catalog.records import encode
 from rbfoundry.client import Client
+from rbfoundry.cluster.clients import CatalogClient
 from rbfoundry.ledger.state import Outcome
 from rbfoundry.net import ledger_wire as wire
-from rbfoundry.net.clients import CatalogClient
 from rbfoundry.net.credentials import AUTHORITY_FILE, Credentials, Role, ensure_credentials
 from rbfoundry.net.layout import Layout
 from rbfoundry.net.tokens import REVOCATION_SECONDS, Tokens, token_id

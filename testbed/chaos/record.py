@@ -21,9 +21,9 @@ from rbfoundry import api
 from rbfoundry.catalog.commands import GetTotals, Join, ListAlarms, ListRequests, ReadVerdicts, SaveVerdicts
 from rbfoundry.catalog.records import VerdictRecord
 from rbfoundry.client import Client
+from rbfoundry.cluster.clients import CatalogClient
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.disk import REPLICAS
-from rbfoundry.net.clients import CatalogClient
 from rbfoundry.net.credentials import AUTHORITY_FILE
 from rbfoundry.net.layout import Layout
 from rbfoundry.net.tokens import Tokens

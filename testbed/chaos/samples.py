@@ -5,6 +5,7 @@ dispute on purpose are in no engineer's answer. The exception is the winner for 
 """
 
 import re
+from base64 import b85encode
 from dataclasses import replace
 from random import Random
 from typing import Any
@@ -191,7 +192,7 @@ def check_question(random: Random, *, sharded: bool) -> api.CheckQuestion:
 def padded_check(random: Random, size: int) -> api.CheckQuestion:
     """A file of about this size that takes seconds to check, so that many of them queue."""
     return api.CheckQuestion(
-        f"{RIGHT}# {random.randbytes(size // 2).hex()}\n", 13, "byzantine:2", reduce="order"
+        f"{RIGHT}# {b85encode(random.randbytes(size * 4 // 5)).decode()}\n", 13, "byzantine:2", reduce="order"
     )
 
 

@@ -13,9 +13,9 @@ from random import Random
 from rbfoundry import api
 from rbfoundry.catalog.commands import GetTotals, Join, ReadVerdicts, SaveVerdicts, ShowKey, Totals
 from rbfoundry.catalog.records import Stamp, VerdictRecord, decode, encode
+from rbfoundry.cluster.clients import CatalogClient
 from rbfoundry.ledger.state import Outcome
 from rbfoundry.net import ledger_wire as wire
-from rbfoundry.net.clients import CatalogClient
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout
 from rbfoundry.net.transport import Unreachable

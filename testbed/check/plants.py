@@ -247,7 +247,7 @@ PLANTS = [
         "effects.setdefault((action, kind,",
         "effects.setdefault((Action.SEND if action is Action.RELAY else action, kind,",
     ),
-    Plant("canonical-keeps-the-stronger-rule", NORMAL, "0) >= test.count for", "99) <= test.count for"),
+    Plant("canonical-keeps-the-stronger-rule", NORMAL, "0) >= t.count for", "99) <= t.count for"),
     Plant(
         "canonical-keeps-the-weaker-test",
         NORMAL,
@@ -291,7 +291,7 @@ PLANTS = [
         "sweep-only-promises",
         SWEEP,
         "never | (answer == NEVER ? asked : 0)",
-        "answer == NEVER ? ~0ull : never",
+        "answer == NEVER ? ~(Wires)0 : never",
     ),
     Plant(
         "sweep-lock-excuses-nothing",
@@ -303,7 +303,9 @@ PLANTS = [
         "sweep-relay-obeys-the-lock", CIRCUIT, "if (rule->action == SEND) circuit->sends", "circuit->sends"
     ),
     Plant("sweep-relay-takes-the-lock", SWEEP, "lock & circuit->sends", "lock"),
-    Plant("sweep-helps-only-sixteen-counters", CIRCUIT, "unsigned __int128 Extra", "uint64_t Extra"),
+    Plant("sweep-helps-only-32-counters", CIRCUIT, "message[index] = 1", "message[index] = index < 32"),
+    Plant("sweep-asks-only-64-wires", SWEEP, "if (asked[first + lane", "if (!first && asked[first + lane"),
+    Plant("sweep-repeats-64-answers", SWEEP, "answers[fate][lane] >> first", "answers[fate][lane]"),
     Plant(
         "sweep-help-is-obliged",
         SWEEP,

@@ -13,7 +13,8 @@ from testbed.ledger.world import World, fixed_book
 TICKS = 150
 
 
-def simulate_strays(seed: int, *, restored: bool) -> None:
+def simulate_strays(seed: int, *, restored: bool) -> int:
+    """Returns how many messages the old machines sent to the running replicas."""
     world = World(seed)
     chance = world.chance
     world.run(30)
@@ -25,6 +26,7 @@ def simulate_strays(seed: int, *, restored: bool) -> None:
     stopped = chance.sample(EVERYONE, chance.randint(0, REPLICAS - QUORUM))
     for index in stopped:
         world.crash(index)
+    sent = 0
     for tick in range(TICKS):
         if tick == TICKS // 2:
             before = len(world.promises.tickets)
@@ -41,6 +43,7 @@ def simulate_strays(seed: int, *, restored: bool) -> None:
                     strays[receiver].receive(message)
                 elif receiver not in indexes:
                     world.deliver(receiver, message)
+                    sent += 1
         world.run(1)
     if world.counts["superseded incarnations"]:
         raise Violation(f"the old machines {sorted(indexes)} took the number of a running replica")
@@ -49,3 +52,4 @@ def simulate_strays(seed: int, *, restored: bool) -> None:
     for index in stopped:
         world.restart(index)
     recover(world)
+    return sent

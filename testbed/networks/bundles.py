@@ -4,8 +4,8 @@ import re
 from functools import cache
 
 from rbfoundry.cli.files import read_plans
-from rbfoundry.cli.proofs import prove_plans
 from rbfoundry.controller.bundle import OriginPlan
+from rbfoundry.controller.proving import prove_plans
 from rbfoundry.core.problem import Problem
 from testbed.networks.known import FOLDER, problem_of
 

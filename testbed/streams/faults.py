@@ -4,6 +4,7 @@ from collections import defaultdict
 from dataclasses import replace
 from itertools import permutations
 
+from rbfoundry.controller.streams import wire
 from testbed.streams.tap import is_data, is_offer, is_vote
 
 
@@ -214,7 +215,17 @@ class Faults:
         """Some members get statuses, but no votes, no offers, or neither."""
         names, kind = {label[0] for label in self._some()}, self.random.choice((is_vote, is_offer, is_data))
         self.world.note(f"{' '.join(sorted(names))} lose each message that {kind.__name__.replace('_', ' ')}")
-        self.world.drop(lambda _, receiver, message: receiver in names and kind(message))
+        models, starved = [terms.faults for terms in self.world.record.certificates.values()], set()
+
+        def is_lost(sender, receiver, message):
+            """Under uniform crash faults a first status has the votes, and cannot end without them."""
+            if receiver in names and kind(message):
+                if is_vote(message) and any(each.uniform and not each.has_liars for each in models):
+                    starved.add((sender, receiver))
+                return True
+            return type(message) is wire.Complete and (sender, receiver) in starved
+
+        self.world.drop(is_lost)
 
     def silence(self):
         """Some links carry nothing in one direction, though their ends do not notice."""

@@ -5,6 +5,7 @@ import sys
 from collections import deque
 
 from testbed.streams.judge.bounds import Idle, judge_idle
+from testbed.streams.resting import REST_SECONDS
 
 _CONTAINERS = dict, list, tuple, set, frozenset, deque
 BEATS = 3
@@ -23,16 +24,31 @@ def memory_of(machine):
 
 
 def idle(world):
-    """For a group at rest. Liars make no more moves, and their puppets go on."""
+    """For a group at rest. Liars make no more moves, and their puppets go on.
+
+    A puppet may hold back what it has signed, so the wait counts from the last event of a liar's name.
+    """
     if any(world[label].is_running for label in world.correct(world.devices) if label not in world.roster):
         return  # A removed member has yet to leave.
     seconds = BEATS * world.limits.timing.heartbeat
-    world.run(seconds)
-    devices = [world[label] for label in world.correct() if world[label].is_running]
-    before = [(device.sent_bytes, device.commits) for device in devices]
-    world.run(seconds)
+    since, deadline = world.now, world.now + REST_SECONDS
+    while True:
+        world.run(max(since + seconds - world.now, 0))
+        devices = [world[label] for label in world.correct() if world[label].is_running]
+        before = [(device.sent_bytes, device.commits) for device in devices]
+        world.run(seconds)
+        last = _last_event_of_a_liar(world, devices)
+        if last <= since or last > deadline:
+            break
+        since = last
     for device, (sent, commits) in zip(devices, before, strict=True):
         rate = (device.sent_bytes - sent) / seconds / device.clock_rate / max(len(device.links), 1)
         judge_idle(
             world.record, device.label, Idle(rate, device.commits - commits, memory_of(device.machine))
         )
+
+
+def _last_event_of_a_liar(world, devices):
+    names = {liar.name for liar in world.liars if liar.label in world.roster}
+    events = (event for device in devices for event in device.folder.log)
+    return max((event.at for event in events if event.origin in names), default=0)

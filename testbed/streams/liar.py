@@ -195,7 +195,14 @@ class Liar(Device):
         )
         for urgent in (False, True):
             counts = wire.Counts(id, urgent, count, count, count, self._proof(id, urgent, count))
-            self.say(names, wire.Mark(origin, urgent, place), counts)
+            self.say(names, self._mark(origin, urgent, place), counts)
+
+    def _mark(self, origin, urgent, place):
+        """Signed by a key of that name, where a pair asks for that and liars have one."""
+        chain, keys = self.world.files.chain, [each.key for each in self.world.liars if each.name == origin]
+        if chain.latest.partner_may_lie and keys:
+            return batches.sign_mark(keys[-1], chain.first.group, origin, urgent, place)
+        return wire.Mark(origin, urgent, place)
 
     def _proof(self, id, urgent, count):
         """The best header that liars can show for a count, where the other member of a pair asks for one."""
@@ -212,7 +219,7 @@ class Liar(Device):
         bundles = tuple(
             (number, bundle.digest) for number, bundle in self.world.bundles.items() if number <= epoch
         )
-        self.say(names, wire.Standing(epoch, 1, bundles, started=True), wire.Complete())
+        self.say(names, wire.Standing(epoch, 1, bundles, started=True, is_witness=True), wire.Complete())
 
     def claim_to_have_drained(self, names):
         for certificate in self.world.files.chain.after(1):

@@ -41,7 +41,7 @@ def boasting(liar, message):
         return wire.Counts(message.stream, message.urgent, count, stable, message.low)
     if type(message) is wire.Standing:
         newest = liar.machine.chain.latest.number
-        return replace(message, entered=newest, closed=newest, started=True)
+        return replace(message, entered=newest, closed=newest, started=True, is_witness=True)
     return message
 
 
@@ -52,7 +52,9 @@ def denying(liar, message):
         return replace(message, digest=bytes(32))
     if type(message) is wire.Standing:
         return replace(message, closed=1)
-    return None if type(message) in (wire.Recalled, wire.HasDrained, wire.Mark, wire.Running) else message
+    return (
+        None if isinstance(message, wire.Recalled | wire.HasDrained | wire.Mark | wire.Running) else message
+    )
 
 
 def two_faced(liar, message):

@@ -19,7 +19,7 @@ def _add(name, case, *patches):
     MUTANTS[name] = Mutant(case, tuple(zip(patches[::3], patches[1::3], patches[2::3], strict=True)))
 
 
-_OPENING, _LISTING, _SIGNING = "opening:Opening.", "listing:Listing.", "signing:Signing."
+_OPENING, _LISTING, _SIGNING = "starting.opening:Opening.", "listing:Listing.", "signing:Signing."
 _VOTING, _VOUCHING, _CONFIRMING = "votes.voting:Voting.", "vouching:Vouching.", "confirming:Confirming."
 _FORGETTING, _PULLING, _CHANGING = "forgetting:Forgetting.", "bodies.pulling:Pulling.", "changing:Changing."
 _CONTEXT = "context:Context."
@@ -47,6 +47,12 @@ _add("1 an empty folder sends at once", "an_empty_folder_sends_only_alarms_until
      _SIGNING + "_may_sign", "self._context.folder.knows_past", "True")
 _add("1 an empty folder does not fetch its past", "an_empty_folder_is_told_of_its_past_and_then_cut_off",
      _OPENING + "_has_past", "", "return True")
+_add("1 a strong set shows a name as new under crash faults",
+     "a_folder_that_only_the_origin_knew_is_not_taken_for_a_new_members",
+     _OPENING + "_learn_past", "any((each.has_liars for each in epochs))", "True")
+_add("1 the first quorum's word on its past is final",
+     "an_empty_folder_is_shown_more_of_its_past_than_an_image_has_told_it",
+     _OPENING + "_has_sent", "", "return True")
 
 _add("2 streams are not checked for signatures", "a_liar_signs_for_a_correct_origin",
      _CONTEXT + "take_stream", "not self.world.verify(", "False and (")
@@ -171,6 +177,18 @@ _add("7 a skip is a receipt", "a_member_that_was_away_misses_only_what_is_old",
      _CONFIRMING + "_failure", "row.place(row.at.judged) < row.lane.mark", "False")
 _add("7 it waits below its mark", "a_member_that_was_away_misses_only_what_is_old",
      _CONFIRMING + "_failure", "row.place(row.at.judged) < row.lane.mark", "False")
+_add("7 a new epoch confirms alone",
+     "a_new_epoch_does_not_confirm_what_a_second_copy_has_outranked_in_the_old",
+     _CONFIRMING + "unheard", "", "return []")
+_add("7 a closing confirms", "a_closing_in_the_files_does_not_confirm_what_a_second_copy_has_outranked",
+     _CONFIRMING + "unheard", "row.stream.epoch < closed", "False")
+_add("7 every epoch must show a closing",
+     "a_batch_of_a_closed_epoch_does_not_wait_for_a_strong_set_of_later_ones",
+     _CONFIRMING + "unheard", "context.epochs[closed]", "context.entered")
+_add("7 attest does not reach back", "attest_confirms_without_the_members_of_an_earlier_epoch",
+     _CONFIRMING + "unheard", "self.is_attested", "False")
+_add("7 attest outlasts its epoch", "attest_ends_with_the_change_that_removes_its_member",
+     "rules:Rules._review", "opening.is_attested", "opening._attested_in > 0")
 _add("7 attest does nothing", "a_restart_beside_two_dead",
      _OPENING + "attest", "", "return")
 
@@ -181,6 +199,8 @@ _add("8 it deletes by its own mark", "a_mark_that_only_one_member_reaches_delete
      "(lambda row, count: min(count, row.lane.mark.slot * (row.lane.mark.order >= order)))(row, ")
 _add("8 marks come before a share", "a_member_that_was_away_misses_only_what_is_old",
      _FORGETTING + "_horizon", "self._context.share", "self._context.share // 2")
+_add("8 each run must send a step before its mark moves", "an_origin_sends_a_little_in_each_of_many_runs",
+     _FORGETTING + "__init__", "", "context.lanes[context.me.name][0].until_marking = context.share // 8")
 _add("8 marks are not echoed", "a_member_skips_during_a_change",
      _FORGETTING + "echo", "", "return")
 _add("8 any one mark is echoed", "liars_cannot_make_a_member_skip",
@@ -188,7 +208,13 @@ _add("8 any one mark is echoed", "liars_cannot_make_a_member_skip",
 _add("8 it skips on an honest set's marks", "a_mark_that_only_one_member_reaches_deletes_nothing",
      _FORGETTING + "old_slots", "reach(QUORUM,", "reach(HONEST,")
 _add("8 it skips what it could fetch", "a_roomy_history_serves_more_than_its_share",
-     _PULLING + "_skip_to", "gap.failures >= _FAILURES_TO_SKIP", "True")
+     _PULLING + "_skip_to", "may_lie and gap.failures >= _FAILURES_TO_SKIP", "True")
+_add("8 it gives up on peers that cannot lie",
+     "a_member_waits_for_peers_that_have_an_old_batch_and_cannot_lie",
+     _PULLING + "_skip_to", "may_lie and ", "")
+_add("8 it skips before a dead connection times out",
+     "a_silent_partner_is_waited_for_until_its_connection_would_have_timed_out",
+     _PULLING + "_give_up_on", "2 * self._patience", "self._patience")
 _add("8 it never skips", "a_member_that_was_away_misses_only_what_is_old",
      _PULLING + "_skip_to", "", "return 0")
 
@@ -214,10 +240,10 @@ _add("9 it exits before others know", "a_removed_member_stays_until_its_signatur
 _add("1 a folder stays known after a closing", "a_closing_does_not_let_an_emptied_member_vote_twice",
      _VOTING + "may_begin", "folder.known[0] < row.stream.epoch", "not folder.known[0]")
 _add("1 a new key has no past", "an_empty_folder_does_not_learn_its_past_from_a_new_device_in_an_old_seat",
-     "opening:open_folder", "joined[key] == min(joined.values())", "True")
+     "starting.opening:open_folder", "joined[key] == min(joined.values())", "True")
 _add("1 a peer's first answer is not caught up with",
      "a_witness_that_answers_last_does_not_let_an_emptied_member_vote_again",
-     "witnesses:Witnesses._lacks", "", "return False")
+     "starting.witnesses:Witnesses._lacks", "", "return False")
 _add("2 streams keep their price", "a_liars_streams_stop_adding_up",
      _LISTING + "_pace", "2 **", "1 **")
 _add("3 only a first batch follows", "an_alarm_follows_what_its_emptied_origin_has_since_delivered",
@@ -245,7 +271,7 @@ _add("an origin's word waits for the next answer", "an_origins_word_outlives_the
      "reading.meetings:Meetings.on_answered", "", "self.review()")
 _add("1 a new connection undoes an answer",
      "an_emptied_member_does_not_wait_again_for_a_peer_that_it_has_caught_up_with",
-     "witnesses:Witnesses.awaited", "in self._shown", "in self.heard")
+     "starting.witnesses:Witnesses.awaited", "in self._shown", "in self.heard")
 _add("4 a blank folder leaves its own slots", "a_copy_finishes_its_own_slot_beside_a_dead_member",
      _VOTING + "may_begin", "not row.stream.mine", "True")
 _add("5 a held batch of an outranked stream is not vouched for",
@@ -257,22 +283,42 @@ _add("5 a removed member vouches only after it has delivered",
 _add("5 a stream ends in an epoch that may be closed", "a_retired_key_and_an_old_image_are_no_quorum",
      _CONTEXT + "has_ended", " and self.entered in self.trusted", "")
 
+_add("an image does not wait for open slots", "an_images_delivery_binds_the_group_once_it_shows_all_as_up",
+     "starting.witnesses:Witnesses._show", "epoch.uniform", "epoch.uniform and self._context.folder.blank")
+_add("health blames a voter for an absent origin",
+     "an_open_slot_of_an_absent_origin_makes_no_other_member_a_fault",
+     "starting.witnesses:Witnesses.open_slots", " & self.blamed()", "")
+_add("health blames a peer for an absent one",
+     "a_batch_that_needs_an_absent_member_does_not_make_its_other_holder_a_fault",
+     "starting.witnesses:Witnesses.blamed", "", "return self.doubted()")
+
 _add("9 it owes what it has on others' word",
      "a_batch_on_the_word_of_a_liar_and_a_dead_origin_does_not_hold_up_a_closing",
      _CHANGING + "_debt", "if row.at.loose", "if False")
 _add("7 a loose count is a receipt", "a_batch_that_nobody_owes_is_not_confirmed",
      _CONTEXT + "backed", "type(said) is LooseCounts", "False")
 
-_add("a pair takes counts without proof", "a_liar_claims_slots_of_its_partner_that_were_never_signed",
+_add("a pair takes counts without proof", "a_liar_adds_slots_to_an_old_stream_of_its_partner",
      "pairs:proven", "not context.entered.partner_may_lie", "True")
 _add("a pair takes any mark", "a_liar_calls_old_what_its_partner_has_just_sent",
      _FORGETTING + "echo", "context.entered.partner_may_lie", "False")
 _add("a pair takes no mark", "an_image_takes_its_own_past_from_a_partner_that_may_lie",
-     "pairs:lost_until", "", "return NOWHERE")
+     "pairs:take_mark", "", "return")
+_add("a pair takes a mark up to a lost batch", "a_liar_calls_old_what_its_partner_has_lost",
+     "pairs:signed_until", "", "return max(lane.marks.values(), default=NOWHERE)")
+_add("anyone signs a mark", "a_liar_signs_a_mark_in_its_partners_name",
+     "pairs:take_mark", "context.chain.name_of(mark.key) == lane.name", "True")
+_add("a retired key signs a mark", "a_liar_passes_on_a_mark_of_its_partners_retired_key",
+     "pairs:take_mark", "is_retired(context, lane, last)", "False")
+_add("a member marks its partner's lane",
+     "an_emptied_member_skips_what_only_its_partner_has_seen_a_share_after",
+     _FORGETTING + "on_vouched", "pairs.is_partners(self._context, lane)", "False")
+_add("a partner need sign no marks", "a_liar_signs_no_marks",
+     _FORGETTING + "has_room", "", "return True")
 _add("a pair takes votes back", "a_liar_hands_its_partner_a_vote_in_a_slot_of_its_own",
      "votes.ballots:Ballots.voter", " and epoch.uniform", "")
 _add("a pair recovers at its partner's pace", "a_liar_never_serves_what_it_has_signed",
-     "recovering:Recovering.advance", "not context.entered.partner_may_lie", "True")
+     "starting.recovering:Recovering.advance", "not context.entered.partner_may_lie", "True")
 _add("a retired key proves a count", "a_liar_passes_on_what_its_partners_retired_key_has_signed",
      "pairs:is_retired", "", "return False")
 _add("a liar keeps its retired key", "a_liar_uses_a_right_that_its_new_key_lacks",
@@ -285,7 +331,19 @@ _add("a partner may retire a key at once", "a_key_is_not_retired_before_the_part
      "pairs:_has_handed_over", "", "return True")
 _add("a member is up before it has retired a key",
      "an_emptied_member_is_not_up_before_it_has_retired_the_replaced_keys",
-     "witnesses:Witnesses.doubted", "", "return self.ahead")
+     "starting.witnesses:Witnesses.doubted", "", "return self.ahead")
+_add("anyone proves a count", "a_liar_proves_its_partners_slots_with_its_own_signature",
+     "pairs:proven", "context.check_header(row, digest, header)", "pass")
+_add("any stream proves a count", "a_liar_proves_its_partners_slots_with_a_header_of_another_stream",
+     "pairs:proven", "(header.stream, header.urgent) != (row.stream.id, row.urgent)", "False")
+_add("a claim outlives its key", "a_liar_serves_what_it_had_claimed_once_its_key_is_retired",
+     "pairs:retire", "proven(context, row, said)", "said")
+_add("a proof outlives its key", "a_liar_claims_again_with_a_proof_from_before_its_key_was_retired",
+     "pairs:proven", "row.at.held if", "most if")
+_add("a partner retires keys unasked", "a_liar_gives_leave_to_retire_keys_of_epochs_to_come",
+     "pairs:retire", " <= link.asked_until", "")
+_add("a key marks later epochs", "a_liar_signs_a_mark_beyond_its_keys_epochs",
+     "pairs:take_mark", "mark.place.order.epoch <= last", "True")
 _add("a pair owes a retired key's batch",
      "an_image_goes_on_after_a_batch_that_its_partner_can_no_longer_take",
      "pairs:is_replaced", "", "return False")

@@ -3,6 +3,7 @@
 No registry is needed: each new environment gets links to the declared dependencies, and to nothing else.
 """
 
+import hashlib
 import shutil
 import subprocess
 import sys
@@ -16,6 +17,8 @@ import pytest
 from packaging.requirements import Requirement
 
 from tests.acceptance.user import User
+
+pytestmark = [pytest.mark.slow, pytest.mark.longest(4)]
 
 CHECKOUT = Path(__file__).parents[2]
 PIP = (sys.executable, "-m", "pip", "--disable-pip-version-check", "--no-cache-dir")
@@ -32,6 +35,16 @@ def copy_sources(folder):
     for path in CHECKOUT.iterdir():
         if path.is_file() and path.name != ".git":
             shutil.copy(path, folder)
+
+
+def files_in(package):
+    """Each with a digest, but for what a build or an import adds, and the formatter's settings."""
+    files = (path for path in package.rglob("*") if path.is_file() and not path.name.startswith("."))
+    return {
+        str(path.relative_to(package)): hashlib.sha256(path.read_bytes()).digest()
+        for path in files
+        if path.suffix not in (".so", ".o", ".pyc")
+    }
 
 
 def from_a_wheel(sources):
@@ -78,7 +91,12 @@ def test_an_installed_copy_finds_proves_saves_and_confirms(package, tmp_path):
     sources, home = tmp_path / "sources", tmp_path / "home"
     home.mkdir()
     copy_sources(sources)
+    expected = files_in(sources / "src/rbfoundry")
     user = User(install(package(sources), tmp_path / "environment"), home)
+    (installed,) = tmp_path.glob("environment/lib/*/site-packages/rbfoundry")
+    assert {Path(path).suffix for path in expected} >= {".shelf", ".dictionary", ".json", ".html", ".c"}
+    assert files_in(installed) == expected
+    assert len(list(installed.rglob("*.so"))) == len(list(installed.rglob("native/build.py"))) > 0
     shutil.rmtree(sources)
 
     request = ("search", "--n", 7, "--fault", "byzantine:2", "--budget", 90, "--workers", 2)

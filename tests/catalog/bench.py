@@ -17,11 +17,11 @@ from rbfoundry.catalog.records import (
 )
 from rbfoundry.catalog.requests.runs import of_protocol
 from rbfoundry.check import check
+from rbfoundry.cluster.messages import SearchOrder
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.parse import parse
 from rbfoundry.ledger.application import Wait
-from rbfoundry.net.messages import SearchOrder
 from rbfoundry.upgrade import UpgradingCatalog
 from rbfoundry.worker.proving import evidence_of
 from testbed.known import source

@@ -5,12 +5,13 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.records import PrepareJob
+from rbfoundry.catalog.records import PrepareJob, Staff
 from rbfoundry.catalog.requests import batches
-from rbfoundry.catalog.requests.origins import prepared_or_refused
+from rbfoundry.catalog.requests.origins import prepared_or_refused, submission
+from rbfoundry.check import build_id
 from rbfoundry.ledger.application import Rejected
 from tests.catalog.bench import evidence
-from tests.coordinator.test_networks import FAULTS, PAIR
+from tests.coordinator.for_networks import FAULTS, PAIR
 
 ADA = api.Engineer("ada")
 OPEN, KNOWN = (api.Question(7, ("byzantine:1",), 200, seconds=seconds) for seconds in (None, 0))
@@ -27,9 +28,12 @@ def preparing(bench):
     return [job for job in bench.jobs if isinstance(job, PrepareJob)]
 
 
-def prepare(bench, job, build="sound"):
+def prepare(bench, job, build=""):
     results = tuple(prepared_or_refused(question) for _, question in job.questions)
-    bench.do(c.SavePrepared(bench.stamp, job.id, results, build=build))
+    results = tuple(
+        replace(one, origins=replace(one.origins, build=build)) if build else one for one in results
+    )
+    bench.do(c.SavePrepared(bench.stamp, job.id, results, build=build or build_id()))
 
 
 def endings(bench, after=""):
@@ -150,14 +154,52 @@ def test_a_cancel_that_overtakes_a_later_part_holds_although_nothing_was_open(be
 
 
 def test_nothing_that_a_withdrawn_build_has_prepared_serves_a_later_question(bench):
-    bench.offer(proof := evidence("bracha"))
-    submit(bench, NETWORK)
-    prepare(bench, *preparing(bench), faulty := proof.verdict.build)
+    submit(bench, NETWORK, IMPOSSIBLE)
+    prepare(bench, *preparing(bench), faulty := "faulty")
     bench.do(c.Withdraw(faulty, "olga"))
-    submit(bench, NETWORK, first=1)
+    submit(bench, NETWORK, first=2)
     (job,) = preparing(bench)
     prepare(bench, job, faulty)
     assert preparing(bench) == [job]
     prepare(bench, job)
-    submit(bench, NETWORK, first=2)
+    submit(bench, NETWORK, first=3)
     assert not preparing(bench)
+
+
+def test_what_another_build_has_prepared_is_prepared_again(bench):
+    submit(bench, NETWORK)
+    prepare(bench, *preparing(bench), "earlier")
+    submit(bench, NETWORK, first=1)
+    assert preparing(bench)
+
+
+def test_a_withdrawal_retracts_the_bounds_and_refusals_that_its_build_worked_out(bench):
+    submit(bench, IMPOSSIBLE, NETWORK)
+    prepare(bench, *preparing(bench), "faulty")
+    bench.do(submission("single", "ada", IMPOSSIBLE))
+    assert endings(bench) == [(0, "impossible")] and all(bench.request("b.1").lower_bounds.values())
+    assert bench.do(c.Withdraw("faulty", "olga")).requests == ("b.0",)
+    assert endings(bench) == [(0, "none-found")] and "withdrawn" in bench.request("b.0").answer.reason
+    assert {*bench.request("b.0").lower_bounds.values(), *bench.request("b.1").lower_bounds.values()} == {0}
+    assert bench.request("single").answer.outcome == "impossible"
+    assert bench.do(c.Withdraw(build_id(), "olga")).requests == ("single",)
+    assert bench.request("single").answer.outcome == "none-found"
+
+
+def test_a_size_is_impossible_only_while_the_theorems_say_so(bench):
+    assert bench.do(c.Submit("r", "ada", OPEN, "a theorem with a slip")).answer.outcome == "none-found"
+
+
+def test_what_a_coordinator_on_a_withdrawn_build_rules_out_is_searched_for(bench):
+    bench.do(c.Withdraw(build_id(), "olga", installed=True))
+    request = bench.do(submission("r", "ada", IMPOSSIBLE))
+    assert not request.closed and len(request.warnings) == len(set(request.warnings))
+    (record,) = (record for page in bench.pages() for record in page.requests.values())
+    assert {origin.lower_bound for origin in record.origins.each} == {0}
+
+
+@pytest.mark.parametrize(("workers", "sizes"), [(2, [4, 4]), (5, [2] * 4), (9, [1] * 8)])
+def test_questions_are_prepared_by_as_many_workers_as_there_are(bench, workers, sizes):
+    bench.do(c.Report(bench.epoch, staff=Staff(workers, workers)))
+    submit(bench, *[NETWORK] * 8)
+    assert [len(job.questions) for job in preparing(bench)] == sizes

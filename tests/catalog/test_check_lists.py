@@ -6,25 +6,9 @@ import pytest
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.records import CheckJob
 from rbfoundry.worker.jobs import _for_caller
 from tests.catalog.bench import Bench, evidence
-
-TEXT = "# protocol decoy\r\n\r\n  protocol my-draft # new\r\non broadcast: deliver\r\n"
-
-
-def submit(bench, name, engineer="ada", text=TEXT):
-    bench.do(c.SubmitCheck(CheckJob(name, engineer, api.CheckQuestion(text, 7, "byzantine:1"))))
-
-
-def ids(bench, engineer=None, before=None, limit=3):
-    query, listed = c.ListChecks(engineer, limit, before), []
-    while True:
-        page = bench.ask(query)
-        listed += (check.id for check in page.checks)
-        if page.next is None:
-            return listed
-        query = c.ListChecks(engineer, limit, page.next)
+from tests.catalog.scenes import ids, submit
 
 
 def test_a_listed_check_has_its_name_and_outcome():

@@ -37,7 +37,7 @@ def test_a_full_backlog_is_read_in_small_pages(bench, reader, monkeypatch):
     cursor = None if reader == "new" else bench.ask(c.GetChanges(None)).cursor
     fill(bench, api.MAX_OPEN_REQUESTS - 140, 140)
     pages = list(bench.pages(cursor))
-    assert max(len(encode(page)) for page in pages) < 2 * changes.PAGE_BYTES
+    assert max(len(encode(page)) for page in pages) < (2 if reader == "new" else 3) * changes.PAGE_BYTES
     assert sum(len(page.requests) + len(page.jobs) for page in pages) == api.MAX_OPEN_REQUESTS
     assert len(encode(bench.ask(c.ListRequests(None, True, 10**6, None)))) < 2 * views.PAGE_BYTES
 

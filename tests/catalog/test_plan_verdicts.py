@@ -1,7 +1,5 @@
 """The ledger holds the verdict of a plan on a network to the same rules as that of a protocol."""
 
-from functools import cache
-
 import pytest
 from msgspec.structs import replace
 
@@ -9,27 +7,18 @@ from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.atlas.preferences import pareto
 from rbfoundry.catalog.records import CheckJob, Indexed, Placed, unpack_body
-from rbfoundry.check import check
 from rbfoundry.coordinator.serving.service import _check_job
 from rbfoundry.core import adversary
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem
-from rbfoundry.language.parse import parse
 from rbfoundry.learner.student import Student
 from rbfoundry.ledger.application import Rejected
 from rbfoundry.worker.jobs import _for_caller, audit_verdict
-from rbfoundry.worker.proving import evidence_of
-from testbed.networks.known import ANSWERS, known_plans, load_plan
+from testbed.networks.known import ANSWERS, load_plan
 from tests.catalog.bench import altered, evidence, rebuilt
+from tests.catalog.plans import PLAN, proved
 
-PLAN = known_plans("triangle-9")[0]
 ADA = api.Engineer("ada")
-
-
-@cache
-def proved(source=PLAN.source, problem=PLAN.problem, note=None):
-    verdict = check(parse(source, problem.adversary), problem.adversary)
-    return evidence_of(source, verdict, note, on=problem)
 
 
 def ask(bench, name="c", source=PLAN.source, problem=PLAN.problem):

@@ -1,13 +1,8 @@
 """A repeated question on a network misses nothing that happened while the first one was open."""
 
-from rbfoundry.catalog import commands as c
-from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
-from rbfoundry.language.parse import parse
-from rbfoundry.language.printer import render
-from testbed.known import source
-from tests.catalog.bench import proved
-from tests.coordinator.test_networks import DEAR, FAULTS, GOOD, LOCAL, LONG, PAIR, Networked, listed, price
+from tests.catalog.scenes import with_the_best_protocol_disputed_meanwhile
+from tests.coordinator.for_networks import DEAR, FAULTS, GOOD, LOCAL, LONG, PAIR, Networked, listed, price
 
 
 def price_of_a_repeat(world):
@@ -25,23 +20,6 @@ def test_a_plan_that_came_meanwhile_under_another_tariff_is_priced():
     assert not world.request("first").closed
     world.run(LONG)
     assert price_of_a_repeat(world) == price(GOOD)
-
-
-def with_the_best_protocol_disputed_meanwhile():
-    """Of two covering protocols, the cheaper one and its plan are disputed. The search then does badly."""
-    world, model = Networked(), Model(8, liars=1)
-    world.offer(proved(GOOD, model))
-    world.offer(proved(DEAR, model))
-    world.search("first")
-    world.search("lookup", seconds=0)
-    assert world.request("first").plans[0].price == price(GOOD)
-    for at in 0, 2:
-        world.do(c.SaveAudit(world.stamp, "background", at, at + 1, (c.Finding(at, flaw="wrong"),)))
-    assert not world.request("first").plans
-    world.run(0)
-    world.find_plan(render(parse(source("bracha"), model)))
-    world.run(LONG)
-    return world
 
 
 def test_the_next_best_protocol_is_priced_if_the_best_was_disputed_meanwhile():

@@ -5,13 +5,7 @@ from rbfoundry.catalog.records import LiveJob
 from rbfoundry.catalog.requests import lifecycle
 from rbfoundry.language.resize import resized
 from tests.catalog.bench import LIAR, committee, evidence, proved
-
-BRACHA = evidence("bracha")
-
-
-def queued(bench):
-    bench.time_up()
-    return {job.key for job in bench.jobs if isinstance(job, LiveJob)}
+from tests.catalog.scenes import BRACHA, queued
 
 
 def test_the_next_winner_is_run_once_the_first_is_disputed(bench, monkeypatch):

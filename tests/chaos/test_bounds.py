@@ -8,6 +8,8 @@ from rbfoundry.core.model import MAX_NODES, Model
 from rbfoundry.language.theorems import impossible_together, lower_bound
 from testbed.chaos.judge.bounds import fewest_messages
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.mark.parametrize("n", [*range(1, 18), MAX_NODES])
 def test_both_tables_give_the_same_bounds(n: int) -> None:

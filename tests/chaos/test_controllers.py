@@ -20,9 +20,12 @@ from testbed.chaos.processes import NotRecovering
 from testbed.ports import reserved_ports
 from tests.chaos.runs import breaches, planted, rbfoundry_command
 
+pytestmark = pytest.mark.slow
+
 BRACHA = Path(__file__).parents[2] / "testbed" / "data" / "protocols" / "bracha.rbp"
 
 
+@pytest.mark.longest(2)
 def test_every_promise_holds_and_the_judge_would_see_each_broken(tmp_path: Path) -> None:
     done = rbfoundry_command(
         "chaos",

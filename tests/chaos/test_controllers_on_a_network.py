@@ -3,9 +3,13 @@
 import json
 from pathlib import Path
 
+import pytest
+
 from testbed.chaos import history as h
 from testbed.networks.bundles import SQUARE, square
 from tests.chaos.runs import rbfoundry_command
+
+pytestmark = [pytest.mark.slow, pytest.mark.longest(6)]
 
 
 def test_every_promise_holds_on_a_network(tmp_path: Path) -> None:

@@ -3,10 +3,13 @@
 import asyncio
 from pathlib import Path
 
+import pytest
 import uvloop
 
 from rbfoundry import api
 from testbed.chaos.rig import COORDINATORS, Rig, running
+
+pytestmark = pytest.mark.slow
 
 BRACHA = (Path(__file__).parents[2] / "testbed" / "data" / "protocols" / "bracha.rbp").read_text()
 

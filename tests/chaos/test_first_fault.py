@@ -9,6 +9,8 @@ from rbfoundry.ledger.health import Health, ReplicaStatus
 from testbed.chaos import faults
 from testbed.chaos.history import HealthCall
 
+pytestmark = pytest.mark.slow
+
 STATES = {"l": "leader", "f": "follower", "u": "unreachable"}
 
 

@@ -13,6 +13,8 @@ from testbed.chaos import history as h
 from testbed.chaos.images import ImageDisk
 from tests.chaos.runs import rbfoundry_command
 
+pytestmark = pytest.mark.slow
+
 RING = Path(__file__).parents[2] / "testbed" / "data" / "protocols" / "ring.rbp"
 
 
@@ -45,6 +47,7 @@ def test_a_full_disk_refuses_a_write_until_it_is_freed(disk: ImageDisk) -> None:
 
 
 @pytest.mark.usefixtures("disk")
+@pytest.mark.longest(5)
 def test_controllers_keep_their_promises_through_power_losses(tmp_path: Path) -> None:
     options = ["--n", 3, "--fault", "crash:1", "--rate", 100, "--images", "--folder", tmp_path / "run"]
     done = rbfoundry_command("chaos", "controllers", RING, *options)

@@ -1,7 +1,11 @@
 """The attacks of a Byzantine member, on machines in one process."""
 
+import pytest
+
 from rbfoundry.live.liar import Liar
 from tests.controller.rules.bench import Bench
+
+pytestmark = pytest.mark.slow
 
 
 def test_a_liar_with_a_new_key_signs_only_in_the_streams_of_that_key():

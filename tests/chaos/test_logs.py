@@ -2,7 +2,11 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 from testbed.chaos.logs import bugs_in
+
+pytestmark = pytest.mark.slow
 
 ROLE = """
 import asyncio, os

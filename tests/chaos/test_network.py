@@ -1,7 +1,11 @@
 import os
 import socket
 
+import pytest
+
 from testbed.chaos.network import LOOPBACK, holder_of
+
+pytestmark = pytest.mark.slow
 
 
 def test_a_caller_is_known_by_its_port() -> None:

@@ -2,9 +2,13 @@
 
 from pathlib import Path
 
+import pytest
+
 from testbed.chaos.history import History, Struck
 from testbed.chaos.partial_cuts import PARTIAL_CUTS
 from tests.chaos.runs import is_partial_cut, only, run_chaos
+
+pytestmark = [pytest.mark.slow, pytest.mark.longest(3)]
 
 
 def test_work_ends_rightly_while_each_cut_holds(tmp_path: Path) -> None:

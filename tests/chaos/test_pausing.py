@@ -9,8 +9,11 @@ import threading
 import time
 
 import psutil
+import pytest
 
 from testbed.chaos.processes import Processes
+
+pytestmark = pytest.mark.slow
 
 # Its child blocks on the named pipe before it executes anything, and meanwhile the parent cannot stop.
 SPAWNING = """

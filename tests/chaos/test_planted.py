@@ -11,6 +11,8 @@ from testbed.chaos.judge.facts import Facts
 from testbed.chaos.judge.findings import Finding
 from tests.chaos.runs import breaches, edited, planted, run_chaos, run_until
 
+pytestmark = [pytest.mark.slow, pytest.mark.longest(8)]
+
 
 class Bug(NamedTuple):
     file: str

@@ -1,8 +1,8 @@
 """One real run with every fault, then the judge on that history with one thing made wrong."""
 
-import gc
 import json
-from collections.abc import Callable, Iterator
+import multiprocessing
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -19,6 +19,8 @@ from testbed.chaos.judge.findings import Finding
 from testbed.chaos.judge.textbook import RIGHT
 from testbed.chaos.partial_cuts import PARTIAL_CUTS
 from tests.chaos.runs import is_partial_cut, rbfoundry_command, run_chaos
+
+pytestmark = pytest.mark.slow
 
 Tamper = Callable[[h.History], None]
 TAMPERS: list[tuple[int, str, Tamper]] = []
@@ -501,32 +503,42 @@ def a_winner_that_is_not_the_preferred_one(history: h.History) -> None:
     change_answer(call, protocols=(*call.got.answer.protocols, better))
 
 
-@pytest.fixture
-def without_collection() -> Iterator[None]:
-    """Looking for cycles among a history's objects takes two thirds of the time to read it."""
-    gc.disable()
-    yield
-    gc.enable()
+_INHERITED: list[h.History] = []
 
 
-@pytest.mark.usefixtures("without_collection")
+def breaches_after(number: int) -> str:
+    """Runs in a new fork for each tamper, so that each spoils its own copy of the history."""
+    (promise, _, tamper), (history,), finding = TAMPERS[number], _INHERITED, Finding("")
+    tamper(history)
+    list(PROMISES.values())[promise - 1](Facts(history), finding)
+    return "\n".join(finding.breaches)
+
+
+def unseen_tampers(history: h.History) -> list[str]:
+    forks = multiprocessing.get_context("fork")
+    with forks.Pool(6, _INHERITED.append, (history,), maxtasksperchild=1) as pool:
+        seen = pool.map(breaches_after, range(len(TAMPERS)), chunksize=1)
+    return [
+        tamper.__name__
+        for (_, symptom, tamper), said in zip(TAMPERS, seen, strict=True)
+        if symptom not in said
+    ]
+
+
+@pytest.mark.longest(1)
 def test_every_promise_holds_and_the_judge_would_see_each_broken(tmp_path: Path) -> None:
     """One test, because a second process of the test runner would have to record the run again."""
     code, report = run_chaos(tmp_path / "run", "--rate", "60", "--workers", "2")
     assert (code, [f for f in report.findings if f.outcome != "held"]) == (0, [])
-    files = [tmp_path / "run" / "history.jsonl", tmp_path / "run" / "faults.jsonl"]
-    struck = h.History.read(files).of(h.Struck)
+    history = h.History.read([tmp_path / "run" / "history.jsonl", tmp_path / "run" / "faults.jsonl"])
+    struck = history.of(h.Struck)
     assert len(struck) > len(LEDGER_FAULTS)
     assert sum(map(is_partial_cut, struck)) == len(PARTIAL_CUTS)
 
     assert {promise for promise, _, _ in TAMPERS} == set(range(1, len(PROMISES) + 1))
-    for promise, symptom, tamper in TAMPERS:
-        history, finding = h.History.read(files), Finding("")
-        tamper(history)
-        list(PROMISES.values())[promise - 1](Facts(history), finding)
-        assert symptom in "\n".join(finding.breaches), tamper.__name__
+    assert unseen_tampers(history) == []
 
-    events = h.History.read(files).events
+    events = history.events
     cut_short = judge(
         h.History([event for event in events if not isinstance(event, h.Ended | h.Stored)][:500])
     )

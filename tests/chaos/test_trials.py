@@ -3,7 +3,11 @@
 import asyncio
 from contextlib import nullcontext
 
+import pytest
+
 from testbed.chaos.cli import trials
+
+pytestmark = pytest.mark.slow
 
 
 def test_a_run_shows_how_much_it_has_recorded(tmp_path, monkeypatch):

@@ -9,14 +9,13 @@ from itertools import islice
 import pytest
 
 from rbfoundry.check import check
-from rbfoundry.check.orders import ORDERS, SWEEPS
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.pairs import listed, pairs_of
 from rbfoundry.core.problem import Problem
 from rbfoundry.core.protocol import mask
 from rbfoundry.core.replay import replay
 from rbfoundry.core.trace import Trace, TraceError
-from rbfoundry.core.verdict import Reason, Verdict
+from rbfoundry.core.verdict import Verdict
 from rbfoundry.explain.story import by_name, story
 from rbfoundry.language.canonical import canonical, key_of
 from rbfoundry.language.parse import parse
@@ -27,29 +26,15 @@ from testbed.networks.bundles import BOTH_WAYS
 from testbed.networks.cuts import hub_and_spurs, link, near_misses, network, ring
 from testbed.networks.known import FOLDER
 from testbed.shard.storm import keyed_storm, storm, totals
+from tests.check.cases import ALONG_A_TREE, ROUND_THE_RING, WAYS, outcomes
 
 FINE_POINTS = [json.loads(line) for line in (FOLDER / "cut-points.jsonl").read_text().splitlines()]
-WAYS = [{"reduce": stage} for stage in list(Reduction)[1:]] + [{"order": one} for one in (*ORDERS, *SWEEPS)]
-ROUND_THE_RING = ["a1", "b1", "d1", "c1"]
-ALONG_A_TREE = """protocol tree
-role b = 1
-role d = 1
-role c = 1
-on broadcast: send A to b+d, deliver
-at b on A from origin: send A to c
-at others on A from all: deliver
-"""
 FLOOD = "protocol flood\non broadcast: send A to all\non A from all: send A to all, deliver"
 DIRECT = "protocol direct\non broadcast: send A to all\non A from origin: deliver"
 
 
 def on_the_ring(*faults, **spans):
     return Problem.on_network(ring(**spans), faults, ROUND_THE_RING)
-
-
-def outcomes(protocol, adversary, ways):
-    verdicts = (check(protocol, adversary, key="none", max_states=20_000, **way) for way in ways)
-    return {verdict.outcome for verdict in verdicts if verdict.reason is not Reason.STATE_LIMIT}
 
 
 def load(case):

@@ -1,10 +1,14 @@
 from collections import Counter
 
+import pytest
+
 from rbfoundry.language.parse import parse
 from testbed.networks.differential import large_walk, routed_walk, signed_walk, walk
 from testbed.networks.known import ANSWERS, COSTS, load_plan
 from testbed.networks.traps import CUT_TRAPS
 from testbed.networks.twin import twin
+
+pytestmark = pytest.mark.slow
 
 
 def test_the_twin_gives_the_known_answers():

@@ -1,6 +1,5 @@
 """Protocols that rest on the origin's signature."""
 
-import json
 import random
 from collections import Counter
 from dataclasses import replace
@@ -22,14 +21,11 @@ from rbfoundry.language.refusal import impossible_plans
 from rbfoundry.language.theorems import impossible_together, lower_bound
 from rbfoundry.proof.prove import check_plan, prove, prove_plan
 from rbfoundry.shard.job import draft_job, open_space
-from testbed.known import DATA
 from testbed.networks.cuts import near_misses, ring
 from testbed.networks.known import problem_of
 from testbed.networks.plans import start
-from tests.check.test_cuts import WAYS, outcomes
+from tests.check.cases import ANSWERS, ONE_LIAR, WAYS, outcomes
 
-ANSWERS = [json.loads(line) for line in (DATA / "signed-answers.jsonl").read_text().splitlines()]
-ONE_LIAR = next(case["source"] for case in ANSWERS if case.get("name") == "one-liar")
 FOUR = Model(4, liars=1)
 
 

@@ -12,6 +12,7 @@ from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
 from rbfoundry.core.verdict import Reason
 from rbfoundry.language.parse import parse
+from rbfoundry.recheck import recheck
 from testbed.check.sharp import SHARP, hard_case
 from testbed.known import load, source
 from testbed.networks.known import FOLDER, problem_of
@@ -53,8 +54,21 @@ def test_fine_points_keep_every_violating_state():
 
 def test_a_protocol_with_too_many_wires_is_still_searched():
     model = Model(32, 1)
-    rings = "".join(f"on WITNESS from 32 of all: relay WITNESS to next {count} of all\n" for count in (1, 2))
+    rings = "".join(f"on WITNESS from 32 of all: relay WITNESS to next {k} of all\n" for k in range(1, 5))
     assert check(parse(source("wrong-one-witness") + rings, model), model, order=SWEEPING).outcome == "failed"
+
+
+def test_a_plan_with_over_64_wires_and_32_sets_of_senders_is_swept():
+    model = Model(13, 2)
+    assert check(parse(hard_case("circulant-n13"), model), model, max_states=1000).outcome == "verified"
+
+
+@pytest.mark.parametrize("line", [160, 305, 335, 370])
+def test_such_a_plan_fails_without_a_rule_that_it_needs(line):
+    model, lines = Model(13, 2), hard_case("circulant-n13").splitlines()
+    text = "\n".join(lines[:line] + lines[line + 1 :])
+    assert recheck(text, 13, 2, 0, False, None).outcome == "failed"
+    assert check(parse(text, model), model, order=SWEEPING).outcome == "failed"
 
 
 def test_a_sweep_that_runs_out_of_batches_closes_nothing():

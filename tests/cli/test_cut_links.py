@@ -5,8 +5,8 @@ import json
 import pytest
 
 from testbed.networks.cuts import chain, hub_and_spurs, link, network, ring
-from tests.check.test_cuts import ALONG_A_TREE, ROUND_THE_RING
-from tests.cli.test_check_plans import run, verdicts
+from tests.check.cases import ALONG_A_TREE, ROUND_THE_RING
+from tests.cli.plans import run, verdicts
 
 STAYS_UP = "Every link between two correct nodes is assumed to stay up"
 

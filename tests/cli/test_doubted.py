@@ -8,12 +8,14 @@ from click.testing import CliRunner
 
 from rbfoundry import api, check, recheck
 from rbfoundry.catalog import commands as c
-from rbfoundry.cli import connect, rollouts
-from rbfoundry.cli.commands import cancel, export
+from rbfoundry.cli import connect
+from rbfoundry.cli.commands.protocols import export
+from rbfoundry.cli.commands.requests import cancel
+from rbfoundry.cli.fleet import rollouts
 from rbfoundry.core.errors import InputError
 from testbed.known import source
 from tests.catalog.bench import LIAR
-from tests.coordinator.test_networks import DEAR, GOOD, LOCAL, UNEVEN, Networked
+from tests.coordinator.for_networks import DEAR, GOOD, LOCAL, UNEVEN, Networked
 
 
 def test_an_answer_that_has_lost_a_plan_is_not_exported(monkeypatch, tmp_path):

@@ -4,8 +4,8 @@ import json
 
 import pytest
 
-from tests.check.test_signed import ANSWERS, ONE_LIAR
-from tests.cli.test_check_plans import run, verdicts
+from tests.check.cases import ANSWERS, ONE_LIAR
+from tests.cli.plans import run, verdicts
 
 FOUR = ("--n", 4, "--fault", "byzantine:1")
 

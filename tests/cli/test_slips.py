@@ -19,9 +19,9 @@ def run(*words):
 
 
 def test_help_lists_every_command():
-    files = Path(commands.__file__).parent.glob("[a-z]*.py")
+    files = Path(commands.__file__).parent.glob("*/[a-z]*.py")
     listed = {line.split()[0] for line in run("--help").stdout.splitlines() if line.startswith("  ")}
-    assert {file.stem.replace("_", "-") for file in files} <= listed
+    assert {file.stem.replace("_", "-") for file in files} == set(cli.list_commands(None)) <= listed
 
 
 @pytest.mark.parametrize("name", cli.list_commands(None))

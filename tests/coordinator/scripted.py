@@ -8,6 +8,8 @@ from rbfoundry.catalog.records import ProveJob, in_order
 from rbfoundry.worker.offload import ChildFailed
 from rbfoundry.worker.plans import listing
 from rbfoundry.worker.pricing import Pricing
+from rbfoundry.worker.races import Races
+from rbfoundry.worker.shelves import HeldShelves
 from rbfoundry.worker.tasks import Task
 from rbfoundry.worker.turns import Slice
 
@@ -26,7 +28,7 @@ class ScriptedTask(Task):
     def __init__(self, world, worker, job):
         self.world, self.worker, self.tally, self.turns = world, worker, Counter(), None
         self._cpu_seconds = self._given = 0.0
-        self.is_saving, self.shelves = False, None
+        self.is_saving, self.shelves, self.races = False, None, Races(HeldShelves())
         super().__init__(job, self, self, world.kept.setdefault(world.stamps[worker], {}))
         self._steps = self.run()
 

@@ -9,12 +9,12 @@ from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.atlas.preferences import beats
 from rbfoundry.catalog.records import CheckJob, LiveJob, PolishJob, ProveJob, ResizeJob, TaskJob
+from rbfoundry.cluster.messages import Find, JobReport, Lead, Orders, Poll, Work, own_to_tell
 from rbfoundry.coordinator.overview import overview
 from rbfoundry.coordinator.scheduler import Scheduler
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.cost import cost
 from rbfoundry.language.parse import parse
-from rbfoundry.net.messages import Find, JobReport, Lead, Orders, Poll, Work, own_to_tell
 from rbfoundry.worker.rewriting import _polish, _resize
 from tests.catalog.bench import LIAR, Bench, proved
 
@@ -80,8 +80,7 @@ class World(Bench):
         if not self.unsaved and self.scheduler.has_news(self.now):
             self.unsaved = self.scheduler.news(self.now)
         if self.unsaved and self.quorum:
-            self.do(self.unsaved)
-            self.scheduler.saved(self.unsaved)
+            self.scheduler.saved(self.unsaved, self.do(self.unsaved))
             self.unsaved = None
         return self.scheduler.is_behind or before != (self.cursor, len(self.done), self.orders)
 

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-RULES = Path(__file__).parents[2] / "examples" / "prometheus" / "alerts.yml"
+from tests.docs.pages import RULES
 
 
 @pytest.mark.skipif(not shutil.which("promtool"), reason="needs promtool")

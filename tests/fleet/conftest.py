@@ -1,6 +1,6 @@
 import pytest
 
-from rbfoundry.cli import inventories
+from rbfoundry.cli.fleet import inventories
 
 
 @pytest.fixture(autouse=True)

@@ -11,8 +11,9 @@ from click.testing import CliRunner
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.cli import fleet_apply, fleet_dossier
-from rbfoundry.cli.commands import fleet
+from rbfoundry.cli.commands.protocols import fleet
+from rbfoundry.cli.fleet import apply as fleet_apply
+from rbfoundry.cli.fleet import dossier as fleet_dossier
 from rbfoundry.cli.main import cli
 from rbfoundry.fleet.rollout import epochs
 from rbfoundry.proof.prove import prove_plan
@@ -115,3 +116,11 @@ def desk(tmp_path, monkeypatch):
     for module, name in (fleet, "connected"), (fleet_apply, "consulted"), (fleet_dossier, "consulted"):
         monkeypatch.setattr(module, name, lambda *_, **__: nullcontext(desk))
     return desk
+
+
+def write(desk, code=0):
+    return desk.run("fleet", "dossier", "fleet.csv", "--rollout", "out", code=code)
+
+
+def check(desk, *options, code=0, key="out/foundry.key.pub"):
+    return desk.run("fleet", "check-dossier", "dossier.html", "--key", key, *options, code=code)

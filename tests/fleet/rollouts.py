@@ -4,17 +4,17 @@ import pytest
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.cli.proofs import prove_plans
 from rbfoundry.controller.bundle import Bundle, Proof
 from rbfoundry.controller.certificates.keyring import Record
 from rbfoundry.controller.certificates.signing_keys import signing_key
+from rbfoundry.controller.proving import prove_plans
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet.answers.results import Result
 from rbfoundry.fleet.inventory.reader import ReadOptions, read_inventory
 from rbfoundry.fleet.rollout import epochs
-from rbfoundry.fleet.rollout.differences import Provers
 from rbfoundry.fleet.rollout.orders import orders_for
 from rbfoundry.fleet.rollout.records import Applied, Stamp
+from rbfoundry.fleet.rollout.trust import Provers
 from rbfoundry.fleet.rollout.writer import Rollout
 from testbed.known import source
 from tests.web.staged import found

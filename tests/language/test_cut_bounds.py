@@ -1,4 +1,4 @@
-"""The theorems where links are cut, against their statements in docs/bounds.md."""
+"""The theorems where links are cut, against their statements in journal/proof/bounds.md."""
 
 import math
 import random

@@ -37,7 +37,7 @@ def test_no_theorem_rules_out_a_verified_plan():
 
 
 class Literal:
-    """Each theorem as docs/bounds.md states it."""
+    """Each theorem as journal/proof/bounds.md states it."""
 
     def __init__(self, problem):
         self.n, self.links = problem.n, problem.network.links

@@ -7,7 +7,7 @@ import click
 import pytest
 
 from rbfoundry.api import Unavailable
-from rbfoundry.cli.commands import up
+from rbfoundry.cli.commands.cluster import up
 
 
 def test_up_names_a_full_disk(tmp_path, monkeypatch):

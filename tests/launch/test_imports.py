@@ -16,7 +16,7 @@ import pytest
 )
 def test_a_role_starts_without_the_modules_that_it_needs_late_or_never(role, spared):
     program = f"""
-import pathlib, sys, rbfoundry.cli.commands.search
+import pathlib, sys, rbfoundry.cli.commands.protocols.search
 from rbfoundry.launch import local, roles
 roles.preload(roles.Role({role!r}), lasting=False)
 roles.live_template()

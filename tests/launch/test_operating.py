@@ -11,12 +11,12 @@ import psutil
 import pytest
 
 from rbfoundry import api
-from rbfoundry.cli.commands.up import _drains_slowly
+from rbfoundry.cli.commands.cluster.up import _drains_slowly
 from rbfoundry.coordinator.serving.service import SMALL_NETWORK_BYTES
 from rbfoundry.launch import local
 from testbed.known import source
-from tests.docs.test_alerts import RULES
-from tests.launch.test_local_cluster import scrape, site, until
+from tests.docs.pages import RULES
+from tests.launch.site import scrape, site, until
 
 __all__ = ["site"]
 

@@ -10,7 +10,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.search.policy.weights import UNTRAINED, Policy, Table, shipped
 from testbed.networks.known import problem_of
 from testbed.networks.topologies import ring
-from tests.launch.test_local_cluster import site, until  # noqa: F401
+from tests.launch.site import site, until  # noqa: F401
 
 
 def learning_of(client):
@@ -47,10 +47,10 @@ def test_searches_teach_the_learner_and_another_cluster_starts_from_its_file(sit
 @pytest.mark.slow
 def test_a_cluster_with_no_shapes_starts_later_searches_from_those_that_it_has_proved(site):  # noqa: F811
     def shapes_after(client, number):
-        network = ring([2 + number % 3, 2 + number // 3 % 3, 3 + number // 9], ["byzantine:1"])
-        origins = network.ranks[:1]
+        network = ring([2 + number % 3, 2 + number // 3 % 3, 3 + number // 9 % 4], ["byzantine:1"])
+        text = network.network_text.replace("price = 10", f"price = {10 + number // 36}")
         client.search(
-            api.Question(faults=network.faults, network=network.network_text, origins=origins, live=False)
+            api.Question(faults=network.faults, network=text, origins=network.ranks[:1], live=False)
         )
         return learning_of(client).shapes
 
@@ -58,6 +58,7 @@ def test_a_cluster_with_no_shapes_starts_later_searches_from_those_that_it_has_p
         first = shapes_after(client, 0)
         assert first.shapes and not first.curve[0].from_shapes
         assert any(shapes_after(client, number).curve[-1].from_shapes for number in range(1, 36))
+        assert any(shapes_after(client, number).curve[0].races for number in range(36, 2000))
         assert not learning_of(client).unused
 
 

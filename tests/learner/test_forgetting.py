@@ -1,54 +1,32 @@
 """A learner that forgets equals one that never knew, and reads again only around what it forgets."""
 
-from functools import cache
 from random import Random
 
 import pytest
 from msgspec.structs import replace
 
 from rbfoundry.catalog import commands as c
+from rbfoundry.cluster.training import Training
 from rbfoundry.learner import chapters, learner, student
 from rbfoundry.learner.process import load_student, save_checkpoint
 from rbfoundry.learner.student import Student
-from rbfoundry.search.plans.shapes.library import Shelf, shipped
-from rbfoundry.search.plans.shapes.ranker import FEATURES
-from rbfoundry.search.plans.shapes.shape import Lesson, Note, unpacked_shape
+from rbfoundry.search.plans.shapes.library import Shelf
 from rbfoundry.search.policy.guard import Finder
 from tests.catalog.bench import Bench, altered, rebuilt
-from tests.catalog.test_plan_verdicts import proved
-from tests.learner.test_learner_feed import caught_up, checkpoint, page, verdicts
-from tests.learner.test_training import HEAD, TUNED, note
+from tests.catalog.plans import proved
+from tests.learner.feeding import HEAD, TUNED, caught_up, checkpoint, note, page, verdicts
+from tests.learner.plans import SHELVES, dispute, plan
 
 CHAPTER, TERM = 8, 32
-SHELVES = "byzantine:1", "byzantine:2"
 
 
 @pytest.fixture(autouse=True)
 def small(monkeypatch):
     monkeypatch.setattr(chapters, "CHAPTER", CHAPTER)
     monkeypatch.setattr(chapters, "MOST_NOTES", 12)
-    monkeypatch.setattr(chapters, "PLANS_IN_A_POINT", 2)
+    monkeypatch.setattr(chapters, "RACES_IN_A_POINT", 2)
     monkeypatch.setattr(student, "TERM", TERM)
     monkeypatch.setattr(learner, "HEADS", (replace(HEAD, round_size=4, request_share=1),))
-
-
-@cache
-def a_plan():
-    return proved(note=b"").verdict
-
-
-def plan(draw, shelf=None, steps=None):
-    """A proven plan under a new key, whose note has a new shape."""
-    shape = unpacked_shape(draw.choice(shipped().shelf(SHELVES[0]).entries).shape)
-    lesson = Lesson(0, tuple(draw.random() for _ in FEATURES), draw.random())
-    own = Note(
-        shelf or draw.choice(SHELVES),
-        replace(shape, slowness=15),
-        b"",
-        (lesson,),
-        steps or draw.randint(1, 99),
-    )
-    return replace(altered(a_plan(), key=draw.randbytes(32).hex()), note=own.to_bytes())
 
 
 def drawn(draw):
@@ -58,12 +36,6 @@ def drawn(draw):
     one, number = altered(draw.choice(verdicts()), key=draw.randbytes(32).hex()), draw.getrandbits(30)
     finder = Finder(number, "a", number % 2 == 0, True).to_bytes()
     return replace(one, note=note(number) if one.outcome == "failed" else finder)
-
-
-def dispute(bench, position):
-    bench.do(
-        c.SaveAudit(bench.stamp, "background", position, position + 1, (c.Finding(position, flaw="no"),))
-    )
 
 
 def all_of(bench, one):
@@ -158,10 +130,12 @@ def test_a_disputed_plan_leaves_no_shape_and_no_lesson():
     assert all_of(bench, one)[1] == before
 
 
-def test_the_curve_follows_the_steps_and_stays_short():
-    draw, bench, one = Random(0), Bench(), Student(None, TUNED)
-    bench.save(*(plan(draw, steps=400 if at < 100 else 50) for at in range(200)))
+@pytest.mark.parametrize("library", [True, False])
+def test_the_curve_follows_the_races_and_stays_short(library):
+    draw, bench, one = Random(0), Bench(), Student(None, Training("tuned", library=library))
+    bench.save(*(plan(draw, races=(-1, 1) * 2 if at < 100 else (2,) * 4) for at in range(200)))
     learning = all_of(bench, one)[0].status.learning
-    curve = learning.shapes.curve
-    assert (curve[0].steps, curve[-1].steps, curve[-1].plans, learning.unused) == (400, 50, 200, 0)
+    first, *_, last = curve = learning.shapes.curve
+    assert first.low < first.times == 1 < first.high and last.low == last.times == last.high == 4
+    assert (last.plans, learning.shapes.shapes, learning.unused) == (200, 200 * library, 0)
     assert 8 <= len(curve) <= chapters.MOST_POINTS

@@ -4,7 +4,6 @@ import asyncio
 import errno
 import os
 import random
-from functools import cache
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -12,53 +11,15 @@ import msgspec
 import pytest
 
 from rbfoundry.catalog import commands as c
-from rbfoundry.check import check
-from rbfoundry.core.model import Model
-from rbfoundry.language.parse import parse
 from rbfoundry.learner import process
 from rbfoundry.learner.process import LearnerProcess, load_student, save_checkpoint
 from rbfoundry.learner.student import Student
 from rbfoundry.search.learning.library import Faults, Library
-from rbfoundry.worker.proving import evidence_of, record_of
 from testbed.records import RECORDS
 from tests.catalog.bench import Bench, altered
+from tests.learner.feeding import caught_up, checkpoint, library_of, page, verdict_on, verdicts
 
 DATA = Path(__file__).parents[1] / "data"
-
-
-def verdict_on(source, model):
-    verdict = check(parse(source, model), model)
-    return (
-        record_of(source, verdict, b"")
-        if verdict.trace is None
-        else evidence_of(source, verdict, b"").verdict
-    )
-
-
-@cache
-def verdicts():
-    """Passes and failures, with different keys."""
-    faults = ("byzantine:1", "byzantine:2", "byzantine:1,crash:1", "crash:2,uniform", "crash:3,uniform")
-    small = [record for record in RECORDS if record.models[0].n <= 9]
-    made = [verdict_on(one.source, Model.parse(one.models[0].n, fault)) for one in small for fault in faults]
-    return list({one.key: one for one in made}.values())[:120]
-
-
-def page(bench, start, limit=16):
-    return bench.ask(c.ReadVerdicts(start, limit, "feed"))
-
-
-def caught_up(bench, student):
-    """Reads as the process does, and returns what it would publish."""
-    student.forget(bench.ask(c.GetDoubts(student.lineage)))
-    while (latest := page(bench, student.position)).start < latest.end:
-        student.read(latest)
-    student.read(latest)
-    return student.snapshot()[1]
-
-
-def checkpoint(student):
-    return student.snapshot()[0]
 
 
 def taught(records):
@@ -69,10 +30,6 @@ def taught(records):
 
 def clean(records):
     return taught(records).snapshot()[1]
-
-
-def library_of(student):
-    return Library.from_bytes(student.snapshot()[1].policy.weights)
 
 
 def test_the_weights_depend_on_how_often_a_verdict_is_counted():

@@ -6,15 +6,15 @@ from types import SimpleNamespace
 
 import pytest
 
+from rbfoundry.cluster.messages import Shelve
+from rbfoundry.cluster.training import Training, short_digest
 from rbfoundry.coordinator.learner_watch import SHELF_BYTES_A_SECOND, LearnerWatch
 from rbfoundry.learner import process
-from rbfoundry.net.messages import Shelve
-from rbfoundry.net.training import Training, short_digest
 from rbfoundry.search.plans.shapes.library import shipped
 from rbfoundry.worker.shelves import HeldShelves
 from tests.catalog.bench import Bench
-from tests.learner.test_forgetting import SHELVES, dispute, plan
-from tests.learner.test_learner_feed import caught_up
+from tests.learner.feeding import caught_up
+from tests.learner.plans import SHELVES, dispute, plan
 
 
 async def test_a_worker_gains_and_loses_the_learners_shapes_and_each_is_sent_once(tmp_path, monkeypatch):

@@ -9,34 +9,22 @@ import pytest
 from msgspec.structs import replace
 
 from rbfoundry.catalog import commands as c
+from rbfoundry.cluster.training import Training
 from rbfoundry.learner import learner, process
 from rbfoundry.learner.learner import Learner
 from rbfoundry.learner.process import LearnerProcess, load_student, save_checkpoint
 from rbfoundry.learner.student import Student
 from rbfoundry.learner.trial import MOST_POINTS, Trial
-from rbfoundry.net.training import Training
 from rbfoundry.search.policy.guard import Finder, Guard
-from rbfoundry.search.policy.head import Fit, Head
-from rbfoundry.search.policy.notes import UNIT, Lesson, Note, Sample
+from rbfoundry.search.policy.notes import Note
 from rbfoundry.search.policy.weights import UNTRAINED, Policy
 from tests.catalog.bench import Bench, altered
-from tests.learner.test_learner_feed import caught_up, checkpoint, library_of, page, verdicts
-
-TUNED = Training("tuned")
-HEAD = Head(name="test", about="nothing", features=8, fit=Fit.VALUE, round_size=16, damping=1)
+from tests.learner.feeding import HEAD, TUNED, caught_up, checkpoint, library_of, note, page, verdicts
 
 
 @pytest.fixture(autouse=True)
 def one_small_head(monkeypatch):
     monkeypatch.setattr(learner, "HEADS", (HEAD,))
-
-
-def note(number, rounds=1000):
-    draw = Random(number)
-    samples = tuple(Sample.of({draw.randrange(8): 1}, draw.random()) for _ in range(2))
-    return Note(
-        "family", str(number), True, 0, 0, 0, 0, (Lesson("test", rounds, (UNIT,), samples),)
-    ).to_bytes()
 
 
 def noted():

@@ -11,10 +11,8 @@ from rbfoundry.live.stage import Stage
 from testbed.known import source
 from testbed.networks.known import problem_of
 from tests.catalog.bench import committee
+from tests.live.cases import SIGNED_BRACHA, SUBTLE, saved
 from tests.live.planted import plant
-from tests.live.test_plans import saved
-from tests.live.test_runs import SUBTLE
-from tests.live.test_signed import SIGNED_BRACHA
 
 DIES = """
 import os, pathlib

@@ -8,8 +8,9 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem
 from rbfoundry.core.protocol import mask
 from rbfoundry.live import OriginPlan, run_plans
-from testbed.networks.known import ANSWERS, FOLDER, load_plan, problem_of
-from tests.cli.test_check_plans import ANSWER, LIAR, MORE, PAIR, PLAN, RANKS, run
+from testbed.networks.known import ANSWERS, load_plan, problem_of
+from tests.cli.plans import ANSWER, LIAR, MORE, PAIR, PLAN, RANKS, run
+from tests.live.cases import saved
 from tests.live.planted import plant
 
 ONLY_LINKS = """
@@ -34,12 +35,6 @@ voting.DisturbedVoting.cast = twice
 def live(folder, *arguments):
     result = run("live", *arguments, "--out", folder, "--json")
     return result.returncode, json.loads(result.stdout or "null"), result.stderr
-
-
-def saved(name):
-    plans = json.loads((FOLDER / f"{name}.json").read_text())["plans"]
-    prices = {plan["origin"]: plan["price"] for plan in plans}
-    return [OriginPlan(tuple(plan["ranks"]), plan["source"]) for plan in plans], prices
 
 
 @pytest.mark.parametrize("name", ["ring-15", "dual-hub-16", "triangle-9"])

@@ -21,6 +21,7 @@ from rbfoundry.live import LocalHost, hints, prune_runs, run_live, run_live_asyn
 from rbfoundry.live.remote import RemoteHost, serve_host
 from rbfoundry.system import timeouts
 from testbed.known import source
+from tests.live.cases import SUBTLE
 from tests.live.planted import plant
 
 WRONG = [
@@ -81,16 +82,6 @@ def test_the_drills_catch_an_exact_threshold_the_same_way_every_time(tmp_path, n
     first, second = (run_live(source(name), model, folder=tmp_path / run, blind=True) for run in "ab")
     assert first.findings == second.findings
     assert first.reason.startswith("in drill")
-
-
-SUBTLE = """protocol subtle
-on broadcast: send A to others, deliver
-at others on A from origin: send B to others, send D to others
-at others on B from 7 of others: deliver, send C to others
-at others on C from 7 of others: send D to others
-at others on D from 2 of others: send D to others
-at others on D from 7 of others: deliver
-"""
 
 
 @pytest.mark.parametrize("first_look", [hints.FIRST_LOOK_STATES, 0])
@@ -284,7 +275,7 @@ def test_the_audit_catches_a_runtime_that(tmp_path, monkeypatch, bug):
     ("code", "seconds", "reason"),
     [
         (
-            "from rbfoundry.controller.streams.recovering import Recovering\n"
+            "from rbfoundry.controller.streams.starting.recovering import Recovering\n"
             "Recovering.advance = lambda *_: False\n",
             120,
             "still had work to do",

@@ -1,17 +1,14 @@
 """Live runs check an origin's signature if its protocol relies on it, and only then."""
 
-import re
-
 import pytest
 
 from rbfoundry.core.model import Model
 from rbfoundry.live import OriginPlan, run_live, run_plans
-from testbed.known import source
 from testbed.networks.known import load_plan
-from tests.check.test_signed import ANSWERS, ONE_LIAR
+from tests.check.cases import ANSWERS, ONE_LIAR
+from tests.live.cases import SIGNED_BRACHA
 from tests.live.planted import plant
 
-SIGNED_BRACHA = re.sub("(?m)^protocol .*", "\\g<0>\nsigned", source("bracha"))
 CHECKS_NOTHING = """
 from rbfoundry.controller.streams.context import Context
 Context.check_header = lambda *_: None

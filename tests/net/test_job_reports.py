@@ -1,6 +1,6 @@
 """What an engineer is shown of a job's report."""
 
-from rbfoundry.net.messages import JobReport
+from rbfoundry.cluster.messages import JobReport
 
 
 def test_a_check_that_waits_for_shards_has_states_and_seconds_too():

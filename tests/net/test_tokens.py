@@ -7,7 +7,7 @@ import pytest
 
 from rbfoundry.access import endpoints, recall, remember
 from rbfoundry.api import Engineer, Unauthorized
-from rbfoundry.cli.commands.token import command
+from rbfoundry.cli.commands.cluster.token import command
 from rbfoundry.client import Client
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.storage.folder import new_origin, write_name

@@ -10,6 +10,8 @@ from rbfoundry.recheck.reader import Faults
 from testbed import cyclic, per_node
 from testbed.known import ANSWERS, source
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture(params=[cnf.MOST_IN_PAIRS, 0], ids=["in pairs", "in binary"])
 def either_order(request, monkeypatch):

@@ -9,6 +9,8 @@ from rbfoundry.core.model import Model
 from testbed.differential import NAMED_SWEEPS, Case, Limits, compare, make_cases, shortfalls
 from testbed.near_misses import second_opinion
 
+pytestmark = pytest.mark.slow
+
 LIMITS = Limits(full=30_000, exhaustive=5_000)
 
 

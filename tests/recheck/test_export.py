@@ -16,7 +16,7 @@ import tree_sitter_tlaplus
 from click.testing import CliRunner
 
 from rbfoundry import api
-from rbfoundry.cli.commands import export as export_command
+from rbfoundry.cli.commands.protocols import export as export_command
 from rbfoundry.cli.main import cli
 from rbfoundry.core.caveats import RELIES_ON_SIGNATURES
 from rbfoundry.core.model import Model
@@ -34,6 +34,8 @@ from testbed.model_checkers import tlc
 from testbed.near_misses import ACKED_RING, COMMITTEE
 from testbed.networks import known as networks
 from testbed.networks.cuts import ring
+
+pytestmark = pytest.mark.slow
 
 PASSED, VIOLATED, NO_ANSWER = 0, 10, 20
 BRACHA = [str(DATA / "protocols" / "bracha.rbp"), "--n", "4", "--fault", "byzantine:1"]

@@ -1,6 +1,5 @@
 """The policy's weights, notes and trainer, on heads whose right weights are known."""
 
-import hashlib
 from random import Random
 
 import pytest
@@ -10,14 +9,13 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem
 from rbfoundry.search.policy.families import threshold_family
 from rbfoundry.search.policy.guide import Guide
-from rbfoundry.search.policy.head import Fit, Head
+from rbfoundry.search.policy.head import Head
 from rbfoundry.search.policy.notes import NOTE_BYTES, Note, Sample
 from rbfoundry.search.policy.training import Folded, Trainer
 from rbfoundry.search.policy.weights import HEADS, ONE, UNTRAINED, Policy, Table, shipped
 
 TRUTH = (1.0, -2.0, 0.0, 0.5)
-VALUE = Head("value", 4, Fit.VALUE, contexts=2, centred=True, round_size=2000, damping=1)
-GAIN = replace(VALUE, name="gain", fit=Fit.GAIN)
+GAIN = Head("gain", 4, contexts=2, round_size=2000, damping=1)
 
 
 def notes_for(head, count, policy=UNTRAINED, requests=1000):
@@ -40,18 +38,16 @@ def trained(head, notes):
     return trainer, [trainer.fold(note) for note in notes]
 
 
-@pytest.mark.parametrize(("head", "times"), [(VALUE, 1), (GAIN, 2)])
-def test_two_rounds_find_the_weights_for_each_context(head, times):
-    trainer, results = trained(head, notes_for(head, 40))
+def test_two_rounds_find_the_weights_for_each_context():
+    trainer, results = trained(GAIN, notes_for(GAIN, 40))
     assert results == ([Folded.LEARNED] * 19 + [Folded.CLOSED]) * 2
     guide = Guide("some", 0, Policy.from_bytes(trainer.policy().to_bytes()))
-    assert guide.weights(head, (1, 1)) / times == pytest.approx(TRUTH, abs=0.3)
-    assert guide.weights(head, (1, -1)) == pytest.approx([0] * 4, abs=0.3)
+    assert guide.weights(GAIN, (1, 1)) / 2 == pytest.approx(TRUTH, abs=0.3)
+    assert guide.weights(GAIN, (1, -1)) == pytest.approx([0] * 4, abs=0.3)
 
 
 def test_the_same_notes_give_the_same_bytes_on_every_machine():
-    policies = b"".join(trained(head, notes_for(head, 40))[0].policy().to_bytes() for head in (VALUE, GAIN))
-    assert hashlib.sha256(policies).hexdigest()[:16] == "6972f7b89ba30b95"
+    assert trained(GAIN, notes_for(GAIN, 40))[0].policy().version == "db63c1fce06a37b5"
 
 
 def test_a_restart_after_every_note_changes_nothing():
@@ -65,26 +61,31 @@ def test_a_restart_after_every_note_changes_nothing():
 
 
 def test_notes_from_old_weights_teach_nothing():
-    trainer, _ = trained(VALUE, notes_for(VALUE, 40))
+    trainer, _ = trained(GAIN, notes_for(GAIN, 40))
     before = trainer.checkpoint()
-    assert trainer.fold(notes_for(VALUE, 1)[0]) is Folded.STALE
+    assert trainer.fold(notes_for(GAIN, 1)[0]) is Folded.STALE
     assert trainer.checkpoint() == before
-    assert trainer.fold(notes_for(VALUE, 1, trainer.policy())[0]) is Folded.LEARNED
+    assert trainer.fold(notes_for(GAIN, 1, trainer.policy())[0]) is Folded.LEARNED
 
 
 def test_a_note_that_closes_one_head_and_feeds_another_counts_as_closing():
-    guide, heads = Guide("some", 0, UNTRAINED), [VALUE, replace(GAIN, round_size=1, request_share=1)]
+    guide, heads = (
+        Guide("some", 0, UNTRAINED),
+        [GAIN, replace(GAIN, name="other", round_size=1, request_share=1)],
+    )
     guide.period = 1
     for head in heads:
         guide.record(head, (1, 1), Sample.of({0: 1}, 1))
     assert Trainer(UNTRAINED, heads).fold(*guide.notes(1)) is Folded.CLOSED
 
 
-def test_a_head_that_has_settled_takes_smaller_steps():
-    head = replace(GAIN, settling=10)
-    trainer = Trainer(start := Policy({"gain": Table(20, (0,) * 8)}), [head])
-    assert [trainer.fold(note) for note in notes_for(head, 20, start)][-1] is Folded.CLOSED
-    assert 4 * Guide("some", 0, trainer.policy()).weights(head, (1, 1)) == pytest.approx(TRUTH, abs=0.1)
+def test_a_policy_with_tables_of_other_heads_is_trained_and_restored_without_them():
+    trainer = Trainer(Policy({"gain": Table(0, (ONE,) * 10), "gone": Table(3, (ONE,))}), [GAIN])
+    assert [trainer.fold(note) for note in notes_for(GAIN, 20)][-1] is Folded.CLOSED
+    assert (
+        Trainer.restore(trainer.checkpoint(), [GAIN]).policy()
+        == trained(GAIN, notes_for(GAIN, 20))[0].policy()
+    )
 
 
 def test_no_flood_of_notes_takes_a_mature_table_far_or_wears_it_away():
@@ -102,15 +103,14 @@ def test_no_flood_of_notes_takes_a_mature_table_far_or_wears_it_away():
 
 
 def test_one_request_cannot_fill_a_round():
-    trainer, results = trained(VALUE, notes_for(VALUE, 40, requests=1))
+    trainer, results = trained(GAIN, notes_for(GAIN, 40, requests=1))
     assert results[-1] is Folded.UNUSED
-    assert trainer.progress() == {"value": (0, VALUE.request_share)}
+    assert trainer.progress() == {"gain": (0, GAIN.request_share)}
 
 
-@pytest.mark.parametrize("head", [VALUE, GAIN])
-def test_damaged_notes_never_stop_the_trainer(head):
-    random, trainer, results = Random(2), Trainer(UNTRAINED, [head]), set()
-    for note in map(bytearray, notes_for(head, 150)):
+def test_damaged_notes_never_stop_the_trainer():
+    random, trainer, results = Random(2), Trainer(UNTRAINED, [GAIN]), set()
+    for note in map(bytearray, notes_for(GAIN, 150)):
         for _ in range(random.randint(1, 3)):
             note[random.randrange(len(note))] = random.randrange(256)
         before = trainer.checkpoint()
@@ -124,7 +124,7 @@ def test_a_full_note_holds_an_even_draw_of_the_samples():
     guide = Guide("some", 0, UNTRAINED)
     guide.period = 0.5
     for number in range(10_000):
-        guide.record(VALUE, (1, 1), Sample.of({0: 0.5, 1: 2, 2: 3}, number / 100))
+        guide.record(GAIN, (1, 1), Sample.of({0: 0.5, 1: 2, 2: 3}, number / 100))
     assert not guide.notes(0.4)
     (data,) = guide.notes(0.6)
     note = Note.from_bytes(data)
@@ -135,9 +135,9 @@ def test_a_full_note_holds_an_even_draw_of_the_samples():
 
 
 def test_a_family_that_is_switched_off_is_searched_untrained():
-    policy = Policy({"value": Table(1, (99,) * 8)}, switched_off=("some",))
-    assert not Guide("some", 0, policy).weights(VALUE, (1, 1)).any()
-    assert Guide("other", 0, policy).weights(VALUE, (1, 1)).all()
+    policy = Policy({"gain": Table(1, (99,) * 8)}, switched_off=("some",))
+    assert not Guide("some", 0, policy).weights(GAIN, (1, 1)).any()
+    assert Guide("other", 0, policy).weights(GAIN, (1, 1)).all()
 
 
 def test_each_shipped_table_fits_a_head():

@@ -22,13 +22,11 @@ from rbfoundry.search.nodes.walk import Group, Walk
 from rbfoundry.search.plans.referee import PlanReferee
 from rbfoundry.search.searcher import Searcher
 from testbed.networks.known import FIGURES, problem_of
-from tests.check.test_signed import ONE_LIAR
+from tests.check.cases import ONE_LIAR
+from tests.search.annealing import anneal, assert_proven, solvable
+from tests.search.for_sizes import STARTS, finds, proved_by, two_rounds
+from tests.search.on_networks import patient_check, plans_of, proven_charges, searching, until
 from tests.search.support import first_found
-from tests.search.test_annealer import anneal, assert_proven, patient_check, solvable
-from tests.search.test_committees import plans_of, proven_charges
-from tests.search.test_crowds import finds
-from tests.search.test_nets import STARTS, proved_by, two_rounds
-from tests.search.test_plans import searching, until
 
 WITH_LIARS = [start for start in STARTS if "byzantine" in start[1]]
 

@@ -2,6 +2,7 @@
 
 import copy
 import random
+from collections import Counter
 from functools import cache, partial
 
 import pytest
@@ -9,20 +10,29 @@ from msgspec.structs import replace
 
 from rbfoundry.core.verdict import Outcome, Reason
 from rbfoundry.language.parse import parse
+from rbfoundry.shard import parking
 from rbfoundry.shard.frontier import Frontier
 from rbfoundry.shard.holding import Holding
 from rbfoundry.shard.job import draft_job
 from rbfoundry.shard.messages import Batch, Piece
 from rbfoundry.shard.partition import Partition
-from rbfoundry.shard.streams import Streams
+from rbfoundry.shard.streams import START, Streams
 from testbed.known import source
 from testbed.shard.damage import DAMAGE
 from testbed.shard.mortal import counted, keep_killing, restart_all
 from testbed.shard.simulator import SAVING_OFTEN, TIMING, World
 from testbed.shard.spaces import GRAPH, RARE, TREE, job_of, key_of, map_of
-from tests.shard.test_keeping_on import run_until
-from tests.shard.test_planted import WORKERS, Aim, assert_caught, assert_fails_with_a_trace, waiting_for
-from tests.shard.test_simulation import alone, assert_like_one_process, half_way
+from tests.shard.runs import (
+    WORKERS,
+    Aim,
+    alone,
+    assert_caught,
+    assert_fails_with_a_trace,
+    assert_like_one_process,
+    half_way,
+    run_until,
+    waiting_for,
+)
 
 THIN = job_of(source("bracha"), 9, "byzantine:2", "order")
 THICK = job_of(source("bracha"), 5, "byzantine:1", "placements")
@@ -70,12 +80,91 @@ def test_under_a_fifth_is_expanded_again_after_all_workers_restart(job, gap):
     assert world.expanded < 1.2 * accounts.states
 
 
+def test_a_backup_that_is_some_saves_behind_costs_no_whole_pass(monkeypatch):
+    def lose_pieces(sender, address, message):
+        is_piece = isinstance(message, Batch) and isinstance(message.parcel, Piece)
+        return [] if is_piece and sender == "worker-0" and granted is not None else [message]
+
+    def noting(streams, *asked):
+        pairs = grant(streams, *asked)
+        if granted is not None:
+            granted.extend(pairs["marks"][:, 0])
+        return pairs
+
+    def lag():
+        nonlocal granted
+        granted = []
+        world.after(5 * SAVING_OFTEN.save, lambda: world.kill("worker-0"))
+
+    (accounts, _), granted, grant = calm(THICK), None, Streams.grant
+    world = long_check(THICK, intercept=lose_pieces)
+    monkeypatch.setattr(Streams, "grant", noting)
+    world.when(lambda: world.stored > 0.8 * accounts.states, lag)
+    assert world.run().accounts == accounts
+    assert granted and START not in granted
+
+
+def test_one_pass_serves_all_the_adopters_of_a_lost_shard(monkeypatch):
+    def noting(partition, most, router):
+        start = partition.streams.next_debt()[1].start
+        done = repay(partition, most, router)
+        repaid.update((partition, at) for at in range(start, start + done))
+        return done
+
+    def strike():
+        monkeypatch.setattr(Partition, "repay", noting)
+        world.kill("worker-0"), world.pause("worker-1", TIMING.silence / 2)
+
+    (accounts, _), repaid, repay = calm(THICK), Counter(), Partition.repay
+    world = long_check(THICK)
+    world.when(lambda: world.stored > 0.5 * accounts.states, strike)
+    assert world.run().accounts == accounts
+    assert set(repaid.values()) == {1}
+
+
+@pytest.mark.parametrize("room", [parking.MOST_BYTES, 2000])
+def test_what_is_expanded_while_a_range_is_away_is_not_expanded_again_if_it_fits(room, monkeypatch):
+    def strike():
+        for address in "worker-0", "worker-1":
+            world.kill(address), world.after(seconds / 4, partial(world.restart, address))
+
+    accounts, seconds = calm(THICK)
+    monkeypatch.setattr(parking, "MOST_BYTES", room)
+    world = long_check(THICK)
+    world.when(lambda: world.stored > 0.5 * accounts.states, strike)
+    assert world.run().accounts == accounts
+    assert (world.expanded < 1.1 * accounts.states) == (room > 2000)
+
+
 def test_a_check_that_began_again_on_a_new_machine_goes_back_to_its_checkpoints():
     accounts, _ = calm(THICK)
     world = restart_all(long_check(THICK), 0.9 * accounts.states, gap=2 * TIMING.gather)
     world.when(lambda: len(world.hosts) < 4, lambda: world.replace("worker-0"))
     assert world.run().accounts == accounts
     assert world.expanded < 1.2 * accounts.states
+
+
+@pytest.mark.parametrize("with_workers", [False, True])
+def test_a_range_without_a_checkpoint_does_not_wait_afresh_for_each_director(with_workers):
+    def replace_director():
+        world.kill(world.director_address)
+        for address in world.addresses * with_workers:
+            world.restart(address)
+        world.start_director()
+        world.after(seconds / 4, replace_director)
+
+    def strike():
+        for address in world.addresses:
+            world.disk(address).remove("0.head")
+            world.restart(address)
+        replace_director()
+
+    accounts, seconds = calm(THICK)
+    world = long_check(THICK)
+    world.when(lambda: world.stored > 0.9 * accounts.states, strike)
+    while world.director.ending is None and world.now < 12 * seconds:
+        world.step()
+    assert world.director.ending == accounts
 
 
 def test_a_worker_that_joins_gets_its_share_of_ranges_with_thick_borders():

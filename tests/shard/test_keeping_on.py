@@ -15,7 +15,7 @@ from testbed.known import source
 from testbed.shard.simulator import TIMING, World
 from testbed.shard.spaces import GRAPH, RARE, TREE
 from testbed.shard.storm import keyed_storm, storm
-from tests.shard.test_simulation import alone, assert_like_one_process, half_way
+from tests.shard.runs import alone, assert_like_one_process, half_way, run_until
 
 
 def lone_shard(n, fault, reduce, max_bytes):
@@ -24,12 +24,6 @@ def lone_shard(n, fault, reduce, max_bytes):
     one = shard.Shard.within(max_bytes, "check", 1, space, Timing())
     one.follow(first_plan(Epoch(1), [Member(1, "here")], Split()), 0)
     return one.holding
-
-
-def run_until(world, seconds):
-    end = world.now + seconds
-    while world.now < end:
-        world.step()
 
 
 def work(held):

@@ -16,93 +16,19 @@ from rbfoundry.core.verdict import Outcome, Reason
 from rbfoundry.shard.holding import Holding
 from rbfoundry.shard.messages import Assign, Batch, Poll, Report
 from rbfoundry.shard.partition import Partition
-from rbfoundry.shard.router import LABEL_BYTES
 from rbfoundry.shard.shard import Shard
 from rbfoundry.shard.streams import Streams
 from testbed.shard.simulator import World
 from testbed.shard.spaces import RARE, key_of, map_of, split
+from tests.shard.runs import Aim, assert_caught, assert_fails_with_a_trace, frontiers, waiting_for
 
-WORKERS = 5
+pytestmark = pytest.mark.slow
 
 
 @pytest.fixture(params=list(product(RARE, range(3), ["whole", "keyed"])), ids=str)
 def aim(request):
     name, seed, key = request.param
     return Aim(RARE[name], seed, key_of(RARE[name]) if key == "keyed" else b"")
-
-
-class Aim:
-    """Under a key only some states travel, so `target` is one that always does. `inner` may be any."""
-
-    def __init__(self, job, seed, key):
-        self.job, self.seed, self.key = job, seed, key
-        self.map = map_of(job)
-        gates = [gate for gate in self.map.gates() if gate not in self.map.initial]
-        deep_gates = [gate for gate in gates if self.always_travels(gate)][-3:]
-        self.target = deep_gates[seed % len(deep_gates)]
-        self.inner = gates[-3:][seed % len(gates[-3:])]
-
-    def always_travels(self, state):
-        mask = int.from_bytes(self.key) if self.key else -1
-        families = [(parent, kin) for parent, kin in self.map.successors.items() if state in kin]
-        return all(
-            any((int.from_bytes(parent) ^ int.from_bytes(child)) & mask for child in kin)
-            for parent, kin in families
-        )
-
-    def world(self, **planted):
-        return World(self.job, WORKERS, self.seed, slice_states=16, key=self.key, **planted)
-
-    def records(self, batch):
-        return [(r[:LABEL_BYTES], r[LABEL_BYTES:]) for r in split(batch, LABEL_BYTES + self.map.width)]
-
-    def hits(self, batch):
-        return isinstance(batch, bytes) and any(state == self.target for _, state in self.records(batch))
-
-    def partition_of(self, holding):
-        """The partition that has the target in its frontier."""
-        for partition in holding.partitions.values():
-            partition.notice(partition.arrivals)
-            waiting = [
-                partition.store.states(at.start, at.stop) for f in frontiers(partition) for at in f.intervals
-            ]
-            if self.target in split(b"".join(waiting), self.map.width):
-                return partition
-        return None
-
-    def waits_in(self, holding):
-        return self.partition_of(holding) is not None
-
-    def holder(self, world):
-        """The worker that has the target in its frontier."""
-        return next((at for at, shard in world.shards.items() if self.waits_in(shard.holding)), None)
-
-
-def frontiers(partition):
-    return partition.arrivals, partition.interior
-
-
-def assert_caught(world):
-    verdict = world.run()
-    assert verdict.reason is Reason.UNBALANCED, verdict.detail
-    assert verdict.outcome is Outcome.INCONCLUSIVE
-    assert "range" in verdict.detail or "placements" in verdict.detail
-
-
-def assert_fails_with_a_trace(world):
-    verdict = world.run()
-    assert verdict.outcome is Outcome.FAILED, verdict.detail
-    assert verdict.trace.steps
-
-
-def waiting_for(aim, is_struck):
-    """A shard that leaves the target in its frontier until the test has struck."""
-
-    class Waiting(Shard):
-        def work(self, now):
-            return [] if not is_struck() and aim.waits_in(self.holding) else super().work(now)
-
-    return Waiting
 
 
 def strike_at_target(aim, strike, **planted):
@@ -210,9 +136,21 @@ def test_a_placement_that_is_never_generated(aim):
     assert "placements" in verdict.detail
 
 
+SAVES = pytest.mark.parametrize("saves", [False, True], ids=["unsaved", "saved"])
+
+
+def assert_caught_or_mended(world):
+    """A checkpoint may hold what the planted bug loses. The violation must then be found."""
+    if world.saves and world.run().outcome is Outcome.FAILED:
+        assert_fails_with_a_trace(world)
+    else:
+        assert_caught(world)
+
+
+@SAVES
 @pytest.mark.parametrize("reset", ["nothing", "the lost ranges", "every counter"])
 @pytest.mark.parametrize("change", ["lost", "moved"])
-def test_a_recovery_that_resets_counters_instead_of_regenerating(aim, reset, change):
+def test_a_recovery_that_resets_counters_instead_of_regenerating(aim, reset, change, saves):
     class Resetting(Holding):
         def assign(self, plan):
             super().assign(plan)
@@ -228,7 +166,7 @@ def test_a_recovery_that_resets_counters_instead_of_regenerating(aim, reset, cha
                     partition.store.native.counters = ffi.new("Counters *")[0]
 
     strike = World.kill if change == "lost" else partial(move_the_target, aim)
-    assert_caught(strike_at_target(aim, strike, holding_class=Resetting, saves=False))
+    assert_caught_or_mended(strike_at_target(aim, strike, holding_class=Resetting, saves=saves))
 
 
 def grant_without_debt(streams, targets, asked, border):
@@ -250,9 +188,10 @@ def test_a_moved_range_that_held_the_way_to_the_violation(aim):
     assert_fails_with_a_trace(strike_at_target(aim, partial(move_the_target, aim)))
 
 
-def test_a_border_that_is_not_remembered(aim, monkeypatch):
+@SAVES
+def test_a_border_that_is_not_remembered(aim, monkeypatch, saves):
     monkeypatch.setattr(Partition, "_add_to_border", lambda *_: None)
-    assert_caught(strike_at_target(aim, World.kill, saves=False))
+    assert_caught_or_mended(strike_at_target(aim, World.kill, saves=saves))
 
 
 def test_a_successor_dropped_inside_its_range(aim):
@@ -348,7 +287,8 @@ def test_late_messages_from_an_old_epoch(aim):
     assert_fails_with_a_trace(world)
 
 
-def test_a_shard_that_takes_an_old_epochs_batch_in_place_of_a_new_one(aim):
+@SAVES
+def test_a_shard_that_takes_an_old_epochs_batch_in_place_of_a_new_one(aim, saves):
     class Confused(Shard):
         """It counts what the heirs send as a repeat of what the fenced shard sent."""
 
@@ -359,9 +299,9 @@ def test_a_shard_that_takes_an_old_epochs_batch_in_place_of_a_new_one(aim):
         def work(self, now):
             return [] if not self._fenced and aim.waits_in(self.holding) else super().work(now)
 
-    world = aim.world(shard_class=Confused, saves=False)
+    world = aim.world(shard_class=Confused, saves=saves)
     world.when(lambda: aim.holder(world), lambda: world.kill(aim.holder(world)))
-    assert_caught(world)
+    assert_caught_or_mended(world)
 
 
 @pytest.mark.parametrize("where", ["on the way", "in the store"])

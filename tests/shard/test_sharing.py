@@ -19,7 +19,7 @@ from testbed.known import source
 from testbed.shard.simulator import TIMING, Relaying, World
 from testbed.shard.spaces import GRAPH, TREE, job_of, key_of, split_for
 from testbed.shard.storm import keyed_storm, storm
-from tests.shard.test_simulation import alone, assert_like_one_process, half_way
+from tests.shard.runs import alone, assert_like_one_process, half_way
 
 LARGER = job_of(source("bracha"), 10, "byzantine:2", "order")
 

@@ -7,7 +7,7 @@ import pytest
 from rbfoundry.check.store import NO_MEMORY
 from testbed.shard.simulator import World
 from testbed.shard.spaces import GRAPH
-from tests.shard.test_simulation import SPACES, assert_like_one_process, half_way
+from tests.shard.runs import SPACES, assert_like_one_process, half_way
 
 
 def starve(world, addresses):

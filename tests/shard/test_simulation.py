@@ -1,40 +1,23 @@
 """The production machines under the seeded simulator."""
 
-from functools import cache
-
 import pytest
 from msgspec.structs import replace
 
-from rbfoundry.check import check
 from rbfoundry.core.verdict import Outcome, Reason
 from rbfoundry.language.parse import parse
 from rbfoundry.shard.director import Director
 from rbfoundry.shard.job import draft_job
 from rbfoundry.shard.messages import Batch
 from testbed.known import ANSWERS, load, source
+from testbed.shard.mortal import counted
 from testbed.shard.simulator import TIMING, World
-from testbed.shard.spaces import GRAPH, RARE, TREE, map_of
-from testbed.shard.storm import duel, keyed_storm, storm, totals
+from testbed.shard.spaces import GRAPH, RARE, TREE
+from testbed.shard.storm import duel, keyed_storm, storm
+from tests.shard.runs import SPACES, alone, assert_like_one_process, half_way
 
-SPACES = pytest.mark.parametrize("job", [TREE, GRAPH], ids=["tree", "graph"])
+pytestmark = pytest.mark.slow
+
 STORMS = pytest.mark.parametrize("weather", [storm, keyed_storm])
-
-
-@cache
-def alone(job):
-    return check(parse(job.source, job.model), job.model, reduce=job.reduce)
-
-
-def assert_like_one_process(world):
-    verdict = world.run()
-    assert verdict.outcome is Outcome.VERIFIED, verdict.detail
-    assert verdict.states == len(map_of(world.job).successors)
-    assert totals(verdict.accounts) == totals(alone(world.job).accounts)
-    return verdict
-
-
-def half_way(world, action):
-    world.when(lambda: world.stored > alone(world.job).states // 2, action)
 
 
 @SPACES
@@ -238,14 +221,15 @@ def test_a_second_check_waits_for_the_first():
 
 
 def test_a_forsaken_shard_rests_and_is_then_dropped():
-    world = World(GRAPH, 2, slice_states=1)
+    world = counted(GRAPH, 2, slice_states=1)
     world.after(0.1, lambda: world.kill(world.director_address))
-    stored_at = {}
+    stored_at, expanded_at = {}, {}
     for seconds in (3 * TIMING.silence, TIMING.abandon, TIMING.abandon + 1):
         while world.now < seconds:
             world.step()
-        stored_at[seconds] = world.stored
-    assert 0 < stored_at[3 * TIMING.silence] == stored_at[TIMING.abandon] < alone(GRAPH).states
+        stored_at[seconds], expanded_at[seconds] = world.stored, world.expanded
+    assert 0 < expanded_at[3 * TIMING.silence] == expanded_at[TIMING.abandon]
+    assert 0 < stored_at[3 * TIMING.silence] <= stored_at[TIMING.abandon] < alone(GRAPH).states
     assert not world.shards
 
 

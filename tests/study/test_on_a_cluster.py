@@ -18,12 +18,11 @@ from xlsxwriter import Workbook
 
 from testbed.ports import reserved_ports
 from testbed.rollout import all_to_all, confirm_groups, started
-from tests.docs.test_manual import blocks
-from tests.study.test_variants import ring
-from tests.study.workbooks import EXAMPLES, assert_proven, write_csv
+from tests.docs.pages import blocks
+from tests.study.workbooks import EXAMPLES, assert_proven, ring, write_csv
+from tests.web.browsing import download
 from tests.web.conftest import browser, page  # noqa: F401
-from tests.web.test_console_plans import download
-from tests.web.test_real_cluster import cluster  # noqa: F401
+from tests.web.real import cluster  # noqa: F401
 
 NODES = [f"s{site}n{at}" for site in range(3) for at in range(2)]
 HOSTILE = "=<img src=x>"
@@ -89,7 +88,7 @@ def test_the_manual(cluster, page, tmp_path):  # noqa: F811
     run = subprocess.run(
         ["bash", "-euc", script], cwd=tmp_path, env=cluster.env, capture_output=True, text=True
     )
-    assert run.returncode == 0 and "8 of 8 groups have a confirmed" in run.stdout, run.stdout + run.stderr
+    assert run.returncode == 0 and "8 of 8 groups have a tested" in run.stdout, run.stdout + run.stderr
     page.goto((tmp_path / "change.html").as_uri())
     expect(page.locator(".sheet")).to_have_count(8)
     page.locator("h2, details").evaluate_all("parts => parts.forEach((part) => part.remove())")

@@ -9,13 +9,12 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.core.errors import InputError
-from rbfoundry.fleet.inventory.link_tables import Link
+from rbfoundry.fleet.inventory.networks.link_tables import Link
 from rbfoundry.language.offered import UselessError, plans_from
 from rbfoundry.proof.prove import prove_plan
 from rbfoundry.study.review import costs_in
 from rbfoundry.study.running import Study
-from tests.study.test_variants import ring
-from tests.study.workbooks import assert_proven
+from tests.study.workbooks import assert_proven, ring
 
 
 def flooding(problem, copies):

@@ -10,15 +10,15 @@ from msgspec.structs import replace
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.network_file import parse_network
 from rbfoundry.fleet.inventory.kinds import failure_kind, fault_models
-from rbfoundry.fleet.inventory.link_tables import Link
-from rbfoundry.fleet.inventory.links import network_text
+from rbfoundry.fleet.inventory.networks.link_tables import Link
+from rbfoundry.fleet.inventory.networks.links import network_text
 from rbfoundry.language.milder import covers
 from rbfoundry.language.refusal import impossible_plans
 from rbfoundry.study import pruning
 from rbfoundry.study.designs import Add, Design, changed, variant_of
 from rbfoundry.study.sent import StudyQuestion, designs_of
 from rbfoundry.study.what_ifs import USUAL, read_what_if, variants_of
-from tests.study.workbooks import designs
+from tests.study.workbooks import designs, ring
 
 REGION = designs()
 
@@ -32,15 +32,6 @@ def one(group, text):
 def link(variant, node, other):
     network = parse_network(variant.design.network)
     return network.links[network.nodes.index(node)][network.nodes.index(other)]
-
-
-def ring(sizes, faults, closed=True, prefix="s"):
-    sites = [f"{prefix}{at}" for at in range(len(sizes))]
-    pairs = zip(sites, sites[1:] + sites[:1] * closed, strict=False)
-    links = ", ".join(f"{{ between = {list(pair)}, price = 10, delay = 5 }}" for pair in pairs)
-    nodes = (f"{site} = {[f'{site}n{at}' for at in range(n)]}" for site, n in zip(sites, sizes, strict=True))
-    text = f"lan = {{ price = 1, delay = 1 }}\nlinks = [{links}]\n[sites]\n" + "\n".join(nodes)
-    return Design("ring", text, tuple(faults.split(" or ")))
 
 
 def test_a_bought_link_replaces_the_route_and_adds_its_rent():

@@ -37,3 +37,12 @@ def assert_proven(row):
         assert charges.delay <= (design["max_delay"] or charges.delay)
     is_whole = row["verdict"] in ("found", "over-budget")
     assert is_whole == ([plan["ranks"][0] for plan in row["plans"]] == list(problem.ranks))
+
+
+def ring(sizes, faults, closed=True, prefix="s"):
+    sites = [f"{prefix}{at}" for at in range(len(sizes))]
+    pairs = zip(sites, sites[1:] + sites[:1] * closed, strict=False)
+    links = ", ".join(f"{{ between = {list(pair)}, price = 10, delay = 5 }}" for pair in pairs)
+    nodes = (f"{site} = {[f'{site}n{at}' for at in range(n)]}" for site, n in zip(sites, sizes, strict=True))
+    text = f"lan = {{ price = 1, delay = 1 }}\nlinks = [{links}]\n[sites]\n" + "\n".join(nodes)
+    return Design("ring", text, tuple(faults.split(" or ")))

@@ -1,11 +1,9 @@
 """A pool gives each caller its own result, and leaves nothing behind whatever becomes of its processes."""
 
 import asyncio
-import gc
 import os
 import random
 import signal
-import socket
 import subprocess
 import sys
 import time
@@ -23,7 +21,7 @@ BUSY_ROLE = """
 import asyncio, os
 from rbfoundry.coordinator.serving.computing import Computing
 from rbfoundry.replica import intake
-from tests.ledger.test_vetting import Measuring
+from tests.system.pooled import Measuring, vetted
 
 async def main():
     intake.BUSY_BYTES = -1
@@ -35,12 +33,12 @@ asyncio.run(main())
 """
 USES = {
     "coordinator": "await coordinator.run('call', os.getpid)",
-    "replica": "(await replica.vet(bytes(999), bulk=True)).answer.split()[1]",
+    "replica": "(await vetted(replica, bytes(999), True)).answer.split()[1]",
 }
 HALF_A_REPLY = """
 import asyncio
 from rbfoundry.system.pools import Pool, PoolFailed
-from tests.system.test_pools import die_inside_a_reply
+from tests.system.pooled import die_inside_a_reply
 
 async def main():
     try:
@@ -51,12 +49,6 @@ async def main():
 
 raise SystemExit(asyncio.run(main()))
 """
-
-
-def die_inside_a_reply():
-    (caller,) = (one for one in gc.get_objects() if type(one) is socket.socket)
-    caller.sendall(pools._framed(bytes(1000))[:500])
-    os.kill(os.getpid(), signal.SIGKILL)
 
 
 def test_a_process_exits_though_one_of_its_pool_died_inside_a_reply():

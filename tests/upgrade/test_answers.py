@@ -14,11 +14,11 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import Lease, Stamp, decode, encode
-from rbfoundry.language.theorems import impossible_together
 from rbfoundry.ledger.disk import Entry
 from rbfoundry.ledger.state import Command, State
 from rbfoundry.upgrade import UpgradingCatalog
 from testbed.upgrade.record_answers import DATA, answer, ledgers
+from tests.upgrade.recorded import is_settled_by_the_upgrade
 
 NEVER_REWRITTEN = b"v/", b"k/", b"recheck/", b"text/", b"live/", b"alarm/", b"dispute/", b"check/"
 
@@ -26,16 +26,6 @@ NEVER_REWRITTEN = b"v/", b"k/", b"recheck/", b"text/", b"live/", b"alarm/", b"di
 @cache
 def recorded() -> dict[str, list[tuple[bytes, bytes]]]:
     return msgspec.msgpack.decode(lzma.decompress((DATA / "answers-0.7.0.xz").read_bytes()))
-
-
-def is_settled_by_the_upgrade(then: api.Request) -> bool:
-    """An open request that a theorem or a refusal answers. Release 0.7.0 closed it at its first command."""
-    question = then.question
-    if then.closed or question.is_on_network:
-        return bool(question.refusal) and not then.closed
-    return bool(
-        question.refusal or impossible_together(question.models(), question.budget, question.max_steps)
-    )
 
 
 def same_request(now: api.Request, then: api.Request) -> bool:

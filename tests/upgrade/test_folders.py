@@ -11,7 +11,6 @@ import asyncio
 import random
 import shutil
 import tarfile
-from pathlib import Path
 
 import msgspec
 import pytest
@@ -21,12 +20,12 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import AnyJob, Leader, LiveJob, ReproveJob, Stamp, decode, encode
+from rbfoundry.cluster.clients import CatalogClient
 from rbfoundry.ledger.disk import DiskUnusable
 from rbfoundry.ledger.storage.folder import FORMAT_VERSION, read_label
 from rbfoundry.ledger.storage.restore import restore
 from rbfoundry.ledger.storage.volume import Volume
 from rbfoundry.net import ledger_wire
-from rbfoundry.net.clients import CatalogClient
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout
 from rbfoundry.net.transport import Refused
@@ -36,9 +35,8 @@ from rbfoundry.upgrade.earlier import rows
 from rbfoundry.upgrade.earlier.rows import StoredJob
 from testbed.ledger.rig import ALL, Rig
 from tests.catalog.bench import altered, proved
-from tests.upgrade.test_replay import unpacked, without_new_fields
+from tests.upgrade.recorded import DATA, unpacked, without_new_fields
 
-DATA = Path(__file__).parents[1] / "data"
 WRITER = Stamp("worker", "first-life", 1)
 
 

@@ -16,37 +16,9 @@ from rbfoundry.ledger.state import Outcome, State
 from rbfoundry.upgrade import UpgradingCatalog
 from testbed.ledger.memory import MemoryTable
 from testbed.upgrade import record_answers
-from tests.upgrade.test_answers import is_settled_by_the_upgrade
+from tests.upgrade.recorded import is_settled_by_the_upgrade, unpacked, without_new_fields
 
-REWORDED = {
-    "ledger holds no proven protocol within these bounds": "atlas held no protocol within these limits",
-    "the nearest known takes": "the atlas's nearest takes",
-}
 """A `reason` is not stored, but put into words at each read."""
-
-
-def reworded(then: str) -> str:
-    for old, new in REWORDED.items():
-        then = then.replace(old, new)
-    return then
-
-
-def unpacked(stored: bytes) -> object:
-    try:
-        return msgspec.msgpack.decode(stored[1:]) if stored[:1] == b"\x01" else stored
-    except msgspec.DecodeError:
-        return stored
-
-
-def without_new_fields(now: object, then: object, is_record: bool = False) -> object:
-    """A record may have gained fields at its end. A list must be as long as it was."""
-    if isinstance(now, dict) and isinstance(then, dict):
-        return {key: without_new_fields(now[key], then[key]) for key in now if key in then}
-    if isinstance(now, list) and isinstance(then, list):
-        if is_record or len(set(map(type, then))) > 1:
-            now = now[: len(then)]
-        return [*map(without_new_fields, now, then), *now[len(then) :]]
-    return then if isinstance(then, str) and now == reworded(then) else now
 
 
 def acknowledged(outcome: Outcome) -> list[dict]:

@@ -14,11 +14,10 @@ from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import MOST_STEPS, Aim, ReproveJob
 from rbfoundry.worker.pricing import Pricing
 from testbed.upgrade.record_answers import DATA
-from tests.catalog import test_check_lists
 from tests.catalog.bench import LIAR, Bench, committee, proved
-from tests.catalog.test_runs import BRACHA, queued
-from tests.coordinator.test_networks import GOOD, Networked, everywhere, price
-from tests.coordinator.test_what_falls import dispute
+from tests.catalog.scenes import BRACHA, ids, queued, submit
+from tests.coordinator.for_networks import GOOD, Networked, everywhere, price
+from tests.coordinator.for_sizes import dispute
 
 KEY = BRACHA.verdict.key
 
@@ -93,10 +92,10 @@ def test_a_file_that_was_only_checked_is_named_where_it_beats_a_new_answer():
 
 
 def test_checks_that_had_no_number_are_listed_last():
-    test_check_lists.submit(bench := upgraded("checks"), "new")
-    assert test_check_lists.ids(bench) == ["new", "y", "x", "a", "b", "c"]
-    assert test_check_lists.ids(bench, "bob") == ["x", "b", "c"]
-    assert test_check_lists.ids(bench, before="a") == ["b", "c"]
+    submit(bench := upgraded("checks"), "new")
+    assert ids(bench) == ["new", "y", "x", "a", "b", "c"]
+    assert ids(bench, "bob") == ["x", "b", "c"]
+    assert ids(bench, before="a") == ["b", "c"]
     assert [check.submitted for check in bench.ask(c.ListChecks("bob", 9, None)).checks] == [1.0, None, None]
 
 

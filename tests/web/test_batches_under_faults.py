@@ -7,7 +7,7 @@ import psutil
 
 from rbfoundry import api
 from rbfoundry.client import Client
-from tests.web.test_real_cluster import Cluster
+from tests.web.real import Cluster
 
 NETWORK = """lan = {{ price = 1, delay = 1 }}
 links = [{{ between = ["a", "b"], price = {}, delay = 5 }}]

@@ -9,9 +9,9 @@ from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from testbed.known import source
 from tests.catalog.bench import committee
-from tests.coordinator.test_networks import GOOD, LOCAL, PAIR, Networked, price
+from tests.coordinator.for_networks import GOOD, LOCAL, PAIR, Networked, price
+from tests.web.browsing import ask, console, go, save  # noqa: F401
 from tests.web.staged import found
-from tests.web.test_console_truth import ask, console, go, save  # noqa: F401
 
 
 def choose(console, label, file):  # noqa: F811

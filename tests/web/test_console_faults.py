@@ -11,17 +11,17 @@ from playwright.sync_api import expect
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
+from rbfoundry.cluster.clients import CatalogClient
+from rbfoundry.coordinator.timing import LEASE
 from rbfoundry.launch import local
-from rbfoundry.net.clients import CatalogClient
 from rbfoundry.net.credentials import Credentials, Role, ensure_credentials
 from rbfoundry.net.layout import Address, Layout
-from rbfoundry.net.timing import LEASE
 from testbed.known import source
 from tests.catalog.bench import altered, evidence
-from tests.launch.test_local_cluster import site, until  # noqa: F401
+from tests.launch.site import site, until  # noqa: F401
+from tests.web.browsing import ask
+from tests.web.real import cluster  # noqa: F401
 from tests.web.staged import TOKEN, serving
-from tests.web.test_console_truth import ask
-from tests.web.test_real_cluster import cluster  # noqa: F401
 
 
 def opened(page, address, token, path="requests"):

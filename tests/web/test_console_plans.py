@@ -8,7 +8,8 @@ import pytest
 from playwright.sync_api import expect
 
 from rbfoundry import api
-from tests.web.test_real_cluster import cluster  # noqa: F401
+from tests.web.browsing import download
+from tests.web.real import cluster  # noqa: F401
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
 FAULTS = ("byzantine:1",)
@@ -58,13 +59,6 @@ def go(cluster, page):  # noqa: F811
         return page.locator("#page")
 
     return opened
-
-
-def download(link, folder):
-    with link.page.expect_download() as started:
-        link.click()
-    started.value.save_as(path := folder / started.value.suggested_filename)
-    return path
 
 
 def check(shown, text, network):

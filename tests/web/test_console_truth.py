@@ -1,4 +1,5 @@
 """In a real browser: the console says what is true now, and keeps what was typed."""
+# ruff: noqa: F811
 
 import pytest
 from playwright.sync_api import expect
@@ -6,29 +7,15 @@ from playwright.sync_api import expect
 from rbfoundry import api
 from rbfoundry.core.errors import InputError
 from testbed.known import source
+from tests.web.browsing import (
+    ask,
+    console,  # noqa: F401
+    go,
+    save,
+)
 from tests.web.staged import TOKEN, found
 
 BARRED = "every worker runs a withdrawn build"
-
-
-@pytest.fixture
-def console(page, address):
-    page.goto(f"http://{address}/#token={TOKEN}")
-    expect(page.get_by_role("heading", name="New request")).to_be_visible()
-    return page
-
-
-def go(console, path):
-    console.evaluate("path => location.hash = `#/${path}`", path)
-    return console.locator("#page")
-
-
-def save(service, name, question, state="done", **fields):
-    service.saved[name] = api.Request(name, "engineer", question, state, 0.0, **fields)
-
-
-def ask(console):
-    console.get_by_role("button", name="Find protocols").click()
 
 
 def test_a_protocol_that_takes_too_many_steps_is_not_called_the_cheapest(console, service):

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from rbfoundry import api
-from rbfoundry.cli.commands.status import command
+from rbfoundry.cli.commands.cluster.status import command
 from rbfoundry.client import Client
 from tests.web.staged import TOKEN
 
@@ -31,7 +31,9 @@ LEARNING = api.Learning(
         api.CurvePoint(88, api.Advantage(200, 28.4, 4.0, 203.0)),
         api.CurvePoint(90, api.Advantage(3)),
     ),
-    shapes=api.Shapes(60, 55, (api.ShapesPoint(25, 410, 0.4), api.ShapesPoint(60, 95, 0.92))),
+    shapes=api.Shapes(
+        60, 55, (api.ShapesPoint(25, 0.4, 25, 1.1, 0.8, 1.5), api.ShapesPoint(60, 0.92, 26, 2.5, 1.9, 3.3))
+    ),
 )
 
 
@@ -64,7 +66,7 @@ def test_the_console_draws_the_curve_and_follows_the_learner(page, address, stag
     slow, quick = page.locator("#shapes circle").evaluate_all(
         "marks => marks.map(mark => mark.cy.baseVal.value)"
     )
-    assert 0 < slow < quick
+    assert 0 < quick < slow
     for learning, words in (
         (replace(LEARNING, curve=(), families=()), "There is no curve until"),
         (replace(LEARNING, start="none"), "nothing is learned"),
@@ -81,11 +83,11 @@ def test_status_and_the_client_give_the_same_curve(address, stage):
         json.loads(status(address, "--json"))["learner"]["learning"]["curve"][1]["advantage"]["times"] == 1.4
     )
     assert "0.9, 1.4, now 28.40 (4.00 to 203.00)" in (brief := status(address))
-    assert "55 from 60 plans; steps to a plan: 410, 95" in brief
+    assert "55 from 60 plans; speed-up 1.1, now 2.50 (1.90 to 3.30)" in brief
     assert "the policy is off for <b>network</b>" in brief
     assert all(
         words in status(address, "--learning")
-        for words in ("1.40 (0.86 to 2.30)", "25% full", "92%", "too few")
+        for words in ("1.40 (0.86 to 2.30)", "25% full", "92%", "1.10 (0.80 to 1.50)", "too few")
     )
     stage(None)
     assert "not heard from" in status(address, "--learning")

@@ -1,8 +1,6 @@
 """Plans on networks, through the commands, the client and the console of a real cluster."""
 
 import json
-import os
-import signal
 from concurrent.futures import ThreadPoolExecutor
 
 from msgspec.structs import replace
@@ -17,22 +15,13 @@ from rbfoundry.language.parse import parse
 from rbfoundry.language.tariff import undelayed
 from rbfoundry.proof.prove import prove_plan
 from testbed.networks.known import ANSWERS, COSTS, FOLDER, known_plans, load_plan, problem_of
-from tests.launch.test_local_cluster import site, until  # noqa: F401
-from tests.web.test_real_cluster import cluster  # noqa: F401
-
-NAIVE = "protocol naive\non broadcast: send A to all\non A from origin: deliver\n"
-
-
-def on(name):
-    return "--network", FOLDER / f"{name}.toml", *(f"--fault={fault}" for fault in problem_of(name).faults)
-
-
-def kill_with_the_leaders(site, client, worker):  # noqa: F811
-    status = client.status()
-    leader = next(number for number, one in enumerate(status.replicas, 1) if one.leader)
-    active = next(number for number, one in enumerate(status.coordinators, 1) if one.state == "active")
-    for name in (worker.replace("local", "worker"), f"replica-{leader}", f"coordinator-{active}"):
-        os.kill(site.pid(name), signal.SIGKILL)
+from tests.launch.site import site, until  # noqa: F401
+from tests.web.real import (
+    NAIVE,
+    cluster,  # noqa: F401
+    kill_with_the_leaders,
+    on,
+)
 
 
 def test_saved_plans_are_checked_listed_shown_and_exported(cluster, tmp_path):  # noqa: F811
@@ -51,6 +40,19 @@ def test_saved_plans_are_checked_listed_shown_and_exported(cluster, tmp_path):  
     assert (tmp_path / "out/network.toml").read_text() == problem_of("triangle-9").network_text
     assert json.loads((tmp_path / "out/verdict.json").read_text())["price"] == there[0]["price"]
     assert json.loads((tmp_path / "out/ledger.json").read_text())["report"]["key"] == key
+
+
+def test_the_atlas_lists_a_network_whose_links_can_be_cut(cluster, tmp_path):  # noqa: F811
+    (network := tmp_path / "pair.toml").write_text(
+        "lan = { price = 1, delay = 1 }\n"
+        'links = [{ between = ["a", "b"], price = 9, delay = 2, circuits = 2 }]\n'
+        '[sites]\na = ["a1", "a2"]\nb = ["b1", "b2"]\n'
+    )
+    cluster.call("search", "--network", network, "--fault", "crash:1,cut:1", "--first")
+    assert "crash:1,cut:1" in cluster.call("atlas")
+    (listed,) = cluster.json("atlas", "--fault", "crash:1,cut:1")["networks"]
+    assert listed["faults"] == ["crash:1,cut:1"]
+    assert "expected" in cluster.call("atlas", "--fault", "crush:1", code=2)
 
 
 def test_a_failed_plan_is_told_with_the_nodes_names(cluster, tmp_path):  # noqa: F811

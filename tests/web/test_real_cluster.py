@@ -1,4 +1,5 @@
 """Commands, client, console and the manual's examples against one real cluster."""
+# ruff: noqa: F811
 
 import csv
 import json
@@ -10,7 +11,6 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import openpyxl
 import psutil
@@ -24,45 +24,14 @@ from rbfoundry.core.model import Model
 from rbfoundry.proof.prove import prove
 from rbfoundry.web import routes, studies
 from testbed.known import source
+from tests.web.real import (
+    ROOT,
+    Cluster,
+    cluster,  # noqa: F401
+)
 from tests.web.staged import HOSTILE
 
-ROOT = Path(__file__).parents[2]
 HOPELESS = ("--n", "10", "--fault", "byzantine:2", "--budget", "45", "--time", "600")
-
-
-class Cluster:
-    def __init__(self, folder):
-        self.folder = folder
-        self.env = os.environ | {
-            "XDG_CONFIG_HOME": str(folder / "config"),
-            "PATH": f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}",
-        }
-
-    def run(self, *arguments, code=0, **options):
-        result = subprocess.run(
-            ["rbfoundry", *map(str, arguments)], env=self.env, capture_output=True, text=True, **options
-        )
-        assert result.returncode == code, result.stdout + result.stderr
-        return result.stdout if code not in (1, 2) else result.stderr
-
-    def call(self, *arguments, code=0):
-        return self.run(*arguments, "--cluster", self.address, code=code)
-
-    def json(self, *arguments, code=0):
-        return json.loads(self.call(*arguments, "--json", code=code))
-
-
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    cluster = Cluster(tmp_path_factory.mktemp("cluster"))
-    data = cluster.folder / "data"
-    try:
-        up = json.loads(cluster.run("up", "--data", data, "--workers", 2, "--port", 0, "--json"))
-        cluster.address, cluster.addresses, cluster.token = up["address"], up["addresses"], up["token"]
-        with Client(up["addresses"], up["token"]) as cluster.client:
-            yield cluster
-    finally:
-        cluster.run("down", "--data", data)
 
 
 def test_an_answer_is_proven_under_each_model_and_run_live(cluster):

@@ -13,9 +13,9 @@ from rbfoundry.core.model import Model
 from rbfoundry.language.parse import is_signed
 from rbfoundry.proof.prove import prove, prove_plan
 from testbed.networks.known import problem_of
-from tests.check.test_signed import ONE_LIAR
-from tests.launch.test_local_cluster import until
-from tests.web.test_real_cluster import cluster  # noqa: F401
+from tests.check.cases import ONE_LIAR
+from tests.launch.site import until
+from tests.web.real import cluster  # noqa: F401
 
 PAIR = problem_of("pair-8")
 OFFERED = (api.OfferedProtocol(ONE_LIAR, n=7),)

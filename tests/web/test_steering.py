@@ -10,12 +10,14 @@ from playwright.sync_api import expect
 from rbfoundry import api
 from testbed.known import source
 from tests.catalog.bench import committee
-from tests.coordinator.test_networks import PAIR
-from tests.launch.test_local_cluster import site, until  # noqa: F401
-from tests.web.test_plans_on_a_cluster import NAIVE, kill_with_the_leaders, on
-from tests.web.test_real_cluster import (
+from tests.coordinator.for_networks import PAIR
+from tests.launch.site import site, until  # noqa: F401
+from tests.web.real import (
+    NAIVE,
     ROOT,
     cluster,  # noqa: F401
+    kill_with_the_leaders,
+    on,
 )
 
 FILES = {

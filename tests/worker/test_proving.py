@@ -14,12 +14,12 @@ from rbfoundry.catalog.records import ResizeJob, unpack_verdict
 from rbfoundry.catalog.verdicts.admission import require_sound
 from rbfoundry.check import check
 from rbfoundry.check.store import NO_MEMORY
+from rbfoundry.cluster.messages import CountHosts, JobOrder
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
 from rbfoundry.core.verdict import Reason
 from rbfoundry.language.parse import parse
-from rbfoundry.net.messages import CountHosts, JobOrder
 from rbfoundry.net.transport import Unreachable
 from rbfoundry.shard.progress import Progress
 from rbfoundry.worker import jobs, pace, proving, rewriting
@@ -269,7 +269,6 @@ def test_a_host_that_does_not_stay_is_waited_for_however_long_that_takes(monkeyp
             return await super().check(*arguments)
 
     monkeypatch.setattr(proving, "RETRY_SECONDS", 0)
-    monkeypatch.setattr(proving.timing, "AWAY", 0)
     assert outcome(OneShort(*[Reason.MEMORY_LIMIT] * fills), shards=hosts) == "verified"
 
 
@@ -291,7 +290,6 @@ def test_hosts_that_the_coordinator_takes_back_are_not_given_up_as_hosts_that_do
 
     monkeypatch.setattr(proving, "RETRY_SECONDS", 0)
     monkeypatch.setattr(proving.timing, "RENEW_RESERVATION", 0)
-    monkeypatch.setattr(proving.timing, "AWAY", 0)
     assert outcome(Robbed(*[Reason.MEMORY_LIMIT] * 8), shards=4) == "verified"
 
 
@@ -315,7 +313,6 @@ class Parted(Shards):
 @pytest.mark.parametrize("shards", [2, 4])
 def test_a_director_that_most_workers_do_not_stay_with_hands_the_check_back(monkeypatch, shards):
     monkeypatch.setattr(proving, "RETRY_SECONDS", 0)
-    monkeypatch.setattr(proving.timing, "AWAY", 0)
     with pytest.raises(
         Unable, match="only 1 of 4 workers stay in it: is b, c, d cut off, or short of memory"
     ):
@@ -324,7 +321,6 @@ def test_a_director_that_most_workers_do_not_stay_with_hands_the_check_back(monk
 
 def test_a_check_on_few_shards_gets_other_hosts_for_those_that_do_not_stay(monkeypatch):
     monkeypatch.setattr(proving, "RETRY_SECONDS", 0)
-    monkeypatch.setattr(proving.timing, "AWAY", 0)
     assert outcome(Parted("ad"), shards=2) == "verified"
 
 

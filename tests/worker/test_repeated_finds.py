@@ -3,8 +3,8 @@
 from unittest.mock import MagicMock
 
 from rbfoundry.api import Effort
+from rbfoundry.cluster.messages import Advice, Find
 from rbfoundry.core.problem import Problem
-from rbfoundry.net.messages import Advice, Find
 from rbfoundry.worker.offload import Offload
 from rbfoundry.worker.searching import MOST_FINDS, WorkerSearch
 from tests.catalog.bench import order_for

@@ -1,7 +1,6 @@
 """A real search on one worker, and its jobs, with the ledger replaced by a list."""
 
 import asyncio
-from collections import Counter
 from dataclasses import replace
 
 import pytest
@@ -9,14 +8,13 @@ from msgspec import structs
 
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.atlas.resizing import resizes
-from rbfoundry.catalog.commands import Offer, Receipt
-from rbfoundry.catalog.records import Indexed, ResizeJob, Stamp
+from rbfoundry.catalog.records import Indexed, ResizeJob
 from rbfoundry.catalog.verdicts.admission import flaw_in_depth, require_fit_to_offer
+from rbfoundry.cluster.messages import Advice, JobOrder, Policy
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.parse import parse
 from rbfoundry.language.resize import resized, savings
-from rbfoundry.net.messages import Advice, JobOrder, Policy
 from rbfoundry.worker import jobs, session
 from rbfoundry.worker.offload import Offload
 from rbfoundry.worker.proving import Prover
@@ -24,26 +22,7 @@ from rbfoundry.worker.searching import WorkerSearch
 from testbed.known import source
 from testbed.records import RECORDS
 from tests.catalog.bench import committee, evidence, order_for, proof_job
-from tests.worker.test_setbacks import Catalog
-
-
-class Ledger:
-    def __init__(self):
-        self.saved, self.offers = [], []
-
-    async def query(self, which_teach):
-        return (True,) * len(which_teach.digests)
-
-    async def submit(self, command):
-        if isinstance(command, Offer):
-            self.offers.append(command.evidence)
-        else:
-            self.saved += command.verdicts
-        return Receipt(version=7)
-
-
-def session_on(ledger):
-    return session.Session(Stamp("worker", "life", 1), ledger, Counter())
+from tests.worker.stand_ins import Catalog, Ledger, session_on
 
 
 def do(ledger, job, give_up=""):

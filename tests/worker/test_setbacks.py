@@ -15,39 +15,22 @@ from msgspec import msgpack
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.records import AuditJob, CheckJob, ReproveJob, ResizeJob, encode, text_digest
+from rbfoundry.catalog.records import AuditJob, CheckJob, ReproveJob, ResizeJob, text_digest
+from rbfoundry.cluster import timing
+from rbfoundry.cluster.messages import Advice, JobOrder, Lead, Orders, Policy, Polled
 from rbfoundry.core.problem import Problem
 from rbfoundry.core.verdict import Reason
 from rbfoundry.live import runner
-from rbfoundry.net import timing
-from rbfoundry.net.messages import Advice, JobOrder, Lead, Orders, Policy, Polled
 from rbfoundry.search.searcher import Searcher
 from rbfoundry.worker import jobs, pace, process, proving
 from rbfoundry.worker.offload import Offload
 from rbfoundry.worker.searching import WorkerSearch
 from rbfoundry.worker.session import Session
 from testbed.known import source
-from tests.catalog.bench import LIAR, Bench, evidence, live_job, order_for, proved
+from tests.catalog.bench import LIAR, evidence, live_job, order_for, proved
+from tests.worker.stand_ins import Catalog
 
 BRACHA = evidence("bracha")
-
-
-class Catalog(Bench):
-    largest = 0
-
-    async def submit(self, command):
-        self.largest = max(self.largest, len(encode(command)))
-        return self.do(command)
-
-    async def query(self, query):
-        return self.ask(query)
-
-    def session(self):
-        return Session(self.stamp, self, Counter())
-
-    def work(self, job, folder=None):
-        prover = proving.Prover("worker", None, None, Offload())
-        return asyncio.run(jobs.do(JobOrder(job, 1, awaited=True), self.session(), prover, folder, {}))
 
 
 def shift(catalog, coordinator=None, epoch=1):
@@ -179,6 +162,19 @@ def test_a_job_advances_only_while_its_child_computes(stopped):
 
     computed, _ = asyncio.run(run())
     assert (computed < 0.3) == stopped
+
+
+@pytest.mark.parametrize(("share", "stands_still"), [(0.002, True), (0.05, False)])
+def test_nodes_that_only_idle_beside_a_paused_one_do_not_advance_their_run(monkeypatch, share, stands_still):
+    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
+    runner = Mock(children=lambda recursive: ["nodes"])
+    monkeypatch.setattr(pace, "time", clock)
+    monkeypatch.setattr(pace.psutil, "Process", lambda pid: runner)
+    monkeypatch.setattr(pace, "_cpu_seconds", lambda one: round(1 + share * clock.now * (one == "nodes"), 2))
+    with (own := pace.Pace()).watching(1):
+        for clock.now in range(41):
+            _, still = own.read()
+    assert (still > 30) == stands_still
 
 
 def test_a_worker_obeys_no_coordinator_older_than_one_it_has_heard_of():

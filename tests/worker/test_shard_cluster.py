@@ -15,7 +15,9 @@ from rbfoundry.language.parse import parse
 from rbfoundry.shard.messages import Timing
 from testbed.known import source
 from testbed.shard.storm import totals
-from tests.launch.test_local_cluster import site, until  # noqa: F401
+from tests.launch.site import site, until  # noqa: F401
+
+pytestmark = [pytest.mark.slow, pytest.mark.longest(7)]
 
 MODEL = Model.parse(14, "byzantine:2")
 

@@ -32,6 +32,8 @@ from testbed.known import DATA, source
 from testbed.shard.spaces import hasty
 from testbed.shard.storm import totals
 
+pytestmark = pytest.mark.slow
+
 TIMING = Timing(silence=2.0, gather=30.0, resend=0.5)
 SMALL = Model.parse(6, "byzantine:1")
 LARGE = Model.parse(13, "byzantine:2")

@@ -10,10 +10,10 @@ from msgspec.structs import replace
 
 from rbfoundry.catalog.verdicts.admission import flaw_in, flaw_in_depth
 from rbfoundry.catalog.verdicts.parcels import wrap
+from rbfoundry.cluster import messages as m
+from rbfoundry.cluster.training import Training
 from rbfoundry.core.problem import Problem
 from rbfoundry.learner.learner import Learner
-from rbfoundry.net import messages as m
-from rbfoundry.net.training import Training
 from rbfoundry.search.crowds.tactics import TABLE
 from rbfoundry.search.goal import Checked, Goal, Harvest
 from rbfoundry.search.policy.guard import Finder
@@ -25,7 +25,7 @@ from rbfoundry.worker.offload import Offload
 from rbfoundry.worker.searching import WorkerSearch
 from rbfoundry.worker.training import MOST_WASTED, NOTE_SECONDS, Trainee
 from tests.catalog.bench import evidence, order_for
-from tests.worker.test_searching import Ledger, session_on
+from tests.worker.stand_ins import Ledger, session_on
 
 ORDER = order_for(Problem.named("byzantine:1/05"), None, 0, m.Advice(), has_rival=True)
 TABLES = {"test": Table(1, (1,))}

@@ -48,13 +48,17 @@ class PolicyHead(Struct, frozen=True):
 class ShapesPoint(Struct, frozen=True):
     """The plans since the point before, by the last of which the cluster had learned from so many `plans`.
 
-    `steps` is the geometric mean of the search's steps until it was within 5% of each one's price.
-    The share `from_shapes` began as a shape.
+    The share `from_shapes` began as a shape. In each of the `races`, two searches of a new problem ran to the
+    same price, and only one had the cluster's shapes. It was so many `times` as fast, with a 95% interval.
+    Those figures are None while the races are too few.
     """
 
     plans: int
-    steps: int
     from_shapes: float
+    races: int
+    times: float | None = None
+    low: float | None = None
+    high: float | None = None
 
 
 class Shapes(Struct, frozen=True):
@@ -69,8 +73,8 @@ class Learning(Struct, frozen=True):
     """`version` is a digest of the policy's tables, and `rounds` counts those that this cluster has closed.
 
     The searches' `notes` were learned from. Others were `stale`, or `unused` because their request had had
-    its share of a round or because they could not be read. `examples` and `shapes` are None if no library
-    is kept.
+    its share of a round or because they could not be read. `examples` is None if no library is kept, and
+    `shapes` if the cluster does not train.
     """
 
     start: PolicyStart

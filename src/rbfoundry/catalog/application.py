@@ -11,7 +11,7 @@ from rbfoundry.catalog import changes, leases
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.atlas import offers, pages, proofs, starts
 from rbfoundry.catalog.atlas.fronts import Fronts
-from rbfoundry.catalog.records import Evidence, RequestRecord, decode, encode
+from rbfoundry.catalog.records import Evidence, RequestRecord, decode, encode, packed
 from rbfoundry.catalog.requests import batches, lifecycle, runs, views
 from rbfoundry.catalog.requests.lifecycle import Requests
 from rbfoundry.catalog.tables import META_KEY, VERSION_KEY, Tables
@@ -29,6 +29,7 @@ _COMMANDS = c.WorkerCommand | c.CoordinatorCommand
 _Write = (
     Vetted | c.Offer | c.OfferAll | c.SaveOffers | c.SavePrepared | c.SaveLive | c.SaveCheck | c.SaveAudit
 )
+_WITH_EVIDENCE = c.Offer | c.OfferAll | c.SaveCheck | c.SaveVerdicts
 _FromWorker = c.Join | _Write
 _Logged = _FromWorker | c.CoordinatorCommand
 
@@ -51,6 +52,11 @@ class Catalog:
                 flaws = [admission.flaw_in(verdict) for verdict in message.verdicts]
                 return encode(Vetted(message.stamp, wrap(message.verdicts, flaws, compress=True)))
             return b""
+
+    def is_trifling(self, command: bytes) -> bool:
+        with suppress(InputError):
+            return not isinstance(decode(command, _COMMANDS), _WITH_EVIDENCE)
+        return True
 
     def is_costly(self, command: bytes, is_busy: bool) -> bool:
         """Whether `vet` belongs in another process. Any plan takes 10 ms, and many placements far more."""
@@ -82,6 +88,8 @@ class Catalog:
         with rejecting():
             tables, message = Tables(store), decode(query, c.AnyQuery)
             answer = encode(result := _answer(tables, message))
+        if isinstance(message, c.GetGroup | c.GetStarts | c.GetBatch):  # These repeat long texts many times.
+            return packed(answer)
         match result:  # A caller may wait for any of these to end.
             case api.Request(closed=False, id=name):
                 return Wait([tables.requests.prefix + name.encode()], answer)

@@ -10,19 +10,22 @@ from typing import Any
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from rbfoundry.api import OfferedProtocol
+from rbfoundry.api import OfferedProtocol, Question
 from rbfoundry.catalog.atlas import problems
 from rbfoundry.catalog.atlas.fronts import Fronts
 from rbfoundry.catalog.commands import Changes, Cursor, GetChanges, ProblemState, Proven
-from rbfoundry.catalog.records import BACKGROUND_AUDIT, CheckJob, Indexed, LiveJob, Staff, encode
+from rbfoundry.catalog.records import BACKGROUND_AUDIT, CheckJob, Indexed, LiveJob, Origins, Staff, encode
 from rbfoundry.catalog.requests import runs
 from rbfoundry.catalog.tables import CHANGES_KEPT, Table, Tables, place
 from rbfoundry.catalog.work import audits
 from rbfoundry.core.problem import FamilyId, Problem, ProblemId, is_on_network
 
 PAGE_BYTES = 1 << 20
-ITEM_BYTES = 4 << 10
-"""Each item counts for at least this much, so that a page is also quick to make."""
+ITEM_BYTES, PROBLEM_BYTES = 1 << 10, 8 << 10
+"""Each item, or size, counts for at least this much, so that a page is also quick to make."""
+NEWS_PAGES = 2
+"""A page of changes may be so many times as large. It must hold more than the ledger applies in one round
+trip, or a fleet's changes would queue, and everybody's behind them."""
 
 
 def read(tables: Tables, query: GetChanges) -> Changes:
@@ -59,7 +62,7 @@ def read(tables: Tables, query: GetChanges) -> Changes:
         if page.size < PAGE_BYTES // 2:
             page.add_family(family)
     for position, subject, name in _listing(tables, cursor) if cursor.listing else _log(tables, cursor):
-        if page.size >= PAGE_BYTES:
+        if page.size >= PAGE_BYTES * (1 if cursor.listing else NEWS_PAGES):
             changes.cursor = position
             return changes
         page.add(subject, name)
@@ -101,7 +104,7 @@ class _Page:
 
     def add_family(self, family: FamilyId) -> None:
         self._changes.families.append(family)
-        self.size += ITEM_BYTES
+        self.size += PROBLEM_BYTES // 2
         recorded = {name for name, _ in self._tables.searches.items(f"{family}/")}
         for name in recorded.union(problem.id for problem in self._fronts.sizes(family).values()):
             self.add("cell", name)
@@ -117,7 +120,8 @@ class _Page:
         """Only workers read the plans of a problem on a network."""
         if (subject, name) not in self._added and not (subject == "cell" and is_on_network(ProblemId(name))):
             self._added.add((subject, name))
-            self.size += max(ITEM_BYTES, len(encode(self._describe(subject, name))))
+            least = PROBLEM_BYTES if subject == "cell" else ITEM_BYTES
+            self.size += max(least, len(encode(self._describe(subject, name))))
 
     def _describe(self, subject: str, name: str) -> object:
         """Put an item on the page. Returns what had to be read for it."""
@@ -125,15 +129,20 @@ class _Page:
         match subject:
             case "request":
                 record = changes.requests[name] = tables.requests[name]
+                if record.closed:  # The scheduler only forgets it.
+                    changes.requests[name] = replace(
+                        record, question=Question(), origins=Origins(()), fronts={}
+                    )
+                    return record
                 if record.question.offered:  # Only the worker that proves them needs their texts.
                     bare = replace(record.question, offered=(OfferedProtocol(""),))
                     changes.requests[name] = replace(record, question=bare, offers=record.offers[:1])
-                if not (record.closed or record.question.is_on_network):
+                if not record.question.is_on_network:
                     self._add_if_new(record.question.problem().family)
                 if record.state == "searching" and record.question.is_on_network:
                     for problem_id in record.origins.by_problem():
                         changes.searches[problem_id] = problems.load(tables, problem_id)
-                if record.origins.run and not record.closed:
+                if record.origins.run:
                     self.add("job", record.origins.run)
                 if record.offers_job:
                     self.add("job", record.offers_job)

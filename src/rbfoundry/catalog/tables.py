@@ -6,6 +6,8 @@ Knows where each record lives, and nothing of when it may be written.
 from collections.abc import Iterator
 from typing import Any, Generic, Literal, TypeVar, cast, get_args
 
+from msgspec import Raw
+
 from rbfoundry import api
 from rbfoundry.catalog.records import (
     AnyJob,
@@ -125,6 +127,7 @@ class Tables:
     texts = Declared[Text]("text")  # by digest
     fronts = Declared[Indexed]("front")  # problem/digest/order
     latest_plans = Declared[list[tuple[str, Bearings]]]("latest-plan")  # family: plans' digests, newest first
+    latest_plans_unread = Declared[list[Raw]]("latest-plan")
     shown_plans = Declared[list[tuple[str, tuple[str, ...]]]](
         "shown-plan"
     )  # family/origin/a digest of the nodes' names: the digests and ranks in its answers, newest first
@@ -133,7 +136,7 @@ class Tables:
     plan_runs = Declared[list[str]]("plan-run")  # a plan's key: the keys of its live runs
     plan_homes = Declared[tuple[ProblemId, str]]("plan-home")  # a plan's key: its latest problem and origin
     designs = Declared[str]("design")  # a digest of a request's problems: the latest such request
-    handed = Declared[str]("handed")  # key/id: a request or check that got the key
+    handed = Declared[str]("handed")  # key/id: a request or check that got the key; build/id: one refused
     numbered = Declared[str]("numbered")  # engineer or "*"/number: a request
 
     searches = Declared[SearchRecord]("cell")  # by problem
@@ -148,7 +151,7 @@ class Tables:
     requests = Declared[RequestRecord]("request")
     open = Declared[str]("open")  # problem/id, or network/id: an open request
     waiting = Declared[str]("waiting")  # as `numbered`, for the open ones
-    prepared = Declared[Prepared]("prepared")  # by a digest of all that it depends on; no upgrade keeps these
+    prepared = Declared[Prepared]("prepared")  # build/generation/a digest of the question
     batches = Declared[BatchRecord]("batch")
     batched = Declared[bytes]("batched")  # batch/index: a digest of the question
     batch_open = Declared[str]("batch-open")  # batch/id: an open request

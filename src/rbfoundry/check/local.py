@@ -1,4 +1,12 @@
-"""The whole check in one process, within limits on states, memory and time."""
+"""The whole check in one process, within limits on states, memory and time.
+
+The search is depth first. After every 400 KB of states, or as long in sweeps, it dives from one of the oldest
+that wait, so that one vast placement cannot hide a violation in another. That changes nothing about a pass.
+
+The answers inside a sweep are not stored, and do not count as `states`. So that a limit of K states still
+bounds the time, a check also stops once its sweeps have taken as long as K states would, or 200,000 if that
+is more. The sample that chooses the order follows no sweep past four times that.
+"""
 
 import logging
 from collections.abc import Callable

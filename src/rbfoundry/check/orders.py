@@ -1,8 +1,26 @@
 """Chooses the order in which a space asks its questions. Any order is sound, but their sizes differ widely.
 
-No order is best for all protocols, so each is tried on a sample of the states. The choice depends on the
-space alone, never on a clock: one that runs out of time makes no choice. The numbers are in
-journal/proof/checker-one-role-a-node.md.
+Every run answers every question, so asking one open question loses no run, whichever it is, and the space
+becomes a tree. The plain order asks about upstream sends first, then locks, then who is left out, then faulty
+messages. A send is upstream of another if it can happen at an earlier step of a run without faults.
+
+The best order differs between protocols, often by a factor of 100, and between a space's three branches: an
+origin that is not Byzantine, a node left out by one that is, and two values delivered. So each order is tried
+on a sample of each branch. The sample uses integers and a fixed seed, never a clock, so `states` is the same
+on every machine and any number of shards. One that runs out of time makes no choice. A sample usually takes a
+fraction of a second, but up to a minute for a large vote through `next`, and counts toward the check's time.
+The numbers are in journal/proof/checker-one-role-a-node.md.
+
+Rivalry. While value 1 might take a node's lock, a trigger that holds there obliges nothing, so the bounds
+cannot follow value 0 through that type. In a right protocol the reason why both values cannot get that far
+lies upstream, and the search would find it again for every set of senders. So it may ask once whether value 1
+takes any lock of the type. In a run that answers no, value 1 makes no `send` of the type, just as if each
+lock were given to 0, and the state is read that way. In a run that answers yes, `forged` reaches at least one
+of the locks, so a state in which it reaches none has no successors.
+
+A sweep asks about the earliest wires first, and last about those that only forward a message. It gives up if
+a set of answers survives, after 1,024 vectors of answers, with over 15 faulty nodes or 128 wires, or if a
+node has over 128 rules or 128 different sets of senders in its tests. It yields no state or trace of its own.
 """
 
 from dataclasses import dataclass
@@ -17,12 +35,12 @@ class Order(IntFlag):
     """Departures from the plain order, which follows the messages from the origin."""
 
     PLAIN = 0
-    RIVALRY = lib.RIVALRY_FIRST
-    HELP = lib.HELP_FIRST
-    INFLUENCE = lib.INFLUENCE_FIRST
-    DOWNSTREAM = lib.DOWNSTREAM_FIRST
+    RIVALRY = lib.RIVALRY_FIRST  # for the last type, and then its sends; suits votes among many nodes
+    HELP = lib.HELP_FIRST  # any faulty message that would break a "never"; suits many small tests
+    INFLUENCE = lib.INFLUENCE_FIRST  # the send that the most tests wait for; suits one role a node
+    DOWNSTREAM = lib.DOWNSTREAM_FIRST  # the last sends; suits a crashing origin
     SWEEP = lib.SWEEP_FIRST
-    RELAYS = lib.RELAYS_FIRST  # within a sweep
+    RELAYS = lib.RELAYS_FIRST  # within a sweep; it then need not ask about a committee's votes
 
 
 ORDERS = (Order.PLAIN, Order.RIVALRY, Order.INFLUENCE, Order.INFLUENCE | Order.HELP, Order.DOWNSTREAM)

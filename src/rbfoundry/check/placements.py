@@ -1,4 +1,20 @@
-"""Lists where the faulty nodes can be. The accounts count the same placements by another method."""
+"""Lists where the faulty nodes can be. The accounts count the same placements by another method.
+
+For a group size, two shortcuts are sound. Swapping two nodes that no set in the file tells apart maps runs to
+runs, so only the numbers of Byzantine and crashing nodes in each such class matter. With `next`, every node
+is its own class. And a violation involves at most two nodes: any other correct node can be called faulty and
+go on as before, which only removes obligations. So when f is at most n - 2, only placements that use every
+fault are tried.
+
+On a network neither holds. Two nodes of one role may be in different sites, so faults on the first members of
+each role may be no placement at all. And the node that is left out may be in the failing site, so a small
+placement can show a violation that no larger one does. The checker therefore starts from the real placements.
+Of those with the same `uniform` flag, the same cut pairs and the same numbers of each kind of faulty node in
+each class, it keeps one, and it skips no other. A cut pair's ends are correct in all of those, so the swaps
+that turn one into another need move no end. Each placement carries its own flag, since several fault models
+share one search, and each cut pair has a weight in the accounts. `steps` and `delay` are worked out for every
+placement with a correct origin, with no reduction.
+"""
 
 from array import array
 from functools import lru_cache

@@ -1,4 +1,13 @@
-"""Which rules can bear on a delivery, and the order in which to decide them. Knows nothing of faults."""
+"""Which rules can bear on a delivery, and the order in which to decide them. Knows nothing of faults.
+
+A node's sends of a type matter if a deliver rule, or a rule whose sends matter, can count them. The others
+can change no delivery and are dropped, as are rules with a count above their set's size. Merging rules allows
+every node the same moves as before. Traces are built and replayed with all the rules.
+
+The kernel also uses implied triggers. `T from k of S` implies `T from j of R` when k, less the members of S
+outside R, is at least j. So a promise that only one trigger can keep makes the triggers that it implies hold
+in `least`, and a trigger that must not hold keeps those that imply it out of `most`.
+"""
 
 from collections.abc import Sequence
 from functools import reduce
@@ -43,7 +52,8 @@ def relevant(rules: Sequence[Rule], types: int) -> list[Rule]:
 def merged(rules: Sequence[Rule]) -> list[Rule]:
     """The same steps in fewer rules, so that there are fewer questions, and nodes that are alike look alike.
 
-    A node's sends on one trigger become one, and rules that differ only in where they run become one.
+    A node's rules with one trigger, action and type become one that sends to all their targets, unless they
+    use `next`. Rules that differ only in where they run become one too.
     """
     groups: dict[Rule, list[Rule]] = {}
     for rule in rules:

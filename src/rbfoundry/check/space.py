@@ -2,6 +2,31 @@
 
 A state is `width` opaque bytes that include the placement of the faulty nodes. Its bytes and its successors
 depend only on the protocol, the model and the reductions, so every process that builds the space agrees.
+
+docs/internals/checker.md argues the reductions for a group size. They carry over as follows.
+
+Networks. Every reduction but that of the placements stays inside one placement. The normal form extends a
+run, and never changes which nodes are faulty. Channels count the faulty senders of the state's own placement,
+and a state has room for the largest. Alike nodes are both correct or both crash, so no swap moves a fault.
+Rivalry, the bounds and the sweep read from the state who is faulty and whose deliveries count. Relevance,
+merging and implied triggers read only the rules, and keep every node's deliveries, so no listener stands for
+another. A shortened trace keeps some Byzantine nodes and no crash or cut, which is always a placement.
+
+Cut links. A cut pair has correct ends, and a message between them may arrive or not, like a crashing node's.
+So each node has its own unsure senders: the faulty nodes, and those that it is cut off from. A "faulty
+message" in the arguments is then one from an unsure sender. If that sender is correct, it still owes its
+moves, and its other messages must arrive. A node counts the unsure senders of a channel together: a Byzantine
+node's message is always on offer, and another only once it has been sent. A state has room for the most that
+any node has. Alike nodes are cut off from the same nodes, and so not from each other, so a message to or from
+one is as sure as its counterpart. In a sweep, a node's sets of faulty messages range over its unsure senders.
+A final state need not hold the messages between cut pairs, and a violation that needs no final state needs no
+cut.
+
+Signed protocols. Byzantine nodes offer value 1 only if the origin is one of them. Otherwise `forged` is
+empty, and no lock is contested. What they may send depends only on the placement and the value, and includes
+all that a correct node could send, so a correct node can still be called Byzantine. With a Byzantine origin
+the values are still interchangeable. A shortened trace keeps such an origin, whose signature it needs even if
+the origin sends nothing.
 """
 
 from functools import lru_cache

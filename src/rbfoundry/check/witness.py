@@ -1,7 +1,8 @@
 """Turns a violating state into a short trace. Untrusted: the replayer judges what comes out.
 
-The kernel outlines a run in which every node does all that it can. The trace keeps only the steps that the
-violation depends on, and for validity and totality adds those that correct nodes then owe.
+A violating state alone gives the trace, so no parent is stored. The kernel outlines a run in which every node
+does all that it can, without the faulty messages that a final state does not need. The trace keeps only the
+steps that the violation depends on, and for validity and totality adds those that correct nodes then owe.
 """
 
 from collections import deque

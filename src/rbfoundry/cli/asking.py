@@ -30,7 +30,7 @@ seconds_option = click.option(
     metavar="SECONDS",
     type=float,
     help=(
-        "Search this long, unless the answer is optimal sooner; 0 answers from the atlas alone.  "
+        "Search this long, unless the answer is optimal sooner; 0 answers from stored protocols.  "
         "[default: 0.5 to 3.5 s, or about 24 s if nothing fits, once for each size and set of models. "
         "On a network, 1 to 8 s]"
     ),
@@ -58,7 +58,8 @@ _QUESTION_OPTIONS = (
         "--signed",
         is_flag=True,
         help=(
-            "Allow protocols that rely on the origin's signature, which are cheaper against liars. "
+            "Allow protocols that rely on the origin's signature, which are cheaper against Byzantine "
+            "nodes. "
             "rbfoundry's controllers check it."
         ),
     ),

@@ -82,7 +82,7 @@ def check_sizes(cases: Sequence[Case], largest: Model, decide: Decide, *, as_jso
         click.secho(f"\nUnder {largest.fault}, {summed_up('check', outcomes)}", bold=True)
         if is_signed:
             paragraph(RELIES_ON_SIGNATURES)
-        paragraph("Check one size by itself to see what its pass assumes, or how it goes wrong.")
+        paragraph("Check one size by itself to see what its proof assumes, or how it goes wrong.")
     return codes
 
 
@@ -90,5 +90,5 @@ def _remark(verdict: Verdict) -> str:
     if verdict.violation:
         return f"violates {verdict.violation}"
     if verdict.outcome != "verified":
-        return f"{verdict.detail}. That is not a pass"
+        return f"{verdict.detail}. That is no proof"
     return "independently re-checked" if verdict.rechecked else "NOT re-checked, so do not rely on it"

@@ -129,7 +129,7 @@ def print_outcome(verdict: Verdict, subject: str, cost: str) -> None:
     if verdict.violation:
         result = f"violates {verdict.violation}"
     elif verdict.outcome != "verified":
-        result = f"{verdict.detail}. That is not a pass"
+        result = f"{verdict.detail}. That is no proof"
     elif verdict.rechecked:
         result = f"{explored}, and independently re-checked"
     else:

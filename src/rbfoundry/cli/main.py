@@ -17,12 +17,13 @@ BAD_INPUT = 2
 INTERRUPTED = 130
 
 # The summaries are here, since loading every command for its own would make `--help` take half a second.
+# Each section is a folder of `commands`, with its title.
 _SECTIONS = {
-    "Find and check protocols": {
+    ("protocols", "Find and check protocols"): {
         "search": "Find proven protocols within a message budget.",
         "fleet": "Answer every group of a CSV or xlsx inventory, and roll the answers out.",
         "study": "Compare variants of groups on networks, and find the cheapest changes.",
-        "atlas": "Show the best protocols known, and how far each is from its lower bound.",
+        "atlas": "Show the protocol store: the best protocols known, and their lower bounds.",
         "check": "Check protocol files against every run and every placement of faults.",
         "replay": "Replay a counterexample, and tell it as a story.",
         "show": "Show a saved protocol, its verdict and its evidence.",
@@ -30,7 +31,7 @@ _SECTIONS = {
         "console": "Print a link that opens the web console and signs you in.",
         "login": "Remember your token for a cluster.",
     },
-    "Requests that you do not wait for": {
+    ("requests", "Requests that you do not wait for"): {
         "submit": "Submit a request without waiting, and print its id.",
         "requests": "List requests, newest first.",
         "follow": "Watch a request until it is answered.",
@@ -38,7 +39,7 @@ _SECTIONS = {
         "checks": "List the cluster's checks, newest first.",
         "cancel": "Cancel a request or any other task.",
     },
-    "Controllers": {
+    ("controllers", "Controllers"): {
         "live": "Run a protocol on real processes, with faults injected.",
         "keys": "Sign a group's first epoch or its next, and make its members' keys.",
         "enrol": "Make a member's key on its own device.",
@@ -52,17 +53,17 @@ _SECTIONS = {
         "attest": "End a restarted controller's wait for absent peers.",
         "live-host": "Run nodes for `live --host` on this machine.",
     },
-    "Run a cluster": {
+    ("cluster", "Run a cluster"): {
         "up": "Start a whole cluster on this machine.",
         "down": "Stop the local cluster.",
         "status": "Show the replicas, coordinators, workers, learner, counts and alarms.",
         "token": "Make or revoke an engineer's token.",
-        "audit": "Replay every saved trace, and re-check every saved pass.",
+        "audit": "Replay every saved trace, and re-check every verified protocol.",
         "withdraw": "Take what a build decided out of answers, for good.",
         "ledger": "Format, inspect, attest, back up or restore the ledger, or move a replica.",
         "train": "Train a library of shapes for the search on networks.",
     },
-    "Run one role of a cluster": {
+    ("services", "Run one service of a cluster"): {
         "credentials": "Make a cluster's TLS credentials.",
         "replica": "Run one replica of the ledger.",
         "coordinator": "Run one coordinator.",
@@ -70,6 +71,7 @@ _SECTIONS = {
         "worker": "Run workers, which search, check, audit and do live runs.",
     },
 }
+_FOLDERS = {name: folder for (folder, _), section in _SECTIONS.items() for name in section}
 
 
 def _fail(error: BaseException, code: int, reason: str | None = None) -> NoReturn:
@@ -91,7 +93,8 @@ def _give_up_unwritten_output() -> None:
 
 
 def _load(name: str) -> click.Command:
-    command: click.Command = import_module(f"rbfoundry.cli.commands.{name.replace('-', '_')}").command
+    module = import_module(f"rbfoundry.cli.commands.{_FOLDERS[name]}.{name.replace('-', '_')}")
+    command: click.Command = module.command
     return command
 
 
@@ -144,13 +147,13 @@ class _Commands(click.Group):
         return name, command, words
 
     def list_commands(self, ctx: click.Context) -> list[str]:
-        return [name for section in _SECTIONS.values() for name in section]
+        return list(_FOLDERS)
 
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
-        return _load(cmd_name) if cmd_name in self.list_commands(ctx) else self.commands.get(cmd_name)
+        return _load(cmd_name) if cmd_name in _FOLDERS else self.commands.get(cmd_name)
 
     def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
-        for title, summaries in _SECTIONS.items():
+        for (_, title), summaries in _SECTIONS.items():
             with formatter.section(title):
                 formatter.write_dl([(f"{name:11}", summary) for name, summary in summaries.items()])
 
@@ -177,6 +180,6 @@ class _Commands(click.Group):
 )
 @click.version_option(package_name="rbfoundry")
 def cli() -> None:
-    """Discover reliable broadcast protocols, prove them, and confirm them on real nodes."""
+    """Discover reliable broadcast protocols, prove them, and run them on real nodes."""
     if isinstance(sys.stdout, io.TextIOWrapper) and sys.stdout.encoding != "utf-8":
         sys.stdout.reconfigure(errors="backslashreplace")  # The terminal may lack a letter of a name.

@@ -17,7 +17,10 @@ FOLDER = click.Path(file_okay=False, path_type=Path)
 file_option = partial(click.option, metavar="FILE", type=FILE)
 folder_option = partial(click.option, metavar="DIR", type=FOLDER)
 
-_FAULT_HELP = "crash:C, byzantine:B or byzantine:B,crash:C; add ,uniform to count crashers' deliveries."
+_FAULT_HELP = (
+    "crash:C, byzantine:B or byzantine:B,crash:C; add ,uniform if a delivery must count even when "
+    "its node then crashes."
+)
 
 
 def only_one(

@@ -63,7 +63,7 @@ def _print_protocols(answer: Answer, winner: Found, question: Question) -> None:
             answer.simplest,
             question,
             is_winner=False,
-            title="The shortest text in the atlas that fits, ",
+            title="The shortest stored protocol that fits, ",
         )
     if others := [found for found in answer.protocols if found != winner]:
         lines = [f"{answers.cost_in_words(found)}: `rbfoundry show {found.key[:12]}`" for found in others]

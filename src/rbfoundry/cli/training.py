@@ -6,8 +6,8 @@ from typing import cast
 import click
 
 from rbfoundry.api import PolicyStart
+from rbfoundry.cluster.training import Training
 from rbfoundry.core.errors import InputError
-from rbfoundry.net.training import Training
 from rbfoundry.search.policy.weights import HEADS, Policy
 
 _NAMED = ("shipped", "tuned", "none")

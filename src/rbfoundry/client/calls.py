@@ -17,6 +17,7 @@ from rbfoundry.system import timeouts
 # A frozen coordinator is noticed only after one of these and a grace have passed.
 FIRST_POLL_SECONDS, POLL_SECONDS = 0.05, 0.5
 POLL_SHARE = 0.1  # of the time that a request has waited
+POLL_LATENESS = 20  # times the lateness of the last reply
 
 PART_BYTES = 256 << 10
 """Of a batch's questions in one call. Workers start on one part while the next is sent."""
@@ -65,10 +66,13 @@ class Client(Session):
     def search(self, question: api.Question, request_id: str | None = None) -> api.Request:
         """Submit, and wait until the request is closed."""
         began, request = time.monotonic(), self.submit(question, request_id, wait=FIRST_POLL_SECONDS)
+        due = began + FIRST_POLL_SECONDS
         with naming("request", request.id):
-            while not request.closed:  # Hundreds that wait for minutes must not keep the ledger busy.
-                wait = min(max(POLL_SECONDS, (time.monotonic() - began) * POLL_SHARE), timeouts.LONGEST_POLL)
-                request = self.request(request.id, round(wait, 1))
+            while not request.closed:  # Hundreds that wait, above all on a busy cluster, must not add to it.
+                now = time.monotonic()
+                wait = max(POLL_SECONDS, (now - began) * POLL_SHARE, (now - due) * POLL_LATENESS)
+                due = now + (wait := round(min(wait, timeouts.LONGEST_POLL), 1))
+                request = self.request(request.id, wait)
         return request
 
     def batch(

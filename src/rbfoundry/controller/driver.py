@@ -24,11 +24,11 @@ from rbfoundry.controller.node.messages import Verdict
 from rbfoundry.controller.sending import Broadcast, Sending, verdicts_in
 from rbfoundry.controller.storage.disk import DATABASE, Damaged, Disk, Outdated
 from rbfoundry.controller.storage.saver import Saver
-from rbfoundry.controller.storage.seal import fingerprint
+from rbfoundry.controller.storage.seal import fingerprint, renew_seal
 from rbfoundry.controller.storage.store import MemoryStore, Store
 from rbfoundry.controller.streams.member import Machine
-from rbfoundry.controller.streams.opening import has_run_on
 from rbfoundry.controller.streams.reading.readers import Reader
+from rbfoundry.controller.streams.starting.opening import has_run_on
 from rbfoundry.controller.upgrade.migration import migrate_folder, take_archive
 from rbfoundry.core.errors import InputError
 from rbfoundry.system.listening import bind
@@ -204,6 +204,8 @@ class Driver:
                     self._store.sync()
                     self.machine.synced()
                     self._perform()
+                    if isinstance(self._store, Disk):
+                        renew_seal(self.folder)
             except Exception as error:
                 self._failure = error
                 raise self._stopped() from error

@@ -19,7 +19,7 @@ from rbfoundry.controller.certificates.certificate import (
     Chain,
     Entry,
 )
-from rbfoundry.controller.certificates.changes import check_change, check_forcing
+from rbfoundry.controller.certificates.changes import check_change
 from rbfoundry.controller.certificates.closing import Drained, closed_before, last_closing
 from rbfoundry.controller.certificates.files import pretty, read_current, write_json, write_new
 from rbfoundry.controller.certificates.keyring import OPERATOR_KEY, Keyring
@@ -257,8 +257,6 @@ def make_group(
     if bundle:
         bundle.check(certificate)
     group = Group.of([*signed, certificate], Keyring(operator or signer, keys))
-    if after and not upgrades:
-        check_forcing(group.chain, after.closed_before)
     group = group.with_drained((after and after.drained) or ())
     if keyring:
         keyring.record(group.chain)

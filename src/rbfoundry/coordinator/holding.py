@@ -7,8 +7,8 @@ has to read, and however many workers there are, the loop comes round to the led
 import asyncio
 import math
 
+from rbfoundry.coordinator import timing
 from rbfoundry.coordinator.queues import KeyedQueue
-from rbfoundry.net import timing
 
 MOST_IN_A_TURN = 12
 

@@ -7,8 +7,8 @@ import math
 
 from msgspec.structs import replace
 
-from rbfoundry.net.messages import Overview, Policy, Publish, Shelve, Shelves
-from rbfoundry.net.training import lacking, short_digest
+from rbfoundry.cluster.messages import Overview, Policy, Publish, Shelve, Shelves
+from rbfoundry.cluster.training import lacking, short_digest
 
 WEIGHTS_A_SECOND = 100
 """How many workers a second get new weights, at most."""

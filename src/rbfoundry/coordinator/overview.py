@@ -10,6 +10,8 @@ from typing import Any
 
 from rbfoundry.api import WorkerStatus
 from rbfoundry.catalog.records import AuditJob, PrepareJob, TaskJob, is_background
+from rbfoundry.cluster.messages import Overview
+from rbfoundry.coordinator import timing
 from rbfoundry.coordinator.activities import Tasks
 from rbfoundry.coordinator.networks.groups import Groups
 from rbfoundry.coordinator.phases import Phase
@@ -18,8 +20,6 @@ from rbfoundry.coordinator.sizes.search import SUSPECT_LOSSES, Search
 from rbfoundry.coordinator.slices import Steps
 from rbfoundry.coordinator.workers import WorkerRecord
 from rbfoundry.core.problem import ProblemId
-from rbfoundry.net import timing
-from rbfoundry.net.messages import Overview
 
 MOST_SHOWN, MOST_WARNINGS = 1000, 5
 _UNUSED: dict[Unused, str] = {

@@ -10,14 +10,13 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from itertools import chain, count, islice
 
 from rbfoundry.catalog.records import AnyJob, ProblemJob, is_background, may_be_given_up
-from rbfoundry.coordinator import policy
+from rbfoundry.cluster.messages import JobOrder, JobReport
+from rbfoundry.coordinator import policy, timing
 from rbfoundry.coordinator.backlog import Backlog, Kind, Lane
 from rbfoundry.coordinator.networks.groups import Groups, Line, Urgency
 from rbfoundry.coordinator.retries import Retries
 from rbfoundry.coordinator.workers import SLOW_JOB_SECONDS, Load, WorkerRecord, Workers
 from rbfoundry.core.problem import ProblemId
-from rbfoundry.net import timing
-from rbfoundry.net.messages import JobOrder, JobReport
 
 MOST_JOBS = 4
 """On one worker. One that a request waits for may exceed that twofold if it is its engineer's only one."""

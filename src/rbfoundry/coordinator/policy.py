@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from rbfoundry.api import WHOLE_CORE, Effort
 from rbfoundry.catalog.records import Aim
-from rbfoundry.net.timing import PULSE
+from rbfoundry.coordinator.timing import PULSE
 
 # Every search
 TIME_LIMIT, TIME_LIMIT_CPU = 1.0, 1.5
@@ -45,14 +45,17 @@ TURN, FIRST_TURN = 3.0, 0.5
 """The most CPU time for which a task searches one origin. The turns of a `--time` grow from the first."""
 BATCH_TURN = 12.0
 """A batch's default turns are longer, since a search that moves to another worker begins its wait anew."""
-PLAN_CPU, MOST_PLAN_CPU = 24.0, 48.0
-"""A search ends after the first times the root of the groups that it serves, and at most the second."""
+HANDING_CPU = 1.0
+"""A batch's search ends with its turn, and has this much longer to write out and check its last plan."""
+PLAN_CPU, SEED_CPU = 24.0, 12.0
+"""A search ends after the first times the root of the groups that it serves, or the second for each seed."""
 LEAST_PROOF_CPU, PROOF_CPU, MOST_PROOF_CPU = 3.0, 60.0, 12.0
 """In a batch, a find's proof gets the first, plus the second times the share that it would save."""
 MOST_SEEDS, MOST_OWED_SEEDS = 16, 4
 """The workers that begin a search together, each with its own seed: if they are idle, and in any case."""
-SPARE_WORTH = 2.5
-"""The groups that a lone request counts as on workers that would be idle. It gives about two seconds."""
+SPARE_WORTH, SPARE_CPU = 2.5, 2.5
+"""The groups that a lone request counts as on workers that would be idle, and their most CPU time. The
+request waits for the slowest of them, which is often one that began badly."""
 SEEDS_A_SECOND = 2
 """A search that goes on may have so many more workers for each CPU-second that it has had."""
 
@@ -63,7 +66,7 @@ SAVE, SAVE_CPU, BACKLOG_SAVE_CPU = 1.0, 1.0, 10.0
 """The time and the CPU time between two proofs of a size's best finds, while nobody needs them yet. Under a
 backlog, most default searches have only their last finds proved."""
 LONG_PROOF = 10.0
-"""A request that has waited for one proof for this long says so."""
+"""A request that has waited for one proof for this long says so. A batch without a plan searches again."""
 
 # Work that nobody waits for
 CALM = 1.0
@@ -138,7 +141,8 @@ def most_turns(aim: Aim) -> int:
 
 def for_better_plan(aim: Aim, worth: float) -> Allowance:
     """The most, for an origin that serves so many groups. Nearly all stop gaining sooner, and so end."""
-    return Allowance((aim.found_at or 0.0) + TIME_LIMIT, min(PLAN_CPU * math.sqrt(worth), MOST_PLAN_CPU))
+    most = min(PLAN_CPU * math.sqrt(worth), SEED_CPU * seeds_for(worth))
+    return Allowance((aim.found_at or 0.0) + TIME_LIMIT, most)
 
 
 def for_proof(price: int, found: int) -> float:

@@ -14,6 +14,9 @@ import time
 from rbfoundry import api
 from rbfoundry.catalog.commands import Changes, Cursor, Fenced, GetChanges, TakeLead
 from rbfoundry.catalog.records import Leader
+from rbfoundry.cluster import messages as m
+from rbfoundry.cluster.clients import CatalogClient
+from rbfoundry.coordinator import timing
 from rbfoundry.coordinator.garbage import sweep
 from rbfoundry.coordinator.holding import MOST_IN_A_TURN, Holding
 from rbfoundry.coordinator.leading.beacon import Beacon
@@ -23,21 +26,17 @@ from rbfoundry.coordinator.overview import overview
 from rbfoundry.coordinator.scheduler import Scheduler
 from rbfoundry.coordinator.slices import SLICE_SECONDS, in_slices, one_slice
 from rbfoundry.coordinator.workers import WorkerRecord
-from rbfoundry.net import messages as m
-from rbfoundry.net import timing
-from rbfoundry.net.clients import CatalogClient
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout
 from rbfoundry.net.ledger_wire import ShareMoves
 from rbfoundry.net.tokens import REVOCATION_SECONDS
 from rbfoundry.net.transport import Channel, Peer, Refused, Server, Unreachable
+from rbfoundry.system.tasks import wait_at_most
 
 PLAN_SECONDS, BUSY_PLAN_SECONDS = 0.1, 0.025
 """How often the scheduler's timers are looked at. News is planned for at once."""
 LISTED_A_SECOND = 4000
 """The workers and searches that overviews look at, while nobody asks for a fresh one."""
-LARGE = 500
-"""With more workers and searches than this, a coordinator collects its garbage in small steps."""
 
 _SENDERS = {
     m.Poll: Role.WORKER,
@@ -100,7 +99,7 @@ class Coordinator:
                     tasks.create_task(loop())
                 others = [peer for other, peer in enumerate(self.peers, 1) if other != self.number]
                 tasks.create_task(self.catalog.ledger.directory.follow(others))
-                tasks.create_task(sweep(lambda: max(self._size(), self._fit) > LARGE, self._is_taking_over))
+                tasks.create_task(sweep(lambda: max(self._size(), self._fit), self._is_taking_over))
         finally:
             server.close()
             self.catalog.ledger.close()
@@ -127,10 +126,7 @@ class Coordinator:
     async def _survey(self) -> None:
         """Thousands of calls a second may each want the overview, so they share it."""
         while True:
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(
-                    self._is_viewed.wait(), max(PLAN_SECONDS, self._size() / LISTED_A_SECOND)
-                )
+            await wait_at_most(max(PLAN_SECONDS, self._size() / LISTED_A_SECOND), self._is_viewed)
             self._is_viewed.clear()
             viewers, self._viewers = self._viewers, []
             if scheduler := self.scheduler:
@@ -171,8 +167,7 @@ class Coordinator:
             if self.scheduler is None and self._won is None and self._succession.is_due(now):
                 self._due.set()
                 self._tried.clear()
-                with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(self._tried.wait(), timing.LOOK)
+                await wait_at_most(timing.LOOK, self._tried)
             elif self.scheduler is None or self.scheduler.informed:
                 self._informed.set()
 
@@ -221,14 +216,14 @@ class Coordinator:
 
     async def _report(self) -> None:
         while True:
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._has_news.wait(), timing.PULSE / 3)
+            await wait_at_most(timing.PULSE / 3, self._has_news)
             self._has_news.clear()
             while (scheduler := self.scheduler) and scheduler.has_news(time.monotonic()):
                 news = scheduler.news(time.monotonic())
+                version = 0
                 with contextlib.suppress(Fenced):  # `_follow` hears of it next.
-                    await self.catalog.submit(news)
-                scheduler.saved(news)
+                    version = await self.catalog.submit(news)
+                scheduler.saved(news, version)
 
     def _greeted(self) -> None:
         self._succession.greeted(time.monotonic())

@@ -14,8 +14,7 @@ from rbfoundry.api import Effort, Question
 from rbfoundry.catalog.atlas.preferences import is_beaten
 from rbfoundry.catalog.atlas.problems import current
 from rbfoundry.catalog.records import Aim, Costs, Indexed, ProveJob, ResizeJob, SearchRecord, TaskJob
-from rbfoundry.coordinator import policy
-from rbfoundry.net import timing
+from rbfoundry.coordinator import policy, timing
 
 MOST_GIVEN_UP = 3
 """Of the jobs that ended without a result, an answer tells of so many."""

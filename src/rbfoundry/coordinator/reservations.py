@@ -17,10 +17,10 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from rbfoundry.cluster.messages import BorrowHosts
+from rbfoundry.coordinator import timing
 from rbfoundry.coordinator.roster import Peak
 from rbfoundry.coordinator.workers import WorkerRecord, Workers
-from rbfoundry.net import timing
-from rbfoundry.net.messages import BorrowHosts
 
 MOST_ENDED = 1024
 

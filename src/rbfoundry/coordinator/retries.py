@@ -10,7 +10,7 @@ from collections import Counter
 from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass, field
 
-from rbfoundry.net.messages import Setback
+from rbfoundry.cluster.messages import Setback
 
 RETRY_SECONDS, LONGEST_RETRY_SECONDS = 1.0, 5.0
 """How long a worker waits before it gets the same job again: a second more each time, up to the longest."""
@@ -20,6 +20,11 @@ LONGEST_REST_SECONDS = 30.0
 """A suspect job rests a second for each death, and this long once it has had the most."""
 GROWTH = 1.001
 """Each time that a sharded check expands this many times its most states, one death is forgiven."""
+BEYOND = 0.02
+"""So is a death once the check gets past its place by this share of its most states, as after lost work.
+
+Deaths for want of memory recur at about one place, so those near its top are never passed and add up.
+"""
 TOGETHER_SECONDS = 1.0
 """Hosts that come back within this of each other were lost to one fault."""
 TROUBLED_SECONDS = 3.0
@@ -37,20 +42,29 @@ class _History:
     crashes: list[tuple[str, str]] = field(default_factory=list)
     deaths: list[tuple[str, str]] = field(default_factory=list)
     """The workers and machines of each. These deaths had no other job beside them."""
+    places: list[int] = field(default_factory=list)
+    """The states that its sharded check had expanded before each."""
     may_be_restarts: bool = True
     """Each of those was the end of another worker."""
     suspicion: int = 0
     rest_until: float = -math.inf
     host_died_at: float = -math.inf
 
-    def add_death(self, worker: str, machine: str, may_be_restart: bool = False) -> None:
+    def add_death(self, worker: str, machine: str, place: int, may_be_restart: bool = False) -> None:
         self.may_be_restarts = may_be_restart and (self.may_be_restarts or not self.deaths)
         self.deaths = [*self.deaths[-MOST_DEATHS:], (worker, machine)]
+        self.places = [*self.places[-MOST_DEATHS:], place]
+
+    def forgive(self, at: int) -> None:
+        del self.deaths[at : at + 1], self.places[at : at + 1]
+        self.suspicion = max(self.suspicion - 1, 0)
 
 
 class Retries:
     def __init__(self) -> None:
         self._jobs: dict[str, _History] = {}
+        self._peaks: dict[str, int] = {}
+        """Since the last death. The count dips before a death is noticed."""
         self._most_states: dict[str, int] = {}
 
     def note(
@@ -65,18 +79,19 @@ class Retries:
         if setback == "crashed":
             history.crashes = [*history.crashes[-MOST_DEATHS:], (worker, machine)]
         elif setback == "killed":
-            history.add_death(worker, machine)
+            history.add_death(worker, machine, self._peaks.pop(job, 0))
 
     def died(self, jobs: Collection[str], worker: str, machine: str, now: float) -> None:
         """A worker's process has ended while it held these. If none is suspect, workers die anyway."""
         if not any(map(self.is_suspect, jobs)):
             for job in self._jobs.keys() - set(jobs):
-                self._jobs[job].deaths, self._jobs[job].suspicion = [], 0
+                self._jobs[job].deaths, self._jobs[job].places, self._jobs[job].suspicion = [], [], 0
         for job in jobs:
             self.note(job, worker, machine, now)
             history = self._jobs[job]
             if len(jobs) == 1:
-                history.add_death(worker, machine, may_be_restart=(worker, machine) not in history.deaths)
+                is_new = (worker, machine) not in history.deaths
+                history.add_death(worker, machine, self._peaks.pop(job, 0), may_be_restart=is_new)
             history.suspicion += 1
             if self.is_suspect(job):
                 history.why = f"{history.suspicion} workers in a row died while they held it"
@@ -91,7 +106,7 @@ class Retries:
         is_first = job not in self._jobs
         history = self._jobs.setdefault(job, _History(now))
         if (is_first or born >= history.since) and now >= history.host_died_at + TOGETHER_SECONDS:
-            history.add_death(worker, machine)
+            history.add_death(worker, machine, self._peaks.pop(job, 0))
             history.host_died_at = now
             if len(history.deaths) >= SUSPECT_DEATHS:
                 history.why = (
@@ -100,10 +115,14 @@ class Retries:
 
     def grew(self, job: str, states: int) -> None:
         """Its sharded check has expanded that many states."""
-        if states > GROWTH * self._most_states.get(job, 0):
+        self._peaks[job] = max(self._peaks.get(job, 0), states)
+        history, most = self._jobs.get(job), self._most_states.get(job, 0)
+        if states > GROWTH * most:
             self._most_states[job] = states
-            if history := self._jobs.get(job):
-                history.deaths, history.suspicion = history.deaths[1:], max(history.suspicion - 1, 0)
+            if history:
+                history.forgive(0)
+        while history and history.places and states > min(history.places) + BEYOND * most:
+            history.forgive(history.places.index(min(history.places)))
 
     def is_suspect(self, job: str) -> bool:
         return job in self._jobs and self._jobs[job].suspicion >= SUSPECT_DEATHS
@@ -113,6 +132,7 @@ class Retries:
 
     def forget(self, job: str) -> None:
         self._jobs.pop(job, None)
+        self._peaks.pop(job, None)
         self._most_states.pop(job, None)
 
     def choose(self, job: str, free: Mapping[str, str], now: float, ending: bool = False) -> str | None:

@@ -11,9 +11,9 @@ import re
 from collections.abc import Collection, Mapping
 from itertools import islice
 
+from rbfoundry.cluster.messages import Poll
+from rbfoundry.coordinator import timing
 from rbfoundry.coordinator.workers import Workers
-from rbfoundry.net import timing
-from rbfoundry.net.messages import Poll
 
 MOST_REPORTED = 24
 """Of the changes, in one report. It must stay small enough for a disk that is nearly full."""

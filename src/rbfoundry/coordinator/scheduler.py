@@ -40,7 +40,8 @@ from rbfoundry.catalog.records import (
     Stamp,
     TaskJob,
 )
-from rbfoundry.coordinator import policy
+from rbfoundry.cluster.messages import BorrowHosts, JobReport, Lead, Orders, Poll, own_to_tell
+from rbfoundry.coordinator import policy, timing
 from rbfoundry.coordinator.backlog import Backlog, Kind
 from rbfoundry.coordinator.hosting import Hosting
 from rbfoundry.coordinator.phases import Phase
@@ -53,8 +54,6 @@ from rbfoundry.coordinator.sizes.search import Search
 from rbfoundry.coordinator.sizes.staffing import Staffing
 from rbfoundry.coordinator.slices import Limit, Steps
 from rbfoundry.coordinator.workers import WorkerRecord, Workers
-from rbfoundry.net import timing
-from rbfoundry.net.messages import BorrowHosts, JobReport, Lead, Orders, Poll, own_to_tell
 
 LARGE_SHARD_BYTES = 64 << 20
 """A smaller one cannot be what ran its worker out of memory."""
@@ -264,7 +263,9 @@ class Scheduler:
         """How many a sharded check must have had before a full shard is its result. 0 if unknown."""
         return max(self.hosts, len(self.roster))
 
-    def saved(self, news: Report) -> None:
+    def saved(self, news: Report, version: int) -> None:
+        """The catalog shows what came of it from that `version` on."""
+        self.searches.saved(news.decided, version)
         self._unsaved_since = math.inf
         self.roster.saved(news.roster)
         for stamp in news.expired:
@@ -334,6 +335,10 @@ class Scheduler:
     def hold(self, worker: WorkerRecord) -> float:
         """How long its poll may wait for news. A search gains workers only as their effort is reported."""
         most = timing.HOLD if worker.jobs else timing.hold(timing.IDLE_HOLD, len(self.workers))
+        # A batch's proof has a budget. Of its other jobs, only the end is news, and that ends the poll.
+        jobs = [order.job for order in worker.jobs.values()]
+        if jobs and all(self.backlog.is_bulk(job.id) and not isinstance(job, ProveJob) for job in jobs):
+            most = timing.batch_hold(len(self.workers))
         searching = len(self.workers) if self.is_adopting else self._shares.total
         return min(most, timing.hold(timing.SHORTEST_HOLD, searching)) if worker.search else most
 

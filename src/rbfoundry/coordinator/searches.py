@@ -13,6 +13,8 @@ from itertools import islice
 from rbfoundry.catalog.commands import Changes
 from rbfoundry.catalog.records import PRACTICE, ProblemJob, RequestRecord, ResizeJob, SearchRecord, task_id
 from rbfoundry.catalog.requests.runs import live_job_id
+from rbfoundry.cluster.messages import JobReport, SearchOrder, Work
+from rbfoundry.coordinator import timing
 from rbfoundry.coordinator.backlog import Backlog, Want
 from rbfoundry.coordinator.networks.groups import Groups
 from rbfoundry.coordinator.phases import Moment, Phase, Request
@@ -23,11 +25,11 @@ from rbfoundry.coordinator.sizes.atlas import Atlas
 from rbfoundry.coordinator.sizes.search import MOST_REVIEWED, SUSPECT_LOSSES, Search
 from rbfoundry.coordinator.slices import Steps
 from rbfoundry.core.problem import FamilyId, Problem, ProblemId
-from rbfoundry.net import timing
-from rbfoundry.net.messages import JobReport, SearchOrder, Work
 
 MOST_REPORTED = 384
-"""Problems in one command, and requests that it is to close."""
+"""Problems in one command, and origins of the requests that it is to close. Each takes a replica 60 µs."""
+AHEAD = 1e6
+"""A request that is no part of a batch counts as having been ready for this much longer."""
 MOST_WANTED = 120
 SHORTEST_PAUSE, REVIEWS_A_SECOND, PAUSE_SHARE = 0.025, 1000, 1 / 8
 """Without news, searches are reviewed at this rate in all. One that has lately had news pauses for no more
@@ -63,6 +65,8 @@ class Searches:
         self._stirred, self._timers = KeyedQueue[ProblemId](), KeyedQueue[ProblemId]()
         self._ready = KeyedQueue[str]()
         """For a request that needs nothing more, when the ledger is next asked to close it."""
+        self._asked: dict[str, int] = {}
+        """For one that it has been asked to close, the catalog's version that shows what came of that."""
         self._stirs: dict[str, int] = {}
         """Each engineer's last place among the searches that have news."""
 
@@ -126,11 +130,17 @@ class Searches:
             [Want(request.run, record.engineer, True, record.bulk)] if request.run else (),
         )
         if request.run is None and not record.offers_job:
-            self._ready.put(record.id, self.now)
+            self._ready.discard(record.id)
+            self._note_ready(record.id)
+
+    def _note_ready(self, request_id: str) -> None:
+        if request_id not in self._ready.ranks:
+            self._ready.put(request_id, self.now - AHEAD * (not self.requests[request_id].record.bulk))
 
     def _leave(self, request_id: str) -> None:
         request = self.requests.pop(request_id)
         self._ready.discard(request_id)
+        self._asked.pop(request_id, None)
         if run := _run_of(request.record):
             self._backlog.want(f"request/{request_id}", ())
             self._confirming[run].remove(request_id)
@@ -245,8 +255,8 @@ class Searches:
         self._claim(search)
         self._stir_active(other.id for other in search.affected())
         for request_id, waiter in search.waiters.items():
-            if waiter.phase is Phase.READY and request_id not in self._ready.ranks:
-                self._ready.put(request_id, self.now)
+            if waiter.phase is Phase.READY:
+                self._note_ready(request_id)
         if search.progress.is_unsaved:
             self._unsaved[problem_id] = search.progress
         self._timers.discard(problem_id)
@@ -292,22 +302,33 @@ class Searches:
         return tuple(islice((one for one in reversed(self.atlas.unloaded) if one not in coming), MOST_WANTED))
 
     def order(self, problem_id: ProblemId) -> SearchOrder | None:
-        return self.active[problem_id].order(self.now) if problem_id in self.active else None
+        return self.active[problem_id].adviser.order(self.now) if problem_id in self.active else None
 
     def has_ready(self, now: float) -> bool:
-        for request_id in self.groups.ready.keys() - self._ready.ranks.keys():
-            self._ready.put(request_id, now)
+        """A request is not asked for again before the changes that may show it closed have been read."""
+        for request_id in self.groups.ready:
+            self._note_ready(request_id)
         self.groups.ready.clear()
-        while self._ready and self.requests[self._ready.first].phase is not Phase.READY:
-            self._ready.discard(self._ready.first)
-        return bool(self._ready) and self._ready.lowest <= now
+        while self._ready:
+            if self.requests[first := self._ready.first].phase is not Phase.READY:
+                self._ready.discard(first)
+            elif self._ready.lowest <= now and self._asked.get(first, 0) > self._version:
+                self._ready.put(first, now + timing.PULSE)
+            else:
+                return bool(self._ready.lowest <= now)
+        return False
+
+    def saved(self, decided: Iterable[str], version: int) -> None:
+        self._asked.update((request_id, version) for request_id in decided if request_id in self.requests)
 
     def news(self, now: float) -> tuple[dict[ProblemId, SearchRecord], list[str]]:
         """The records to save, and the requests to close."""
         chosen, decided, self.effort_is_due = dict[ProblemId, None](), list[str](), False
-        while len(chosen) < MOST_REPORTED > len(decided) and self.has_ready(now):
+        origins = 0
+        while origins < MOST_REPORTED and self.has_ready(now):
             decided.append(request_id := self._ready.first)
             request = self.requests[request_id]
+            origins += len(request.record.origins.each)
             if search := self.of(request):
                 search.settle(self.clock)
                 self._unsaved[search.id] = search.progress

@@ -7,10 +7,10 @@ from enum import IntEnum
 from typing import Any, NamedTuple
 
 from rbfoundry.catalog.records import ProblemJob, Stamp, TaskJob
+from rbfoundry.cluster.messages import JobOrder, JobReport, Orders, Poll
+from rbfoundry.coordinator import timing
 from rbfoundry.coordinator.queues import KeyedQueue
 from rbfoundry.core.problem import ProblemId
-from rbfoundry.net import timing
-from rbfoundry.net.messages import JobOrder, JobReport, Orders, Poll
 
 SLOW_JOB_SECONDS = 2.0
 """An awaited job has its worker to itself for this long. The next may then go beside it."""

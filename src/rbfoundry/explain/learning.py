@@ -12,9 +12,9 @@ ADVANTAGE = (
     "wins when a find of its own is proved. The advantage is how many times as often a trained search wins."
 )
 SHAPES = (
-    "Searches on networks start from the shapes of proven plans. The curve gives the steps, "
-    "of about 3 ms each, that a search took to come within 5% of the plan that was proved. They also "
-    "depend on how hard the requests were."
+    "Searches on networks start from the shapes of proven plans. Now and then a worker races two searches of "
+    "a new problem to the same price, and only one has the shapes that this cluster has learned. The "
+    "speed-up is how many times less CPU time that one needs."
 )
 _STARTS = {"shipped": "the shipped table", "tuned": "the tuned constants", "file": "a file"}
 _TICKS = (0.25, 0.5, 1, 2, 4, 8)
@@ -32,6 +32,12 @@ def advantage_in_words(advantage: Advantage) -> str:
     return f"{advantage.times:.2f} ({advantage.low:.2f} to {advantage.high:.2f})"
 
 
+def speed_up_in_words(point: ShapesPoint) -> str:
+    if point.times is None:
+        return "too few races to tell"
+    return f"{point.times:.2f} ({point.low:.2f} to {point.high:.2f})"
+
+
 def state_in_words(family: PolicyFamily) -> str:
     if not family.on:
         return "off"
@@ -41,7 +47,7 @@ def state_in_words(family: PolicyFamily) -> str:
 class Mark(NamedTuple):
     """A point of the curve and the ends of its interval, in pixels."""
 
-    point: CurvePoint
+    title: str
     x: float
     y: float
     low: float
@@ -49,19 +55,20 @@ class Mark(NamedTuple):
 
 
 class CurvePlot:
-    """The points are evenly spaced, since each stands for as many wins. The scale is logarithmic."""
+    """The points are evenly spaced, since each stands for as many trials. The scale is logarithmic."""
 
     width, height, left, right, top, bottom = 640, 300, 56, 628, 14, 258
 
-    def __init__(self, curve: Sequence[CurvePoint]) -> None:
+    def __init__(self, curve: Sequence[tuple[int, Advantage | ShapesPoint, str]]) -> None:
+        """Each point has its label on the horizontal axis, its ratio and its title."""
         step = (self.right - self.left) / max(len(curve), 1)
-        places = [(point, round(self.left + step * (at + 0.5), 1)) for at, point in enumerate(curve)]
-        self.x_ticks = [(point.rounds, x) for point, x in places[:: 1 + len(curve) // 10]]
+        places = [(*point, round(self.left + step * (at + 0.5), 1)) for at, point in enumerate(curve)]
+        self.x_ticks = [(label, x) for label, _, _, x in places[:: 1 + len(curve) // 10]]
         self.y_ticks = [(f"{times:g}", self.y(times)) for times in _TICKS]
         self.marks = [
-            Mark(point, x, self.y(one.times), self.y(one.low), self.y(one.high))
-            for point, x in places
-            if (one := point.advantage).times is not None
+            Mark(title, x, self.y(one.times), self.y(one.low), self.y(one.high))
+            for _, one, title, x in places
+            if one.times is not None
         ]
 
     def y(self, times: float | None) -> float:
@@ -70,22 +77,14 @@ class CurvePlot:
         return round(self.bottom - (self.bottom - self.top) * share, 1)
 
 
-class ShapesPlot:
-    """The steps to a plan, from zero, against the plans that have been learned from."""
+def advantage_plot(curve: Sequence[CurvePoint]) -> CurvePlot:
+    def title(one: Advantage) -> str:
+        return f"{advantage_in_words(one)} in {counted(one.wins, 'win')}"
 
-    width, height, left, right, top, bottom = 760, 260, 56, 736, 14, 218
+    return CurvePlot([(point.rounds, point.advantage, title(point.advantage)) for point in curve])
 
-    def __init__(self, curve: Sequence[ShapesPoint]) -> None:
-        self._most = 20 * math.ceil(max([1, *(point.steps for point in curve)]) / 20)
-        self.y_ticks = [(steps, self._y(steps)) for steps in range(0, self._most + 1, self._most // 4)]
-        self.marks = [
-            (
-                point,
-                round(self.left + (self.right - self.left) * point.plans / curve[-1].plans, 1),
-                self._y(point.steps),
-            )
-            for point in curve
-        ]
 
-    def _y(self, steps: int) -> float:
-        return round(self.bottom - (self.bottom - self.top) * steps / self._most, 1)
+def speed_up_plot(curve: Sequence[ShapesPoint]) -> CurvePlot:
+    return CurvePlot(
+        [(one.plans, one, f"{speed_up_in_words(one)} in {counted(one.races, 'race')}") for one in curve]
+    )

@@ -1,6 +1,7 @@
-"""The theorems by which a limit on delay leaves time to hear too few nodes: N8 and N9 of docs/bounds.md.
+"""The theorems by which a limit on delay leaves time to hear too few nodes: N8 and N9.
 
-They hold for any placements, so it is sound to try only some: the largest, and no more than a fixed amount.
+journal/proof/bounds.md proves them. They hold for any placements, so it is sound to try only some: the
+largest, and no more than a fixed amount.
 """
 
 from collections.abc import Iterator

@@ -3,16 +3,19 @@
 Ranks and types keep their numbers. Every node is allowed exactly the same steps before and after.
 """
 
+from collections.abc import Collection, Iterator
+
 from rbfoundry.core.protocol import Action, Protocol, Rule, Test, split
 
 _Effect = tuple[Action, int, int, int]  # action, type, next, and the set of a `next`
+_Trigger = tuple[Test, ...]
 _Reach = dict[int, int]  # a part of the group -> the nodes it sends to, or 1 if the effect has no plain `to`
 
 
 def normal_rules(protocol: Protocol) -> list[Rule]:
     """One rule for each trigger, effect and distinct `to` set, without what never fires or only repeats."""
     parts = split(protocol.everyone, {rule.at for rule in protocol.rules})
-    effects: dict[_Effect, dict[tuple[Test, ...], _Reach]] = {}
+    effects: dict[_Effect, dict[_Trigger, _Reach]] = {}
     for at, tests, action, kind, to, neighbours in protocol.rules:
         if (action is not Action.DELIVER and not to) or any(t.count > t.senders.bit_count() for t in tests):
             continue
@@ -25,12 +28,11 @@ def normal_rules(protocol: Protocol) -> list[Rule]:
     rules = []
     for (action, kind, neighbours, ring), triggers in effects.items():
         plain = not neighbours and action is not Action.DELIVER
-        for tests, reach in triggers.items():
-            weaker = [triggers[other] for other in triggers if other != tests and _implies(tests, other)]
+        for tests, weaker in _weaker(triggers):
             senders: dict[int, int] = {}
-            for part, to in reach.items():
-                for covered in weaker:
-                    to &= ~covered.get(part, 0)
+            for part, to in triggers[tests].items():
+                for other in weaker:
+                    to &= ~triggers[other].get(part, 0)
                 if to:
                     senders[to] = senders.get(to, 0) | part
             rules += [
@@ -46,7 +48,12 @@ def _strongest(tests: tuple[Test, ...]) -> tuple[Test, ...]:
     return tuple(sorted({(test.type, test.senders): test for test in sorted(tests)}.values()))
 
 
-def _implies(tests: tuple[Test, ...], others: tuple[Test, ...]) -> bool:
-    """Whether `tests` repeats every test of `others`, exactly or with a higher count."""
-    counts = {(test.type, test.senders): test.count for test in tests}
-    return bool(others) and all(counts.get((test.type, test.senders), 0) >= test.count for test in others)
+def _weaker(triggers: Collection[_Trigger]) -> Iterator[tuple[_Trigger, list[_Trigger]]]:
+    """Each trigger, with the others whose every test it repeats, exactly or with a higher count."""
+    by_first: dict[tuple[int, int], list[_Trigger]] = {}
+    for tests in filter(None, triggers):
+        by_first.setdefault((tests[0].type, tests[0].senders), []).append(tests)
+    for tests in triggers:
+        counts = {(test.type, test.senders): test.count for test in tests}
+        near = (other for counted in counts for other in by_first.get(counted, ()) if other != tests)
+        yield tests, [one for one in near if all(counts.get((t.type, t.senders), 0) >= t.count for t in one)]

@@ -1,8 +1,8 @@
 """The theorems by which a network has no plan at any price: N1, N2, N5, N6 and the first half of N3.
 
-docs/bounds.md proves each under the name that it has here. The origin is rank 0. A placement is *honest* if
-the origin is correct in it. Any of a placement's liars alone make a placement, but its crashers may not.
-Of these theorems only N3 uses cut links here. `paths.py` has the rest of what follows from them.
+journal/proof/bounds.md proves each under the name that it has here. The origin is rank 0. A placement is
+*honest* if the origin is correct in it. Any of a placement's liars alone make a placement, but its crashers
+may not. Of these theorems only N3 uses cut links here. `paths.py` has the rest of what follows from them.
 """
 
 from collections import defaultdict, deque

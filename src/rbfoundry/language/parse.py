@@ -61,8 +61,10 @@ def parse(text: str, model: Faults, *, may_be_signed: bool = True) -> Protocol:
 
 def is_signed(text: str) -> bool:
     """Whether a text that `parse` has accepted is signed. It reads no further than it must."""
+    if "signed" not in text:
+        return False
     lines = (Line(number, line) for number, line in enumerate(_NEWLINE.split(text), 1))
-    return "signed" in text and _read_signed(list(islice((line for line in lines if line.token), 1, 2)))
+    return _read_signed(list(islice((line for line in lines if line.token), 1, 2)))
 
 
 def parse_of_any_length(text: str, model: Faults) -> Protocol:

@@ -1,6 +1,6 @@
 """The theorems that follow paths of links under each placement: N4, N7, and N2 and N6 where links are cut.
 
-docs/bounds.md proves each. The placements are followed all at once, in the lanes of `cost.py`.
+journal/proof/bounds.md proves each. The placements are followed all at once, in the lanes of `cost.py`.
 """
 
 import heapq

@@ -1,7 +1,7 @@
 """Carries a protocol to a group of another size, by adding or dropping listeners.
 
-It only proposes. Some of the ways are always right (docs/bounds.md, "Adding nodes") and some are merely
-often right and cheaper, so each text still needs its own verdict.
+It only proposes. Some of the ways are always right (journal/proof/bounds.md, "Adding nodes") and some are
+merely often right and cheaper, so each text still needs its own verdict.
 """
 
 from collections.abc import Iterator, Sequence

@@ -1,7 +1,7 @@
 """What no protocol can do: the lower bound on messages, and the requests that are impossible.
 
-docs/bounds.md proves each theorem under the name that it has here. They describe requests, never protocols,
-so they hold nothing that a search could copy. With `signed`, they are those for signed protocols.
+journal/proof/bounds.md proves each theorem under the name that it has here. They describe requests, never
+protocols, so they hold nothing that a search could copy. With `signed`, they are for signed protocols.
 """
 
 from collections.abc import Iterator, Sequence

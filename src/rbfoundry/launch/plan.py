@@ -9,10 +9,10 @@ from pathlib import Path
 from msgspec import Struct, json
 
 from rbfoundry.access import is_loopback
+from rbfoundry.cluster.training import Training
 from rbfoundry.core.errors import InputError
 from rbfoundry.net.credentials import AUTHORITY_FILE
 from rbfoundry.net.layout import Address, Layout, listen, own_name
-from rbfoundry.net.training import Training
 
 SHARD_PORTS = 100
 """With fixed ports, the first worker's shard port is this far above the cluster's."""

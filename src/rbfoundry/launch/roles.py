@@ -15,10 +15,10 @@ from pathlib import Path
 import uvloop
 
 from rbfoundry.access import is_loopback
+from rbfoundry.cluster.training import Training
 from rbfoundry.net.credentials import CURVE, Credentials, Role
 from rbfoundry.net.layout import Layout
 from rbfoundry.net.telemetry import serve_metrics
-from rbfoundry.net.training import Training
 from rbfoundry.system import template
 from rbfoundry.system.processes import Child
 

@@ -16,9 +16,9 @@ from msgspec import Struct, field
 from rbfoundry import api
 from rbfoundry.catalog.commands import Page
 from rbfoundry.catalog.records import VerdictRecord, unpack_body
+from rbfoundry.cluster.training import short_digest
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
-from rbfoundry.net.training import short_digest
 from rbfoundry.search.learning.library import Family, Faults, Library
 from rbfoundry.search.plans.shapes.library import Studied
 from rbfoundry.search.plans.shapes.shape import read_note
@@ -28,8 +28,8 @@ CHAPTER = 8192
 """In positions."""
 MOST_NOTES, MOST_CHAPTERS = 8000, 64
 """A shelf is made from its latest notes, in the latest chapters that have any."""
-PLANS_IN_A_POINT, MOST_POINTS = 25, 24
-_OCTAVE = 256  # units of a logarithm to a doubling
+RACES_IN_A_POINT, MOST_POINTS, FEWEST_RACES = 25, 24, 10
+_OCTAVE = 100  # units of a logarithm to a doubling
 
 
 class _Pass(Struct, array_like=True):
@@ -42,12 +42,22 @@ class _Pass(Struct, array_like=True):
 
 
 class _Point(Struct, array_like=True, frozen=True, gc=False):
-    """Some plans in a row: those that came from a shape, those that are one, and their steps' logarithms."""
+    """Some plans in a row: those that came from a shape, those that are one, and sums over their races."""
 
     plans: int = 0
     fitted: int = 0
     shapes: int = 0
+    races: int = 0
     octaves: int = 0
+    squares: int = 0
+
+    def speed_up(self) -> tuple[float, ...]:
+        """The geometric mean, and about its 95% interval. Nothing while the races are too few."""
+        if self.races < FEWEST_RACES:
+            return ()
+        mean = self.octaves / self.races
+        margin = 2.1 * math.sqrt(max(self.squares / self.races - mean**2, 0) / (self.races - 1))
+        return tuple(round(2 ** (one / _OCTAVE), 2) for one in (mean, mean - margin, mean + margin))
 
     def __add__(self, other: "_Point") -> "_Point":
         return _Point(*map(sum, zip(*map(msgspec.structs.astuple, (self, other)), strict=True)))
@@ -90,13 +100,16 @@ class _Open(Struct, array_like=True):
             tuple(_merged(self.points)),
         )
 
-    def add_plan(self, record: VerdictRecord) -> None:
+    def add_plan(self, record: VerdictRecord, *, keeps_shapes: bool) -> None:
         if note := read_note(record.note or b""):
-            self.content.notes.setdefault(note.shelf, []).append(Studied.of(record.key, note))
+            if keeps_shapes:
+                self.content.notes.setdefault(note.shelf, []).append(Studied.of(record.key, note))
+            races = [round(_OCTAVE * one) for one in note.races]
+            is_shape = keeps_shapes and bool(note.shape)
             point = _Point(
-                1, bool(note.parent), bool(note.shape), round(_OCTAVE * math.log2(note.steps or 1))
+                1, bool(note.parent), is_shape, len(races), sum(races), sum(one**2 for one in races)
             )
-            is_partial = self.points and self.points[-1].plans < PLANS_IN_A_POINT
+            is_partial = self.points and self.points[-1].races < RACES_IN_A_POINT
             self.points.append(self.points.pop() + point if is_partial else point)
 
     def add_example(self, record: VerdictRecord, model: Model) -> None:
@@ -230,11 +243,12 @@ class Chapters:
     def _learn(self, chapter: _Open, record: VerdictRecord) -> None:
         chapter.chain = hashlib.sha256(chapter.chain + record.key.encode()).digest()[:8]
         chapter.learned += 1
-        if self._keeps_library and record.outcome == "verified":
-            if isinstance(record.model, Model):
-                chapter.add_example(record, record.model)
-            else:
-                chapter.add_plan(record)
+        if record.outcome != "verified":
+            return
+        if not isinstance(record.model, Model):
+            chapter.add_plan(record, keeps_shapes=self._keeps_library)
+        elif self._keeps_library:
+            chapter.add_example(record, record.model)
 
     def _close(self, number: int) -> None:
         contents, chapter = self.contents, self.contents.open.pop(number)
@@ -267,17 +281,17 @@ def shapes_in(summaries: list[_Summary]) -> api.Shapes:
     curve, so_far = [], _Point()
     for point in _merged([point for summary in summaries for point in summary.points]):
         so_far += point
-        steps = round(2 ** (point.octaves / point.plans / _OCTAVE))
-        curve.append(api.ShapesPoint(so_far.plans, steps, round(point.fitted / point.plans, 2)))
+        fitted = round(point.fitted / point.plans, 2)
+        curve.append(api.ShapesPoint(so_far.plans, fitted, point.races, *point.speed_up()))
     return api.Shapes(so_far.plans, so_far.shapes, tuple(curve))
 
 
 def _merged(points: list[_Point]) -> list[_Point]:
-    """Into as many as a curve has. All but the last stand for about as many plans."""
-    size = PLANS_IN_A_POINT
-    while size * MOST_POINTS < sum(point.plans for point in points):
+    """Into as many as a curve has. All but the last stand for about as many races."""
+    size = RACES_IN_A_POINT
+    while size * MOST_POINTS < sum(point.races for point in points):
         size *= 2
     merged: list[_Point] = []
     for point in points:
-        merged.append(merged.pop() + point if merged and merged[-1].plans < size else point)
+        merged.append(merged.pop() + point if merged and merged[-1].races < size else point)
     return merged

@@ -6,11 +6,11 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog.records import VerdictRecord
+from rbfoundry.cluster.messages import Policy
+from rbfoundry.cluster.training import Training, short_digest
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.learner.trial import Trial
-from rbfoundry.net.messages import Policy
-from rbfoundry.net.training import Training, short_digest
 from rbfoundry.search.policy.guard import Finder, Guard
 from rbfoundry.search.policy.training import Folded, Trainer
 from rbfoundry.search.policy.weights import HEADS

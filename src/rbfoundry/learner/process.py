@@ -19,15 +19,15 @@ from msgspec.structs import replace
 
 from rbfoundry.catalog.commands import GetDoubts, ReadVerdicts
 from rbfoundry.catalog.records import decode, encode
+from rbfoundry.cluster.clients import CatalogClient, CoordinatorClient
+from rbfoundry.cluster.messages import Publish, Shelve
+from rbfoundry.cluster.training import Training, lacking, short_digest
 from rbfoundry.core.errors import InputError
 from rbfoundry.learner.chapters import Files
 from rbfoundry.learner.student import Checkpoint, Student
-from rbfoundry.net.clients import CatalogClient, CoordinatorClient
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout
-from rbfoundry.net.messages import Publish, Shelve
 from rbfoundry.net.telemetry import READY, READY_MEANS, Sample
-from rbfoundry.net.training import Training, lacking, short_digest
 from rbfoundry.net.transport import Unreachable
 from rbfoundry.system.durable import write_file
 

@@ -11,14 +11,14 @@ from msgspec.structs import replace
 from rbfoundry.api import LearnerStatus
 from rbfoundry.catalog.commands import Doubts, Page
 from rbfoundry.catalog.records import Record
+from rbfoundry.cluster.messages import Publish
+from rbfoundry.cluster.training import Training, short_digest
 from rbfoundry.core.errors import InputError
 from rbfoundry.learner.chapters import Chapters, Contents, Files, shapes_in
 from rbfoundry.learner.learner import Learner, is_for_the_policy
-from rbfoundry.net.messages import Publish
-from rbfoundry.net.training import Training, short_digest
 from rbfoundry.search.plans.shapes.library import Library, shipped
 
-FORMAT = 7
+FORMAT = 8
 """Weights of an earlier format were learned by other rules, so the feed is read again."""
 TERM = 1 << 18
 """In positions."""
@@ -143,8 +143,10 @@ class Student:
             self._learner.weights(),
         )
         learned, learning = sum(summary.learned for summary in summaries), self._learner.progress()
+        if self._training.is_on:
+            learning = replace(learning, shapes=shapes_in(summaries))
         if self._training.keeps_library:
-            learning = replace(learning, examples=len(examples.examples), shapes=shapes_in(summaries))
+            learning = replace(learning, examples=len(examples.examples))
         digest = short_digest(msgspec.msgpack.encode((tables, examples, summaries)))
         status = LearnerStatus(self.position, learned, 0, 0.0, digest, learning)
         weights = bytes([FORMAT]) + msgspec.msgpack.encode((self._state, tables))

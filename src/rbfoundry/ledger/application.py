@@ -88,6 +88,10 @@ class Vetting(Protocol):
 class Weighing(Protocol):
     """An application that knows which commands would hold the interpreter's lock too long in `vet`."""
 
+    def is_trifling(self, command: bytes) -> bool:
+        """Whether `vet` only reads it, which takes less time than handing it to a thread would."""
+        ...
+
     def is_costly(self, command: bytes, is_busy: bool) -> bool:
         """A leader that `is_busy` gets many commands at once, so it can afford less for each."""
         ...

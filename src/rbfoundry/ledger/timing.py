@@ -27,6 +27,8 @@ IN_TOUCH_TICKS = 8
 # Between a client and a replica
 WATCH_SECONDS = 0.12
 """A leader that leaves calls unanswered this long is asked whether it still leads. Then the others are."""
+PATIENT_WATCH_SECONDS = 2.0
+"""The same while only bulk or yielding commands wait. Hundreds of workers may have one in the queue."""
 HOLD_SECONDS = 0.25
 """How long a replica holds a call for a leader, or for room, before it tells the client to try again."""
 LOCATE_SECONDS = 0.6
@@ -39,8 +41,8 @@ SILENT_SECONDS = 4
 """A connection whose peer's machine has acknowledged nothing for this long is closed."""
 VET_SECONDS = 10.0
 """How long a vetting process may take for one command before it is replaced. The next gets twice as long."""
-SHARED_VET_SECONDS = 2.0
-"""How long it waits for a follower that vets a command, before it does the work itself."""
+SHARED_VET_SECONDS, YIELDING_VET_SECONDS = 2.0, 5.0
+"""How long the leader waits for a follower that vets a command, or one that yields, before it does so."""
 ATTEMPT_SECONDS = 20.0
 """How long a client waits for one replica to save a command or answer a query."""
 READ_SECONDS = 0.01
@@ -76,7 +78,7 @@ _RELATIONS = {
         PATIENCE_TICKS * TICK_SECONDS < DETOUR_SECONDS
     ),
     "a leader is replaced before its connections are closed": GIVE_UP_TICKS * TICK_SECONDS < SILENT_SECONDS,
-    "a client outwaits a vetting process that hangs": SHARED_VET_SECONDS + VET_SECONDS < ATTEMPT_SECONDS,
+    "a client outwaits a vetting process that hangs": YIELDING_VET_SECONDS + VET_SECONDS < ATTEMPT_SECONDS,
     "a snapshot outlasts its borrower's patience": TRANSFER_SECONDS < IDLE_LOAN_SECONDS,
 }
 if _broken := [relation for relation, holds in _RELATIONS.items() if not holds]:

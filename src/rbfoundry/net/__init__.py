@@ -1,1 +1,1 @@
-"""Transport, credentials and the calls between a cluster's processes."""
+"""Transport, credentials and the way to the ledger. Knows nothing of what the ledger stores."""

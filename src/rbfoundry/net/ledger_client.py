@@ -25,6 +25,7 @@ from rbfoundry.ledger.timing import (
     DETOUR_SECONDS,
     INSPECT_SECONDS,
     LOCATE_SECONDS,
+    PATIENT_WATCH_SECONDS,
     WATCH_SECONDS,
 )
 from rbfoundry.net import ledger_wire as wire
@@ -43,15 +44,17 @@ class LedgerUnavailable(Exception):
     """The ledger did not answer in the time allowed, or cannot start. A command may yet be saved."""
 
 
+def silence(seconds: float | None) -> str:
+    return f"the ledger did not answer in {seconds:g} s; `rbfoundry ledger status` says why"
+
+
 @contextlib.asynccontextmanager
 async def within(timeout: float | None, wait: float = 0.0) -> AsyncIterator[None]:
     try:
         async with asyncio.timeout(None if timeout is None else timeout + wait):
             yield
     except TimeoutError:
-        raise LedgerUnavailable(
-            f"the ledger did not answer in {timeout:g} s; `rbfoundry ledger status` says why"
-        ) from None
+        raise LedgerUnavailable(silence(timeout)) from None
 
 
 class LedgerClient:
@@ -77,7 +80,7 @@ class LedgerClient:
         self._bulk_room = asyncio.Semaphore(MAX_BULK_CALLS)
         """Bulk can wait long for disk space, and must not keep other calls out meanwhile."""
         self._attempts: set[asyncio.Timeout] = set()
-        self._calls = 0
+        self._calls = self._patient_calls = 0
         self._answers = 0
         self._watchdog: asyncio.Task[None] | None = None
         self._cut_off: int | None = None
@@ -90,7 +93,7 @@ class LedgerClient:
         """Save a command on 3 of 5 replicas, and return the application's answer. Raises Rejected.
 
         `bulk` is for the many that nobody waits for. They go last, and stop first when disks fill.
-        A command that `yields` only lets others be vetted before it.
+        A command that `yields` lets others be vetted before it. Both are slower to doubt a silent leader.
         """
         number = next(self._numbers)
         self._open[number] = None
@@ -195,7 +198,8 @@ class LedgerClient:
         self._following_moves = _kept_running(
             self._following_moves, partial(self.directory.follow, self.channels)
         )
-        self._calls += 1
+        is_patient = isinstance(first := request(), wire.Submit) and (first.bulk or first.yields)
+        self._calls, self._patient_calls = self._calls + 1, self._patient_calls + is_patient
         try:
             attempt = 0
             lost: set[int] = set()  # Those that failed to answer since a leader was last named.
@@ -221,7 +225,7 @@ class LedgerClient:
                 await self._follow(index, answer, attempt)
                 attempt += 1
         finally:
-            self._calls -= 1
+            self._calls, self._patient_calls = self._calls - 1, self._patient_calls - is_patient
 
     async def _locate(self, index: int, timeout: float, suspect: int | None = None) -> wire.Redirect | None:
         question = wire.Locate(suspect, ledger=self.directory.ledger)
@@ -275,9 +279,12 @@ class LedgerClient:
 
     async def _watch(self) -> None:
         """Notice a leader that is paused, cut off or powerless, whose connection stays open and silent."""
+        clock = asyncio.get_running_loop().time
         while self._calls:
-            answers = self._answers
+            answers, until = self._answers, clock() + PATIENT_WATCH_SECONDS
             await asyncio.sleep(WATCH_SECONDS)
+            while 0 < self._calls == self._patient_calls and clock() < until:
+                await asyncio.sleep(WATCH_SECONDS)
             if self._calls and answers == self._answers:
                 await self._doubt(self._target, answers)
 

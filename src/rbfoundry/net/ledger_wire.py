@@ -141,8 +141,6 @@ class Loan(_Wire, frozen=True):
     files: dict[Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9._-]*\Z")], Count]
     history: History = History()
     """The lender's, which a backup needs if it is ever put in place of a replica's folder."""
-    written: dict[str, int] = {}
-    """When each table file was written, in nanoseconds. Those files never change."""
     view: int = 0
     """The lender's."""
 

@@ -9,6 +9,7 @@ could be older than its call.
 import asyncio
 import contextlib
 import random
+from asyncio import FIRST_COMPLETED
 from collections import Counter
 from contextvars import ContextVar
 from dataclasses import dataclass, field
@@ -17,13 +18,15 @@ from functools import partial
 from rbfoundry.ledger.disk import REPLICAS
 from rbfoundry.ledger.service import READ_INDEX
 from rbfoundry.ledger.state import Outcome
-from rbfoundry.ledger.timing import LOCATE_SECONDS
+from rbfoundry.ledger.timing import ATTEMPT_SECONDS, LOCATE_SECONDS
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.ledger_client import LedgerClient, within
 from rbfoundry.net.transport import Refused, Unreachable
 
+FOLLOWERS_ASKED = 2
 READER = ContextVar("reader", default="")
 """The engineer for whom the current task reads."""
+_Asking = asyncio.Task[Outcome | None]
 
 
 @dataclass(eq=False)
@@ -85,15 +88,32 @@ class Scans:
         self._begin_next()
 
     async def _run(self, query: bytes) -> Outcome:
-        return await self._ask_a_follower(query) or Outcome(await self._ledger.query(query))
+        """If a follower fails or is slow, the next is asked too, and then the leader. The first answer wins.
 
-    async def _ask_a_follower(self, query: bytes) -> Outcome | None:
-        """If it is down or behind, the next scan goes to another."""
-        call = wire.QueryAt(query, await self._ledger.query(READ_INDEX))
-        if self._follower == self._ledger.leader:
-            self._follower = (self._follower + 1) % REPLICAS
+        A slow one may only be busy, and then so is the leader, so no call is given up for another.
+        """
+        call, calls = wire.QueryAt(query, await self._ledger.query(READ_INDEX)), set[_Asking]()
+        turn = -1
+        try:
+            while True:
+                if (turn := turn + 1) < FOLLOWERS_ASKED:
+                    self._follower = (self._follower + (turn > 0)) % REPLICAS
+                    self._follower = (self._follower + (self._follower == self._ledger.leader)) % REPLICAS
+                    calls.add(asyncio.create_task(self._ask(self._follower, call)))
+                elif turn == FOLLOWERS_ASKED:
+                    calls.add(asyncio.create_task(self._ask_the_leader(query)))
+                done, calls = await asyncio.wait(calls, timeout=LOCATE_SECONDS, return_when=FIRST_COMPLETED)
+                for outcome in filter(None, [one.result() for one in done]):
+                    return outcome
+        finally:
+            for one in calls:
+                one.cancel()
+
+    async def _ask(self, follower: int, call: wire.QueryAt) -> Outcome | None:
         with contextlib.suppress(Unreachable, Refused):
-            outcome: Outcome = await self._ledger.channels[self._follower].call(call, Outcome, LOCATE_SECONDS)
+            outcome: Outcome = await self._ledger.channels[follower].call(call, Outcome, ATTEMPT_SECONDS)
             return outcome
-        self._follower = (self._follower + 1) % REPLICAS
         return None
+
+    async def _ask_the_leader(self, query: bytes) -> Outcome:
+        return Outcome(await self._ledger.query(query))

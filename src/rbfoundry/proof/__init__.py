@@ -1,1 +1,1 @@
-"""The one rule by which two checkers agree, and in `trusted.json` the list of trusted code."""
+"""When a verdict counts as a proof, and in `trusted.json` the list of trusted code."""

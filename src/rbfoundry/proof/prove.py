@@ -13,6 +13,7 @@ from rbfoundry.check import check
 from rbfoundry.check.conclude import conclude, out_of_time
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.deadline import Deadline, TimeUpError
+from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
 from rbfoundry.core.verdict import Outcome, Reason, Verdict
@@ -36,6 +37,19 @@ class PlanVerdict(NamedTuple):
 
     verdict: Verdict
     charges: Charges
+
+
+class NotProven(InputError):
+    def __init__(self, message: str, outcome: Outcome) -> None:
+        super().__init__(message)
+        self.outcome = outcome
+
+
+def require_proven(verdict: Verdict, complaint: str) -> None:
+    """Only a pass that the re-checker has agreed with may be deployed."""
+    if verdict.outcome is not Outcome.VERIFIED or not verdict.rechecked:
+        why = f"it violates {verdict.violation}" if verdict.violation else verdict.detail
+        raise NotProven(f"{complaint} with {verdict.faults.fault}: {why}", verdict.outcome)
 
 
 def save_disagreement(record: dict[str, Any]) -> Path:
@@ -79,13 +93,12 @@ def prove_plan(
     text: str,
     problem: Problem,
     *,
-    checker: Callable[..., Verdict] = check,
     seconds: float | None = DEFAULT_SECONDS,
     record: Record = save_disagreement,
     **options: Any,
 ) -> PlanVerdict:
     """The same as `prove`, for the plan that has this text and the problem's ranks."""
-    first = check_plan(text, problem, checker=checker, seconds=seconds, **options)
+    first = check_plan(text, problem, seconds=seconds, **options)
     return confirm_plan(text, problem, first, seconds=seconds, record=record)
 
 

@@ -98,7 +98,7 @@ def _require_this_release(health: Health) -> None:
 
 async def _copy(borrower: Borrower, lender: int, saved: int, draft: Draft) -> int:
     loan, folder = await borrower.borrow(saved), draft.folder.parent
-    await asyncio.to_thread(draft.make_ready, loan, lender)
+    await borrower.make_ready(loan, draft, lender)
     await borrower.download(loan, draft)
     meta = Meta(loan.identity, loan.position.view, blank=False, history=loan.history)
     layout.write_floor(folder, loan.position.op)

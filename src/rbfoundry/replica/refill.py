@@ -62,7 +62,7 @@ class Refill:
             loan = await borrower.borrow(applied + (not diverged), or_rows=diverged)
             if loan.identity != self._volume.meta.identity:
                 raise Refused("its disk is not one of this ledger's")
-            await asyncio.to_thread(self._draft.make_ready, loan, lender, self._volume.table.folder)
+            await borrower.make_ready(loan, self._draft, lender, self._volume.table.folder)
             await self._wait_for_room(loan)
             self.is_downloading = True
             await borrower.download(loan, self._draft)

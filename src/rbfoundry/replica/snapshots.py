@@ -23,7 +23,7 @@ from rbfoundry.ledger.storage.volume import Volume
 from rbfoundry.ledger.timing import IDLE_LOAN_SECONDS, REPLACED_SECONDS, TICK_SECONDS, TRANSFER_SECONDS
 from rbfoundry.net.ledger_wire import ROWS, Borrow, Fetch, Loan
 from rbfoundry.net.transport import Channel, Refused, Unreachable
-from rbfoundry.replica.drafts import Draft
+from rbfoundry.replica.drafts import ID_BYTES, Draft
 from rbfoundry.replica.rows import Rows, write_piece
 from rbfoundry.replica.threads import off_the_loop
 from rbfoundry.system.durable import sync_path
@@ -50,16 +50,14 @@ class Lender:
         if len(self._lent) >= MAX_LOANS:
             self._end(min(self._lent, key=lambda name: self._lent[name].used_at))
         folder = self._volume.folder / f"lent-{os.urandom(8).hex()}"
-        table, written = self._volume.table, {}
+        table = self._volume.table
         if as_rows:
             rows, files = Rows(table), {ROWS: (table.size_bytes + table.unflushed_bytes) * 11 // 10}
         else:
             table.copy_to(folder)
-            found = {file.name: file.stat() for file in os.scandir(folder)}
-            rows, files = None, {name: stat.st_size for name, stat in found.items()}
-            written = {name: _stamp(stat) for name, stat in found.items() if name.endswith(".sst")}
+            rows, files = None, {file.name: file.stat().st_size for file in os.scandir(folder)}
         meta = self._volume.meta
-        loan = Loan(folder.name, identity, applied, files, meta.history, written, meta.view)
+        loan = Loan(folder.name, identity, applied, files, meta.history, meta.view)
         self._lent[loan.name] = _Lent(loan, time.monotonic(), rows)
         return loan
 
@@ -103,11 +101,6 @@ class Lender:
         shutil.rmtree(self._volume.folder / name, ignore_errors=True)
 
 
-def _stamp(file: os.stat_result) -> int:
-    """Replicas write files of one name and size within one tick of the clock, so the inode is added."""
-    return file.st_mtime_ns + 1 + file.st_ino % 1_000_000
-
-
 def _chunk(path: Path, offset: int) -> bytes:
     with path.open("rb") as file:
         file.seek(offset)
@@ -134,6 +127,14 @@ class Borrower:
         loan: Loan = await self._call(Borrow(through, FORMAT_VERSION, or_rows), Loan)
         return loan
 
+    async def make_ready(self, loan: Loan, draft: Draft, lender: int, own_state: Path | None = None) -> None:
+        """Leave in the draft just those of the loan's table files that it or `own_state` has already."""
+        for name in await asyncio.to_thread(draft.gather, loan, own_state):
+            offset = max(loan.files[name] - ID_BYTES, 0)
+            ending: bytes = await self._call(Fetch(loan.name, name, offset), bytes)
+            await asyncio.to_thread(draft.keep_if_same, name, offset, ending)
+        await asyncio.to_thread(draft.take_stock, loan, lender, own_state)
+
     async def download(self, loan: Loan, draft: Draft) -> None:
         """Copy what a draft that was made ready for this loan still lacks, and sync it."""
         try:
@@ -157,7 +158,7 @@ class Borrower:
 
     async def _download_file(self, loan: Loan, name: str, draft: Draft) -> None:
         size = loan.files[name]
-        with (draft.folder / name).open("xb") as file:
+        with draft.arriving.open("xb") as file:
             for offset in range(0, size, CHUNK_BYTES):
                 chunk: bytes = await self._call(Fetch(loan.name, name, offset), bytes)
                 await asyncio.to_thread(file.write, chunk)
@@ -165,7 +166,7 @@ class Borrower:
                 raise Refused(f"snapshot file {name} has {file.tell()} bytes, and should have {size}")
             file.flush()
             await asyncio.to_thread(os.fsync, file.fileno())
-        draft.note_synced(loan, name)
+        draft.add(name, size)
 
     async def _call(self, request: Borrow | Fetch, reply_type: type) -> Any:
         calling: asyncio.Task[Any] = asyncio.create_task(

@@ -1,4 +1,4 @@
-"""The processes that vet costly commands: this replica's, and when those are all busy its followers'.
+"""The processes that vet costly commands: this replica's and its followers'.
 
 Any replica may lead, so asking a follower trusts nobody new. Too many commands only make a queue. Each is
 timed from when a process begins it, and the replica's own process never takes the queue over.
@@ -8,13 +8,13 @@ import asyncio
 import logging
 from collections import Counter
 from collections.abc import Callable, Sequence
-from contextlib import nullcontext, suppress
+from contextlib import suppress
 from functools import partial
 
 from rbfoundry.ledger.application import FORMAT_VERSION, Vetting
 from rbfoundry.ledger.disk import REPLICAS
 from rbfoundry.ledger.state import MACHINE_FAILURES, Outcome, vet
-from rbfoundry.ledger.timing import SHARED_VET_SECONDS, VET_SECONDS
+from rbfoundry.ledger.timing import SHARED_VET_SECONDS, VET_SECONDS, YIELDING_VET_SECONDS
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.transport import Channel, Refused, Unreachable
 from rbfoundry.replica.threads import off_the_loop
@@ -22,6 +22,8 @@ from rbfoundry.system.pools import Pool, PoolFailed
 from rbfoundry.system.processes import usable_cores
 
 MAX_PROCESSES = 6
+ROUNDS = 2
+"""The yielding commands that a follower gets for each process, so that none idles during a round trip."""
 
 _log = logging.getLogger(__name__)
 
@@ -36,7 +38,7 @@ class Vetters:
         self._size = max(1, min(usable_cores() - 1, MAX_PROCESSES))  # A core is left for the replica.
         self._pool: Pool | None = None
         self._turn, self._own_turn = asyncio.Semaphore(REPLICAS * self._size), asyncio.Semaphore(self._size)
-        self._yielding_turn = asyncio.Semaphore(REPLICAS * self._size)
+        self._yielding_turn = asyncio.Semaphore(ROUNDS * (REPLICAS - 1) * self._size)
         self._thread = asyncio.Lock()
         self._given = Counter[Channel | None]()
         """How many commands each follower has, and under None this replica."""
@@ -50,27 +52,41 @@ class Vetters:
             self._pool.close()
             self._pool = None
 
-    async def anywhere(self, command: bytes, is_wanted: Callable[[], bool], yields: bool) -> Outcome:
-        """One that `yields` queues apart, and is passed by the others. Raises Unwanted."""
-        async with self._yielding_turn if yields else nullcontext(), self._turn:
-            helper = min((None, *self._followers()), key=lambda one: self._given[one] // self._size)
-            self._given[helper] += 1
-            try:
-                if helper and is_wanted():
-                    with suppress(Unreachable, Refused):
-                        call = wire.Vet(command, FORMAT_VERSION)
-                        outcome: Outcome = await helper.call(call, Outcome, SHARED_VET_SECONDS)
-                        return outcome
-                return await self.here(command, is_wanted)
-            finally:
-                self._given[helper] -= 1
+    async def anywhere(self, command: bytes, is_wanted: Callable[[], bool]) -> Outcome:
+        """On the replica that has least to do, and first of all this one. Raises Unwanted."""
+        async with self._turn:
+            helper = min((None, *self._followers()), key=self._rounds)
+            return await self._on(helper, command, is_wanted, SHARED_VET_SECONDS)
+
+    async def behind_others(self, command: bytes, is_wanted: Callable[[], bool]) -> Outcome:
+        """On a follower, so that the leader's cores stay free for its loop and for urgent commands."""
+        async with self._yielding_turn:
+            free = (one for one in self._followers() if self._rounds(one) < ROUNDS)
+            helper = min(free, key=self._given.__getitem__, default=None)
+            return await self._on(helper, command, is_wanted, YIELDING_VET_SECONDS)
+
+    def _rounds(self, helper: Channel | None) -> int:
+        return self._given[helper] // self._size
+
+    async def _on(
+        self, helper: Channel | None, command: bytes, is_wanted: Callable[[], bool], seconds: float
+    ) -> Outcome:
+        self._given[helper] += 1
+        try:
+            if helper and is_wanted():
+                with suppress(Unreachable, Refused):
+                    outcome: Outcome = await helper.call(wire.Vet(command, FORMAT_VERSION), Outcome, seconds)
+                    return outcome
+            return await self.here(command, is_wanted)
+        finally:
+            self._given[helper] -= 1
 
     async def for_leader(self, request: wire.Vet) -> Outcome:
-        """A follower keeps no queue, since it would not hear if the leader stopped waiting."""
-        if request.format != FORMAT_VERSION or self._own_turn.locked():
-            raise Refused("this replica has another format, or no free process")
+        """A follower's queue is short, since it would not hear if the leader stopped waiting."""
+        if request.format != FORMAT_VERSION or self._rounds(None) > ROUNDS:
+            raise Refused("this replica has another format, or too much to vet")
         try:
-            return await self.here(request.payload)
+            return await self._on(None, request.payload, lambda: True, 0.0)
         except MACHINE_FAILURES as error:
             raise Refused(repr(error)) from error
 

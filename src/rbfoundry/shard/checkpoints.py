@@ -22,6 +22,8 @@ PIECE_BYTES = 256 << 10
 SPARE_SAVES = 50
 _CHUNK = struct.Struct("<II")  # its length, and the checksum of the chunks so far
 _DIGEST_BYTES = 32
+_WAITED = "waited"
+"""A file with the milliseconds of `Stock.waited`. It needs no checksum, since any value costs only time."""
 
 
 class Disk(Protocol):
@@ -67,6 +69,9 @@ class Checkpoints:
         self.seconds = 0.0
         """For how long the check has been at work, as far as its checkpoints tell."""
         self._disk, self._check = disk, check
+        self._waited = 0.0
+        with contextlib.suppress(OSError, ValueError):
+            self._waited = abs(int(disk.read(_WAITED, 0, 20))) / 1000
         self._layout = Layout(b"", 0)
         self._works: dict[int, int] = {}
         self._bodies: dict[int, Body] = {}
@@ -87,7 +92,7 @@ class Checkpoints:
 
     @property
     def stock(self) -> Stock:
-        return Stock(self._layout, self.seconds, dict(self._works), frozenset(self.in_step))
+        return Stock(self._layout, self.seconds, dict(self._works), frozenset(self.in_step), self._waited)
 
     @property
     def has_pieces(self) -> bool:
@@ -121,6 +126,13 @@ class Checkpoints:
         self._spare = {index: saves - 1 for index, saves in self._spare.items() if saves}
         for index in (index for index, saves in self._spare.items() if not saves):
             self._remove(index)
+
+    def wait(self, seconds: float) -> None:
+        """Some range has had no owner for so many more seconds. With 0, all have one again."""
+        if seconds or self._waited:
+            self._waited = self._waited + seconds if seconds else 0.0
+            with contextlib.suppress(OSError):
+                self._disk.replace(_WAITED, b"%d" % (1000 * self._waited))
 
     def load(self, index: int, read: Body) -> tuple[bytes, Iterator[bytes]]:
         """A range's books, and its chunks past those that are `read`. Each raises OSError or ValueError."""

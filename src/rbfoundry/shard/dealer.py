@@ -8,7 +8,10 @@ from rbfoundry.shard.messages import Report, Stock, Timing
 from rbfoundry.shard.plan import LEAST_RANGES_PER_SHARD, NOBODY, Layout, Member, Plan
 
 FRESH = 0.9
-"""With this share of the work that is known to have been saved, a range does not wait for more."""
+"""With this share of the work that is known to have been saved, a range does not wait for more.
+
+That is for thin borders. With thick ones every shard repeats what a checkpoint lacks, so it is choosier.
+"""
 SLACK, LATER_SLACK = 0.75, 0.1
 """How far a member's number of ranges may be from the mean: soon after a change of hands, and later."""
 LEAST_SECONDS = 0.25
@@ -45,6 +48,7 @@ class Dealer:
 
         A range waits for its best checkpoint for about half as long as doing without that would take. Of
         those that start empty, each member takes one before any takes two, or all would wait for a newcomer.
+        The wait under earlier directors counts, or it would never end if they died sooner.
         """
         stocks = {one: stock for one, stock in self._stocks.items() if stock.layout == plan.layout}
         owners, backups = plan.owner_incarnations(), plan.backup_incarnations()
@@ -57,7 +61,11 @@ class Dealer:
             return stock.works.get(index, 0) if stock else 1
 
         lost = [index for index, owner in enumerate(owners) if owner not in load]
-        self._awaited = {index: self._awaited.get(index) or (best_known(index), now) for index in lost}
+        earlier = max((stock.waited for stock in stocks.values()), default=0.0)
+        self._awaited = {
+            index: self._awaited.get(index) or (best_known(index), now - earlier * (owners[index] == NOBODY))
+            for index in lost
+        }
         cost = self._age * len(lost) / len(owners) if is_thin else self._age + 2 * self._timing.silence
         patience = min(cost / 2, self._timing.abandon) if self._age else 0.0
         holders, adopters, dealt = defaultdict(list), cycle(sorted(load, key=load.__getitem__)), {}
@@ -66,7 +74,8 @@ class Dealer:
                 holders[index].append((work, incarnation))
         for index, (awaited, since) in self._awaited.items():
             work, holder = max(holders[index], key=lambda one: (one[0], -load[one[1]]), default=(0, NOBODY))
-            if now >= since + patience or work >= awaited * min(FRESH, 1 - (now - since) / patience):
+            waited = min((now - since) / patience, 1) if patience else 1
+            if work >= awaited * (min(FRESH, 1 - waited) if is_thin else 1 - waited**3):
                 dealt[index] = holder if work else next(adopters)
                 load[dealt[index]] += 1
         return dealt

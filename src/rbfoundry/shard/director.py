@@ -1,11 +1,10 @@
-"""The director of one sharded check: it gathers shards, fences lost ones, moves ranges and sees the end.
+"""The director of one sharded check: it gathers shards, writes their plans and sees the end.
 
 It holds nothing that its shards do not. A new director invites the same workers, adopts the latest
 plan that any of them follows, or else the layout of their checkpoints, and carries on under a higher term.
 It only collects the counters; whether they prove anything is for `core.accounts` to say.
 """
 
-from collections import Counter
 from collections.abc import Container, Mapping, Sequence
 from dataclasses import dataclass, field
 
@@ -46,28 +45,14 @@ from rbfoundry.shard.plan import (
     next_plan,
 )
 from rbfoundry.shard.progress import Progress
+from rbfoundry.shard.watchlist import Watchlist
 
 MAX_SHARDS = MAX_RANGES // LEAST_RANGES_PER_SHARD
 SECONDS_BETWEEN_POLLS_PER_MEMBER = 0.0015
 SECONDS_BETWEEN_MOVES = 0.1
+HASTY_INVITES = 16
 MAX_TENURES = 250
 """A label has one byte for a tenure."""
-SECONDS_TO_REINDEX_A_STATE = 1e-7
-
-
-@dataclass(slots=True)
-class _Watch:
-    """What the director knows of one member."""
-
-    heard_at: float
-    assigned_at: float
-    lent_at: float
-    report: Report | None = None
-
-    @property
-    def longest_stall(self) -> float:
-        """A shard answers nothing while it doubles its index, which for a very large one is no fault."""
-        return SECONDS_TO_REINDEX_A_STATE * self.report.stored if self.report else 0.0
 
 
 @dataclass(slots=True)
@@ -114,15 +99,9 @@ class Director:
         self._epoch = Epoch(0, identity, 0)
         self._offers: dict[str, Offer] = {}
         self._refusals: dict[str, Refusal] = {}
-        self._watches: dict[int, _Watch] = {}
+        self._members = Watchlist(timing)
         self._dealer = Dealer(timing)
         self._founders: set[int] = set()
-        self._fenced: set[int] = set()
-        self._lost: set[int] = set()
-        self._broken_links: set[frozenset[str]] = set()
-        """Pairs of addresses that could not reach each other. Neither joins while the other answers."""
-        self._short: set[str] = set()
-        """The addresses that have lacked memory, and are not invited again."""
         self._invited: set[str] = set()
         self._polls = 0
         self._is_deserted = self._goes_back = False
@@ -146,11 +125,13 @@ class Director:
                 self._heard_at = self._clock
             case Refusal():
                 self._refusals[message.address] = message
-            case Gone() if message.incarnation in self._watches and message.ended_by.outranks(self._epoch):
+            case Gone() if message.incarnation in self._members.watches and message.ended_by.outranks(
+                self._epoch
+            ):
                 self._meet_rival(message.ended_by)
-            case Gone() if message.incarnation in self._watches:
-                self._lost.add(message.incarnation)
-            case Report() if message.incarnation in self._watches:
+            case Gone() if message.incarnation in self._members.watches:
+                self._members.lost.add(message.incarnation)
+            case Report() if message.incarnation in self._members.watches:
                 self._take_report(message)
 
     def tick(self, now: float) -> Outgoing:
@@ -194,7 +175,9 @@ class Director:
 
     def progress(self) -> Progress:
         members = self.plan.members if self.plan else ()
-        reports = {m.address: report for m in members if (report := self._watches[m.incarnation].report)}
+        reports = {
+            m.address: report for m in members if (report := self._members.watches[m.incarnation].report)
+        }
         settled = self._founders & self.plan.settled_incarnations() if self.plan else set()
         slowest = max(reports, key=lambda at: reports[at].frontier + reports[at].owed, default=None)
         return Progress(
@@ -202,25 +185,32 @@ class Director:
             frontier=sum(report.frontier for report in reports.values()),
             regenerating=sum(report.owed for report in reports.values()),
             shards=len(members),
-            fenced=len(self._fenced),
+            fenced=len(self._members.fenced),
             stayed=tuple(member.address for member in members if member.incarnation in settled),
             slowest=slowest,
             slowest_frontier=reports[slowest].frontier if slowest else 0,
         )
 
+    @property
+    def _invite_interval(self) -> float:
+        """A range without an owner is waiting for a worker to come back."""
+        return self._timing.resend / (HASTY_INVITES if self.plan and NOBODY in self.plan.owners else 1)
+
     def _invite(self) -> Outgoing:
         if self._clock >= self._invite_at:
-            self._invite_at, self._invited = self._clock + self._timing.resend, set()
+            self._invite_at, self._invited = self._clock + self._invite_interval, set()
         elif self._invited.issuperset(self.workers):
             return []
         invited, self._invited = self._invited, {*self._invited, *self.workers}
         members = (
-            {m.address for m in self.plan.members if m.incarnation not in self._lost} if self.plan else set()
+            {m.address for m in self.plan.members if m.incarnation not in self._members.lost}
+            if self.plan
+            else set()
         )
         return [
             (address, Invite(self._check, self._job, address, self._address))
             for address in self.workers[:MAX_SHARDS]
-            if address not in members and address not in self._short and address not in invited
+            if address not in members and address not in self._members.short and address not in invited
         ]
 
     def _begin(self) -> Outgoing:
@@ -261,27 +251,10 @@ class Director:
             members, end = self.plan.members, End(self._check, self._epoch)
             self._gather_again(self._epoch.term)
             return [(member.address, end) for member in members]
-        recalled = self._recalled(self.plan)
+        recalled = self._members.recalled(self.plan, set(self.workers), self._clock)
         ends: Outgoing = [(member.address, End(self._check, self._epoch)) for member in recalled]
-        lost = (
-            self._lost
-            | self._silent()
-            | self._cut_off(self.plan)
-            | {member.incarnation for member in recalled}
-        )
-        return ends + self._replace(self.plan, lost)
-
-    def _recalled(self, plan: Plan) -> list[Member]:
-        """A new coordinator may briefly leave a worker out of the reservation, which must cost no states."""
-        lent = set(self.workers)
-        for member in plan.members:
-            if member.address in lent:
-                self._watches[member.incarnation].lent_at = self._clock
-        return [
-            m
-            for m in plan.members
-            if self._clock - self._watches[m.incarnation].lent_at > self._timing.silence
-        ]
+        lost = self._members.failed(self.plan, self.refusing, self._clock)
+        return ends + self._replace(self.plan, lost | {member.incarnation for member in recalled})
 
     def _replace(self, plan: Plan, lost: set[int]) -> Outgoing:
         if not lost and not self._offers:
@@ -289,31 +262,24 @@ class Director:
         survivors = [member for member in plan.members if member.incarnation not in lost]
         newcomers, outcasts = self._sort_offers(survivors)
         if not survivors and not newcomers:
-            self._lost = lost
+            self._members.lost = lost
             return [(offer.address, End(self._check, self._epoch)) for offer in outcasts]
         if not lost and not newcomers:
             return self._cast_out(plan, outcasts) + self._rebalance(plan)
-        self._fenced |= lost
+        self._members.fenced |= lost
         self._invited -= {member.address for member in plan.members if member.incarnation in lost}
         return self._announce(survivors + newcomers, outcasts)
 
-    @property
-    def _reports(self) -> list[Report]:
-        """Those made under the present plan, by shards that have started all their ranges."""
-        reports = (watch.report for watch in self._watches.values())
-        return [
-            report for report in reports if report and report.epoch == self._epoch and not report.starting
-        ]
-
     def _deal(self, plan: Plan, members: Sequence[Member]) -> dict[int, int]:
-        return self._dealer.deal(plan, members, borders_are_thin(self._reports), self._clock)
+        is_thin = borders_are_thin(self._members.reports(self._epoch))
+        return self._dealer.deal(plan, members, is_thin, self._clock)
 
     def _rebalance(self, plan: Plan) -> Outgoing:
         if self._clock < self._move_at:
             return []
         if NOBODY in plan.owners:
             return self.move(self._deal(plan, plan.members))
-        reports = self._reports
+        reports = self._members.reports(self._epoch)
         if len(reports) == len(plan.members) and is_lopsided(plan, reports):
             self.plan = replace(plan, key=WHOLE_STATE)
             return self.move(dict(enumerate(plan.owner_incarnations())))
@@ -325,56 +291,9 @@ class Director:
             return self.move(choose_moves(plan, reports))
         return self.move({}, self._dealer.choose_heirs(plan, reports, self._clock))
 
-    def _silent_for(self, seconds: float) -> set[int]:
-        return {
-            incarnation
-            for incarnation, watch in self._watches.items()
-            if self._clock - watch.heard_at > max(seconds, watch.longest_stall)
-        }
-
-    def _silent(self) -> set[int]:
-        """When most shards fall silent together, the director is the likelier one to be cut off.
-
-        It does not wait for a worker at which nothing listens. When all the others are waiting for a few
-        whose ranges are cheap to start again, it waits less.
-        """
-        silent_for, members = self._silent_for, self.plan.members if self.plan else ()
-        dead = {member.incarnation for member in members if member.address in self.refusing}
-        most = 2 * len(dead | silent_for(self._timing.silence / 2)) > len(self._watches)
-        silent = silent_for(4 * self._timing.silence) if most else dead | silent_for(self._timing.silence)
-        quiet = silent_for(self._timing.silence / 4)
-        others = [watch.report for one, watch in self._watches.items() if one not in quiet]
-        if 0 < len(quiet) < len(others) and all(r and r.waits and r.epoch == self._epoch for r in others):
-            silent |= quiet if borders_are_thin(self._reports) else set()
-        return set() if len(silent) == len(self._watches) else silent
-
-    def _cut_off(self, plan: Plan) -> set[int]:
-        """Of the shards that answer the director but not each other, the one with the most broken links."""
-        addresses = {member.incarnation: member.address for member in plan.members}
-        broken: Counter[int] = Counter()
-        answering = self._watches.keys() - self._silent_for(self._timing.silence)
-        for incarnation, watch in self._watches.items():
-            for peer in watch.report.unreachable if watch.report else ():
-                if peer in answering and incarnation in answering:
-                    broken.update((peer, incarnation))
-                    self._broken_links.add(frozenset((addresses[peer], addresses[incarnation])))
-        return {incarnation for incarnation, _ in broken.most_common(1)}
-
     def _sort_offers(self, members: Sequence[Member]) -> tuple[list[Member], list[Offer]]:
-        """Split the offers of non-members into fresh shards and those with a past, which must start anew."""
-        incarnations = {member.incarnation for member in members}
-        offers = [offer for _, offer in sorted(self._offers.items()) if offer.incarnation not in incarnations]
-        self._offers.clear()
-        outcasts = [
-            o for o in offers if o.plan or o.incarnation in self._fenced or o.incarnation in self._watches
-        ]
-        fresh: list[Member] = []
-        silent = self._silent_for(self._timing.silence)
-        answering = [member for member in members if member.incarnation not in silent]
-        for offer in offers:
-            links = (frozenset((offer.address, other.address)) for other in (*answering, *fresh))
-            if offer not in outcasts and not (self._broken_links and self._broken_links.intersection(links)):
-                fresh.append(Member(offer.incarnation, offer.address))
+        offers, self._offers = [offer for _, offer in sorted(self._offers.items())], {}
+        fresh, outcasts = self._members.admit(offers, members, self._clock)
         return fresh[: MAX_SHARDS - len(members)], outcasts
 
     def _announce(
@@ -396,15 +315,10 @@ class Director:
             return []
         self.plan = plan
         self._move_at = self._clock + max(SECONDS_BETWEEN_MOVES, 1.5 * self._poll_interval)
-        self._lost.clear()
+        self._invite_at = min(self._invite_at, self._clock + self._invite_interval)
         self._audit = None
-        self._watches = {
-            m.incarnation: self._watches.get(m.incarnation) or _Watch(self._clock, 0.0, self._clock)
-            for m in members
-        }
+        self._members.follow(members, self._clock)
         self._dealer.follow(plan, list(moves or ()), self._clock)
-        for watch in self._watches.values():
-            watch.assigned_at = self._clock
         assigned: Outgoing = [
             (member.address, Assign(self._check, member.incarnation, plan)) for member in members
         ]
@@ -418,7 +332,8 @@ class Director:
         """A check that has run for seconds can wait a little longer for its end to be seen."""
         shortest = min(max(self._clock / 100, 0.01), 0.05)
         return min(
-            max(shortest, SECONDS_BETWEEN_POLLS_PER_MEMBER * len(self._watches)), self._timing.silence / 5
+            max(shortest, SECONDS_BETWEEN_POLLS_PER_MEMBER * len(self._members.watches)),
+            self._timing.silence / 5,
         )
 
     def _poll(self) -> Outgoing:
@@ -426,10 +341,10 @@ class Director:
             return []
         self._poll_at = self._clock + self._poll_interval
         self._polls += 1
-        up_to = in_step([watch.report for watch in self._watches.values()]) if self._even else None
+        up_to = in_step([watch.report for watch in self._members.watches.values()]) if self._even else None
         outgoing: Outgoing = []
         for member in self.plan.members:
-            watch = self._watches[member.incarnation]
+            watch = self._members.watches[member.incarnation]
             behind = watch.report is not None and watch.report.epoch < self._epoch
             if behind and self._clock - watch.assigned_at > self._timing.resend:
                 watch.assigned_at = self._clock
@@ -445,27 +360,21 @@ class Director:
         return outgoing
 
     def _is_idle(self, incarnation: int) -> bool:
-        report = self._watches[incarnation].report if incarnation != NOBODY else None
+        report = self._members.watches[incarnation].report if incarnation != NOBODY else None
         return report is not None and report.idle and report.epoch == self._epoch
 
-    def _leaves_out(self, incarnation: int) -> bool:
-        """A host that cannot allocate what its limit allows counts as lost, unless it is the last."""
-        members = self.plan.members if self.plan else ()
-        self._short |= {member.address for member in members if member.incarnation == incarnation}
-        self._lost.add(incarnation)
-        return any(member.address not in self._short for member in members)
-
     def _take_report(self, report: Report) -> None:
-        watch = self._watches[report.incarnation]
+        watch = self._members.watches[report.incarnation]
         watch.heard_at = self._heard_at = self._clock
         if watch.report and watch.report.number >= report.number:
             return
         if report.epoch.outranks(self._epoch):
             self._meet_rival(report.epoch)
             return
+        members = self.plan.members if self.plan else ()
         if report.violation is not None:
             self.ending = report.violation
-        elif report.problem == NO_MEMORY and self._leaves_out(report.incarnation):
+        elif report.problem == NO_MEMORY and self._members.leaves_out(report.incarnation, members):
             return
         elif report.problem is not None and self.plan:
             where = name_ranges(self.plan.ranges_of(report.incarnation))
@@ -474,7 +383,7 @@ class Director:
         self._dealer.note(report.incarnation, report.stock)
         if self.ending is None and self._max_states is not None:
             # A report under another plan may count a range that has moved since.
-            reports = (other.report for other in self._watches.values() if other.report)
+            reports = (other.report for other in self._members.watches.values() if other.report)
             stored = sum(other.stored for other in reports if other.epoch == report.epoch)
             if stored > self._max_states:
                 self.stop(Reason.STATE_LIMIT, f"stopped at the limit of {self._max_states:,} states")
@@ -494,9 +403,8 @@ class Director:
     def _gather_again(self, term: int) -> None:
         self.plan, self._audit, self._epoch = None, None, Epoch(term, self._epoch.director)
         self._goes_back = False
-        self._watches.clear()
+        self._members.follow((), self._clock)
         self._offers.clear()
-        self._lost.clear()
         self._invite_at = self._clock
         self._begin_by = self._clock + self._timing.gather
 
@@ -506,7 +414,7 @@ class Director:
         if audit and report.idle and report.activity == audit.activity[report.incarnation]:
             if report.counters and report.number > audit.after_poll:
                 audit.counters[report.incarnation] = report.counters
-            if self.plan and len(audit.counters) == len(self._watches):
+            if self.plan and len(audit.counters) == len(self._members.watches):
                 try:
                     self.ending = add_up(self.plan, audit.counters, self._job.reduce)
                 except ValueError as error:
@@ -515,13 +423,13 @@ class Director:
         self._audit = None
         if (
             report.idle
-            and all(map(self._is_idle, self._watches))
+            and all(map(self._is_idle, self._members.watches))
             and self.plan
             and NOBODY not in self.plan.owners
         ):
             activity = {
                 incarnation: watch.report.activity
-                for incarnation, watch in self._watches.items()
+                for incarnation, watch in self._members.watches.items()
                 if watch.report
             }
             self._audit = _Audit(self._polls, activity)

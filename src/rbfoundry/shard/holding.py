@@ -5,6 +5,7 @@ it starts the next, so that those behind can be packed away and those ahead can 
 """
 
 import contextlib
+from collections import defaultdict
 from collections.abc import Container, Sequence
 
 import numpy as np
@@ -17,6 +18,7 @@ from rbfoundry.shard.checkpoints import Checkpoints
 from rbfoundry.shard.counters import WIRE, Counters, new_tallies
 from rbfoundry.shard.loading import Loading
 from rbfoundry.shard.messages import Gap, Note, NoteKind, Parcel, Piece
+from rbfoundry.shard.parking import Parking
 from rbfoundry.shard.partition import Partition
 from rbfoundry.shard.plan import NOBODY, Epoch, Plan
 from rbfoundry.shard.router import Router
@@ -77,6 +79,7 @@ class Holding:
         self._plan = Plan(Epoch(), (), (NOBODY,), b"\0", b"")
         self._router: Router | None = None
         self._sealed: list[tuple[int, Parcel]] = []
+        self._parking = Parking(space.width, max_bytes)
         self._packing_delay = 0
         self._queue: list[Partition] | None = None
 
@@ -147,7 +150,7 @@ class Holding:
             self._saved.pop(index, None)
             self.partitions.pop(index).drop()
         for partition in self.partitions.values() if moved.any() else ():
-            partition.streams.close(moved)
+            partition.streams.close(moved, partition.border_states)
         adopted = [index for index in plan.ranges_of(self._incarnation) if index not in self.partitions]
         for index in adopted:
             self._starting[index] = loading = self._coming.pop(index, None) or self._loading(index)
@@ -210,6 +213,9 @@ class Holding:
             if frontier and left and self.violation is None and not sink.paused:
                 done, self.violation = partition.expand(frontier, left, self.router)
                 left -= done
+        if (parked := self.router.take_parked()) and not self._parking.add(parked):
+            for partition in self.partitions.values():
+                partition.streams.parks[:] = False
         self._packing_delay = max(0, self._packing_delay - (most - left))
         if not all(partition.waiting for partition, _ in turns):
             self._queue = None
@@ -253,7 +259,7 @@ class Holding:
                     self.checkpoints.commit(index, partition.work, partition.books())
                     self._saved[index] = version, mark
                 marks += partition.streams.tell(self._saved[index][1])
-            self._may_repay = self.owed > 0
+            self._may_repay = self.owed > 0 and self._all_have_asked()
         self._tell("mark", marks)
         return True
 
@@ -282,7 +288,9 @@ class Holding:
             if (left := left - loading.advance(left * most) / most) <= 0 or not loading.is_done:
                 return
             self._starting.pop(index).finish()
-            if (partition := self.partitions[index]).stored:
+            partition = loading.partition
+            partition.streams.begin(partition.border_states)
+            if partition.stored:
                 self._pack_finished()
             else:
                 self.seed(partition)
@@ -293,16 +301,20 @@ class Holding:
             self._hear(self._early_asks.pop())
 
     def _hear(self, note: Note) -> None:
-        grants = []
+        grants, sources = [], defaultdict(list)
         for index, others, marks in streams.current(note.pairs, self._plan.tenures):
             partition = self.partitions[index]
             if note.kind == "ask":
                 grants.append(partition.streams.grant(others, marks, partition.border_states))
+                for target in others.tolist():
+                    sources[target].append(index)
             elif note.kind == "grant":
                 partition.streams.go_back(others, marks[:, 0])
             else:
                 partition.streams.hear(others, marks[:, 0])
         self._tell("grant", grants)
+        for target, batch in self._parking.release(sources, self._plan.tenures):
+            self._sealed.append((self._plan.members[self._plan.owners[target]].incarnation, batch))
 
     def _tell(self, kind: NoteKind, pairs: Sequence[streams.Pairs]) -> None:
         """A note goes behind all the successors so far, and ahead of all later ones."""
@@ -314,8 +326,12 @@ class Holding:
             }
             self._sealed = [*self.take_batches(flush=notes), *notes.items()]
 
+    def _all_have_asked(self) -> bool:
+        owned = np.array(self._plan.owners) != NOBODY
+        return all(partition.streams.open[owned].all() for partition in self.partitions.values())
+
     def _repay(self) -> int:
-        """A long pass waits for a lull or a save, so that it can serve several changes of hands."""
+        """A long pass waits for a lull, or for a save at which all have asked, so that it serves them all."""
         done, most, self._may_repay = 0, self._slice_states, False
         while self._pass and done < most and not self.router.sink.paused:
             if (partition := self.partitions.get(self._pass[-1])) and partition.streams.owed:

@@ -65,6 +65,8 @@ class Stock(msgspec.Struct, frozen=True, array_like=True):
     works: dict[int, int] = {}
     in_step: frozenset[int] = frozenset()
     """The backups that have caught up with their present owners."""
+    waited: float = 0.0
+    """For how long some range has had no owner, under any director."""
 
 
 NoteKind = Literal["ask", "grant", "mark"]

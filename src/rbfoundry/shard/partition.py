@@ -91,7 +91,7 @@ class Partition:
         Returns how many, and any violating one.
         """
         done, violation = 0, None
-        router.serve(self.streams.open)
+        router.serve(self.streams.open, self.streams.parks)
         while frontier and done < most and violation is None and not router.sink.paused:
             taken, posted = frontier.take(most - done), router.posted
             expanded, violation = self.store.expand_slice(taken, router.sink)

@@ -34,9 +34,13 @@ class Router:
         )
         self._owners = np.array(plan.owners, np.int32)
         self._route = self._owners.copy()
-        self._outboxes = ffi.new("Buffer[]", len(self._incarnations))
+        members = len(self._incarnations)
+        self._outboxes = ffi.new("Buffer[]", members + len(plan.owners))
+        """One for each member, and then one for each range's parked successors."""
+        self._parking = np.arange(members, len(self._outboxes), dtype=np.int32)
         weakref.finalize(self, _free_buffers, self._outboxes).atexit = False
-        self.sizes: NDArray[np.uintp] = np.frombuffer(ffi.buffer(self._outboxes), np.uintp)[1::3]
+        sizes: NDArray[np.uintp] = np.frombuffer(ffi.buffer(self._outboxes), np.uintp)[1::3]
+        self._parked_sizes, self.sizes = sizes[members:], sizes[:members]
         """The bytes that wait for each member."""
         self._parts = {
             "key": ffi.from_buffer("uint8_t[]", plan.key) if plan.key else ffi.NULL,
@@ -58,9 +62,14 @@ class Router:
     def range_of(self, state: bytes) -> int:
         return int(lib.router_range(self._native, state, self._width))
 
-    def serve(self, ranges: NDArray[np.bool_]) -> None:
-        """From now on drop the successors outside these ranges."""
-        self._route[:] = np.where(ranges, self._owners, NOBODY)
+    def serve(self, ranges: NDArray[np.bool_], parked: NDArray[np.bool_] | bool = False) -> None:
+        """From now on drop the successors outside these ranges, but for those that are to be `parked`."""
+        self._route[:] = np.where(ranges, self._owners, np.where(parked, self._parking, NOBODY))
+
+    def take_parked(self) -> list[tuple[int, bytes]]:
+        """The successors that were parked since the last call, as (range, labelled states)."""
+        targets = np.flatnonzero(self._parked_sizes).tolist()
+        return [(target, drain(self._outboxes[len(self.sizes) + target])) for target in targets]
 
     def take_batches(self, flush: Container[int]) -> list[tuple[int, bytes]]:
         """Empty the full outboxes, and those of the incarnations in `flush`, as (incarnation, batch)."""

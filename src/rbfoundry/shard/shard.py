@@ -27,7 +27,7 @@ from rbfoundry.shard.messages import (
     Stock,
     Timing,
 )
-from rbfoundry.shard.plan import Epoch, Plan
+from rbfoundry.shard.plan import NOBODY, Epoch, Plan
 from rbfoundry.shard.relay import ARRIVED, corner
 
 MAX_BACKLOG_BYTES = 32 << 20
@@ -234,6 +234,7 @@ class Shard:
         with self._noting_problems():
             if (checkpoints := self.holding.checkpoints) and self.holding.save():
                 checkpoints.age((now - self._saved_at) * (self._activity != self._activity_saved))
+                checkpoints.wait((now - self._saved_at) * (NOBODY in self.plan.owners))
                 self._saved_at, self._activity_saved = now, self._activity
                 self._pace_saves(self.plan)
 

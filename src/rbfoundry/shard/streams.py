@@ -4,9 +4,10 @@ Successors flow from a source range to a target range in the order of the source
 source has saved a checkpoint it puts a *mark* in that stream, and the target notes what it had received by
 then. When either changes hands, the stream is closed until both have gone back to a mark that they share:
 
-1. The target *asks*, naming the last two marks that it has heard.
-2. The source *grants* the later one that it knows, or else the start. It expands its border again from there,
-   and does not count that as generated a second time.
+1. The target *asks*, naming the last mark that it has heard and two older ones.
+2. The source *grants* the latest one that it knows, or else the start. It expands its border again from
+   there, and does not count that as generated a second time. It stops where it began to *park* the stream's
+   successors, and sends those as they are.
 3. The target strikes from `received` and `duplicates` all that came after that mark. It keeps the states.
 
 Each side only ever uses tallies that it has counted itself. So a wrong mark cannot hide a state: the accounts
@@ -14,6 +15,7 @@ would not balance.
 """
 
 import hashlib
+import math
 from collections.abc import Iterator, Sequence
 
 import numpy as np
@@ -23,10 +25,12 @@ from rbfoundry.shard.counters import WIRE, new_tallies
 
 START = 0
 """The mark before the first successor."""
+_HEARD, _OLDER_EVERY = 3, 8
+"""A source comes back from its backup, which may be some saves behind. So the older marks lie far apart."""
 Ranges = NDArray[np.intp]
 Marks = NDArray[np.uint64]
 Pairs = NDArray[np.void]
-_PAIR = np.dtype([("by", "<u2"), ("to", "<u2"), ("tenures", "u1", 2), ("marks", WIRE, 2)])
+_PAIR = np.dtype([("by", "<u2"), ("to", "<u2"), ("tenures", "u1", 2), ("marks", WIRE, _HEARD)])
 
 
 class Streams:
@@ -36,8 +40,9 @@ class Streams:
         self.generated, self.received = new_tallies(ranges), new_tallies(ranges)
         """By the range that the states went to, and that they came from."""
         self.struck = new_tallies(1)
-        self.heard = np.zeros((ranges, 2, 3), np.uint64)
-        """By source, its last mark and the one before, each followed by the tally received until then."""
+        self.heard = np.zeros((ranges, _HEARD, 3), np.uint64)
+        """By source, its last mark and older ones, each followed by the tally received until then."""
+        self._hearings = np.zeros(ranges, np.int64)
         self.heard_marks = 0
         """How often `heard` has had news."""
         self.marks = {START: 0}
@@ -47,11 +52,19 @@ class Streams:
         self._index, self._others = index, np.arange(ranges) != index
         self.open, self._unasked = ~self._others, self._others.copy()
         self._owed_from, self._owed_to = np.zeros((2, ranges), np.int64)
+        self.parks, self._parked_from = np.zeros(ranges, np.bool_), np.zeros(ranges, np.int64)
+        """The closed streams whose successors are parked, and from where along the border."""
         self._told = np.zeros(ranges, np.uint64)
         self._told_to_all: int | None = None
 
-    def close(self, moved: NDArray[np.bool_]) -> None:
+    def begin(self, border: int) -> None:
+        """This range is about to expand its first states in this tenure."""
+        self.parks[:], self._parked_from[:] = ~self.open, border
+
+    def close(self, moved: NDArray[np.bool_], border: int) -> None:
         """These ranges have changed hands."""
+        closing = self.open & moved
+        self.parks[closing], self._parked_from[closing] = True, border
         self.open &= ~moved
         self._unasked |= moved
         self._owed_to[moved] = 0
@@ -63,26 +76,34 @@ class Streams:
         return self._pairs(sources, self.heard[sources, :, 0])
 
     def grant(self, targets: Ranges, asked: Marks, border: int) -> Pairs:
-        """Open the streams to these ranges, and owe each the `border` from its mark on."""
-        granted = [next((mark for mark in two if mark in self.marks), START) for two in asked.tolist()]
+        """Open the streams to these ranges, and owe each the `border` from its mark to what is parked.
+
+        An earlier tenure may have told a mark that this one has made again since it began to park.
+        """
+        ends = np.where(self.parks[targets], self._parked_from[targets], border)
+        granted = [
+            next((mark for mark in some if self.marks.get(mark, math.inf) <= end), START)
+            for some, end in zip(asked.tolist(), ends.tolist(), strict=True)
+        ]
+        self.parks[targets] = False
         self.open[targets], self._told[targets] = True, np.array(granted, np.uint64)
         self._told_to_all = None
-        self._owed_from[targets], self._owed_to[targets] = [self.marks[mark] for mark in granted], border
+        self._owed_from[targets], self._owed_to[targets] = [self.marks[mark] for mark in granted], ends
         self._count_debts()
         return self._pairs(targets, self._told[targets, None])
 
     def go_back(self, sources: Ranges, granted: Marks) -> None:
         heard = self.heard[sources]
-        is_granted = heard[:, :, 0] == granted[:, None]
-        kept = np.where(is_granted[:, :1], heard[:, 0], heard[:, 1] * is_granted[:, 1:])
+        is_kept = np.logical_or.accumulate(heard[:, :, 0] == granted[:, None], axis=1)
+        kept = heard[np.arange(len(heard)), is_kept.argmax(axis=1)] * is_kept[:, -1:]
         self.struck += (self.received[sources] - kept[:, 1:]).sum(axis=0)
         self.received[sources] = kept[:, 1:]
-        self.heard[sources] = np.where(is_granted[:, :1, None], heard, kept[:, None])
+        self.heard[sources] = np.where(is_kept[:, :, None], heard, kept[:, None])
 
     def new_mark(self, border: int) -> int:
         """A mark is a hash of the tallies of all that was sent, so no other history has the same one."""
         digest = hashlib.sha256(self.generated[self._others].tobytes()).digest()
-        self.marks[mark := int.from_bytes(digest[:8])] = border
+        self.marks.setdefault(mark := int.from_bytes(digest[:8]), border)
         return mark
 
     def tell(self, mark: int) -> list[Pairs]:
@@ -96,7 +117,9 @@ class Streams:
 
     def hear(self, sources: Ranges, marks: Marks) -> None:
         self.heard_marks += 1
-        self.heard[sources, 1] = self.heard[sources, 0]
+        self._hearings[sources] += 1
+        aging = sources[self._hearings[sources] % _OLDER_EVERY == 0]
+        self.heard[aging, 1:] = self.heard[aging, :-1]
         self.heard[sources, 0] = np.column_stack([marks, self.received[sources]])
 
     def next_debt(self) -> tuple[NDArray[np.bool_], range]:

@@ -11,9 +11,9 @@ from pathlib import Path
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet.inventory.addresses import file_name
 from rbfoundry.fleet.inventory.kinds import failure_kind
-from rbfoundry.fleet.inventory.link_tables import Link
-from rbfoundry.fleet.inventory.links import site_name
-from rbfoundry.fleet.inventory.networks import site_key
+from rbfoundry.fleet.inventory.networks.files import site_key
+from rbfoundry.fleet.inventory.networks.link_tables import Link
+from rbfoundry.fleet.inventory.networks.links import site_name
 from rbfoundry.fleet.inventory.questions import load_answers, save_questions
 from rbfoundry.fleet.inventory.reader import Group, Inventory, ReadOptions, read_inventory
 from rbfoundry.fleet.inventory.reading import OUT, Entry, Table

@@ -16,8 +16,8 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.core.network_file import parse_network
 from rbfoundry.core.problem import Problem
 from rbfoundry.fleet.inventory.addresses import file_name
-from rbfoundry.fleet.inventory.link_tables import Link
-from rbfoundry.fleet.inventory.links import network_text
+from rbfoundry.fleet.inventory.networks.link_tables import Link
+from rbfoundry.fleet.inventory.networks.links import network_text
 from rbfoundry.fleet.inventory.reader import Group
 
 Entry = dict[str, Any]

@@ -13,7 +13,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.core.network import MAX_NETWORK_NODES
 from rbfoundry.core.network_file import parse_network
 from rbfoundry.core.problem import Problem
-from rbfoundry.fleet.inventory.link_tables import Link
+from rbfoundry.fleet.inventory.networks.link_tables import Link
 from rbfoundry.language.milder import NO_FAULTS, Faults, covers, strongest
 from rbfoundry.language.plan_bounds import obstacle_to, obstacle_within
 from rbfoundry.language.refusal import cause_for

@@ -9,9 +9,9 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.core.network_file import parse_network
 from rbfoundry.fleet.inventory.cells import Unreadable
 from rbfoundry.fleet.inventory.kinds import MAY_MEAN_A_SITE, failure_kind, fault_models
-from rbfoundry.fleet.inventory.link_tables import Link, read_delay, read_rent
-from rbfoundry.fleet.inventory.links import site_name
-from rbfoundry.fleet.inventory.networks import site_key
+from rbfoundry.fleet.inventory.networks.files import site_key
+from rbfoundry.fleet.inventory.networks.link_tables import Link, read_delay, read_rent
+from rbfoundry.fleet.inventory.networks.links import site_name
 from rbfoundry.study.designs import AS_IT_IS, Add, Buy, Change, Design, Drop, Require, Variant, variant_of
 
 USUAL = ("buy each link", "drop each link")

@@ -1,6 +1,7 @@
 """Lasting tasks, whose errors must not go unnoticed."""
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable
 from typing import Any, TypeVar
 
@@ -21,3 +22,10 @@ async def beside(work: Awaitable[Result], *lasting: Awaitable[object]) -> Result
         for task in running:
             task.cancel()
         await asyncio.gather(*running, return_exceptions=True)
+
+
+async def wait_at_most(seconds: float, event: asyncio.Event) -> None:
+    """Before Python 3.12, `asyncio.wait_for` drops a cancellation that comes just as the event is set."""
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(seconds):
+            await event.wait()

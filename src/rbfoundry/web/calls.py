@@ -1,9 +1,7 @@
 """Reads the parts of an HTTP call, and makes its reply."""
 
 import asyncio
-import json
 import re
-from collections import Counter
 from collections.abc import Collection
 from functools import lru_cache
 from typing import Annotated, NamedTuple, TypeVar
@@ -17,6 +15,7 @@ from rbfoundry.catalog.commands import ListRequests
 from rbfoundry.coordinator.serving.service import Service
 from rbfoundry.core.errors import InputError
 from rbfoundry.system import timeouts
+from rbfoundry.system.json_fields import require_distinct_fields
 
 MAX_BODY_BYTES = 1 << 20
 SERVICE = web.AppKey("service", Service)
@@ -136,16 +135,10 @@ async def body(request: web.Request, kind: type[T]) -> T:
     data = await _read(request)
     try:
         value = msgspec.json.decode(text := data.decode("utf-8-sig"), type=kind)
-        json.loads(text, object_pairs_hook=_require_distinct, parse_int=str)
+        require_distinct_fields(text)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InputError(f"the body is not a valid {kind.__name__}: {error}") from error
     return value
-
-
-def _require_distinct(fields: list[tuple[str, object]]) -> None:
-    for name, count in Counter(name for name, _ in fields).items():
-        if count > 1:
-            raise InputError(f"the field {name[:80]!r} is given twice: expected it once")
 
 
 def reply(value: object, status: int = 200) -> web.Response:

@@ -8,9 +8,9 @@ from collections.abc import Awaitable, Collection
 
 from msgspec.structs import replace
 
-from rbfoundry.net import timing
-from rbfoundry.net.clients import CoordinatorClient
-from rbfoundry.net.messages import BorrowHosts, CountHosts
+from rbfoundry.cluster import timing
+from rbfoundry.cluster.clients import CoordinatorClient
+from rbfoundry.cluster.messages import BorrowHosts, CountHosts
 from rbfoundry.net.transport import Unreachable
 from rbfoundry.shard.director import MAX_SHARDS
 from rbfoundry.system.tasks import Result, beside

@@ -38,13 +38,13 @@ from rbfoundry.catalog.records import (
 )
 from rbfoundry.catalog.verdicts import admission
 from rbfoundry.check import build_id
+from rbfoundry.cluster.messages import JobOrder, JobReport
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Reason, Verdict
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
 from rbfoundry.ledger.application import FORMAT_VERSION
-from rbfoundry.net.messages import JobOrder, JobReport
 from rbfoundry.proof.prove import judge
 from rbfoundry.recheck import Recheck
 from rbfoundry.system import template, timeouts

@@ -12,8 +12,8 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from rbfoundry.cluster.messages import Setback
 from rbfoundry.core.errors import InputError
-from rbfoundry.net.messages import Setback
 from rbfoundry.system.processes import Child, fork
 from rbfoundry.worker import pace
 

@@ -15,6 +15,8 @@ import psutil
 
 QUIET_SECONDS = 1.0
 """A child that has not computed for this long may be waiting for its own children, as a live run does."""
+IDLE_SHARE = 0.01
+"""Of a core. Children that use less between them only idle, as nodes do that wait for a paused one."""
 
 
 class Gauge:
@@ -89,8 +91,8 @@ class Pace:
                     self._children[child] = used, now
                 elif now - grown_at > QUIET_SECONDS:
                     helped = sum(map(_cpu_seconds, child.children(recursive=True)))
-                    self._children[child] = before, grown_at if helped == self._helped else now
-                    self._helped = helped
+                    if abs(helped - self._helped) > IDLE_SHARE * (now - grown_at):
+                        self._children[child], self._helped = (before, now), helped
         computed = self._ended + sum(used for used, _ in self._children.values())
         advanced_at = now if self._delegated else self._advanced_at
         return computed, now - min((at for _, at in self._children.values()), default=advanced_at)

@@ -3,13 +3,13 @@
 from itertools import product
 from operator import ge
 
+from rbfoundry import check, recheck
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import (
     Bearings,
     Order,
     Ties,
 )
-from rbfoundry.check import build_id
 from rbfoundry.core.adversary import Adversary
 from rbfoundry.core.model import Model
 from rbfoundry.core.network import Link
@@ -18,7 +18,7 @@ from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.shapes import canonical_order
 from rbfoundry.language.canonical import KeyTooHard, canonical, key_of
 from rbfoundry.language.parse import parse
-from rbfoundry.language.tariff import charges
+from rbfoundry.language.tariff import Charges, charges
 from rbfoundry.proof.agreement import charges_in
 from rbfoundry.recheck import recheck_plan
 
@@ -35,23 +35,24 @@ def canonical_orders(problem: Problem) -> tuple[tuple[str, ...], tuple[str, ...]
 
 
 def listing(source: str, ranked: Problem, order: Order = ()) -> tuple[c.PlanListing, bool]:
-    """Also returns whether the re-checker gives the plan the same charges.
+    """Also returns whether the re-checker gives the plan the same charges."""
+    plan = listed(source, ranked, order)
+    second = recheck_plan(source, ranked.network_text, ranked.faults, ranked.ranks, None, costs_only=True)
+    return plan, charges_in(second) == plan.charges
 
-    Where nodes are alike, only its `order` says which entry of the index the plan has.
-    """
+
+def listed(source: str, ranked: Problem, order: Order, charged: Charges | None = None) -> c.PlanListing:
+    """Where nodes are alike, only its `order` says which entry of the index the plan has."""
     order = order or tuple(map(ranked.identity.ranks.index, ranked.ranks))
     problem = ranked.ranked([node for _, node in sorted(zip(order, ranked.ranks, strict=True))])
     protocol = parse(source, ranked.adversary, may_be_signed=ranked.signed)
-    charged = charges(protocol, ranked.adversary, ranked.network)
-    second = recheck_plan(source, ranked.network_text, ranked.faults, ranked.ranks, None, costs_only=True)
+    charged = charged or charges(protocol, ranked.adversary, ranked.network)
     bearings = Bearings(
         ranked.ranks, *(tuple(map(nodes.index, ranked.ranks)) for nodes in canonical_orders(problem))
     )
     key, twins = key_of(protocol, ranked.adversary), _twins(protocol, ranked.adversary)
-    listed = c.PlanListing(
-        problem.id, problem, source, order, bearings, key, charged, (build_id(), second.build), twins
-    )
-    return listed, charges_in(second) == charged
+    builds = check.build_id(), recheck.build_id()
+    return c.PlanListing(problem.id, problem, source, order, bearings, key, charged, builds, twins)
 
 
 def _twins(protocol: Protocol, adversary: Adversary) -> Ties:

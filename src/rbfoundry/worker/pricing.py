@@ -9,6 +9,7 @@ from rbfoundry.api import Question
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.atlas.preferences import rank_of
 from rbfoundry.catalog.records import Order, costs_of, in_order
+from rbfoundry.cluster.messages import Find
 from rbfoundry.core.adversary import Adversary
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem
@@ -18,7 +19,6 @@ from rbfoundry.language.cost import floodable
 from rbfoundry.language.parse import parse
 from rbfoundry.language.printer import render
 from rbfoundry.language.tariff import Charges, charges, missing_links, traffic
-from rbfoundry.net.messages import Find
 from rbfoundry.worker.plans import canonical_orders
 
 

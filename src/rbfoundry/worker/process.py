@@ -23,12 +23,12 @@ from msgspec.structs import replace
 
 from rbfoundry import check, recheck
 from rbfoundry.catalog.commands import GetChanges, Join
+from rbfoundry.cluster import timing
+from rbfoundry.cluster.clients import CatalogClient, CoordinatorClient
+from rbfoundry.cluster.messages import JobOrder, JobReport, Lead, Orders, Policy, Poll, Polled, own_to_tell
 from rbfoundry.core.problem import ProblemId
-from rbfoundry.net import timing
-from rbfoundry.net.clients import CatalogClient, CoordinatorClient
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout
-from rbfoundry.net.messages import JobOrder, JobReport, Lead, Orders, Policy, Poll, Polled, own_to_tell
 from rbfoundry.net.telemetry import READY, READY_MEANS, Sample
 from rbfoundry.net.transport import Unreachable
 from rbfoundry.system.tasks import beside
@@ -193,6 +193,7 @@ class _Shift:
             self._tasks.create_task(self._session.settle_doubts())
             self._tasks.create_task(self._follow_takeovers())
             self._tasks.create_task(self._session.shelves.follow(self._coordinator))
+            self._tasks.create_task(self._session.races.run(self._prover.offload))
             while True:
                 with contextlib.suppress(Unreachable):
                     await self._poll()
@@ -225,6 +226,7 @@ class _Shift:
             self._lead = replace(self._lead, epoch=polled.epoch)
             self.policy = polled.policy or self.policy
             self._session.shelves.has_shipped = self.policy.has_shipped_shapes
+            self._session.races.is_on = self.policy.trains
             self._session.shelves.hear_of(polled.shelves)
             self._session.writers = self._coordinator.workers = polled.workers or self._session.writers
             if polled.replica is not None and polled.replica != self._replica:

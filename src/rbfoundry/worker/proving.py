@@ -14,6 +14,9 @@ from typing import Any, NoReturn
 from rbfoundry.catalog.records import Evidence, Placed, RecheckRecord, VerdictRecord, pack_body
 from rbfoundry.check import check
 from rbfoundry.check.store import NO_MEMORY
+from rbfoundry.cluster import timing
+from rbfoundry.cluster.clients import CoordinatorClient
+from rbfoundry.cluster.messages import BorrowHosts
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.adversary import Faults
 from rbfoundry.core.model import Model
@@ -23,9 +26,6 @@ from rbfoundry.core.verdict import Outcome, Reason, Verdict
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
 from rbfoundry.language.tariff import charges
-from rbfoundry.net import timing
-from rbfoundry.net.clients import CoordinatorClient
-from rbfoundry.net.messages import BorrowHosts
 from rbfoundry.proof.agreement import charges_in
 from rbfoundry.recheck import build_id, recheck, recheck_plan
 from rbfoundry.shard.job import draft_job

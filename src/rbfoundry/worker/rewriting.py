@@ -10,8 +10,8 @@ from msgspec.structs import replace
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.atlas.preferences import beats
 from rbfoundry.catalog.records import PolishJob, Proving, ResizeJob, text_digest
+from rbfoundry.cluster.messages import Find
 from rbfoundry.language.resize import resized
-from rbfoundry.net.messages import Find
 from rbfoundry.search.tidy import shortened
 from rbfoundry.worker.indexing import index
 from rbfoundry.worker.offload import ChildFailed, OutOfTime, Refusal, Unable

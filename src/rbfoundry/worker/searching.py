@@ -13,7 +13,7 @@ from collections.abc import Callable
 from rbfoundry.api import Effort
 from rbfoundry.catalog.atlas.preferences import beats
 from rbfoundry.catalog.records import VerdictRecord, text_digest
-from rbfoundry.net.messages import Advice, Find, Policy, SearchOrder, Work
+from rbfoundry.cluster.messages import Advice, Find, Policy, SearchOrder, Work
 from rbfoundry.search.goal import Found, Goal
 from rbfoundry.search.searcher import Searcher
 from rbfoundry.worker.offload import Offload

@@ -17,9 +17,10 @@ from typing import TypeVar
 from rbfoundry.catalog.commands import GetChanges, GetTexts, Query, Receipt, SaveVerdicts, Write
 from rbfoundry.catalog.records import Stamp, VerdictRecord
 from rbfoundry.catalog.verdicts.parcels import wrap
-from rbfoundry.net import timing
-from rbfoundry.net.clients import CatalogClient
+from rbfoundry.cluster import timing
+from rbfoundry.cluster.clients import CatalogClient
 from rbfoundry.worker import pace
+from rbfoundry.worker.races import Races
 from rbfoundry.worker.shelves import HeldShelves
 
 BATCH_SECONDS = 0.5
@@ -49,6 +50,7 @@ class Session:
     def __init__(self, stamp: Stamp, catalog: CatalogClient, tally: Counter[str]) -> None:
         self.stamp, self.catalog, self.tally = stamp, catalog, tally
         self.shelves = HeldShelves()
+        self.races = Races(self.shelves)
         self.overruns: Counter[str] = Counter()
         """By key, the live runs that used up their time here. Each doubles that of the next."""
         self.writers = 1

@@ -8,9 +8,9 @@ import contextlib
 import random
 from typing import TYPE_CHECKING
 
-from rbfoundry.net.clients import CoordinatorClient
-from rbfoundry.net.messages import GetShelves, Shelves
-from rbfoundry.net.training import short_digest
+from rbfoundry.cluster.clients import CoordinatorClient
+from rbfoundry.cluster.messages import GetShelves, Shelves
+from rbfoundry.cluster.training import short_digest
 from rbfoundry.net.transport import Unreachable
 
 if TYPE_CHECKING:
@@ -29,17 +29,17 @@ class HeldShelves:
         self._version, self._is_outdated = "", asyncio.Event()
         self._library: tuple[dict[str, bytes], bool, Library] | None = None
 
-    def library(self) -> "Library":
-        """The search's thread calls this."""
+    def first_library(self) -> "Library":
+        """Without the learner's additions."""
         from rbfoundry.search.plans.shapes.library import Library, shipped  # A threshold request needs none.
 
+        return shipped() if self.has_shipped else Library()
+
+    def library(self) -> "Library":
+        """The search's thread calls this too."""
         held, has_shipped = self._held, self.has_shipped
         if not self._library or self._library[:2] != (held, has_shipped):
-            self._library = (
-                held,
-                has_shipped,
-                (shipped() if has_shipped else Library()).with_supplements(held),
-            )
+            self._library = held, has_shipped, self.first_library().with_supplements(held)
         return self._library[2]
 
     def hear_of(self, version: str) -> None:

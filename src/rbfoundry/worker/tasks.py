@@ -8,7 +8,7 @@ only of the end. So a task that is lost has left nothing half done, and another 
 import asyncio
 import logging
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
@@ -29,12 +29,12 @@ from rbfoundry.catalog.records import (
     plan_digest,
 )
 from rbfoundry.catalog.requests.plan_answers import ranked
+from rbfoundry.cluster.messages import Find, Turn
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem, ProblemId
-from rbfoundry.net.messages import Find, Turn
 from rbfoundry.worker import pace
 from rbfoundry.worker.offload import ChildFailed, Offload, Unable, setback_of
-from rbfoundry.worker.plans import listing
+from rbfoundry.worker.plans import listed, listing
 from rbfoundry.worker.pricing import Pricing, best_start
 from rbfoundry.worker.proving import is_decided, local_evidence
 from rbfoundry.worker.session import Session
@@ -104,6 +104,9 @@ class Task:
                     break
                 left = self._began + job.seconds - self._now()
                 await self._search(origin, self._now() + left / (len(searched) - done))
+        if any(origin.part.stream and self._hopeful(origin) for origin in searched):
+            with self._stage("wait"):
+                await self._drop_beaten(searched)
         while chosen := [(origin, one) for origin in origins for one in self._to_prove(origin)]:
             await self._price(await self._save(chosen))
         for origin in origins:
@@ -143,13 +146,13 @@ class Task:
                 origin.candidates.append(_Candidate(find, digest, pinned=True))
         return origin
 
-    def _best(self, front: list[c.Proven] | tuple[c.Proven, ...]) -> c.Proven | None:
+    def _best(self, front: Sequence[c.Proven]) -> c.Proven | None:
         fitting = (proven for proven in front if self._question.in_time(*proven.entry.costs[1:]))
         return min(fitting, key=lambda proven: rank_of(self._question, proven.entry.costs), default=None)
 
-    def _hopeful(self, origin: _Origin) -> list[_Candidate]:
+    def _hopeful(self, origin: _Origin, others: Sequence[c.Proven] = ()) -> list[_Candidate]:
         """The candidates that would improve the answer, best first, even if they are over the budget."""
-        question, best = self._question, self._best(origin.front)
+        question, best = self._question, self._best([*origin.front, *others])
         hopeful = (
             candidate
             for candidate in origin.candidates
@@ -213,7 +216,9 @@ class Task:
             effort, finds, has_stopped = await self._slice(searcher)
             origin.effort += effort
             arrival = part.searched + self._now() - self._began
-            origin.candidates += (_Candidate(find, arrival=arrival) for find in finds)
+            origin.candidates += (
+                _Candidate(self._session.races.carried_by(one), arrival=arrival) for one in finds
+            )
             self._session.tally.update(proposed=effort.proposed, checked=effort.checked)
             if has_stopped and not part.persists and searcher.best and self._question.admits(*searcher.best):
                 break
@@ -237,6 +242,8 @@ class Task:
         searcher.starts = starts
         if leading:
             searcher.note(leading.costs)
+        else:
+            self._session.races.consider(origin.problem, question.limits, starts)
         return searcher
 
     def _starts(self, origin: _Origin) -> Iterator[Start]:
@@ -275,6 +282,14 @@ class Task:
             del self._kept[name]
 
     # Proving and saving
+
+    async def _drop_beaten(self, origins: list[_Origin]) -> None:
+        """Other seeds may have saved better plans by now, and a read costs far less than a write."""
+        fronts = (await self._session.query(c.GetGroup(self._job.request, ()))).fronts
+        for origin in origins:
+            if self._hopeful(origin) and not self._hopeful(origin, fronts[origin.part.problem_id]):
+                origin.rejected += (candidate.find.source for candidate in self._hopeful(origin))
+                origin.candidates = [candidate for candidate in origin.candidates if candidate.pinned]
 
     def _to_prove(self, origin: _Origin) -> list[_Candidate]:
         """A plan that the search could not check may take days to prove, so it is left to the coordinator."""
@@ -343,13 +358,17 @@ class Task:
 
 def prove_all(plans: list[tuple[Problem, Find, bool]]) -> list[Proved]:
     """Each comes with whether the ledger has its proof, in which case both checkers only price it."""
-    proved: list[Proved] = []
-    for problem, find, has_proof in plans:
-        plan, is_agreed = listing(find.source, own := in_order(problem, find.order), find.order)
-        proved.append(
-            (plan, () if has_proof and is_agreed else (local_evidence(find.source, own, find.note),))
-        )
-    return proved
+    return [_proved(in_order(problem, find.order), find, has_proof) for problem, find, has_proof in plans]
+
+
+def _proved(problem: Problem, find: Find, has_proof: bool) -> Proved:
+    if has_proof:
+        plan, is_agreed = listing(find.source, problem, find.order)
+        if is_agreed:
+            return plan, ()
+    evidence = local_evidence(find.source, problem, find.note)
+    placed = evidence.verdict.plan
+    return listed(find.source, problem, find.order, placed.charges if placed else None), (evidence,)
 
 
 def _proven(plan: c.PlanListing) -> c.Proven:

@@ -9,7 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from rbfoundry.catalog.records import VerdictRecord
-from rbfoundry.net import messages
+from rbfoundry.cluster import messages
 from rbfoundry.search.goal import Harvest
 from rbfoundry.search.policy.families import threshold_family
 from rbfoundry.search.policy.guard import ONE_CONTROL_IN, Finder

@@ -10,9 +10,9 @@ from typing import NamedTuple, cast
 from rbfoundry.api import Effort, Question
 from rbfoundry.catalog.atlas.preferences import rank_of
 from rbfoundry.catalog.records import Costs, Part, costs_of
+from rbfoundry.cluster.messages import Find
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.tariff import Charges
-from rbfoundry.net.messages import Find
 from rbfoundry.search.goal import Found, Harvest, Limits
 from rbfoundry.worker.shelves import HeldShelves
 
@@ -97,7 +97,10 @@ class OriginSearcher:
     def _solve(self, limits: Limits, seconds_for_first: float, starts: Sequence[Start]) -> Iterator[Harvest]:
         from rbfoundry.search.plans.solving import Budget, solve  # A threshold request is spared its 15 ms.
 
-        budget = Budget(math.inf, math.inf if self._part.persists else 1, seconds_for_first, self._part.worth)
+        part = self._part
+        budget = Budget(
+            part.ends_after or math.inf, math.inf if part.persists else 1, seconds_for_first, part.worth
+        )
         bar = Charges(*self.best) if self.best else None
         return solve(
             self._problem,

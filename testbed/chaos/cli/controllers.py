@@ -6,9 +6,10 @@ from pathlib import Path
 import click
 import uvloop
 
-from rbfoundry.cli.commands.node import load_member
+from rbfoundry.cli.commands.controllers.bundle import plans_in
+from rbfoundry.cli.commands.controllers.node import load_member
 from rbfoundry.cli.options import group_faults_option, network_option, only_one, problem_of, size_option
-from rbfoundry.cli.proofs import plans_in, prove_bundle, prove_plans
+from rbfoundry.controller.proving import prove_bundle, prove_plans
 from rbfoundry.core.errors import InputError
 from rbfoundry.live import Group, Keys
 from testbed.chaos.cli.trials import (

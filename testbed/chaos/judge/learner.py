@@ -7,9 +7,9 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog.commands import Page
+from rbfoundry.cluster.training import Training
 from rbfoundry.core.errors import InputError
 from rbfoundry.learner.student import Student
-from rbfoundry.net.training import Training
 from rbfoundry.search.policy.notes import Note
 from rbfoundry.search.policy.training import Trainer
 from testbed.chaos.history import Ended, Restored, Stored, Unlearned

@@ -8,6 +8,7 @@ from pathlib import Path
 from urllib.parse import parse_qs
 
 from . import judge_shapes, reference
+from .judge_refusals import is_unbounded, without_void_refusals
 from .judge_shapes import fixed
 from .rig import ended
 
@@ -135,11 +136,13 @@ class Judge(judge_shapes.Judge):
         is_impossible = answer["outcome"] == "impossible"
         said = job["lower_bounds"], job["assumes"], is_impossible and answer["reason"]
         subject = json.dumps({k: v for k, v in question.items() if k not in UNPREPARED}, sort_keys=True)
-        self.test(
-            "W9 one question has one preparation", self.prepared.setdefault(subject, said) == said, name
-        )
+        if not is_unbounded(job):
+            is_same = self.prepared.setdefault(subject, said) == said
+            self.test("W9 one question has one preparation", is_same, name)
         if job["state"] == "done" and question["seconds"] is None and not is_impossible:
             is_free = all(question.get(limit) is None for limit, _ in LIMITS)
+            # Without theorems, one that no plan can serve is searched for in vain.
+            is_free &= not all(is_unbounded(view) for _, view in self.views[name] if ended(view))
             self.test("J10 a request with no limit gets plans", not is_free or served == origins, name)
         for plan in plans:
             is_signed = reference.Protocol(plan["source"], len(nodes)).signed
@@ -193,8 +196,13 @@ def judge(events):
     judged = Judge(events := list(events))
     for name, calls in judged.by_batch.items():
         judged.batch(name, calls)
-    for name, views in judged.views.items():
-        judged.request(name, sorted(views, key=lambda one: one[0]["t"]))
+    puts = [call for call in judged.calls if call["path"].startswith("withdrawals/")]
+    for name, views in list(judged.views.items()):
+        judged.views[name] = views = without_void_refusals(judged.test, puts, views)
+        if views:
+            judged.request(name, sorted(views, key=lambda one: one[0]["t"]))
+        else:
+            del judged.views[name]
     judged.answers()
     for event in events:
         if event["kind"] in ("end", "crash"):

@@ -7,6 +7,7 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 from .judge import Judge
+from .judge_refusals import without_void_refusals
 from .rig import ended
 
 
@@ -80,6 +81,8 @@ class WithdrawalJudge(Judge):
             self.expect("X2 only an owner or operator cancels", asked, path)
 
     def life_of_request(self, path, views):
+        kept = without_void_refusals(self.expect, self.all, [(view, view["reply"]) for view in views])
+        views = [view for view, _ in kept]
         for view in views:
             reply = view["reply"]
             beside = [*reply["front"], *filter(None, [reply["cheaper"]])]

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import random
+from base64 import b85encode
 
 from . import judge_sizes
 from .rig import BRACHA
@@ -161,8 +162,12 @@ class Load:
 
     async def ballast(self):
         """Large commands push the log's start out, so that a replica which is far behind needs a snapshot."""
-        for number in range(110):
-            body = {"source": f"{BRACHA}#{self.rng.randbytes(125_000).hex()}", "n": 4, "fault": "byzantine:1"}
+        for number in range(140):
+            body = {
+                "source": f"{BRACHA}#{b85encode(self.rng.randbytes(200_000)).decode()}",
+                "n": 4,
+                "fault": "byzantine:1",
+            }
             await self.c.once("PUT", f"checks/ballast-{number}", body, recorded=False)
             await self.c.once("POST", f"checks/ballast-{number}/cancel", recorded=False)
 

@@ -7,9 +7,8 @@ import re
 from pathlib import Path
 
 from . import load, reference
-from .rig import RBF
 
-PROJECT = Path(RBF).parent.parent
+PROJECT = Path(__file__).parents[3]
 FILES = {
     path.name: path.read_text()
     for folder in ("testbed/data/protocols", "examples/records")

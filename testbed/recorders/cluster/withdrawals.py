@@ -1,6 +1,7 @@
 """Records a cluster through withdrawals, cancelled tasks and several kinds of fault at once.
 
 Each withdrawal needs workers of a new build. They run a copy of the package with one comment added.
+The coordinators are upgraded with them half of the time.
 --control leaves the faults out, and --every 0 the withdrawals. See README.md.
 """
 
@@ -89,7 +90,8 @@ class Troubles:
             while not (builds := ((await c.call("GET", "status"))[1] or {}).get("builds")):
                 await asyncio.sleep(0.5)
             old = [one["id"] for one in builds if one["id"].split("-")[0] in kinds and not one["withdrawn"]]
-            for step in self.rng.sample(steps := [*c.workers, *old], len(steps)):
+            upgraded = [*c.workers, *COORDINATORS * self.rng.randrange(2)]
+            for step in self.rng.sample(steps := [*upgraded, *old], len(steps)):
                 if step in old:
                     for method in "GET", "PUT", "PUT":
                         await c.call(method, f"withdrawals/{step}", patience=200)

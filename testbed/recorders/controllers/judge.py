@@ -12,6 +12,7 @@ from pathlib import Path
 from testbed.recorders.controllers.programs import READERS, VERDICTS, is_answered
 
 _LINE_BYTES, _LEAST_WEIGHT = 40, 512  # how a broadcast counts toward a share, at most
+_CLOCK_LAG, _CLOCK_SLACK = 2.0, 0.05  # A running member reads the setting of its clock each second.
 _COUNTER_DIGITS = 16  # at the end of a version, after its stream
 
 
@@ -28,7 +29,8 @@ class Judge:
             for line in run["lines"]
         }
         self.versions = {}
-        for check in self.identities, self.sets, self.verdicts, self.order, self.readers, self.lies:
+        checks = self.identities, self.sets, self.verdicts, self.order, self.readers, self.expiries, self.lies
+        for check in checks:
             check()
         self.broken = {kind: cases for kind, cases in self.broken.items() if cases}
 
@@ -91,12 +93,17 @@ class Judge:
 
     def is_reported(self, text, missed):
         line, version = self.lines[text], self.versions.get(text)
-        return _is_covered(line["name"], version, missed) and self.is_outrun(line)
+        return _is_covered(line["name"], version, missed) and self.is_outrun(line, version=version)
 
-    def is_outrun(self, line, until=math.inf):
-        """Whether its origin has followed it with a share in the same lane."""
+    def is_outrun(self, line, until=math.inf, version=None):
+        """Whether its origin has followed it with a share in the same lane, by version if both have one."""
+
+        def follows(other):
+            theirs = self.versions.get(other["text"])
+            return theirs >= version if theirs and version else line["sent"] <= other["sent"] < until
+
         lane = (x for x in self.lines.values() if (x["name"], x["urgent"]) == (line["name"], line["urgent"]))
-        later = (x for x in lane if line["sent"] <= x["sent"] < until)
+        later = filter(follows, lane)
         return sum(max(x["bytes"] + _LINE_BYTES, _LEAST_WEIGHT) for x in later) >= self.record["share"]
 
     def verdicts(self):
@@ -209,6 +216,30 @@ class Judge:
                     self.broken["an event twice after a position"].append((run["name"], each))
                 seen.add(each.get("id"))
                 position, folder = each["position"], run["folder"]
+
+    def clock(self, name, since, until):
+        """The least and the most that the member's clock can have read between two moments."""
+        settings = self.record["clocks"][name]
+        ends = [*(at + _CLOCK_LAG for at, _ in settings[1:]), math.inf]
+        leads = [lead for (at, lead), end in zip(settings, ends, strict=True) if at <= until and since <= end]
+        return since + min(leads) - _CLOCK_SLACK, until + max(leads) + _CLOCK_SLACK
+
+    def expiries(self):
+        """A member hands an event over after it was sent and the reader began, and before it is read."""
+        for run in self.runs:
+            for each in (x for kind in READERS for x in _broadcasts(run[kind]) if x["text"] in self.versions):
+                line, is_expired = self.lines[each["text"]], each["event"] == "expired"
+                least, most = self.clock(line["name"], line["sent"], each["at"])
+                lasts = each["expires"] - each["time"] if each.get("expires") else math.inf
+                if not (
+                    least <= each["time"] <= most
+                    and math.isclose(lasts, line.get("expires_in", math.inf), abs_tol=_CLOCK_SLACK)
+                ):
+                    self.broken["a time or an expiry is not the origin's"].append((line, each))
+                least, most = self.clock(run["name"], max(line["sent"], run["began"]), each["at"])
+                expires = each["time"] + lasts
+                if expires > most if is_expired else expires < least:
+                    self.broken["`expired` is wrong"].append((run["name"], each))
 
     def lies(self):
         ids = {

@@ -21,15 +21,15 @@ class Writer:
         self._client, self._urgent, self._waiting, self._sent = client, urgent, queue.SimpleQueue(), []
         spawn(self._write)
 
-    def send(self, text, confirm=True):
-        self._waiting.put((text, confirm))
+    def send(self, text, confirm=True, **expiry):
+        self._waiting.put((text, {"confirm": confirm} | expiry))
 
     def close(self):
         self._waiting.put(None)
 
     def _write(self):
-        for text, confirm in iter(self._waiting.get, None):
-            options = {"urgent": self._urgent, "confirm": confirm}
+        for text, options in iter(self._waiting.get, None):
+            options["urgent"] = self._urgent
             self._sent.append(
                 {"text": shortened(text), "bytes": len(text), "sent": time.monotonic()} | options
             )
@@ -49,7 +49,7 @@ class Run:
 
     def __init__(self, group, name, folder, is_sound, position):
         self.name, self.folder, self.is_sound, self.ended = name, folder, is_sound, None
-        self.after, self.was_refused, self._group = position, False, group
+        self.after, self.was_refused, self._group, self.began = position, False, group, time.monotonic()
         self.readers = {
             "plain": group.client(name).ask("follow"),
             "named": group.client(name, self._finish).ask("follow", reader="program"),
@@ -83,6 +83,6 @@ class Run:
         return [line for writer in self.writers for line in writer.lines()]
 
     def record(self):
-        fields = "name", "folder", "is_sound", "ended", "after", "was_refused"
+        fields = "name", "folder", "is_sound", "began", "ended", "after", "was_refused"
         events = {kind: list(reader.events) for kind, reader in self.readers.items()}
         return {field: getattr(self, field) for field in fields} | events | {"lines": self.lines()}

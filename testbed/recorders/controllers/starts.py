@@ -26,6 +26,7 @@ from testbed.recorders.controllers.starts_rig import CannotRun, Group, require, 
 _CLOCK_ERRORS = 0, 0, -3600, 3600, -86400, -1_700_000_000
 _ATTACKS = "flood", "reconnect", "fork", "equivocate", "streams", "epochs"  # with short payloads
 _LARGE_BYTES = 1100, 5000, 20_000, 100_000, 1 << 20
+_EXPIRIES = 0.5, 5, 7200
 _DISTURBANCES = (
     "kill restart restart stop copy copy empty old image image pause cut cut stall mend epoch clock"
 )
@@ -60,7 +61,8 @@ class Recorder:
                 text = f"{run.name} {urgent:d} {number} "
                 if not urgent and choices.random() < self.options.large:
                     text = (text + choices.randbytes(1 << 19).hex())[: choices.choice(_LARGE_BYTES)]
-                run.writers[urgent].send(text, confirm=is_busy)
+                expiry = {"expires_in": _EXPIRIES[number % 3]} if number % 10 == 0 else {}
+                run.writers[urgent].send(text, confirm=is_busy, **expiry)
             time.sleep(1 / self.options.rate)
 
     # Devices.
@@ -394,6 +396,8 @@ class Recorder:
     def force(self):
         """Up to one more member than the model allows is lost for good."""
         group = self.group
+        if group.is_byzantine_pair and group.has_replaced_a_key:
+            return self.force_in_vain()
         most = min(self.most + 1, len(group.honest) - 1)
         count = 0 if group.has_fixed_names else self.random.randint(0, most)
         dead = "".join(self.random.sample(group.honest, count))
@@ -410,6 +414,19 @@ class Recorder:
         group.give_files()
         self.storm()
         self.forced[-1]["ended"] = self.calm_since
+        return None
+
+    def force_in_vain(self):
+        """A member could then not tell what it has missed from what the replaced key signs later."""
+        try:
+            self.group.certify("--close")
+        except CannotRun as error:
+            if "Leave out --close" not in str(error):
+                raise
+        else:
+            self.broken["a Byzantine pair that has replaced a key was closed by force"].append(
+                self.group.epoch
+            )
 
     def record(self):
         """Each larger step comes at least once."""
@@ -454,6 +471,7 @@ class Recorder:
             "liars": sorted(group.liars),
             "forced": self.forced,
             "returned": self.returned,
+            "clocks": group.clocks,
             "prunes": self.options.prunes,
             "share": (_LEAST_SHARE_MIB if self.options.prunes else _USUAL_SHARE_MIB) << 20,
             "broken": {kind: cases for kind, cases in self.broken.items() if cases},

@@ -98,11 +98,12 @@ class Client:
 class Group:
     def __init__(self, folder, fault, network=None, protocol=None):
         self.folder, self.fault, self.network, self._protocol = folder, fault, network, protocol
-        self.epoch, self.members, self.options = 0, "", []
+        self.epoch, self.members, self.options, self.has_replaced_a_key = 0, "", [], False
         self.processes, self.used, self.given = {}, set(), {}  # `given` has the epoch of each one's files
         self.liars, self.gives_first_start = {}, True  # each liar has its options
         self._held, self._ports, self._proxies, self._open = [], {}, {}, []
         self._cut, self._stalled = set(), set()
+        self.clocks = {}  # by name: when its clock was set, and its lead over the monotonic clock
 
     @property
     def honest(self):
@@ -111,7 +112,11 @@ class Group:
     @property
     def has_fixed_names(self):
         """Plans name their members, and so does a pair whose model has liars."""
-        return bool(self.network) or (len(self.members) == 2 and "byzantine" in self.fault)
+        return bool(self.network) or self.is_byzantine_pair
+
+    @property
+    def is_byzantine_pair(self):
+        return len(self.members) == 2 and "byzantine" in self.fault
 
     @property
     def _fault_options(self):
@@ -160,6 +165,7 @@ class Group:
         self._prove()
         self.run("keys", f"epoch-{self.epoch + 1}", *arguments, "--bundle", self.bundle)
         self.epoch, self.signed_at = self.epoch + 1, time.monotonic()
+        self.has_replaced_a_key |= any(str(word).startswith("--new-key") for word in arguments)
 
     def give_files(self, names=None):
         """Each copy of the group's file names that member's proxies, as behind a NAT."""
@@ -187,6 +193,7 @@ class Group:
 
     def set_clock(self, name, error):
         """In seconds. It takes effect within one, if the member was started with a `clock`."""
+        self.clocks.setdefault(name, []).append((now := time.monotonic(), time.time() + error - now))
         (new := self.folder / f"{name}.new-clock").write_text(f"{error:+d}")
         return new.replace(self.folder / f"{name}.clock")
 

@@ -143,6 +143,18 @@ def a_roomy_history_serves_more_than_its_share():
     assert payloads(world, "b") == [call.payload for call in calls]
 
 
+def a_member_waits_for_peers_that_have_an_old_batch_and_cannot_lie():
+    """Its requests go unanswered for a minute. That proves nothing about what the peers have kept."""
+    world = World.running("crash-3", share=SHARE)
+    world.crash("b")
+    calls = [world.send("a", FILE, wait=0.5) for _ in range(30)]
+    world.drop(lambda _sender, _receiver, message: is_offer(message))
+    world.start("b")
+    world.run(6 * A_WHILE)
+    world.rest()
+    assert payloads(world, "b") == [call.payload for call in calls]
+
+
 def a_liar_lets_one_member_run_ahead():
     """Only a decides the last batches, so it may not delete what the others still lack."""
     world = World.running("liar-4", liars="d", **CRAMPED)

@@ -1,7 +1,7 @@
 """What `confirmed` promises, and what it waits for."""
 
 from testbed.streams.cases.stage import A_WHILE, all_data, is_confirmed
-from testbed.streams.designs import MAJORITY, RELAYED_TWICE
+from testbed.streams.designs import EAGER, MAJORITY, RELAYED_TWICE
 from testbed.streams.tap import is_data, is_offer, is_vote
 from testbed.streams.world import World
 
@@ -15,6 +15,86 @@ def a_restart_beside_two_dead():
     assert world.who_has(alarm.payload) == "abcde" and not is_confirmed(world, alarm)
     world.rest()
     assert world["a"].run.attested[0] <= alarm.confirmed_at < world.now
+
+
+def _change_beside_a_second_copy():
+    """Only a knows that b's copy has confirmed a broadcast. It is down while d takes its place."""
+    world = World.running("pair")
+    world.send("b", confirm=True, wait=1)
+    world.cut("b", "a")
+    twin = world.start_twin("b")
+    world.run(1)
+    assert is_confirmed(world, world.send(twin, confirm=True, wait=1))
+    world.crash("a")
+    twin.crash()
+    call = world.send("b", confirm=True, wait=1)
+    world.change("bd", via="b")
+    world.run(A_WHILE)
+    assert world.who_has(call.payload) == "bd"
+    return world, call
+
+
+def a_new_epoch_does_not_confirm_what_a_second_copy_has_outranked_in_the_old():
+    world, call = _change_beside_a_second_copy()
+    assert not is_confirmed(world, call)
+    assert any(warning.endswith(": a") for warning in world["b"].health().warnings)
+
+
+def a_closing_in_the_files_does_not_confirm_what_a_second_copy_has_outranked():
+    """The first folder still has d's count from before d was handed the copy's broadcast."""
+    world, call = _change_beside_a_second_copy()
+    world.cut("b")
+    world.twins["b"].start()
+    world.start("a")
+    world.run(A_WHILE)
+    assert world["d"].health().closed == 2
+    world["b"].give_files(world.files._replace(drained=tuple(world["d"].machine.drained)))
+    world.run(A_WHILE)
+    assert world["b"].health().closed == 2 and not is_confirmed(world, call)
+
+
+def a_batch_of_a_closed_epoch_does_not_wait_for_a_strong_set_of_later_ones():
+    """Its origin c hears only d until the closing. It is then removed, while the new member e is down."""
+    world = World.running("crash-3")
+    world.send("c", confirm=True, wait=1)
+    world.drop(lambda sender, receiver, _: receiver == "c" and sender in "ab")
+    call = world.send("c", confirm=True, wait=1)
+    world.change("acd")
+    world.run(A_WHILE)
+    assert world["c"].health().closed == 2 and not is_confirmed(world, call)
+    world.change("aef", via="a")
+    world.rest(away="e")
+    assert is_confirmed(world, call)
+
+
+def attest_confirms_without_the_members_of_an_earlier_epoch():
+    world = World.running("pair")
+    world.send("b", confirm=True, wait=1)
+    world.kill("a")
+    call = world.send("b", confirm=True, wait=1)
+    world.change("bd", via="b")
+    world.run(A_WHILE)
+    world["b"].attest()
+    world.run(1)
+    assert is_confirmed(world, call)
+
+
+def attest_ends_with_the_change_that_removes_its_member():
+    """Only a, c and d know that a later copy of b has confirmed a broadcast in a higher stream."""
+    world = World.running("two-crashes-5", source=EAGER)
+    world["b"].attest()
+    world.send("b", confirm=True, wait=1)
+    world.cut("be")
+    twin = world.start_twin("b")
+    world.cut([twin], "e")
+    world.run(1)
+    assert is_confirmed(world, world.send(twin, confirm=True, wait=1))
+    twin.crash()
+    call = world.send("b", confirm=True, wait=1)
+    world.split("bexy", "acd")
+    world.change("acexy", via="be")
+    world.run(A_WHILE)
+    assert world.who_has(call.payload) == "bexy" and not is_confirmed(world, call)
 
 
 def a_member_that_kept_running_confirms_beside_three_dead():

@@ -104,6 +104,26 @@ def an_empty_folder_is_told_of_its_past_and_then_cut_off():
         assert payloads(world, "a") == [first.payload, second.payload]
 
 
+def an_empty_folder_is_shown_more_of_its_past_than_an_image_has_told_it():
+    """The image is a quorum, and lacks the first command. Then c shows it, and both go away."""
+    world = World.running("two-crashes-3")
+    image, first = world["b"].backup(), world.send("a", wait=A_WHILE)
+    world.crash("a")
+    world.cut("c")
+    world.restore("b", image)
+    world.drop(data_to("ab"))
+    world.restore("a")
+    world.run(1)
+    world.network.cuts = set()
+    world.network.redial()
+    world.run(1)
+    world.crash("b")
+    world.cut("a")
+    second = world.send("a", wait=A_WHILE)
+    world.rest()
+    assert payloads(world, "a") == [first.payload, second.payload]
+
+
 def _hears_a_newcomer(label, **terms):
     """One peer has told a that it has a past. The next, which is a quorum too, knows nothing."""
     world = World.running("two-crashes-3")

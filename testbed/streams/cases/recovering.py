@@ -27,6 +27,10 @@ def _states(world, label):
     return set(world[label].health().states.values())
 
 
+def _is_count(message):
+    return isinstance(message, wire.Counts | wire.Offers)
+
+
 def _link(world, *pairs):
     world.network.cuts -= {frozenset(map(world.devices.get, pair)) for pair in pairs}
     world.network.redial()
@@ -93,6 +97,23 @@ def a_member_that_alone_has_followed_a_removed_one_does_not_call_the_others_reco
     world.run(A_WHILE)
     world.kill("a")
     world.restart("b")
+    world.rest()
+
+
+def a_batch_that_needs_an_absent_member_does_not_make_its_other_holder_a_fault():
+    """Only b and d show the batch. With b away, c cannot take it, which is no fault of d's."""
+    world = World.running("liar-4")
+    image, call = world["c"].backup(), world.send("b", wait=A_WHILE)
+    world.change()
+    world.rest()
+    world.drop(lambda sender, receiver, message: receiver == "c" and (sender == "a" or is_data(message)))
+    world.restore("c", image)
+    world.run(1)
+    world.crash("b")
+    world.drop(lambda sender, receiver, message: (sender, receiver) == ("a", "c") and _is_count(message))
+    world.run(2 * A_WHILE)
+    assert "c" not in world.who_has(call.payload)
+    assert [world["c"].health().states[name] for name in "bcd"] == ["unreachable", "up", "up"]
     world.rest()
 
 
@@ -194,6 +215,41 @@ def a_lost_folders_delivery_binds_the_group_once_its_member_is_up():
         world.note_recoveries()
         world.kill("a")
     world.rest()
+
+
+def _deliver_in_an_open_slot():
+    """Under `uniform`, b delivers on a's vote and its own, which nobody hears. Then it is put back."""
+    world = World.running("uniform-3", source=MAJORITY)
+    image = world["b"].backup()
+    world.drop(lambda sender, receiver, message: (is_data(message) and receiver != "b") or sender == "b")
+    call = world.send("a", 3000, wait=1)
+    assert world.who_has(call.payload) == "b"
+    world.crash("b")
+    world.network.drop = lambda _, receiver, message: (
+        is_offer(message) or (receiver == "c" and is_vote(message))
+    )
+    world.restore("b", image)
+    world.run(A_WHILE)
+    return world
+
+
+def an_images_delivery_binds_the_group_once_it_shows_all_as_up():
+    world = _deliver_in_an_open_slot()
+    assert _states(world, "b") != {"up"}, "the death of a would lose it"
+    world.rest()
+
+
+def an_open_slot_of_an_absent_origin_makes_no_other_member_a_fault():
+    """Under `uniform`, b restarts while c has voted in a slot of a's, and then a dies."""
+    world = World.running("uniform-5", source=MAJORITY)
+    world.drop(lambda _, receiver, message: is_data(message) and receiver != "c")
+    world.send("a", 3000, wait=1)
+    world.kill("a")
+    world.drop(lambda _sender, _receiver, message: is_offer(message))
+    world.restart("b")
+    world.run(2 * A_WHILE)
+    health = world["b"].health()
+    assert health.faults_left == 1 and not health.warnings
 
 
 def an_emptied_member_is_not_up_because_its_only_source_has_gone():
@@ -302,3 +358,24 @@ def an_emptied_member_does_not_wait_again_for_a_peer_that_it_has_caught_up_with(
     world.start("c")
     world.run(A_WHILE)
     assert world["a"].health().states["a"] == "up"
+
+
+def a_folder_that_only_the_origin_knew_is_not_taken_for_a_new_members():
+    """Only a has ever heard b. It loses its folder, on whose word a may still confirm."""
+    world = World()
+    world.certify("abcde", "two-crashes-5", source=EAGER)
+    world.start("acde")
+    world.send("a", confirm=True, wait=A_WHILE)
+    world.drop(lambda sender, receiver, _: sender in "ab" and receiver in "cde")
+    world.start("b")
+    call = world.send("a", confirm=True, wait=A_WHILE)
+    world.crash("b")
+    world.split("bcde")
+    world.drop(None)
+    world.restore("b")
+    world.run(A_WHILE)
+    is_up = world["b"].health().states["b"] == "up"
+    world.split("ac", "bde")
+    world.run(A_WHILE)
+    is_lost_with_two_deaths = is_confirmed(world, call) and world.who_has(call.payload) == "ac"
+    assert not (is_up and is_lost_with_two_deaths)

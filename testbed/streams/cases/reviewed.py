@@ -487,7 +487,7 @@ def a_silent_liar_does_not_keep_a_removed_member_from_draining():
 
 
 def a_member_drains_only_once_its_marks_have_spread():
-    """c has every batch and no mark, and a has the mark and no batch. The newcomer needs two of one kind."""
+    """c has some batches but not their mark, and a only the mark. The newcomer needs two of one kind."""
     world = World.running("liar-4", liars="d", **CRAMPED)
     set_moods(
         world,
@@ -496,11 +496,13 @@ def a_member_drains_only_once_its_marks_have_spread():
         e=idle_and_denying,
     )
     world.drop(lambda sender, receiver, _: sender == "b" and receiver in "ce")
-    for _ in range(24):
+    world.send("a", FILE // 2, wait=1)
+    world.restart("bd")  # so that they work out their marks one batch later than c
+    world.run(1)
+    for _ in range(23):
         world.send("a", FILE // 2, wait=1)
-        world.restart("c")  # so that it never works out a mark of its own
-        world.run(1)
     world.run(A_WHILE)
+    assert world["c"].machine.context.lanes["a"][0].mark < world["a"].machine.context.lanes["a"][0].mark
     world.change("acde")
     world.run(2 * A_WHILE)
     set_moods(world, lies.mute)

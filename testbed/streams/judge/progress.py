@@ -91,8 +91,20 @@ def _judge_verdicts(record, rest, run, may_wait):
     pending = [call for call in calls if call.confirmed_at == call.unconfirmed_at == inf]
     for call in pending:
         is_ranked = any(other.confirmed_at < inf and record.share_a_stream(other, call) for other in calls)
-        need(may_wait and not is_ranked, "verdicts", f"{call} gets no verdict")
+        is_unheard = is_ranked and _lacks_a_lasting_set(record, rest, call.epoch)
+        need(may_wait and (is_unheard or not is_ranked), "verdicts", f"{call} gets no verdict")
     return bool(pending)
+
+
+def _lacks_a_lasting_set(record, rest, since):
+    """Of an earlier epoch. Only its absent members, or those it has drained to, may know of a copy."""
+    closed = max(health.closed for health in rest.healths.values())
+    present, heir = {run.label for run in rest.runs} - record.newest.gone, record.certificates[closed]
+    vacant = {label for label in record.newest.gone if record.seat_holder(label) is None}
+    if since < closed and not heir.faults.is_strong(heir.seats(present) | vacant):
+        return True
+    earlier = [record.certificates[number] for number in range(max(since, closed), record.newest.number)]
+    return not all(terms.faults.is_lasting(terms.seats(present) | vacant) for terms in earlier)
 
 
 def _names_one(health, names):
@@ -124,8 +136,7 @@ def _due(record, rest):
     is_uniform = all(terms.faults.uniform for terms in record.certificates.values())
     for folder in record.folders:
         for event in folder.log:
-            is_binding = is_uniform and event.run.label not in record.liars
-            counts = folder in folders or (is_binding and not _is_undone(record, event, folders))
+            counts = folder in folders or (is_uniform and event.run.label not in record.liars)
             if counts and event.kind != MISSED and event.at <= rest.since:
                 had.setdefault(event.payload, []).append((folders.get(folder), event))
     for payload, events in had.items():
@@ -140,14 +151,6 @@ def _due(record, rest):
         if call.confirmed_at <= rest.since and not record.is_beyond_the_model(call.epoch):
             due[call.payload] = call.name, "which was confirmed"
     return due
-
-
-def _is_undone(record, event, folders):
-    """Whether an image has replaced the folder that delivered it, and the origin's folder is lost too."""
-    call, name = record.calls.get(event.payload), event.run.label[0]
-    if not call or call.run.folder in folders or record.certificates[call.epoch or 1].faults.has_liars:
-        return False
-    return any(run.start == IMAGE and run.label[0] == name and run.began >= event.at for run in record.runs)
 
 
 def _is_correct(record, run):

@@ -37,6 +37,7 @@ def streams(roster: str, faults: int = 1, liars: int = 0, **bounds) -> following
 
 byzantine = partial(crash, liars=1)
 mixed = partial(crash, faults=2, liars=1, deaths=1)  # byzantine:1,crash:1
+carried = partial(ranks, twins=True, outlives=True)
 forgetful = partial(votes.Scenario, 6, 1, 1)
 emptied = recall.Scenario(6, 1, 1)
 restored = recall.Scenario(6, 1, 1, is_image=True, answers_at_once=True)
@@ -55,6 +56,7 @@ QUICK = {
     "four, two crashes, a slow protocol": crash("abcd", 2, is_slow=True),
     "three, an old folder": crash("abc", restores=1),
     "three, uniform, a lost folder": crash("abc", uniform=True, empties=1),
+    "three, uniform, an old folder": crash("abc", uniform=True, restores=1),
     "three, the origin removed": crash("abc bcd"),
     "three, uniform, the origin gone": crash("abc bcd-a", uniform=True),
     "three, two keys renewed": crash("abc ABc-ab", moved="AB"),
@@ -78,6 +80,8 @@ QUICK = {
     "order in a pair": ranks("ab", twins=True),
     "order of three, a change": ranks("abc ade", twins=True),
     "order in a pair that grows, a key renewed": ranks("ab abcd", renewed="b", twins=True),
+    "order in a pair, a broadcast that outlives its epoch": carried("ab ac"),
+    "order in a pair that grows, a broadcast that outlives its epoch": carried("ab acd"),
     "order of four": ranks("abcd", liars=1, twins=True),
     "order of five, a member gone": ranks("abcde abcdf-e", 2),
     "order of seven, a liar": ranks("abcdefg", 2, 1, lying="g", twins=True),
@@ -145,6 +149,7 @@ _NEEDED_BY = {
     "a vote handed back binds its voter to one batch": forgetful("empty"),
     "vote once a quorum lists an own stream": forgetful("empty"),
     "only a strong set shows a name as new": forgetful("empty"),
+    "an image waits for open slots too": crash("abc", uniform=True, restores=1),
     # Rule 5.
     "pull what an honest set offers": streams("abc"),
     "only connected peers' counts are sure": streams("abcde", 2, loss="image"),
@@ -170,6 +175,8 @@ _NEEDED_BY = {
     "rank by a strong set": ranks("abc"),
     "rank in each open epoch": ranks("abc ade"),
     "rank by peers in the origin's epoch": ranks("abc ade", twins=True),
+    "an earlier epoch's lasting set must count": carried("ab ac"),
+    "a strong set must show the closing": carried("ab ac"),
     "a renewed seat is not gone": ranks("ab abcd", renewed="b"),
     "loose slots are no receipts": mixed("abcdef bcdegh-af", lying="f"),
     # Rule 8.
@@ -214,7 +221,6 @@ LIMITS = {
     "a removed member's delivery after its closing, beside a lost folder": crash(
         "ab ac", empties=1, without=LATE_DELIVERIES
     ),
-    "under uniform, a delivery that an unnoticed restore has undone": crash("abc", uniform=True, restores=1),
     "a second copy beside a lost folder, with n at most 3f": ranks("abcde", 2, empties=1, twins=True),
     "a second copy beside a gone key, with n at most 3f": ranks("abcde abcdf-e", 2, twins=True),
 }

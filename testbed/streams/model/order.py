@@ -7,12 +7,14 @@ it tells the origin so. That hides no reversal: doing any of these sooner only s
 
 from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import partial
+from itertools import combinations
 from typing import NamedTuple
 
 from testbed.streams.model.epochs import Epoch, gone_by, keys_of
 from testbed.streams.model.explore import replaced
 
-LISTED, COUNTED = 1, 2
+LISTED, COUNTED, ENTERED, CLOSED = range(1, 5)  # the last two are counts from the second epoch
 
 
 @dataclass(frozen=True)
@@ -23,6 +25,7 @@ class Scenario:
     lying: str = ""
     renewed: str = ""  # members that get a new key on their folder in epoch 1
     twins: bool = False  # whether the first run goes on beside the second
+    outlives: bool = False  # whether a run may enter the second epoch with its broadcast of the first
     empties: int = 0  # of peers
     without: str = ""
 
@@ -38,6 +41,8 @@ class Run(NamedTuple):
     is_sent: bool = False
     is_late: bool = False  # it was sent after the other run's broadcast had been confirmed
     is_confirmed: bool = False
+    has_moved: bool = False  # It has entered the epoch after its stream's.
+    was_ranked: bool = False  # by then
 
 
 class State(NamedTuple):
@@ -82,11 +87,27 @@ class Order:
             )
             if self.without == "a closing waits for all to enter":
                 peers = state.peers
-            yield f"epoch {state.closed} closes", state._replace(peers=peers, closed=number)
+            for how, after in self._hand_over(state, peers):
+                yield f"epoch {state.closed} closes{how}", state._replace(peers=after, closed=number)
+
+    def _hand_over(self, state: State, peers: tuple[Peer, ...]) -> Iterator[tuple[str, tuple[Peer, ...]]]:
+        """A lasting set of the second epoch gets what a peer has counted. Either run may be `a` in it."""
+        earlier = (at for at, run in enumerate(state.runs) if not run.version[0])
+        owed = sum(1 << at for at in earlier if self._count(state, at, self.epochs[0], COUNTED) > 1)
+        if not (self.scenario.outlives and owed):
+            yield "", peers
+            return
+        new = self.epochs[1]
+        for keys in combinations(new.roster.replace("a", ""), new.lasting - 1):
+            pairs = zip(self.keys, peers, strict=True)
+            after = (peer._replace(listed=peer.listed | owed) if key in keys else peer for key, peer in pairs)
+            yield f" through {''.join(keys)}", tuple(after)
 
     def _hear(self, state: State, number: int) -> Iterator[tuple[str, State]]:
         run = state.runs[number]
         epoch, level = run.version[0], COUNTED if run.is_sent else LISTED
+        if run.has_moved:
+            epoch, level = 1, CLOSED if state.closed else ENTERED
         higher = sum(1 << at for at, other in enumerate(state.runs) if other.version > run.version)
         for at, (key, peer) in enumerate(zip(self.keys, state.peers, strict=True)):
             if peer.listed & higher and self.without != "a higher stream ends confirming":
@@ -103,13 +124,28 @@ class Order:
         if not run.is_sent and self._count(state, number, now, LISTED) >= now.quorum:
             after = run._replace(is_sent=True, is_late=any(other.is_confirmed for other in state.runs))
             yield f"run {number} sends", state._replace(runs=replaced(state.runs, number, after))
-        if (
-            run.is_sent
-            and self._is_ranked(state, number)
-            and self._count(state, number, now, COUNTED) >= now.lasting
-        ):
+        if run.is_sent and self._may_confirm(state, number):
             after = run._replace(is_confirmed=True)
             yield f"run {number} confirms", state._replace(runs=replaced(state.runs, number, after))
+        if self.scenario.outlives and run.is_sent and not (run.has_moved or run.version[0]):
+            after = run._replace(has_moved=True, was_ranked=self._is_ranked(state, number))
+            yield f"run {number} enters epoch 1", state._replace(runs=replaced(state.runs, number, after))
+
+    def _may_confirm(self, state: State, number: int) -> bool:
+        run, count = state.runs[number], partial(self._count, state, number)
+        own = self.epochs[run.version[0]]
+        if not run.has_moved:
+            return self._is_ranked(state, number) and count(own, COUNTED) >= own.lasting
+        new = self.epochs[1]
+        earlier = () if state.closed else (own,)
+        is_ranked = run.was_ranked or all(count(each, ENTERED) >= each.strong for each in (*earlier, new))
+        if state.closed:
+            is_heard = count(new, CLOSED) >= new.strong
+            is_heard |= self.without == "a strong set must show the closing"
+        else:
+            is_heard = count(own, COUNTED) >= own.lasting
+            is_heard |= self.without == "an earlier epoch's lasting set must count"
+        return is_ranked and is_heard and count(new, ENTERED) >= new.lasting
 
     def _count(self, state: State, number: int, epoch: Epoch, level: int, gone: str = "") -> int:
         keys = {key for key, peer in zip(self.keys, state.peers, strict=True) if peer.told[number] >= level}

@@ -44,7 +44,8 @@ class Recovering:
         base = min(peer.stable, peer.count)
         me = me._replace(due=max(me.due, peer.stable if self.liars else base))
         is_open = 0 if self.rules[other].has_ended(peer) else ~below(base)
-        waits = me.is_blank and self.without != "up once its peers' open slots have ended"
+        waits = self.without != "up once its peers' open slots have ended"
+        waits &= me.is_blank or self.without != "an image waits for open slots too"
         if waits and self.scenario.uniform and not self.liars:
             me = me._replace(bound=me.bound | below(peer.held) & is_open)
         is_unsure = self.liars and (me.closed or self.liars < self.epochs[0].faults)

@@ -7,7 +7,6 @@ import msgspec
 import pytest
 
 from rbfoundry.controller.certificates.changes import check_servable
-from rbfoundry.controller.certificates.closing import Drained
 from rbfoundry.controller.group import Group, Member, make_group, save_group
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
@@ -154,9 +153,15 @@ def test_a_pair_that_tolerates_a_liar_closes_no_replaced_keys_epoch_by_force():
     """The liar could then pass on what a thief signs with that key."""
     with pytest.raises(InputError, match="Leave out --close"):
         change("ab", "byzantine:1", "ab", "byzantine:1", "a", close=True)
-    first, (_, b) = make_group("test", members("ab"), ["byzantine:1"])
-    renewed, (a, _) = make_group("test", members("ab"), ["byzantine:1"], after=first, new_keys="a")
-    with pytest.raises(InputError, match="--closing"):
+    first, _ = make_group("test", members("ab"), ["byzantine:1"])
+    renewed, _ = make_group("test", members("ab"), ["byzantine:1"], after=first, new_keys="a")
+    with pytest.raises(InputError, match="Leave out --close"):
         make_group("test", members("ab"), ["byzantine:1"], after=renewed, close=True)
-    closed = renewed.with_drained(Drained.of(keys, renewed.certificate) for keys in (a, b))
-    assert make_group("test", members("ab"), ["byzantine:1"], after=closed, close=True)[0].certificate.force
+
+
+def test_a_second_archive_does_not_let_such_a_pair_close_by_force():
+    pair = "test", members("ab"), ["byzantine:1"]
+    first, _ = make_group(*pair, archive=bytes(32))
+    renewed, _ = make_group(*pair, after=first, new_keys="a")
+    with pytest.raises(InputError, match="Leave out --close"):
+        make_group(*pair, after=renewed, close=True, archive=b"x" * 32)

@@ -9,44 +9,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from rbfoundry.controller.channel import VERSION, Channel, Owner, framed
-from rbfoundry.controller.keys import Keys
-
-
-class Side(Owner):
-    """It knows `members`, and takes each certificate for the public key of a further one."""
-
-    def __init__(self, name, *members, group=b"group", certificates=()):
-        super().__init__(Keys.generate(name), group)
-        self.members, self.certificates = {one.keys.public for one in members}, list(certificates)
-        self.frames, self.refusals, self.former = [], [], set()
-
-    def newest_certificate(self):
-        return len(self.certificates)
-
-    def knows(self, key):
-        return key in self.members | self.former
-
-    def certificates_after(self, number):
-        return self.certificates[number:]
-
-    def on_certificates(self, channel, certificates):
-        self.certificates += certificates
-
-    def admits(self, channel):
-        return channel.peer_key in {*self.members, *self.certificates}
-
-    def on_frame(self, channel, frame):
-        self.frames.append(frame)
-
-    def on_refused(self, channel, reason):
-        self.refusals.append(reason)
-
-
-def friends(**options):
-    a = Side("a", **options)
-    a.members.add((b := Side("b", a)).keys.public)
-    return a, b
+from rbfoundry.controller.channel import VERSION, Channel, framed
+from tests.controller.links.ends import Side, friends
 
 
 async def join(dialler, listener, peer="b"):

@@ -1,16 +1,12 @@
 """Controllers whose fault models cut links, while those links are really down."""
 
 import random
-import socket
 from dataclasses import replace
-from functools import cache
 from itertools import combinations, pairwise
 
 import msgspec
 import pytest
 
-from rbfoundry.cli.proofs import prove_plans
-from rbfoundry.controller.bundle import OriginPlan
 from rbfoundry.controller.certificates.layout import Layout
 from rbfoundry.controller.routes import cheapest_route, cutting, next_route
 from rbfoundry.core.adversary import parse_adversary
@@ -18,47 +14,11 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.core.pairs import pairs_of
 from rbfoundry.core.problem import Problem
 from rbfoundry.core.protocol import mask, ranks
-from testbed.networks.bundles import BOTH_WAYS, SQUARE, square
+from testbed.networks.bundles import square
 from testbed.networks.cuts import draw_problem, hub_and_spurs
+from tests.controller.links.ends import CuttingRig, square_under_cuts
 from tests.controller.runtime.network_rig import NetworkRig
 from tests.controller.runtime.rig import QUICK, numbered, until
-
-
-@cache
-def square_under_cuts():
-    problem = Problem.on_network(SQUARE, ["cut:1", "crash:1"])
-    plans = [OriginPlan(tuple(order), BOTH_WAYS) for order in ("abdc", "bacd", "cbda", "dacb")]
-    return problem, prove_plans(plans, problem)
-
-
-class CuttingRig(NetworkRig):
-    """A cut link refuses connections, or with `silently` takes them and carries nothing."""
-
-    def __init__(self, folder, silently, **limits):
-        super().__init__(folder, square_under_cuts(), silence_seconds=1, **limits)
-        self.down = set()
-        self.sockets["nowhere"] = self._nowhere = socket.socket()
-        self._nowhere.bind(("127.0.0.1", 0))
-        if silently:
-            self._nowhere.listen(1024)
-
-    async def start(self, name, **options):
-        await super().start(name, **options)
-        router = self.nodes[name].links.router
-
-        def address_of(entry, real=router._address_of):
-            is_down = {name, entry.name} == self.down
-            return f"127.0.0.1:{self._nowhere.getsockname()[1]}" if is_down else real(entry)
-
-        router._address_of = address_of
-
-    def cut_link(self, one, other):
-        self.down = {one, other}
-        for name in self.down:
-            for arrival in self.relayed_by(name):
-                arrival.transport.abort()
-            for peer in self.nodes:
-                self.nodes[name].links.drop(peer)
 
 
 @pytest.mark.parametrize("silently", [False, True])

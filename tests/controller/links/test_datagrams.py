@@ -7,7 +7,7 @@ from contextlib import asynccontextmanager
 import pytest
 
 from rbfoundry.controller.channel import Channel
-from tests.controller.links.test_channel import friends
+from tests.controller.links.ends import friends
 from tests.controller.runtime.rig import Rig, numbered, until
 
 

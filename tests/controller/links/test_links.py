@@ -27,6 +27,7 @@ async def test_a_pair_connects_if_either_can_reach_the_other(tmp_path, cannot_di
         await rig.start(cannot_dial, files=(bundle, msgspec.structs.replace(group, members=nowhere), keys))
         await rig.send("a", [b"through"])
         await until(lambda: rig.payloads("b") == [b"through"])
+        assert [channel.was_dialled for channel in rig.nodes[cannot_dial].links.channels.values()] == [False]
 
 
 async def test_members_that_dial_each_other_at_once_end_with_the_same_connection(tmp_path, monkeypatch):
@@ -43,10 +44,12 @@ async def test_members_that_dial_each_other_at_once_end_with_the_same_connection
 
 async def test_a_silent_connection_is_made_again(tmp_path):
     async with Rig(tmp_path, "eager", "ab", "crash:0", silence_seconds=1.0) as rig:
-        for name, other in "ab", "ba":
-            rig.nodes[name].links.channels[rig.key(other)].transport.pause_reading()
+        silent = [rig.nodes[name].links.channels[rig.key(other)] for name, other in ("ab", "ba")]
+        for channel in silent:
+            channel.transport.pause_reading()
         await rig.send("a", [b"after the silence"])
         await until(lambda: rig.payloads("b") == [b"after the silence"])
+        assert rig.nodes["b"].links.channels.get(rig.key("a")) not in silent
 
 
 async def test_a_peer_that_reads_nothing_costs_little_memory_and_holds_up_nobody(tmp_path):

@@ -65,10 +65,13 @@ async def test_a_relay_that_lets_only_a_trickle_through_is_given_up(tmp_path, to
         side = arrival.other if towards_the_caller else arrival
         side.data_received = held.extend
         async with rig.traffic("d"), asyncio.timeout(60):
+            trickled = 0
             while not side.transport.is_closing() and not side.other.transport.is_closing():
+                trickled += bool(held)
                 side.other.transport.write(held[:1])
                 del held[:1]
                 await asyncio.sleep(0.1)
+        assert trickled
         await rig.settle()
 
 

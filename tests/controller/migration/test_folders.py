@@ -12,23 +12,20 @@ import msgspec
 import pytest
 
 from rbfoundry.controller.certificates.certificate import Chain
-from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.events import Delivery, Missed, Replayed
 from rbfoundry.controller.storage.disk import DATABASE
 from rbfoundry.controller.upgrade.archive_file import ArchiveFile
-from rbfoundry.controller.upgrade.collecting import make_archive
 from rbfoundry.controller.upgrade.contents import read_contents
 from rbfoundry.controller.upgrade.database import read_only
-from rbfoundry.controller.upgrade.groups import EarlierGroup, EarlierMember
 from rbfoundry.controller.upgrade.history import TAG_BYTES, broadcast_of
 from rbfoundry.core.errors import InputError
-from testbed.certificates import Operator, unproven
-from testbed.known import source
+from testbed.certificates import Operator
 from testbed.record_controllers import RELEASES
 from testbed.record_migration import described
 from tests.controller.migration.upgraded import (
     ARCHIVE,
     Upgraded,
+    alone,
     broadcasts,
     logged,
     recorded,
@@ -63,19 +60,6 @@ def contents_of(folder, member, group="group"):
     with read_only(path := Path(folder, DATABASE)) as db:
         contents = read_contents(db, path, member, group)
         return contents, list(contents.delivered())
-
-
-def alone(folder, name, operator=None, group="group", **options):
-    """For a folder whose group file is not at hand. Its archive is made from that folder alone."""
-    bundle, path = unproven(source("eager"), 1, ["crash:0"]), Path(f"{folder}.archive")
-    before = EarlierGroup(group, 99, ("crash:0",), (EarlierMember(name, "?"),))
-    made = make_archive(path, operator.group if operator else before, {name: Path(folder)})
-    fields = {"force": True} if operator else {"number": 100}
-    operator = operator or Operator(name=group)
-    operator.certify(
-        [name], ["crash:0"], bundle, addresses={name: "127.0.0.1:0"}, archive=made.digest, **fields
-    )
-    return Controller(bundle, operator.group, operator.keys(name), Path(folder), archive=path, **options)
 
 
 def test_the_recording_of_0_7_0_has_every_kind_of_event():

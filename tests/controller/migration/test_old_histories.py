@@ -14,8 +14,7 @@ from rbfoundry.controller.events import Missed
 from rbfoundry.controller.upgrade.history import Damaged, redo_records
 from rbfoundry.core.errors import InputError
 from testbed.record_controllers import RELEASES
-from tests.controller.migration.test_folders import alone
-from tests.controller.migration.upgraded import ARCHIVE, Upgraded, logged, recorded, send, unpack
+from tests.controller.migration.upgraded import ARCHIVE, Upgraded, alone, logged, recorded, send, unpack
 
 
 def write_redo(round_, records):

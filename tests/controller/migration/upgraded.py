@@ -17,8 +17,10 @@ from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.events import Missed
 from rbfoundry.controller.group import Group, Member, make_group
 from rbfoundry.controller.upgrade.collecting import make_archive
-from rbfoundry.controller.upgrade.groups import key_sets, load_any_group
+from rbfoundry.controller.upgrade.groups import EarlierGroup, EarlierMember, key_sets, load_any_group
 from rbfoundry.core.errors import InputError
+from testbed.certificates import Operator, unproven
+from testbed.known import source
 from testbed.ports import reserved_ports
 from testbed.record_controllers import FIXTURES
 from tests.controller.runtime.rig import PATIENCE_SECONDS, QUICK
@@ -137,3 +139,16 @@ async def assert_refused(node, refusal):
     with pytest.raises(InputError, match=refusal):
         await node.__aenter__()
     assert files_in(node.folder) == before
+
+
+def alone(folder, name, operator=None, group="group", **options):
+    """For a folder whose group file is not at hand. Its archive is made from that folder alone."""
+    bundle, path = unproven(source("eager"), 1, ["crash:0"]), Path(f"{folder}.archive")
+    before = EarlierGroup(group, 99, ("crash:0",), (EarlierMember(name, "?"),))
+    made = make_archive(path, operator.group if operator else before, {name: Path(folder)})
+    fields = {"force": True} if operator else {"number": 100}
+    operator = operator or Operator(name=group)
+    operator.certify(
+        [name], ["crash:0"], bundle, addresses={name: "127.0.0.1:0"}, archive=made.digest, **fields
+    )
+    return Controller(bundle, operator.group, operator.keys(name), Path(folder), archive=path, **options)

@@ -15,15 +15,9 @@ from hypothesis import strategies as st
 
 from rbfoundry.controller.node.input import Input, whole_lines
 from rbfoundry.core.errors import InputError
+from tests.controller.node.pipes import PIPES, cut_off_with_a_full_window, opened, write
 from tests.controller.runtime.pair import Pair, answers, ended, events, make_socket_pair, read_until, verdicts
 from tests.controller.runtime.rig import numbered, until
-
-PIPES = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-
-
-async def write(node, lines):
-    await asyncio.to_thread(node.stdin.write, b"".join(line + b"\n" for line in lines))
-    await asyncio.to_thread(node.stdin.flush)
 
 
 async def test_each_line_is_accepted_confirmed_and_delivered_with_what_its_prefix_asks_for(tmp_path):
@@ -120,15 +114,6 @@ async def test_a_stop_leaves_its_answers_in_the_pipe_of_a_reader_that_is_busy(tm
             assert answers(pipe.read()) == list(range(1, 1501))
 
 
-async def cut_off_with_a_full_window(pair, lines, *options):
-    """Returns once b has answered the urgent line after `lines`."""
-    node, data = await pair.start("--first-start", "--urgent", "ALARM", *options, **PIPES), bytearray()
-    await read_until(node.stdout.fileno(), data, lambda: b'"b":"up"' in data)
-    heal = pair.cut()
-    await write(node, [*lines, b"ALARM", b"last"])
-    return node, data, heal
-
-
 async def test_an_urgent_line_passes_a_full_window_of_ordinary_ones(tmp_path):
     async with Pair(tmp_path) as pair:
         node, data, heal = await cut_off_with_a_full_window(pair, lines := numbered(2100, "line"))
@@ -204,11 +189,6 @@ def test_only_a_files_last_line_may_lack_its_newline(tmp_path):
         pytest.raises(InputError),
     ):
         list(whole_lines(cat.stdout.fileno()))
-
-
-def opened(descriptor, folder):
-    (source := Input(descriptor, folder / "mark")).open()
-    return source
 
 
 def test_a_stop_reads_the_end_of_a_begun_line_and_nothing_more(tmp_path):

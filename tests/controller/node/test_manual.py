@@ -15,15 +15,11 @@ from rbfoundry.controller.node import messages
 from rbfoundry.controller.node.client import NodeClient
 from testbed.known import DATA
 from testbed.ports import reserved_ports
+from tests.controller.node.pipes import MANUAL, blocks
 from tests.controller.runtime.pair import read_until
 from tests.controller.runtime.rig import until
 
-MANUAL = (Path(__file__).parents[3] / "docs/controller.md").read_text()
 MESSAGES = (Path(__file__).parents[3] / "docs/controller-io.md").read_text()
-
-
-def blocks(language):
-    return re.findall(rf"```{language}\n(.*?)```", MANUAL, re.DOTALL)
 
 
 def is_free(folder):

@@ -30,8 +30,7 @@ from rbfoundry.controller.streams.health import Wait
 from rbfoundry.core.errors import InputError
 from testbed.ports import reserved_ports
 from tests.controller.runtime.pair import WATCHED, Pair, answers, connect, ended, read_until, verdicts
-from tests.controller.runtime.rig import PATIENCE_SECONDS, Rig, numbered, until
-from tests.controller.runtime.test_confirming import socket_of
+from tests.controller.runtime.rig import PATIENCE_SECONDS, Rig, numbered, socket_of, until
 
 
 async def test_a_stream_from_a_queue_loses_no_payload_to_a_restart_or_to_its_own_end(tmp_path):

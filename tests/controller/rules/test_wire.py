@@ -34,6 +34,7 @@ MESSAGES = [
     wire.AskToRetire(1, 2),
     wire.MayRetire(2),
     wire.Mark("a", True, Place(ORDER, 3)),
+    batches.sign_mark(KEYS, GROUP, "a", True, Place(ORDER, 3)),
     wire.Summary("a", ORDER, HASH),
     wire.Listed(STREAM),
     wire.Running(ORDER.id, (1, 2)),

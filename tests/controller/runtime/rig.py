@@ -4,15 +4,19 @@ import asyncio
 import itertools
 import shutil
 import socket
+import tempfile
 from collections import defaultdict
 from contextlib import asynccontextmanager
+from pathlib import Path
 
 import pytest
 
 from rbfoundry.controller.certificates.certificate import DEFAULT_SHARE
 from rbfoundry.controller.config import Limits, Timing
 from rbfoundry.controller.controller import Controller
-from rbfoundry.controller.events import Delivery, Missed
+from rbfoundry.controller.events import Delivery, Missed, Replayed
+from rbfoundry.controller.node.feed import Marks
+from rbfoundry.controller.node.listener import Listener, bound
 from testbed.certificates import Operator, unproven
 from testbed.known import source
 
@@ -196,3 +200,13 @@ class Rig:
             await talking
         finally:
             talking.cancel()
+
+
+@asynccontextmanager
+async def socket_of(node):
+    with tempfile.TemporaryDirectory() as folder, bound(path := Path(folder) / "a") as listening:
+        async with Listener(node, Marks()).serving(listening):
+            yield path
+
+
+BROADCASTS = Delivery, Replayed

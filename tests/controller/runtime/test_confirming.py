@@ -2,28 +2,16 @@
 
 import asyncio
 import shutil
-import tempfile
-from contextlib import asynccontextmanager
-from pathlib import Path
 
 import pytest
 from click.testing import CliRunner
 
-from rbfoundry.cli.commands import attest
+from rbfoundry.cli.commands.controllers import attest
 from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.events import NotConfirmed
 from rbfoundry.controller.node.client import NodeClient
-from rbfoundry.controller.node.feed import Marks
-from rbfoundry.controller.node.listener import Listener, bound
 from rbfoundry.controller.streams.health import Wait
-from tests.controller.runtime.rig import Rig, numbered, until
-
-
-@asynccontextmanager
-async def socket_of(node):
-    with tempfile.TemporaryDirectory() as folder, bound(path := Path(folder) / "a") as listening:
-        async with Listener(node, Marks()).serving(listening):
-            yield path
+from tests.controller.runtime.rig import Rig, numbered, socket_of, until
 
 
 @pytest.mark.parametrize("folder", ["kept", "replaced", "overwritten"])

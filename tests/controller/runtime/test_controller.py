@@ -18,9 +18,7 @@ from rbfoundry.core.errors import InputError
 from testbed.certificates import Operator, unproven
 from testbed.known import source
 from testbed.ports import reserved_ports
-from tests.controller.runtime.rig import UNHURRIED, Rig, numbered, until
-
-BROADCASTS = Delivery, Replayed
+from tests.controller.runtime.rig import BROADCASTS, UNHURRIED, Rig, numbered, until
 
 
 @pytest.mark.parametrize(("protocol", "fault"), [("bracha", "byzantine:1"), ("ring", "crash:2")])

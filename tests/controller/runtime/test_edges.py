@@ -17,8 +17,7 @@ from rbfoundry.controller.streams.health import MISSED
 from rbfoundry.core.errors import InputError
 from testbed.certificates import unproven
 from testbed.known import source
-from tests.controller.node.test_input import cut_off_with_a_full_window, opened
-from tests.controller.node.test_manual import blocks
+from tests.controller.node.pipes import blocks, cut_off_with_a_full_window, opened
 from tests.controller.runtime.pair import Pair, answers, ended, read_until, texts
 from tests.controller.runtime.rig import Rig, numbered, until
 

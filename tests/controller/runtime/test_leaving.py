@@ -198,6 +198,7 @@ async def test_a_relay_closes_the_connections_of_keys_that_have_lost_their_seats
         rig.nodes["b"].links.drop("d")
         await until(lambda: rig.relays("b", "d"))
         relay = rig.relays("b", "d")
+        assert rig.relayed_by(relay)
         for name in "bd":  # they ignore their removal
             rig.nodes[name].machine.changing.take_certificate = lambda _: 1
         rig.new_epoch("eager", "ac", force=True)

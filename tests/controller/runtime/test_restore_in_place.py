@@ -9,6 +9,8 @@ import pytest
 from rbfoundry.controller.storage.disk import DATABASE, Disk
 from rbfoundry.controller.storage.redo import CAPACITY
 from rbfoundry.controller.storage.seal import fingerprint
+from rbfoundry.controller.streams.rows import FOLDER
+from rbfoundry.controller.streams.starting.opening import has_run_on
 from tests.controller.runtime.rig import Rig, numbered
 
 
@@ -47,8 +49,22 @@ def test_a_start_leaves_the_users_files_alone(folder, names):
     assert [(folder / name).read_text() for name in names] == names
 
 
+async def test_a_backup_from_within_a_run_that_was_then_stopped_is_seen_to_be_a_copy(tmp_path):
+    async with Rig(tmp_path, "ring", "abc", "crash:1") as rig:
+        await rig.settle()
+        shutil.copytree(tmp_path / "a", tmp_path / "backup")
+        await rig.send("a", [b"lost"])
+        await rig.stop("a")
+        shutil.copytree(tmp_path / "backup", tmp_path / "a", dirs_exist_ok=True)
+        with closing(Disk(tmp_path / "a")) as disk:
+            assert disk.get(FOLDER) and not has_run_on(disk, fingerprint(tmp_path / "a"))
+        await rig.stop("b")
+        with closing(Disk(tmp_path / "b")) as disk:
+            assert has_run_on(disk, fingerprint(tmp_path / "b"))
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/restore-in-place-is-trusted.md")
-def test_a_restore_of_a_backup_from_within_the_lost_run_changes_the_fingerprint(folder, tmp_path):
+def test_a_backup_from_within_a_run_that_was_then_killed_is_seen_to_be_a_copy(folder, tmp_path):
     before = fingerprint(folder)
     shutil.copytree(folder, tmp_path / "backup")
     (folder / DATABASE).write_text("new")

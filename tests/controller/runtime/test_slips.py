@@ -8,8 +8,7 @@ import pytest
 
 from rbfoundry.core.errors import InputError
 from testbed.certificates import Operator
-from tests.controller.runtime.rig import Rig, numbered
-from tests.controller.runtime.test_controller import BROADCASTS
+from tests.controller.runtime.rig import BROADCASTS, Rig, numbered
 
 
 @pytest.mark.parametrize("keeps_keys", [False, True])

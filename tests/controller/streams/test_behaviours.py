@@ -203,8 +203,9 @@ def test_an_attestation_ends_with_the_next_start_or_epoch(ending):
     world.rest()
 
 
-@CRASHES_AND_LIARS
-def test_a_member_that_first_starts_after_a_later_closing_is_taken_for_new(name):
+@pytest.mark.parametrize(("name", "state"), [("crash-4", "recovering"), ("liar-4", "up")])
+def test_a_member_that_first_starts_after_a_later_closing_is_taken_for_new(name, state):
+    """Under crash faults it sends at once, and is `up` only when it has heard all its peers."""
     world = World.running(name, first_start=False)
     world.certify("abce")
     world.give_files("a")
@@ -214,6 +215,10 @@ def test_a_member_that_first_starts_after_a_later_closing_is_taken_for_new(name)
     world.cut("e", "c")
     world.start("e")
     world.run(2 * A_WHILE)
+    assert shown(world, "e", "e") == state
+    assert is_confirmed(world, world.send("e", confirm=True, wait=A_WHILE))
+    world.mend()
+    world.run(A_WHILE)
     assert shown(world, "e", "e") == "up"
 
 

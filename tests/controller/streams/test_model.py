@@ -9,6 +9,8 @@ from testbed.streams.model.__main__ import FAILURES
 from testbed.streams.model.cases import LIMITS, QUICK, WITHOUT, model_of
 from testbed.streams.model.explore import Result, explore, hunt, replay
 
+pytestmark = pytest.mark.slow
+
 STATES = {
     "pair, two slots, a lost folder": 44_073,
     "pair, both members replaced": 8_077,
@@ -23,6 +25,7 @@ STATES = {
     "four, two crashes, a slow protocol": 211,
     "three, an old folder": 3_675,
     "three, uniform, a lost folder": 32_096,
+    "three, uniform, an old folder": 40_190,
     "three, the origin removed": 11_142,
     "three, uniform, the origin gone": 20_836,
     "three, two keys renewed": 3_625,
@@ -46,6 +49,8 @@ STATES = {
     "order in a pair": 91,
     "order of three, a change": 23_422,
     "order in a pair that grows, a key renewed": 4_729,
+    "order in a pair, a broadcast that outlives its epoch": 8_437,
+    "order in a pair that grows, a broadcast that outlives its epoch": 28_446,
     "order of four": 721,
     "order of five, a member gone": 26_582,
     "order of seven, a liar": 4_462,

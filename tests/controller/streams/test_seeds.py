@@ -6,8 +6,9 @@ import pytest
 
 from testbed.streams.designs import WEIGHTS
 from testbed.streams.fate import simulate
-from testbed.streams.judge.record import Violation
 from testbed.streams.upheaval import Upheaval
+
+pytestmark = pytest.mark.slow
 
 
 @pytest.mark.parametrize("first", range(10_000, 10_200, 20))
@@ -34,7 +35,28 @@ def test_every_promise_holds_when_restores_and_changes_come_together(first):
 
 
 @pytest.mark.parametrize(
-    "seed", [5048788, 6006136, 7042497, 7045749, 7065826, 7072408, 7090311, 9159982, 9196623]
+    "seed",
+    [
+        5048788,
+        6006136,
+        7042497,
+        7045749,
+        7065826,
+        7072408,
+        7090311,
+        9159982,
+        9196623,
+        21026905,
+        23017072,
+        23035684,
+        26057694,
+        29000469,
+        29106064,
+        29108916,
+        30050208,
+        30059133,
+        30063079,
+    ],
 )
 def test_the_seeds_that_sweeps_have_failed(seed):
     assert simulate(seed)["delivery"]
@@ -43,6 +65,26 @@ def test_the_seeds_that_sweeps_have_failed(seed):
 @pytest.mark.parametrize("seed", [204015, 207795])
 def test_a_partner_that_may_lie_is_waited_for_while_it_keeps_up(seed):
     assert simulate(seed, group="lying-pair")["bursts"]
+
+
+def test_a_pair_is_idle_soon_after_the_last_lie():
+    assert simulate(7494, group="lying-pair")["lies"]
+
+
+def test_a_first_status_is_not_complete_without_its_votes():
+    assert simulate(500635, group="uniform-3")["empty starts"]
+
+
+def test_a_removed_members_batch_of_a_closed_epoch_does_not_hold_up_the_next_closing():
+    assert Upheaval(634507).run()["changes"]
+
+
+def test_health_names_the_absent_member_to_which_the_others_must_drain():
+    assert Upheaval(31002086).run()["changes"]
+
+
+def test_a_group_is_idle_once_a_liars_withheld_broadcasts_have_arrived():
+    assert simulate(28000897)["lies"]
 
 
 def test_a_removed_liar_that_serves_nothing_is_not_asked_for_ever():
@@ -56,6 +98,5 @@ def test_a_seed_tells_the_same_story_twice():
     assert stories[0] == stories[1] and any("Vote" in line for line in stories[0])
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="a known issue in the README")
 def test_a_batch_that_needs_an_absent_peer_keeps_nobody_recovering():
     assert Upheaval(1051, group="lying-pair").run()["delivery"]

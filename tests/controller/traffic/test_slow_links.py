@@ -165,6 +165,7 @@ def test_a_file_goes_on_as_soon_as_its_connection_is_back():
     world.send("a", MIB - 100)
     world.cut("a")
     world.run(0.1)
+    assert not world.got("b")
     world.mend()
     world.run_until(lambda: world.got("b"), 0.5)
 

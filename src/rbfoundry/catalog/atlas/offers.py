@@ -6,6 +6,7 @@ A plan's proof is kept under its text and key, so it holds for every tariff. Not
 from collections.abc import Sequence
 from itertools import combinations
 
+from msgspec import Raw, msgpack
 from msgspec.structs import replace
 
 from rbfoundry import api
@@ -83,9 +84,9 @@ def _index_plan(tables: Tables, entry: Indexed, plan: PlanListing, made: Sequenc
         return False
     name = fronts.name_of(plan.problem_id, entry.digest, plan.order)
     if (earlier := tables.fronts.get(name)) is None:
-        family, latest = family_of(plan.problem_id), (entry.digest, plan.bearings)
-        others = (other for other in tables.latest_plans.get(family) or () if other != latest)
-        tables.latest_plans.put(family, [latest, *others][:LATEST_PLANS])
+        family, latest = family_of(plan.problem_id), Raw(msgpack.encode((entry.digest, plan.bearings)))
+        others = (other for other in tables.latest_plans_unread.get(family) or () if other != latest)
+        tables.latest_plans_unread.put(family, [latest, *others][:LATEST_PLANS])
         repeats.note_plan(tables, plan.problem_id)
     elif not fronts.stands(tables, plan.problem_id, earlier):
         tables.relied.put(name, (tables.relied.get(name) or {}) | dict.fromkeys(earlier.builds, plan.key))

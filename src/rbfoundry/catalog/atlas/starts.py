@@ -94,9 +94,9 @@ def _items(tables: Tables, query: GetStarts, known: _Known) -> Iterator[_Item]:
     if after is None:
         yield from _plans(tables, query, first, known)
         after = first = ""
-    proven = fronts.Fronts(tables)
     while some := next(fronts.problems_after(tables, "", after), None):
         yield (after, first), None
+        proven = fronts.Fronts(tables)
         # Every protocol of that size counts, since one with more messages may have a lower price.
         may_serve = is_signed_problem(query.problem_id) or not some.signed
         if may_serve and (problem := proven.sizes(some.family).get(len(query.nodes))):

@@ -79,12 +79,16 @@ class Cancel(Command[api.Request], frozen=True):
 
 
 class SubmitBatch(Command[api.Batch], frozen=True):
-    """Each question is `prepared`, or has the reason why it is refused, or None if a worker must tell."""
+    """Each question is `prepared`, or has the reason why it is refused, or None if a worker must tell.
+
+    What the sender's `build` has prepared before is not prepared again.
+    """
 
     id: str
     engineer: str
     part: api.BatchPart
     prepared: tuple[Prepared | str | None, ...]
+    build: str = ""
 
 
 class CancelBatch(Command[api.Batch], frozen=True):

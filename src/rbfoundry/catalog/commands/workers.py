@@ -111,7 +111,7 @@ class SavePrepared(Write, frozen=True):
     results: tuple[Prepared | str, ...]
     given_up: str = ""
     build: str = ""
-    """The checker's, whose code reads networks and lists placements."""
+    """The checker's."""
 
 
 class SaveLive(Write, frozen=True):

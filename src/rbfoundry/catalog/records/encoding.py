@@ -7,15 +7,18 @@ from functools import cache
 from typing import Any
 
 import msgspec
+import zstandard
 from msgspec import Struct
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.verdict import Verdict
+from rbfoundry.ledger.application import MAX_COMMAND_BYTES
 
 FORMAT = 1
 _HEX = re.compile(r"[0-9a-f]{1,64}")
 _MAX_BODY = 16 << 20
 _LARGE_BODY = 16 << 10
+_LARGE_MESSAGE = 4 << 10
 
 
 class Record(Struct, array_like=True, frozen=True):
@@ -37,7 +40,23 @@ def encode(value: object) -> bytes:
     return _FORMAT_BYTE + _encoder.encode(value)
 
 
+def packed(message: bytes) -> bytes:
+    """A command or a reply, compressed if it is large. `decode` takes either form."""
+    return zstandard.compress(message, 1) if _LARGE_MESSAGE < len(message) <= MAX_COMMAND_BYTES else message
+
+
+def _unpacked(data: bytes) -> bytes:
+    try:
+        if not 0 <= zstandard.frame_content_size(data) <= MAX_COMMAND_BYTES:
+            raise InputError(f"expected a record of at most {MAX_COMMAND_BYTES} bytes")
+        return zstandard.decompress(data)
+    except zstandard.ZstdError as error:
+        raise InputError(f"a record is malformed: {error}") from None
+
+
 def decode(data: bytes, kind: Any) -> Any:
+    if data[:4] == zstandard.FRAME_HEADER:
+        data = _unpacked(data)
     if not data or data[0] != FORMAT:
         raise InputError(
             f"a record has format {data[:1].hex() or 'none'}: this version reads format {FORMAT}"

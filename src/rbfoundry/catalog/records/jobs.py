@@ -158,6 +158,8 @@ class Part(Record, frozen=True):
     worth: float = 1.0
     stream: int = 0
     searched: float = 0.0
+    ends_after: float | None = None
+    """The CPU time after which a search that has a plan hands it over and ends, even if it still gains."""
 
 
 class TaskJob(Job, frozen=True):

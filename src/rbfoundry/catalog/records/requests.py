@@ -53,6 +53,8 @@ class Origins(Record, frozen=True):
     unasked: tuple[Origin, ...] = ()
     """The network's other origins. Only the atlas reads them."""
     assumes: str = ""
+    build: str = ""
+    """The checker's build that worked them out. Its code lists placements and applies the theorems."""
 
     @property
     def is_signed(self) -> bool:

@@ -16,15 +16,17 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog.atlas.fronts import Fronts
 from rbfoundry.catalog.commands import Cancel, CancelBatch, GetBatch, SavePrepared, Submit, SubmitBatch
-from rbfoundry.catalog.records import BatchRecord, Prepared, PrepareJob, encode, text_digest
+from rbfoundry.catalog.records import BatchRecord, Prepared, PrepareJob, Staff, encode, text_digest
 from rbfoundry.catalog.requests import lifecycle, origins, views
 from rbfoundry.catalog.tables import Tables, place
 from rbfoundry.catalog.work import jobs
+from rbfoundry.check import build_id
 from rbfoundry.core.errors import InputError
 
 QUESTIONS_A_JOB = 4
+"""At most. They are spread over all workers, since one slow question holds up the others of its job."""
 CANCELLED_AT_ONCE = 64
-PAGE_ANSWERS, PAGE_BYTES = 64, 1 << 20
+PAGE_ANSWERS, PAGE_BYTES = 64, 4 << 20
 CANCELLED = "the batch was cancelled"
 
 
@@ -40,7 +42,7 @@ def submission(batch_id: str, engineer: str, part: api.BatchPart) -> SubmitBatch
     part.require_askable()
     taken = list(map(_taken, part.questions))
     part = replace(part, questions=tuple(question for question, _ in taken))
-    return SubmitBatch(batch_id, engineer, part, tuple(prepared for _, prepared in taken))
+    return SubmitBatch(batch_id, engineer, part, tuple(prepared for _, prepared in taken), build_id())
 
 
 def _taken(question: api.Question) -> tuple[api.Question, Prepared | str | None]:
@@ -67,7 +69,8 @@ def submit(tables: Tables, command: SubmitBatch) -> api.Batch:
         digest = bytes.fromhex(_digest(question))[:16]
         if index >= record.size:
             tables.batched.put(f"{name}/{place(index)}", digest)
-            new.append((index, question, prepared or tables.prepared.get(_preparing(tables, question))))
+            kept = prepared or tables.prepared.get(_preparing(tables, command.build, question))
+            new.append((index, question, kept))
         elif tables.batched[f"{name}/{place(index)}"] != digest:
             raise api.Conflict(f"batch {name} already has a different question at {index:,}")
     if new and record.cancelled:
@@ -77,7 +80,9 @@ def submit(tables: Tables, command: SubmitBatch) -> api.Batch:
     tables.batches.put(name, replace(record, size=record.size + len(new)))
     unprepared = [(index, question) for index, question, prepared in new if prepared is None]
     jobs.take_slot(tables, record.engineer, len(unprepared))
-    _order_preparing(tables, name, record.engineer, unprepared, QUESTIONS_A_JOB)
+    total, workers = part.first + len(part.questions) + part.more, (tables.staff.get("") or Staff()).fit
+    each = min(1 + total // workers, QUESTIONS_A_JOB) if workers else QUESTIONS_A_JOB
+    _order_preparing(tables, name, record.engineer, unprepared, each)
     _admit(tables, name, (item for item in new if item[2] is not None))
     return _summary(tables, name)
 
@@ -86,10 +91,10 @@ def _digest(question: api.Question) -> str:
     return text_digest(encode(to_builtins(question)).hex())
 
 
-def _preparing(tables: Tables, question: api.Question) -> str:
+def _preparing(tables: Tables, build: str, question: api.Question) -> str:
     """Names what its preparation depends on. Once anything has been doubted, it is made again."""
     bare = replace(question, label="", seconds=None, seed=None, first=False, offered=UNSET, live=UNSET)
-    return f"{tables.meta.generation}/{_digest(bare)}"
+    return f"{build}/{tables.meta.generation}/{_digest(bare)}"
 
 
 def _order_preparing(
@@ -116,7 +121,7 @@ def save_prepared(tables: Tables, command: SavePrepared) -> None:
         raise InputError("expected one result for each question")
     for (_, question), result in zip(job.questions, results, strict=True):
         if isinstance(result, Prepared):
-            tables.prepared.put(_preparing(tables, question), result)
+            tables.prepared.put(_preparing(tables, command.build, question), result)
     _end_preparing(tables, job, results)
 
 

@@ -160,6 +160,8 @@ class Requests:
             if (earlier.engineer, earlier.question) != (command.engineer, question):
                 raise api.Conflict(f"the id {command.id} already names a different request")
             return earlier
+        if command.origins and command.origins.build in tables.meta.withdrawn:
+            command = replace(command, impossible=None, origins=plan_answers.without_bounds(command.origins))
         answers, number = answers_for(question), tables.counts.requests + 1
         origins = problems.begun(tables, answers.origins(question, command.origins))
         record = RequestRecord(

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog.commands import Submit
 from rbfoundry.catalog.records import Order, Origin, Origins, Prepared, plan_digest
+from rbfoundry.check import build_id
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.canonical import key_of
@@ -74,6 +75,7 @@ def prepared(question: api.Question) -> Prepared:
             ruled_out,
             unasked=unasked,
             assumes=problem.assumption,
+            build=build_id(),
         ),
     )
 

@@ -21,6 +21,7 @@ from rbfoundry.catalog.records import (
 )
 from rbfoundry.catalog.requests import runs
 from rbfoundry.catalog.tables import Tables
+from rbfoundry.catalog.verdicts.batches import credit
 from rbfoundry.catalog.verdicts.standing import is_ruled_out
 from rbfoundry.catalog.work.jobs import enqueue, resume
 from rbfoundry.core.errors import InputError
@@ -28,6 +29,10 @@ from rbfoundry.core.problem import Problem, ProblemId
 from rbfoundry.language.parse import is_signed
 
 RETRACTED = "a plan of this answer has since been disputed or withdrawn, or awaits a new proof: ask again"
+UNBOUNDED = (
+    "the build that worked out its lower bounds has been withdrawn: "
+    "ask again once the coordinators and workers are upgraded"
+)
 UNSAFE = "The installed plan from {} has no proof under these faults, and may be unsafe."
 _SHELF = "network"
 
@@ -68,6 +73,9 @@ def handed_out(tables: Tables, fronts: Fronts, record: RequestRecord) -> tuple[R
     """A key has a price under each tariff. Its report shows those of the latest answer that holds it."""
     starts.note_shown(tables, record.origins)
     repeats.note_answer(tables, record)
+    if record.outcome == "impossible" and (build := record.origins.build):
+        credit(tables, build)
+        tables.handed.put(f"{build}/{record.id}", record.id)
     homes, key_of = dict[str, dict[str, ProblemId]](), cache(partial(proofs.key_of_plan, tables))
     for origin in record.origins.each:
         if origin.plan:
@@ -169,6 +177,10 @@ def note_asked(tables: Tables, record: RequestRecord) -> None:
 
 def view(tables: Tables, fronts: Fronts, record: RequestRecord, request: api.Request) -> api.Request:
     """Adds the plans to the `request`'s view."""
+    if record.origins.build in tables.meta.withdrawn:
+        record = replace(record, origins=without_bounds(record.origins))
+        if record.outcome == "impossible":
+            record = replace(record, outcome="none-found", reason=UNBOUNDED)
     origins, proven = record.origins, standing(tables, record)
     live = proofs.latest_run(tables, runs.key_of_plans(proven), record.rigour)
     names = {origin.name for origin in proven}
@@ -213,6 +225,13 @@ def view(tables: Tables, fronts: Fronts, record: RequestRecord, request: api.Req
         ),
         assumes=origins.assumes,
     )
+
+
+def without_bounds(origins: Origins) -> Origins:
+    """For those that a withdrawn build has worked out."""
+    each = tuple(replace(origin, lower_bound=0, least_delay=0) for origin in origins.each)
+    warnings = *origins.warnings, f"This answer rules nothing out, since {UNBOUNDED}."
+    return replace(origins, each=each, warnings=warnings, ruled_out=None, build="")
 
 
 def shown_fronts(

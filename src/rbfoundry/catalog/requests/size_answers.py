@@ -215,6 +215,8 @@ def view(tables: Tables, fronts: Fronts, record: RequestRecord, request: api.Req
     nearest, outcome, reason = named.get(record.nearest or ""), record.outcome, record.reason
     if record.texts and not protocols:
         outcome, reason = None, _RETRACTED
+    elif outcome == "impossible" and least is not None and least <= question.most_messages:
+        outcome, reason = None, "the theorem that ruled it out has since been corrected: ask again"
     elif outcome in (None, "none-found") and reason is None:
         reason = _why_none(record, least, nearest)
     simplest = named.get(record.simplest or "") or min(protocols, key=lambda one: one.lines, default=None)

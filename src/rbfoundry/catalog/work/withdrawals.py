@@ -110,10 +110,14 @@ def first_page(tables: Tables, build_id: str, reads: Iterator[Read], dry_run: bo
 
 
 def _relying(tables: Tables, build: str, start: Position) -> Iterator[Read]:
-    if start[0] != "plan":
+    if start[0] in ("text", "check"):
         yield from proved_by(tables, build, start)
         start = "plan", "", ""
-    yield from _priced_by(tables, build, start)
+    if start[0] == "plan":
+        yield from _priced_by(tables, build, start)
+        start = "refused", "", ""
+    for handed, answer in tables.handed.items(f"{build}/", start=start[2]):
+        yield ("refused", "", handed), 1, "", answer
 
 
 def proved_by(tables: Tables, build: str, start: Position) -> Iterator[Read]:

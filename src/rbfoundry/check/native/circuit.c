@@ -2,9 +2,9 @@
    of answers has one bit, its lane, in every vector. */
 
 #define LANES 256
-#define MAX_WIRES 64
-#define MAX_TERMS 64
-#define MAX_COUNTERS 32
+#define MAX_WIRES 128
+#define MAX_TERMS 128
+#define MAX_COUNTERS 128
 #define MAX_HELPS 96
 #define DELIVERS MAX_WIRES /* in place of a wire */
 
@@ -15,11 +15,14 @@
 #endif
 
 typedef uint64_t Lanes __attribute__((vector_size(LANES / 8)));
-typedef uint64_t Wires;          /* a wire is one effect that sends, at one node that does not lie */
-typedef unsigned __int128 Extra; /* four bits for each of a node's counters: its faulty messages */
+typedef unsigned __int128 Wires; /* a wire is one effect that sends, at one node that does not lie */
+typedef uint8_t Extra __attribute__((vector_size(MAX_COUNTERS))); /* a node's faulty messages, by counter */
 
+/* `break` would leave only one half of the set. */
 #define EACH_WIRE(wire, set)                                                                                 \
-    for (Wires left_ = (set), wire; left_ && (wire = __builtin_ctzll(left_), true); left_ &= left_ - 1)
+    for (uint64_t half_ = 0, left_, wire; half_ < MAX_WIRES; half_ += 64)                                    \
+        for (left_ = (uint64_t)((Wires)(set) >> half_);                                                      \
+             left_ && (wire = half_ + __builtin_ctzll(left_), true); left_ &= left_ - 1)
 
 typedef struct {
     const Rule *rule;
@@ -32,7 +35,8 @@ typedef struct {
     Term term[MAX_TERMS];
     Test counter[MAX_COUNTERS];
     Wires own, hears;
-    Extra lies, help[MAX_HELPS]; /* all that the liars can give; and every way to help it, if they fit */
+    Extra lies;            /* all that the liars can give */
+    Extra help[MAX_HELPS]; /* every way to help it, if they fit. The first is always no help */
 } Gate;
 
 typedef struct {
@@ -73,27 +77,33 @@ static bool add_term(Gate *gate, const Rule *rule, int wire) {
     return true;
 }
 
+static inline bool is_same(const Extra *one, const Extra *other) {
+    return !memcmp(one, other, sizeof(Extra));
+}
+
 static void list_helps(const Space *space, Nodes unsure, const Circuit *circuit, Gate *gate) {
-    gate->lies = gate->help[0] = 0;
+    gate->lies = gate->help[0] = (Extra){0};
     gate->helps = 1;
     for (int type = 0; type < space->types; type++)
         EACH (sender, space->everyone & unsure) {
-            Extra message = 0;
+            Extra message = {0};
             for (int index = 0; index < gate->counters; index++)
                 if (gate->counter[index].type == type && has(gate->counter[index].senders, sender))
-                    message |= (Extra)1 << 4 * index;
+                    message[index] = 1;
             if (!has(circuit->live, sender))
                 gate->lies += message;
             else if (!(gate->hears & circuit->of_type[type] & circuit->gate[sender].own))
                 continue;
-            for (int old = gate->helps - 1; old >= 0 && gate->helps && message; old--) {
+            for (int old = gate->helps - 1; old >= 0 && gate->helps && !is_same(&message, gate->help);
+                 old--) {
+                Extra more = gate->help[old] + message;
                 int place = 0;
-                while (place < gate->helps && gate->help[place] != gate->help[old] + message)
+                while (place < gate->helps && !is_same(&gate->help[place], &more))
                     place++;
                 if (place == MAX_HELPS)
                     gate->helps = 0;
                 else if (place == gate->helps)
-                    gate->help[gate->helps++] = gate->help[old] + message;
+                    gate->help[gate->helps++] = more;
             }
         }
 }
@@ -179,14 +189,14 @@ INLINE void count_mail(const Circuit *circuit, const Gate *gate, const Lanes *se
 }
 
 /* For each of a node's wires, and its delivery: the lanes in which one of its rules holds. */
-INLINE void find_holding(const Gate *gate, Counts counts, Extra extra, int value, Lanes *holding) {
+INLINE void find_holding(const Gate *gate, Counts counts, const Extra *extra, int value, Lanes *holding) {
     holding[DELIVERS] = (Lanes){0};
     EACH_WIRE (wire, gate->own)
         holding[wire] = (Lanes){0};
     for (const Term *term = gate->term; term < gate->term + gate->terms; term++) {
         Lanes holds = ~(Lanes){0};
         for (int index = 0; index < term->rule->tests; index++) {
-            int needed = term->rule->test[index].count - (int)(extra >> 4 * term->counter[index] & 15);
+            int needed = term->rule->test[index].count - (*extra)[term->counter[index]];
             holds &= counts[term->counter[index]][needed > 0 ? needed : 0];
         }
         if (term->rule->tests || value == 0) holding[term->wire] |= holds;

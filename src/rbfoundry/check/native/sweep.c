@@ -19,7 +19,7 @@ typedef struct {
 INLINE void add_suited(const Gate *gate, Counts counts, const Lanes *suits, Lanes *holding) {
     Lanes more[MAX_WIRES + 1];
     for (int help = 0; help < gate->helps; help++) {
-        find_holding(gate, counts, gate->help[help], 0, more);
+        find_holding(gate, counts, &gate->help[help], 0, more);
         holding[DELIVERS] |= more[DELIVERS] & suits[help];
         EACH_WIRE (wire, gate->own)
             holding[wire] |= more[wire] & suits[help];
@@ -39,7 +39,8 @@ INLINE void reach_out(const Circuit *circuit, const Choices *choices, int value,
             const Gate *gate = &circuit->gate[node];
             count_mail(circuit, gate, reach->sent,
                        has(helped, node) ? circuit->live : ~unsure_at(choices, node), counts);
-            find_holding(gate, counts, has(helped, node) && choices->sources[value] ? gate->lies : 0, value,
+            find_holding(gate, counts,
+                         has(helped, node) && choices->sources[value] ? &gate->lies : gate->help, value,
                          holding);
             if (suits && !has(helped, node)) add_suited(gate, counts, suits[node], holding);
             reach->delivers[node] = holding[DELIVERS];
@@ -81,8 +82,8 @@ INLINE void try_helps(const Circuit *circuit, const Choices *choices, uint32_t n
     count_mail(circuit, gate, batch->least.sent, ~unsure_at(choices, node), fewest);
     count_mail(circuit, gate, batch->most.sent, ~unsure_at(choices, node), most);
     for (const Extra *help = gate->help; help < gate->help + gate->helps; help++) {
-        find_holding(gate, fewest, *help, 0, must);
-        find_holding(gate, most, *help, 0, may);
+        find_holding(gate, fewest, help, 0, must);
+        find_holding(gate, most, help, 0, may);
         Lanes suits = ~(Lanes){0};
         EACH_WIRE (wire, gate->own) {
             suits &= may[wire] | ~batch->fate[PROMISED][wire];
@@ -113,7 +114,7 @@ INLINE void judge_batch(const Circuit *circuit, const Choices *choices, Batch *b
     *alive &= choices->consistency ? ANY_OF(batch->forged.delivers, choices->counted) : left_out;
 }
 
-/* Turns a set of wires for each lane into a set of lanes for each wire, or back. */
+/* Turns a set of 64 wires for each lane into a set of lanes for each wire, or back. */
 INLINE void transpose(Lanes rows[64]) {
     uint64_t low = 0xffffffff;
     for (int half = 32; half; half /= 2, low ^= low << half)
@@ -133,7 +134,7 @@ INLINE void rank_wires(const Circuit *circuit, Wires deferred, int *order) {
     for (bool grew = true; grew;) {
         EACH (node, circuit->live) {
             count_mail(circuit, &circuit->gate[node], sent, circuit->live, counts);
-            find_holding(&circuit->gate[node], counts, circuit->gate[node].lies, 0, holding);
+            find_holding(&circuit->gate[node], counts, &circuit->gate[node].lies, 0, holding);
         }
         grew = false;
         for (int wire = 0; wire < circuit->wires; wire++) {
@@ -223,16 +224,21 @@ WIDE static bool swept_clean(const Space *space, const Choices *choices, uint64_
         EACH (fate, BOTH) {
             memset(answers[fate], 0xff, sizeof answers[fate]); /* a spare lane contradicts itself */
             memcpy(answers[fate], waiting[fate] + count, taken * sizeof(Wires));
-            memcpy(batch.fate[fate], answers[fate], sizeof answers[fate]);
-            transpose(batch.fate[fate]);
+            for (int first = 0; first < circuit.wires; first += 64) {
+                for (int lane = 0; lane < LANES; lane++)
+                    batch.fate[fate][first + lane / 4][lane % 4] = (uint64_t)(answers[fate][lane] >> first);
+                transpose(batch.fate[fate] + first);
+            }
         }
         Lanes asked[MAX_WIRES];
         if (!settle_batch(&circuit, choices, order, &batch, asked)) return false;
-        transpose(asked);
-        for (size_t lane = 0; lane < taken; lane++)
-            if (asked[lane / 4][lane % 4])
-                count = add_answers(waiting, count, answers[PROMISED][lane], answers[NEVER][lane],
-                                    asked[lane / 4][lane % 4]);
+        for (int first = 0; first < circuit.wires; first += 64) {
+            transpose(asked + first);
+            for (size_t lane = 0; lane < taken; lane++)
+                if (asked[first + lane / 4][lane % 4])
+                    count = add_answers(waiting, count, answers[PROMISED][lane], answers[NEVER][lane],
+                                        (Wires)asked[first + lane / 4][lane % 4] << first);
+        }
     }
     return true;
 }

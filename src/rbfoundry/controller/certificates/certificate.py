@@ -335,6 +335,14 @@ class Chain:
                 raise InputError(f"{what} gives {member.name} the key that {name} had: expected a new key")
         if any(key not in self._names or key in new.index for key in new.gone):
             raise InputError(f"{what} calls a key gone that is in it, or was never in the group")
+        upgrade = next((each for each in (*self, new) if each.archive), self.first)
+        since_upgrade = self.after(upgrade.number - 1)
+        if new.force and new.partner_may_lie and any({*each.keys} != {*new.keys} for each in since_upgrade):
+            raise InputError(
+                f"{what} closes by force, but a pair with Byzantine faults that has replaced a key could not "
+                "then tell what it has missed from what that key signs later. Leave out --close, and replace "
+                "a member that holds up the closing with --new-key"
+            )
         self._certificates += (new,)
         self._names |= zip(new.keys, new.names, strict=True)
 

@@ -101,20 +101,6 @@ def _check_pair(before: Certificate, after: Certificate) -> None:
         )
 
 
-def check_forcing(chain: Chain, closed: int) -> None:
-    """Refuse the chain's last certificate if it closes by force where a pair has yet to retire a key.
-
-    `closed` is the first epoch that was open before it.
-    """
-    new = chain.latest
-    if new.force and new.partner_may_lie and any(each.gone for each in chain.after(closed)):
-        raise UnsafeChange(
-            "a pair beside a liar cannot close a replaced key's epoch by force, since a member could not "
-            "tell what it has missed from what that key signs later. Leave out --close, and replace a member "
-            "that holds up the closing with --new-key. If that epoch has closed, show it with --closing"
-        )
-
-
 def exposure(before: Chain, closed: int, chain: Chain) -> str:
     """What could mislead new keys, if `chain` follows `before` in files whose first open epoch is `closed`.
 

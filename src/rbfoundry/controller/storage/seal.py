@@ -11,13 +11,12 @@ from rbfoundry.system.durable import sync_path
 _NAME = re.compile("seal-[0-9a-f]{16}")  # the folder may hold the user's files too
 
 
-def fingerprint(folder: Path) -> str:
-    """For a start. A new file has a new time of birth, and a change of owner or mode changes nothing.
+def renew_seal(folder: Path) -> Path:
+    """For a start or a stop. The seal is never written, and gets a new name each time.
 
-    The seal is never written, and gets a new name at each start. So a backup that is copied over the same
-    files, even with its times, puts a second seal beside it.
+    So a backup that is copied over the same files, even with its times, puts a second seal beside it.
     """
-    seal, database = folder / f"seal-{secrets.token_hex(8)}", folder / DATABASE
+    seal = folder / f"seal-{secrets.token_hex(8)}"
     found = [each for each in folder.iterdir() if _NAME.fullmatch(each.name)]
     if len(found) == 1:
         found.pop().rename(seal)
@@ -27,6 +26,12 @@ def fingerprint(folder: Path) -> str:
     sync_path(folder)
     for other in found:
         other.unlink()
+    return seal
+
+
+def fingerprint(folder: Path) -> str:
+    """For a start. A new file has a new time of birth, and a change of owner or mode changes nothing."""
+    seal, database = renew_seal(folder), folder / DATABASE
     return " ".join(
         map(str, (database.stat().st_ino, born_ns(database), born_ns(seal), seal.stat().st_mtime_ns))
     )

@@ -33,6 +33,7 @@ class Confirming:
     def __init__(self, context: Context, history: History) -> None:
         self._context = context
         self.pending: dict[Row, deque[_Pending]] = {}  # from each row's slot `judged` on
+        self.is_attested = False
         for stream in context.streams.values():
             for row in stream.rows:
                 for slot in range(row.at.judged, row.at.signed):
@@ -56,11 +57,11 @@ class Confirming:
         own = OwnBatch(row.stream.id, row.urgent, slot, pending.lines, failure)
         self._context.store.put(rows.OWN + pending.digest, pack(own))
 
-    def rank(self, stream: StreamState, is_attested: bool = False) -> None:
+    def rank(self, stream: StreamState) -> None:
         context = self._context
         if stream.ranked or stream.order < context.folder.rival:
             return
-        if is_attested or not context.lacks_strong_set(self.abreast(stream)):
+        if self.is_attested or not context.lacks_strong_set(self.abreast(stream)):
             stream.ranked = context.must_review = True
             context.save_stream(stream)
             for row in stream.rows:
@@ -94,6 +95,26 @@ class Confirming:
             if counts.get(peer, 0) > slot and marks.get(peer, NOWHERE) <= place
         ]
 
+    def unheard(self, row: Row) -> list[str]:
+        """Whom that batch waits for after a change, since they may know of a second copy's higher stream.
+
+        A lasting set of each earlier open epoch must pass it. A closing has handed any such stream on to a
+        lasting set of the first open epoch, so a strong set of that one must show the closing.
+        """
+        context, closed = self._context, self._context.folder.closed
+        if self.is_attested or row.stream.epoch == context.entered.number:
+            return []
+        if row.stream.epoch < closed:
+            peers = (peer for peer in context.answered() if peer.standing and peer.standing.closed >= closed)
+            told, heir = [context.me, *peers], context.epochs[closed]
+            if not heir.is_strong(heir.mask(told) | heir.vacant):
+                return heir.names_but(told)
+        past = [peer for peer, count in context.counts(row).items() if count > row.at.judged]
+        for number in range(max(row.stream.epoch, closed), context.entered.number):
+            if not (epoch := context.epochs[number]).is_lasting(epoch.mask(past) | epoch.vacant):
+                return epoch.names_but(past)
+        return []
+
     def advance(self, row: Row) -> None:
         context, at, stream, now = self._context, row.at, row.stream, self._context.entered
         self.rank(stream)
@@ -102,9 +123,8 @@ class Confirming:
             failure = self._failure(row)
             # Among liars a count may be for a thief's batch, which the origin sees when it vouches.
             is_its_own = at.judged < at.count or not context.epochs[stream.epoch].has_liars
-            if not (
-                failure or (stream.ranked and is_its_own and now.is_lasting(now.mask(self.holders(row))))
-            ):
+            is_saved = stream.ranked and is_its_own and now.is_lasting(now.mask(self.holders(row)))
+            if not (failure or (is_saved and not self.unheard(row))):
                 return
             batch = pending.popleft()
             ids = [line_id(batch.digest, index) for index in range(batch.lines)]

@@ -25,6 +25,7 @@ from rbfoundry.controller.streams.wire import (
     Malformed,
     Order,
     Place,
+    SignedMark,
     Stream,
     pack,
 )
@@ -275,7 +276,10 @@ class Context:
         self.store.put(rows.STREAM + stream.id, pack(saved))
 
     def save_mark(self, lane: Lane) -> None:
-        self.store.put(rows.MARK + bytes([lane.urgent]) + lane.name.encode(), pack(lane.mark))
+        key = bytes([lane.urgent]) + lane.name.encode()
+        self.store.put(rows.MARK + key, pack(lane.mark))
+        if lane.signed_mark:
+            self.store.put(rows.SIGNED_MARK + key, pack(lane.signed_mark))
 
     def save_folder(self) -> None:
         if (data := pack(self.folder)) != self._saved_folder:
@@ -301,3 +305,5 @@ class Context:
             row.lane.kept += row.at.kept
         for key, data in store.scan(rows.MARK):
             self.lanes[key[1:].decode()][key[0]].mark = decode(data, type=Place)
+        for key, data in store.scan(rows.SIGNED_MARK):
+            self.lanes[key[1:].decode()][key[0]].signed_mark = decode(data, type=SignedMark)

@@ -5,8 +5,8 @@ from rbfoundry.controller.streams.bundles import bundle_of
 from rbfoundry.controller.streams.health import Facts, Standing, Wait
 from rbfoundry.controller.streams.peers import Peer
 from rbfoundry.controller.streams.reading.archive import LACKS_ARCHIVE
-from rbfoundry.controller.streams.recovering import Verdict
 from rbfoundry.controller.streams.rules import Rules
+from rbfoundry.controller.streams.starting.recovering import Verdict
 from rbfoundry.controller.streams.state import Row
 
 MANY_STREAMS = "has started so often in this epoch that it may have to wait to send: sign any new certificate"
@@ -98,6 +98,8 @@ def _waits(rules: Rules) -> dict[Wait, list[str]]:
         if not stream.ranked and (epochs := context.lacks_strong_set(confirming.abreast(stream))):
             waits[Wait.RANKING] = epochs[0].names_but(confirming.abreast(stream))
     for row in confirming.pending:
+        if names := confirming.unheard(row):
+            waits[Wait.RANKING] = names
         holders = confirming.holders(row)
         # Under load some batch always waits for the next heartbeat's counts.
         is_old = context.now >= confirming.pending[row][0].since + context.timing.overdue / 2
@@ -108,4 +110,6 @@ def _waits(rules: Rules) -> dict[Wait, list[str]]:
     waits[Wait.OPEN_SLOTS] = sorted(bound | rules.witnesses.open_slots())
     if folder.closed < now.number:
         waits[Wait.CLOSING] = rules.changing.undrained(now)
+        if not now.is_lasting(now.mask(context.connected())):
+            waits[Wait.DRAINING] = now.names_but(context.connected())
     return waits

@@ -6,13 +6,14 @@ from rbfoundry.controller.streams.epochs import HONEST, QUORUM
 from rbfoundry.controller.streams.history import History
 from rbfoundry.controller.streams.reading.readers import Readers
 from rbfoundry.controller.streams.state import Lane, Row
-from rbfoundry.controller.streams.wire import NOWHERE, Order, Place
+from rbfoundry.controller.streams.wire import MAX_BODY_BYTES, NOWHERE, Order, Place
 
 _STEPS = 8  # in a share. A mark moves by steps, so that no batch costs a walk over the history.
 _RESERVE_BYTES = 32 << 20  # of the disk, for the database's log and for a start
 _INFLATION = 3  # a batch takes less than so many times its weight on disk
 _AT_ONCE = 64  # batches that are deleted in a tick
 _SLACK = 64  # a full history shrinks by this part of its limit, so that it is seldom searched
+_OVERFULL = 1.5  # times its limit. Up to there, a reader that keeps reading may hold up the deletion.
 CRAMPED = "the disk is nearly full, so this member keeps less history than it was told to"
 
 
@@ -23,6 +24,7 @@ class Forgetting:
         self._disk = -1, 0  # the disk's spare bytes, and the history that fitted when it had those
         self._is_pruning = False
         self._stuck_at = -1  # the history's weight when nothing in it could be deleted
+        self._refused: dict[Row, None] = {}  # those that wait for a deletion
 
     # Marks.
 
@@ -32,9 +34,9 @@ class Forgetting:
         if not at.steps or at.weight - at.steps[-1][1] >= self._step:
             at.steps = [*at.steps[-_STEPS:], (at.count, at.weight)]
         at.weight += weight
-        lane.unmarked += weight
-        if lane.unmarked >= self._step:
-            lane.unmarked = 0
+        lane.until_marking -= weight
+        if lane.until_marking <= 0 and not pairs.is_partners(self._context, lane):
+            lane.until_marking = self._step
             self._raise_mark(lane, self._horizon(lane))
 
     def on_skipped(self, row: Row) -> None:
@@ -56,8 +58,8 @@ class Forgetting:
         context = self._context
         for epoch in context.trusted:
             end = Place(Order(epoch.number + 1, 0, b""), 0)
-            if context.entered.partner_may_lie and lane.name == context.me.name:
-                end = min(end, pairs.lost_until(lane))
+            if context.entered.partner_may_lie:
+                end = min(end, pairs.signed_until(lane))
             self._raise_mark(lane, min(epoch.reach(HONEST, lane.marks, lane.mark), end))
         self._stuck_at = -1
 
@@ -86,14 +88,24 @@ class Forgetting:
         self._is_pruning = kept > (room - room // _SLACK if self._is_pruning else room)
         if not self._is_pruning or (not beats and 0 <= self._stuck_at >= kept - room // _SLACK):
             return
-        # A reader that keeps reading may hold up the deletion, until the history is half again too large.
-        last_read = self._readers.slowest() if kept < room + room // 2 else self._readers.log.last
+        last_read = self._readers.slowest() if kept < room * _OVERFULL else self._readers.log.last
         lanes = (lane for both in context.lanes.values() for lane in both if lane.kept)
         if any(self._prune(lane, last_read) for lane in sorted(lanes, key=lambda lane: -lane.kept)):
             self._stuck_at = -1
+            context.dirty |= self._refused
+            self._refused = {}
             context.wake(context.now)
         else:
             self._stuck_at = kept
+
+    def has_room(self, row: Row) -> bool:
+        """A partner that may lie could fill the disk by signing no marks. A correct one's leave less."""
+        context, lane = self._context, row.lane
+        is_unmarked = pairs.is_partners(context, lane) and lane.kept > 2 * (context.share + MAX_BODY_BYTES)
+        if is_unmarked and self._history.kept > self._room() * _OVERFULL:
+            self._refused[row] = None
+            return False
+        return True
 
     def _room(self) -> int:
         """The history is cut short before it fills the disk, on which a member could not even start."""

@@ -44,6 +44,7 @@ class Wait(Enum):
     HOLDING = "the members that hold a broadcast could all fail, so its confirmation waits for: "
     OPEN_SLOTS = "this member counts as a fault until slots from before its start end, of these origins: "
     CLOSING = "the earlier epochs stay open until these members have drained, or are named with `--gone`: "
+    DRAINING = "the earlier epochs may stay open until more of these members are in reach: "
 
 
 # A member that has just started waits for these for a moment, and is no less a fault meanwhile.

@@ -34,10 +34,6 @@ class History:
     def __init__(self, context: Context) -> None:
         self._context, self._store = context, context.store
         self.kept = sum(lane.kept for lanes in context.lanes.values() for lane in lanes)
-        for row in (row for stream in context.streams.values() for row in stream.rows):
-            lacks_proof = context.epochs[row.stream.epoch].partner_may_lie and not row.at.proof
-            if lacks_proof and row.at.low < row.at.held:
-                pairs.note_signed(context, row, self.held(row, row.at.held - 1).header)
 
     def record(self, row: Row, slot: int) -> Record | None:
         if record := row.records.get(slot):

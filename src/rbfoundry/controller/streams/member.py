@@ -38,9 +38,9 @@ from rbfoundry.controller.streams.facts import facts_of
 from rbfoundry.controller.streams.health import Watch
 from rbfoundry.controller.streams.peers import Peer
 from rbfoundry.controller.streams.reading.readers import Mark, Reader
-from rbfoundry.controller.streams.recovering import Verdict
 from rbfoundry.controller.streams.rules import Rules
 from rbfoundry.controller.streams.signing import Turn
+from rbfoundry.controller.streams.starting.recovering import Verdict
 from rbfoundry.controller.streams.wire import Malformed, Message
 
 _DEFAULT_LIMITS = Limits()

@@ -10,7 +10,7 @@ that before it signs `drained`, so only a folder that has been lost since can me
 
 from msgspec.structs import replace
 
-from rbfoundry.controller.streams.batches import TIP_BYTES, digest_of
+from rbfoundry.controller.streams.batches import MARK, TIP_BYTES, digest_of, mark_digest, sign_mark
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.peers import Link
 from rbfoundry.controller.streams.state import Lane, Row, StreamState
@@ -20,8 +20,10 @@ from rbfoundry.controller.streams.wire import (
     Counts,
     Header,
     Malformed,
+    Mark,
     MayRetire,
     Place,
+    SignedMark,
 )
 
 
@@ -52,13 +54,35 @@ def proven(context: Context, row: Row, counts: Counts) -> Counts:
     )
 
 
-def lost_until(lane: Lane) -> Place:
-    """The end of the batches that the partner has proven and this folder lacks.
+def take_mark(context: Context, lane: Lane, mark: SignedMark) -> None:
+    """Only its origin knows that a share has followed a batch which the other member never got."""
+    is_by_origin = context.chain.name_of(mark.key) == lane.name
+    digest = mark_digest(context.group, mark.urgent, mark.place)
+    if not (is_by_origin and context.world.verify(mark.key, MARK, digest, mark.signature)):
+        raise Malformed("a mark that its origin has not signed")
+    last = context.chain.last_with(mark.key).number
+    is_in_force = mark.place.order.epoch <= last and not is_retired(context, lane, last)
+    if is_in_force and mark != lane.signed_mark and mark.place >= signed_until(lane):
+        lane.signed_mark = mark
+        context.save_mark(lane)
 
-    Only a lost folder can leave such a gap in its own name, so a mark up to there takes nothing away.
-    """
-    ends = (row.place(said.count) for row in lane.rows.values() for said in row.said.values())
-    return max((end for end in ends if end.slot > lane.rows[end.order].at.held), default=NOWHERE)
+
+def signed_until(lane: Lane) -> Place:
+    return lane.signed_mark.place if lane.signed_mark else NOWHERE
+
+
+def told_mark(context: Context, lane: Lane) -> Mark:
+    """A member signs its own marks anew, since the key that first did may have been retired."""
+    if context.entered.partner_may_lie and lane.name == context.me.name:
+        return sign_mark(context.keys, context.group, lane.name, lane.urgent, lane.mark)
+    if lane.signed_mark and lane.signed_mark.place == lane.mark:
+        return lane.signed_mark
+    return Mark(lane.name, lane.urgent, lane.mark)
+
+
+def is_partners(context: Context, lane: Lane) -> bool:
+    """Whether the lane is that of a partner which may lie."""
+    return context.entered.partner_may_lie and lane.name != context.me.name
 
 
 # Retiring keys.

@@ -14,6 +14,7 @@ BUNDLE = b"P"  # digest
 STREAM = b"S"  # stream: a `SavedStream`
 PROGRESS = b"W"  # stream, lane: its `Progress`
 MARK = b"M"  # lane, name: a `Place`
+SIGNED_MARK = b"N"  # lane, name: a `SignedMark`
 RECORD = b"R"  # stream, lane, slot: a `Record`
 BODY = b"B"  # stream, lane, slot
 INSTANCE = b"I"  # stream, lane, slot: a `SavedInstance`

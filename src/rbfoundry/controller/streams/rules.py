@@ -21,21 +21,21 @@ from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.forgetting import Forgetting
 from rbfoundry.controller.streams.history import Cache, History
 from rbfoundry.controller.streams.listing import Listing
-from rbfoundry.controller.streams.opening import Opening, open_folder
 from rbfoundry.controller.streams.peers import FRAME_BYTES, MOST_QUEUED_BYTES, Frame, Link, Peer
 from rbfoundry.controller.streams.reading.archive import Archive
 from rbfoundry.controller.streams.reading.log import Log
 from rbfoundry.controller.streams.reading.meetings import Meetings
 from rbfoundry.controller.streams.reading.readers import Readers
-from rbfoundry.controller.streams.recovering import Recovering
 from rbfoundry.controller.streams.signing import Signing
+from rbfoundry.controller.streams.starting.opening import Opening, open_folder
+from rbfoundry.controller.streams.starting.recovering import Recovering
+from rbfoundry.controller.streams.starting.witnesses import Witnesses
 from rbfoundry.controller.streams.state import Row, StreamState
 from rbfoundry.controller.streams.statuses import Statuses
 from rbfoundry.controller.streams.votes.ballots import Ballots
 from rbfoundry.controller.streams.votes.voting import Voting
 from rbfoundry.controller.streams.vouching import Vouching
 from rbfoundry.controller.streams.wire import Malformed, Message
-from rbfoundry.controller.streams.witnesses import Witnesses
 
 
 class Rules:
@@ -173,8 +173,11 @@ class Rules:
             case wire.Received(nonce):
                 self.serving.on_received(link, nonce)
             case wire.Mark(name, urgent, place) if name in context.lanes:
-                context.lanes[name][urgent].marks[peer] = place
-                self.forgetting.echo(context.lanes[name][urgent])
+                lane = context.lanes[name][urgent]
+                if type(message) is wire.SignedMark and context.entered.partner_may_lie:
+                    pairs.take_mark(context, lane, message)
+                lane.marks[peer] = place
+                self.forgetting.echo(lane)
             case wire.Listed(signed):
                 stream = context.take_stream(signed)
                 self.statuses.on_listed(link, stream)
@@ -246,8 +249,6 @@ class Rules:
         context.recount(row)
         if not row.stream.listed:
             self.listing.consider(row.stream)
-        if context.entered.partner_may_lie and counts.low > row.at.count:
-            self.forgetting.echo(row.lane)
         if row.contradicts(counts):
             context.alarm_once(f"{peer.name} has vouched for another broadcast of {row.lane.name}")
 
@@ -292,7 +293,7 @@ class Rules:
                 break
         pairs.ask_and_answer(context)
         if self.recovering.advance():
-            self.statuses.restate(self.recovering.is_up)
+            self.statuses.restate(self.recovering.is_up, self.recovering.is_witness)
         self.forgetting.advance(beats)
         self.statuses.advance(beats)
         for link in list(context.busy_links):
@@ -361,11 +362,12 @@ class Rules:
         if opening.review(self.signing.has_waiting):
             for link in context.links:
                 self.meetings.tell(link, opening.stream)
+        self.confirming.is_attested = opening.is_attested
         for stream in [*(row.stream for row in self.confirming.pending), *filter(None, [opening.stream])]:
-            self.confirming.rank(stream, opening.is_attested)
+            self.confirming.rank(stream)
         context.dirty |= dict.fromkeys(self.confirming.pending)
         context.save_folder()
-        self.statuses.restate(self.recovering.is_up)
+        self.statuses.restate(self.recovering.is_up, self.recovering.is_witness)
         context.must_review = False
 
     def _write(self, link: Link) -> None:

@@ -11,7 +11,7 @@ from rbfoundry.controller.streams.confirming import Confirming
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.epochs import QUORUM
 from rbfoundry.controller.streams.history import History
-from rbfoundry.controller.streams.opening import Opening
+from rbfoundry.controller.streams.starting.opening import Opening
 from rbfoundry.controller.streams.state import Row
 from rbfoundry.controller.streams.wire import MAX_COUNT, MAX_LINES, Place
 from rbfoundry.core.errors import InputError

@@ -10,6 +10,7 @@ same hash takes its own counts for the sender's. One that has not asks for them.
 
 from hashlib import sha256
 
+from rbfoundry.controller.streams import pairs
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.listing import Listing
 from rbfoundry.controller.streams.peers import Frame, Link, Peer
@@ -24,7 +25,6 @@ from rbfoundry.controller.streams.wire import (
     HasDrained,
     Listed,
     LooseCounts,
-    Mark,
     Order,
     Standing,
     Summary,
@@ -49,7 +49,7 @@ class Statuses:
 
     # What must be told, and when.
 
-    def restate(self, started: bool) -> None:
+    def restate(self, started: bool, is_witness: bool) -> None:
         context, folder, now = self._context, self._context.folder, self._context.entered
         bundles = tuple((each.number, each.bundle) for each in context.open_epochs() if each.bundle)
         down = now.everyone & ~now.mask(context.connected())
@@ -61,6 +61,7 @@ class Statuses:
             started,
             down,
             folder.met[context.me.name],
+            is_witness,
         )
         if standing != self._standing:
             self._standing = standing
@@ -209,7 +210,7 @@ class Statuses:
         """The part that comes before any vote. Returns whether all of it has left."""
         while link.marks and frame.room > 0:
             lane, _ = link.marks.popitem()
-            frame.add(Mark(lane.name, lane.urgent, lane.mark))
+            frame.add(pairs.told_mark(self._context, lane))
         while link.summaries and frame.room > 0:
             frame.add(link.summaries.popleft())
         while link.listings and frame.room > 0:

@@ -112,12 +112,15 @@ class Vouching:
             self._blocked.setdefault((row.lane, lower), {})[row] = None
         return bool(lower)
 
+    def _may_hold(self, row: Row, header: Header) -> bool:
+        return self._follows(row, header) and self._forgetting.has_room(row)
+
     def _hold(self, row: Row) -> None:
         """Under crash faults a slot has one batch, and a member writes it down before it votes for it."""
         context, at = self._context, row.at
         while row.stream.epoch == context.entered.number and at.held < row.base + context.limits.slots:
             batch = next(iter(self._cache.at(row, at.held).values()), None)
-            if batch is None or not self._follows(row, batch.header):
+            if batch is None or not self._may_hold(row, batch.header):
                 break
             self._history.hold(row, batch)
             self._cache.drop(row, batch.header.slot)
@@ -162,7 +165,7 @@ class Vouching:
             digest = held.digest
         if held and held.digest == digest:
             return held if self._follows(row, held.header) else None
-        if digest and (batch := self._cache.at(row, slot).get(digest)) and self._follows(row, batch.header):
+        if digest and (batch := self._cache.at(row, slot).get(digest)) and self._may_hold(row, batch.header):
             self._history.hold(row, batch)
             return row.records[slot]
         return None

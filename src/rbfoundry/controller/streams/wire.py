@@ -140,6 +140,7 @@ class Standing(_Message, frozen=True, tag=3):
     started: bool = False  # it has caught up since its start, and no lost folder keeps it from voting
     down: Small = 0  # the members to which it has no connection, as a mask over its epoch's roster
     process: Nonce = b""  # random for each start
+    is_witness: bool = False  # it has `started`, or is new and has caught up, so it can tell a peer its past
 
 
 class HasDrained(_Message, frozen=True, tag=4):
@@ -169,6 +170,13 @@ class Mark(_Message, frozen=True, tag=5):
     name: Name
     urgent: bool
     place: Place
+
+
+class SignedMark(Mark, frozen=True, tag=24):
+    """Where a partner may lie, a mark counts only with the signature of a key of the lane's own name."""
+
+    key: Key
+    signature: Signature
 
 
 class Summary(_Message, frozen=True, tag=19):
@@ -297,6 +305,7 @@ Message = (
     | AskToRetire
     | MayRetire
     | Mark
+    | SignedMark
     | Summary
     | Listed
     | Running

@@ -12,10 +12,10 @@ from collections.abc import Sequence
 
 import uvloop
 
-from rbfoundry.net import timing
+from rbfoundry.cluster.messages import Alive, Lead
+from rbfoundry.coordinator import timing
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Address
-from rbfoundry.net.messages import Alive, Lead
 from rbfoundry.net.transport import Channel
 
 VOUCH_SECONDS = 1.0

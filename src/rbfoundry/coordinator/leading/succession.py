@@ -8,7 +8,7 @@ import math
 from collections.abc import Set
 
 from rbfoundry.catalog.records import Leader
-from rbfoundry.net import timing
+from rbfoundry.coordinator import timing
 
 
 class Succession:

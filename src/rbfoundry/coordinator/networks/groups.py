@@ -1,8 +1,9 @@
 """The open requests on networks, and the tasks that are cut from them. Pure; knows no worker.
 
 A task is cut only when a worker is there to take it. While there is more work than workers, it is a whole
-group. Otherwise it is a few of the group's origins, and workers that are still idle then search the same
-origins with other seeds. An origin that one request is having searched is left out of the others' tasks.
+group. Otherwise it is a few of the group's origins, and workers that are still idle then search a single
+request's origins with other seeds. An origin that one request is having searched is left out of the others'
+tasks.
 
 Each engineer has one line of requests, and one more for their batches. A line claims workers as a size's
 search does (shares.py), and runs as many tasks as it is given.
@@ -27,6 +28,7 @@ from rbfoundry.catalog.records import (
     proof_id,
 )
 from rbfoundry.catalog.requests.plan_answers import ranked
+from rbfoundry.cluster.messages import Find, JobReport, Turn
 from rbfoundry.coordinator import policy
 from rbfoundry.coordinator.backlog import Backlog, Want
 from rbfoundry.coordinator.networks.origins import Goal, Need, OriginSearch, Stake
@@ -36,7 +38,6 @@ from rbfoundry.coordinator.progress import Progress
 from rbfoundry.coordinator.queues import KeyedQueue
 from rbfoundry.coordinator.shares import Claim, Shares
 from rbfoundry.core.problem import ProblemId
-from rbfoundry.net.messages import Find, JobReport, Turn
 
 TOGETHER_SECONDS = 0.1
 """Idle workers join a round only this soon after it began, since the request waits for the last of them."""
@@ -73,6 +74,8 @@ class Line:
     """The tasks that were not owed, which hold up none that is."""
     turns: int = 0
     used: float = 0.0
+    latest: tuple[str, int] = "", 0
+    """The batch that came last, and the number of its first request."""
 
     @property
     def urgency(self) -> Urgency:
@@ -86,6 +89,8 @@ class Group:
 
     record: RequestRecord
     line: Line
+    place: int
+    """In its line. The requests of a batch share one."""
     stakes: dict[ProblemId, Stake] = field(default_factory=dict)
     tasks: dict[str, TaskJob] = field(default_factory=dict)
     phase: Phase = Phase.SEARCHING
@@ -94,6 +99,8 @@ class Group:
     owed: list[ProblemId] = field(default_factory=list)
     room: int = 0
     used: float = 0.0
+    most_origins: int | None = None
+    """As many as a task of it could search that left some to others."""
     is_split: bool = False
     """A task of it was given up, so each of the next does one thing, and only the one at fault is lost."""
 
@@ -119,7 +126,9 @@ class Groups:
         """`saved` has the ledger's record of each of its problems."""
         name = ProblemId(f"{'batches' if record.bulk else 'requests'}/{record.engineer}")
         line = self.lines.get(name) or self.lines.setdefault(name, Line(name, record.engineer, record.bulk))
-        group = self.open[record.id] = Group(record, line)
+        if not record.bulk or record.batch != line.latest[0]:
+            line.latest = record.batch, record.number
+        group = self.open[record.id] = Group(record, line, line.latest[1])
         line.groups += 1
         goal = Goal.of(record.question)
         for problem_id, origins in record.origins.by_problem().items():
@@ -199,6 +208,10 @@ class Groups:
             turns = {turn.problem_id: turn for turn in report.turns}
             for turn in turns.values():
                 self._hear(group, job, turn)
+            searched = sum(bool(turn.effort.cpu_seconds) for turn in turns.values())
+            wanted = (turns.get(part.problem_id) for part in job.parts if part.cpu_seconds)
+            if searched and any(turn and turn.is_cut and not turn.effort.cpu_seconds for turn in wanted):
+                group.most_origins = searched
             if report.undecided:
                 self._give_up(group, job, report.why)
             self._end(group, job, turns if job.generation == self.generation else {}, worker)
@@ -355,7 +368,7 @@ class Groups:
         if need.is_open:
             return Urgency.OPEN if its_round.running < policy.most_turns(search.aim(stake)) else None
         is_young = self.clock <= its_round.began_at + TOGETHER_SECONDS and need.seconds == math.inf
-        has_room = stake.turns and its_round.started < policy.MOST_SEEDS
+        has_room = stake.turns and not stake.is_bulk and its_round.started < policy.MOST_SEEDS
         return Urgency.SPARE if is_young and has_room else None
 
     def _file(self, group: Group, needs: dict[ProblemId, tuple[Urgency, Need | None]]) -> None:
@@ -387,7 +400,19 @@ class Groups:
             had = group.used
         else:
             had = 0.0 if record.bulk else group.used // PLACE_CPU
-        line.queue.put(record.id, (urgency, had, record.number))
+        line.queue.put(record.id, (urgency, had, group.place, -self._work(group), record.number))
+
+    def _work(self, group: Group) -> float:
+        """A guess at its searches' length, since a batch ends soonest if the longest begin first.
+
+        More nodes and more faults raise both that and the lower bound. Mere pricing goes first.
+        """
+        if not any(need for _, need in group.needs.values()):
+            return math.inf
+        return sum(
+            (stake.origins[0].lower_bound or 0) * max(1.0, self.searches[name].worth)
+            for name, stake in group.stakes.items()
+        )
 
     def _claim(self, line: Line) -> None:
         most, claim = line.tasks + line.room, None
@@ -427,13 +452,16 @@ class Groups:
             ),
         )
         most = math.ceil((len(line.owed) + line.turns) / workers) if urgency is Urgency.OWED else 1
-        chosen = [*searched[: max(1, most)], *((name, need) for name, need in wanted if need is None)]
+        chosen = [
+            *searched[: max(1, min(most, group.most_origins or most))],
+            *((name, need) for name, need in wanted if need is None),
+        ]
         if not chosen:
             return None
         self._cut += 1
-        least = policy.SPARE_WORTH * (urgency is Urgency.SPARE and not group.record.bulk)
+        is_spare = urgency is Urgency.SPARE
         parts = tuple(
-            self._part(group, name, need, least) for name, need in chosen[: 1 if group.is_split else None]
+            self._part(group, name, need, is_spare) for name, need in chosen[: 1 if group.is_split else None]
         )
         seconds = min((need.seconds for _, need in chosen if need), default=math.inf)
         record, name = group.record, f"task/{group.record.id}/{self._epoch}.{self._cut}"
@@ -448,16 +476,17 @@ class Groups:
             self.searches[problem_id].record.effort.cpu_seconds - group.stakes[problem_id].began.cpu_seconds
         )
 
-    def _part(self, group: Group, problem_id: ProblemId, need: Need | None, least_worth: float) -> Part:
+    def _part(self, group: Group, problem_id: ProblemId, need: Need | None, is_spare: bool) -> Part:
         search, stake = self.searches[problem_id], group.stakes[problem_id]
         return Part(
             problem_id,
             prices=not (stake.is_priced or stake.is_pricing),
             cpu_seconds=need.cpu_seconds if need else 0.0,
             persists=need is not None and need.seconds < math.inf,
-            worth=max(stake.share, search.worth, least_worth),
+            worth=max(stake.share, search.worth, policy.SPARE_WORTH * is_spare),
             stream=search.streams,
             searched=search.record.effort.seconds,
+            ends_after=policy.SPARE_CPU if is_spare else need.ends_after if need else None,
         )
 
     def long_proof(self, group: Group) -> ProveJob | None:

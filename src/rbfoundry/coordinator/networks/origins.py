@@ -15,10 +15,10 @@ from msgspec.structs import replace
 from rbfoundry.api import Effort, Question
 from rbfoundry.catalog.atlas.preferences import is_optimal, rank_of
 from rbfoundry.catalog.records import Aim, Indexed, Origin, ProveJob, SearchRecord, aim_of
+from rbfoundry.cluster.messages import JobReport, Turn
 from rbfoundry.coordinator import policy
 from rbfoundry.coordinator.progress import Progress
 from rbfoundry.core.problem import ProblemId
-from rbfoundry.net.messages import JobReport, Turn
 
 MOST_PROOFS = 6
 """Of one problem's large plans, at a time."""
@@ -83,6 +83,7 @@ class Need(NamedTuple):
     cpu_seconds: float
     seconds: float = math.inf
     is_open: bool = False
+    ends_after: float | None = None
 
 
 @dataclass(slots=True, eq=False)
@@ -153,14 +154,21 @@ class OriginSearch:
             rank = rank_of(stake.question, turn.best.costs) if turn.best else Round(0.0).leader[0]
             if (rank, turn.is_cut) <= its_round.leader:
                 its_round.leader, self.holder = (rank, turn.is_cut), worker * turn.is_cut
-        aim, is_default = self.aim(stake), not (goal.first or goal.is_timed)
         is_last = not (its_round.running or self.lacks_seeds(stake))
         if is_last:
             del self.rounds[goal]
-        if is_default and self.is_met(stake):
-            has_stopped = is_last and not its_round.leader[1]
-            if has_stopped or not policy.for_better_plan(aim, self.worth).left(aim):
-                self.progress.save_aim(goal.aim, replace(aim, ripe=True))
+        aim, has_stopped = self.aim(stake), is_last and not its_round.leader[1]
+        if has_stopped or not policy.for_better_plan(aim, self.worth).left(aim):
+            self._ripen(stake)
+
+    def _ripen(self, stake: Stake) -> None:
+        """A default search that has a plan is over, for later requests too."""
+        if self.is_met(stake) and not (stake.goal.first or stake.goal.is_timed):
+            self.progress.save_aim(stake.goal.aim, replace(self.aim(stake), ripe=True))
+
+    def _cpu_left(self, stake: Stake) -> float:
+        aim = self.aim(stake)
+        return policy.for_better_plan(aim, self.worth).cpu_seconds - aim.cpu_seconds
 
     def note_best(self, stake: Stake, entry: Indexed | None) -> None:
         name, question = stake.goal.aim, stake.question
@@ -192,6 +200,8 @@ class OriginSearch:
                 self.progress.note_unfinished(job, report.why)
             for stake in self.stakes.values() if report.is_proven and job.costs else ():
                 self.note_best(stake, Indexed("", job.costs, 0, job.order))
+                if self._cpu_left(stake) <= 0:
+                    self._ripen(stake)
 
     # What comes out
 
@@ -240,10 +250,17 @@ class OriginSearch:
         aim = self.aim(stake)
         if aim.spent or (aim.ripe and (is_met or not stake.is_priced)):
             return None
+        if stake.is_bulk and not is_met and self._has_plan_in_proof(stake):
+            return None
         if is_met or aim.cpu_seconds < policy.TURN:
-            left = policy.for_better_plan(aim, self.worth).cpu_seconds - aim.cpu_seconds
-            return Need(max(policy.TURN, min(left, policy.BATCH_TURN) * stake.is_bulk))
+            turn = max(policy.TURN, min(self._cpu_left(stake), policy.BATCH_TURN))
+            return Need(turn + policy.HANDING_CPU, ends_after=turn) if stake.is_bulk else Need(policy.TURN)
         return Need(policy.TURN, is_open=True)
+
+    def _has_plan_in_proof(self, stake: Stake) -> bool:
+        """Further searches would most likely find plans that are as slow to prove, and each add a proof."""
+        brief = (one for one in self.proofs.values() if not one.large and one.computed <= policy.LONG_PROOF)
+        return any(proof.job.costs and stake.question.admits(*proof.job.costs) for proof in brief)
 
     def _left_for_lost(self, stake: Stake, is_met: bool) -> float:
         """Its turns are short, so that the request closes soon after one of them has found the plan again."""

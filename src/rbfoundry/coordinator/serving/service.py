@@ -23,6 +23,7 @@ from rbfoundry.catalog.requests import batches
 from rbfoundry.catalog.requests.origins import submission
 from rbfoundry.catalog.verdicts.admission import is_costly
 from rbfoundry.catalog.verdicts.disputes import MAX_LISTED
+from rbfoundry.cluster.clients import CatalogClient
 from rbfoundry.coordinator.process import Coordinator
 from rbfoundry.coordinator.serving import status
 from rbfoundry.coordinator.serving.cancels import Cancels
@@ -34,8 +35,8 @@ from rbfoundry.core.problem import Problem
 from rbfoundry.language.cost import may_pass_the_limit, require_few_placements
 from rbfoundry.language.parse import parse
 from rbfoundry.language.tariff import require_links
-from rbfoundry.net.clients import CatalogClient
 from rbfoundry.net.credentials import opens_metrics
+from rbfoundry.net.ledger_client import silence
 from rbfoundry.net.telemetry import READY, READY_MEANS, Sample
 from rbfoundry.net.tokens import REVOCATION_SECONDS, Tokens
 from rbfoundry.system import timeouts
@@ -319,11 +320,34 @@ class Service:
         try:
             if isinstance(message, c.Command):
                 return await self._catalog.submit(message, timeout=timeouts.LEDGER_CALL)
-            catalog = self._waiting if wait else self._catalog
-            return await catalog.query(message, wait, timeouts.LEDGER_CALL)
+            return await self._read(message, wait)
         except api.Unavailable:
             await self._require_a_ledger()
             raise
+
+    async def _read(self, query: c.Query[R], wait: float) -> R:
+        """It keeps its place in the queue while the ledger answers other reads.
+
+        With a fixed limit, a queue that is longer than that would serve nobody.
+        """
+        loop, catalog = asyncio.get_running_loop(), self._waiting if wait else self._catalog
+        timer: asyncio.Handle
+
+        def look() -> None:
+            nonlocal timer
+            if (left := self._coordinator.read_at + timeouts.LEDGER_CALL - time.monotonic()) > 0:
+                timer = loop.call_later(min(left, timeouts.LEDGER_CALL), look)
+            else:
+                limit.reschedule(0)
+
+        timer = loop.call_later(wait + timeouts.LEDGER_CALL, look)
+        try:
+            async with asyncio.timeout(None) as limit:
+                return await catalog.query(query, wait, timeouts.LONGEST_GRACE)
+        except TimeoutError:
+            raise api.Unavailable(silence(timeouts.LEDGER_CALL)) from None
+        finally:
+            timer.cancel()
 
     async def _require_a_ledger(self) -> None:
         health = await self._catalog.ledger.health(status.INSPECT_SECONDS)

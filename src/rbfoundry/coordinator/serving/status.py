@@ -7,9 +7,9 @@ from msgspec.structs import asdict
 
 from rbfoundry import api
 from rbfoundry.catalog.commands import GetTotals, Totals
+from rbfoundry.cluster.clients import replica_statuses
+from rbfoundry.cluster.messages import Overview
 from rbfoundry.coordinator.process import Coordinator
-from rbfoundry.net.clients import replica_statuses
-from rbfoundry.net.messages import Overview
 from rbfoundry.net.telemetry import Sample
 
 INSPECT_SECONDS = 0.8

@@ -100,8 +100,8 @@ class Atlas:
                 self._improving = None
                 searches = [*asked, *(one for one in family.larger() if one.is_wanted)]
                 for search in searches:
-                    search.resize_unasked()
-                yield [one for one in searches if one.resizing or one.spare_jobs(moment)]
+                    search.resizing.start_unasked()
+                yield [one for one in searches if one.resizing.errands or one.spare_jobs(moment)]
 
     def improving(self) -> list[Search]:
         """The open problems that idle workers should search."""

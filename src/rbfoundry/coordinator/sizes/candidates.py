@@ -9,9 +9,11 @@ from collections import deque
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
-from rbfoundry.catalog.atlas.preferences import beats, is_beaten
-from rbfoundry.catalog.records import Indexed, ProveJob, text_digest
-from rbfoundry.net.messages import Find
+from rbfoundry.api import Question
+from rbfoundry.catalog.atlas.preferences import beats, is_beaten, rank_of
+from rbfoundry.catalog.records import Indexed, ProveJob, proof_id, text_digest
+from rbfoundry.cluster.messages import Find
+from rbfoundry.core.problem import Problem
 
 MOST_CANDIDATES = MOST_REJECTED = 64
 MOST_PROOFS, MOST_ROOMY_PROOFS = 4, 12
@@ -22,6 +24,9 @@ SLOW_SECONDS = 1.0
 """Once a proof has been computed for this long, no text that a request counts on waits behind it."""
 BRIEFER = 1.5
 """A protocol is worth proving for its brevity alone if all that beat it have this many times its lines."""
+SHORT_LINES = 12
+"""A text that is no longer than this needs no polish, and is likely to be proved in a few milliseconds."""
+QUICK_PLACEMENTS, QUICK_LINES = 2000, 60
 ADAPTED = -math.inf
 """The time of finding of a text that was made from one in the atlas."""
 
@@ -55,6 +60,13 @@ class Candidate:
     def name(self) -> str:
         return self.entry.digest
 
+    def proof(self, problem: Problem) -> ProveJob:
+        quick = self.checked and (self.entry.lines <= SHORT_LINES or is_quick(problem, self.entry.lines))
+        name, grown = proof_id(problem.id, self.source), self.entry.grown
+        return ProveJob(
+            name, self.source, problem, quick=quick, grown=grown, note=self.note, problem_id=problem.id
+        )
+
     def is_beaten_by(self, other: Indexed) -> bool:
         own = self.entry
         is_briefer = (
@@ -79,6 +91,10 @@ class Candidates:
 
     def __len__(self) -> int:
         return len(self._all)
+
+    def ranked(self, question: Question) -> list[Candidate]:
+        """Best first. None is left out, since an answer is a whole front."""
+        return sorted(self, key=lambda one: rank_of(question, one.entry.costs, one.entry.lines))
 
     def add(self, new: Candidate, front: Sequence[Indexed]) -> bool:
         """Returns whether it is news. A text from the atlas gives way only to what is proven."""
@@ -146,6 +162,12 @@ class Candidates:
             if len(ahead) < most + one.checked and (may_race or not better):
                 chosen.append(one)
         return chosen
+
+
+def is_quick(problem: Problem, lines: int) -> bool:
+    """Whether such a text is likely to be resized or proved in less time than a fork would take."""
+    placements = (math.comb(model.n, model.f) for model in problem.thresholds)
+    return lines <= QUICK_LINES and max(placements) <= QUICK_PLACEMENTS
 
 
 def owe(candidates: Iterable[Candidate]) -> None:

@@ -66,9 +66,8 @@ class Family:
                 and other.gap(steps) is not None
             ):
                 is_ahead = steps in other.aims and aim.seconds >= own.seconds - policy.TIGHT_TIME_LIMIT
-                is_coming = any(
-                    one.owed and one.checked for one in other.candidates
-                ) or search.awaits_resizing_of(n)
+                is_coming = any(one.owed and one.checked for one in other.candidates)
+                is_coming = is_coming or any(resize.n == n for resize in search.resizing.needed())
                 if is_coming if aim.ripe else is_ahead:
                     return other
         return None

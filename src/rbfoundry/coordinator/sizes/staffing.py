@@ -5,11 +5,11 @@ from itertools import islice
 
 from msgspec.structs import replace
 
+from rbfoundry.cluster.messages import SearchOrder
 from rbfoundry.coordinator.searches import Searches
 from rbfoundry.coordinator.shares import Shares
 from rbfoundry.coordinator.workers import Load, Seniority, WorkerRecord, Workers
 from rbfoundry.core.problem import ProblemId
-from rbfoundry.net.messages import SearchOrder
 
 
 class Staffing:

@@ -37,13 +37,7 @@ from rbfoundry.fleet.inventory.addresses import file_name
 from rbfoundry.fleet.inventory.reader import Group, Inventory
 from rbfoundry.fleet.rollout import epochs
 from rbfoundry.fleet.rollout.deployed import as_found, as_plans, latest_runs
-from rbfoundry.fleet.rollout.differences import (
-    DOUBTED,
-    Provers,
-    in_the_inventory,
-    relies_on_signatures,
-    trust_in,
-)
+from rbfoundry.fleet.rollout.differences import DOUBTED, in_the_inventory, relies_on_signatures
 from rbfoundry.fleet.rollout.epochs import BUNDLE, Roster, Signer
 from rbfoundry.fleet.rollout.installed import as_nodes, charges_of
 from rbfoundry.fleet.rollout.proposal import Refused
@@ -56,6 +50,7 @@ from rbfoundry.fleet.rollout.records import (
     read_log,
     record_of,
 )
+from rbfoundry.fleet.rollout.trust import Provers, trust_in
 from rbfoundry.fleet.status.overview import FleetStatus
 from rbfoundry.language.canonical import KeyTooHard, key_of
 from rbfoundry.language.parse import parse

@@ -8,7 +8,7 @@ from itertools import pairwise
 from rbfoundry.fleet.inventory import shapes
 from rbfoundry.fleet.inventory.headers import VALUES, numbers_the_rows
 from rbfoundry.fleet.inventory.merged import ask_about_blank, may_be_merged, spanning
-from rbfoundry.fleet.inventory.networks import site_key
+from rbfoundry.fleet.inventory.networks.files import site_key
 from rbfoundry.fleet.inventory.reading import OUT, Entry, Reading, Table, examples
 from rbfoundry.fleet.inventory.shapes import NO_NAME, NOT_IN_SERVICE, PLACEHOLDER, unknown_words, unnumbered
 from rbfoundry.fleet.inventory.titles import IDENTIFIERS, PLACES, ROLES, names_a_place_or_thing, title_words

@@ -35,11 +35,11 @@ from rbfoundry.fleet.inventory.groups import (
 )
 from rbfoundry.fleet.inventory.headers import Headers
 from rbfoundry.fleet.inventory.joins import check_joins, retire_groups
-from rbfoundry.fleet.inventory.link_tables import Link
-from rbfoundry.fleet.inventory.links import Drawn, Links, is_a_table
 from rbfoundry.fleet.inventory.looks import check_looks
 from rbfoundry.fleet.inventory.members import count_members, missing, size_of
-from rbfoundry.fleet.inventory.networks import read_problem, read_text, sites_in
+from rbfoundry.fleet.inventory.networks.files import read_problem, read_text, sites_in
+from rbfoundry.fleet.inventory.networks.link_tables import Link
+from rbfoundry.fleet.inventory.networks.links import Drawn, Links, is_a_table
 from rbfoundry.fleet.inventory.node_options import Options, read_options
 from rbfoundry.fleet.inventory.outside import Outside
 from rbfoundry.fleet.inventory.questions import Interview, Key, Question, key_name
@@ -230,7 +230,7 @@ def read_inventory(path: Path, options: ReadOptions | None = None, *, alone: boo
     return Inventory(
         list(groups.values()),
         {role: one.title(one.roles[role][0]) for role in ROLES for one in tables[::-1] if role in one.roles},
-        [name for name in dict.fromkeys(table.sheet.name for table in tables + links.tables) if name],
+        list({table.sheet.name: None for table in tables + links.tables if not table.sheet.separator}),
         on_links + _notes(tables, left_out, interview.used.items()) + [_UNCONFIRMED] * (not is_confirmed),
         questions,
         reading.claims.balance(),

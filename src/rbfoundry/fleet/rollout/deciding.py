@@ -25,18 +25,12 @@ from rbfoundry.fleet.inventory.addresses import file_name
 from rbfoundry.fleet.inventory.node_options import Options, prefixes
 from rbfoundry.fleet.inventory.reader import Group
 from rbfoundry.fleet.rollout import epochs, installed
-from rbfoundry.fleet.rollout.differences import (
-    Provers,
-    Trust,
-    cautions,
-    differences,
-    in_the_roster,
-    over_limits,
-)
+from rbfoundry.fleet.rollout.differences import cautions, differences, in_the_roster, over_limits
 from rbfoundry.fleet.rollout.epochs import Roster, Signer
 from rbfoundry.fleet.rollout.orders import Earlier, Orders
 from rbfoundry.fleet.rollout.present import has_retired, how_to_copy_back, require_unsigned, standing_orders
 from rbfoundry.fleet.rollout.records import EpochRecord, Provenance, record_of
+from rbfoundry.fleet.rollout.trust import Provers, Trust
 from rbfoundry.fleet.status.credential import EARLIER_FILES
 
 _LIVE_RUNS = {

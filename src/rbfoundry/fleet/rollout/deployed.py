@@ -1,12 +1,21 @@
-"""Describes what is in a rollout's bundle as an answer would, so that reports can show what runs."""
+"""Describes what a rollout has deployed as an answer would, for searches to start from and for reports."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import replace
+from functools import cache, partial
 
 from rbfoundry import api
+from rbfoundry.client import Client
 from rbfoundry.controller.bundle import Bundle, Proof
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
+from rbfoundry.fleet.answers.results import Result
+from rbfoundry.fleet.inventory.addresses import file_name
+from rbfoundry.fleet.inventory.reader import Group
 from rbfoundry.fleet.rollout.installed import as_nodes, members_network
+from rbfoundry.fleet.rollout.orders import Orders
+from rbfoundry.fleet.rollout.trust import key_report
+from rbfoundry.fleet.rollout.writer import Change, Rollout
 from rbfoundry.language.parse import is_signed, parse
 from rbfoundry.language.tariff import charges
 from rbfoundry.proof.prove import prove, prove_plan
@@ -79,3 +88,35 @@ def _evidence(source: str, under: Model | Problem, proof: Proof, report: api.Key
         rechecker = verdict.recheck_build or ""
     live = latest_run(report, source, under)
     return api.Proof(proof.fault, proof.key, proof.steps or 0, verdict.states, verdict.build, rechecker, live)
+
+
+def installed_plans(
+    rollout: Rollout, groups: Iterable[Group], orders: Mapping[str, Orders]
+) -> dict[Group, tuple[api.InstalledPlan, ...]]:
+    """What each group on a network runs today, unless it is to be renewed."""
+    found = {}
+    for group in groups:
+        if group.network and not orders.get(name := file_name(group.name), Orders()).renew:
+            bundle = rollout.deployed(rollout.latest(name))
+            plans = as_nodes(bundle, group.network) if bundle else ()
+            found[group] = tuple(api.InstalledPlan(plan.source, plan.ranks) for plan in plans)
+    return found
+
+
+def as_deployed(
+    client: Client, rollout: Rollout, results: Sequence[Result], changes: Sequence[Change]
+) -> list[Result]:
+    """Each result with the protocol that its group is to run."""
+    describe, shown = cache(partial(as_found, show=partial(key_report, client))), []
+    for result, change in zip(results, changes, strict=False):
+        bundle = None if change.state == "blocked" else rollout.deployed(change.folder)
+        if bundle and (network := result.group.network):
+            running = {(plan.ranks, plan.source) for plan in as_nodes(bundle, network)}
+            if running != {(plan.ranks, plan.source) for plan in result.plans}:
+                result = replace(
+                    result, deployed_plans=as_plans(bundle, network, partial(key_report, client))
+                )
+        elif bundle and not (result.winner and result.winner.source == bundle.source):
+            result = replace(result, deployed=describe(bundle))
+        shown.append(result)
+    return shown

@@ -1,41 +1,20 @@
 """Why the epoch that a group runs no longer serves it, by the inventory and by the ledger."""
 
-from collections.abc import Callable, Iterator, Sequence
-from typing import Literal, NamedTuple
+from collections.abc import Iterator, Sequence
 
-from rbfoundry.api import KeyReport
 from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.certificates.certificate import Certificate
 from rbfoundry.controller.group import Group as Certified
 from rbfoundry.controller.group import Member
 from rbfoundry.controller.upgrade.groups import EarlierMember
 from rbfoundry.core.errors import InputError
-from rbfoundry.core.model import Model
 from rbfoundry.fleet.inventory.reader import Group
 from rbfoundry.fleet.rollout import installed
 from rbfoundry.fleet.rollout.epochs import Roster
+from rbfoundry.fleet.rollout.trust import Provers, Trust
 from rbfoundry.language.parse import is_signed
 
-Trust = Literal["verified", "doubted", "unknown"]
-
 DOUBTED = "its protocol was disputed or withdrawn"
-
-
-class Provers(NamedTuple):
-    """Each checks its texts again, and raises InputError unless they pass."""
-
-    protocol: Callable[[str, tuple[Model, ...]], Bundle]
-    plans: installed.ProvePlans
-
-
-def trust_in(report: KeyReport | None) -> Trust:
-    """A key is unknown if it is from another ledger, or a restore has left it unproven."""
-    if report is None:
-        return "unknown"
-    if report.standing == "verified":
-        return "verified"
-    withdrawn = any(one.withdrawn for one in report.verdicts) or any(one.withdrawn for one in report.rechecks)
-    return "unknown" if report.standing in ("unconfirmed", "inconclusive") and not withdrawn else "doubted"
 
 
 def differences(

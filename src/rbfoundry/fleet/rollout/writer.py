@@ -24,10 +24,11 @@ from rbfoundry.fleet.inventory.addresses import file_name
 from rbfoundry.fleet.inventory.reader import Group
 from rbfoundry.fleet.rollout import epochs, installed, locking
 from rbfoundry.fleet.rollout.deciding import Decider, MustFollow, NextEpoch, joined
-from rbfoundry.fleet.rollout.differences import DOUBTED, Provers, Trust, relies_on_signatures
+from rbfoundry.fleet.rollout.differences import DOUBTED, relies_on_signatures
 from rbfoundry.fleet.rollout.epochs import Roster, Signer
 from rbfoundry.fleet.rollout.orders import Orders
 from rbfoundry.fleet.rollout.records import Applied, State, Step, logged, write_record
+from rbfoundry.fleet.rollout.trust import Provers, Trust
 from rbfoundry.fleet.status.credential import STATUS_KEY, key_for, write_credential
 from rbfoundry.fleet.status.objections import Heard, against_first, against_next, staleness
 from rbfoundry.system.durable import write_file

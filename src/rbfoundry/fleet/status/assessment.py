@@ -262,7 +262,7 @@ def _members(
             problem = "runs, but the proof does not cover it while others of its site or unit are down"
         elif against:
             peers = ", ".join(running.names[one] for one in sorted(against))
-            problem = f"is cut off from, or not level with, {peers}"
+            problem = f"is cut off from, or has not caught up with, {peers}"
         else:
             problem = f"is {report.members.get(member.name, 'not up')}"
         yield MemberStatus(

@@ -13,7 +13,6 @@ from random import Random
 
 from rbfoundry.search.nodes.line import SLICE
 from rbfoundry.search.nodes.tactics import Tactics, for_roaming
-from rbfoundry.search.nodes.value import Value
 from rbfoundry.search.nodes.walk import Proved, Walk
 
 _ENTRIES = 1500  # kept, at 10 to 20 KB each
@@ -42,10 +41,8 @@ class _Entry:
 
 
 class Archive:
-    def __init__(
-        self, tactics: Tactics, limit: int | None, random: Random, value: Value | None = None
-    ) -> None:
-        self._tactics, self._limit, self._random, self._value = tactics, limit, random, value
+    def __init__(self, tactics: Tactics, limit: int | None, random: Random) -> None:
+        self._tactics, self._limit, self._random = tactics, limit, random
         self._entries: dict[_Key, _Entry] = {}
         self._by_cost: dict[int, list[_Entry]] = {}
         self._walks: OrderedDict[Lineage, Walk] = OrderedDict()
@@ -158,8 +155,6 @@ class Archive:
 
     def _keep(self, lineage: Lineage, walk: Walk) -> None:
         walk.roam(for_roaming(self._tactics, following=lineage.following), following=lineage.following)
-        if self._value:
-            walk.price_motifs(self._value.prices())
         self._walks[lineage] = walk
         if len(self._walks) > _WALKS:
             self._walks.popitem(last=False)

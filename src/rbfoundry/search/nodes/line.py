@@ -7,7 +7,6 @@ from random import Random
 from msgspec.structs import replace
 
 from rbfoundry.search.nodes.tactics import Tactics
-from rbfoundry.search.nodes.value import Stop, Value
 from rbfoundry.search.nodes.walk import LATE, Proved, Symmetry, Walk
 
 SLICE = 4000
@@ -26,13 +25,10 @@ class Line:
         steps: int | None,
         random: Random,
         symmetry: Symmetry = ASYMMETRIC,
-        value: Value | None = None,
     ) -> None:
         """`walk` has been started, with this symmetry."""
         self.walk, self.steps, self._tactics, self._random = walk, steps, tactics, random
-        self._symmetry, self._value = symmetry, value
-        if value:
-            walk.price_motifs(value.prices())
+        self._symmetry = symmetry
         self.best: Proved | None = None  # within the limit on steps
         self.bar = LATE  # the fewest messages of any line with this limit
         self.ceiling = LATE  # the most messages that an answer could have, and be news
@@ -82,17 +78,12 @@ class Line:
         walk.drift_to(0)
 
     def _descend(self, stall: float) -> Slices:
-        walk, stops = self.walk, list[Stop]()
-        value = self._value if self._value and self._value.takes_notes else None
+        walk = self.walk
         lows, gained = walk.lows, walk.progress.moves
         while walk.progress.moves - gained < self._patience(lows[0], stall):
-            if value and 0 < lows[0] < LATE:
-                stops.append(walk.anchor_motifs())
             yield self._slice()
             if walk.lows != lows:
                 lows, gained = walk.lows, walk.progress.moves
-        if value:
-            value.note_descent(walk, stops, is_symmetric=self._symmetry.cycles > 0)
         unconfirmed = self.best and self.best.brief and self.best.messages < self.ceiling
         if unconfirmed and self._is_timely(last := walk.last()):
             self.best = last  # It was news, and no full proof came of it, so it is probably wrong.

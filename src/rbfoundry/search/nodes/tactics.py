@@ -1,6 +1,6 @@
 """The numbers that steer a walk. They describe shapes and edits in general, and no protocol.
 
-The defaults were fitted by `benchmarks/tuning.py`.
+The defaults were fitted by `benchmarks/search/tuning.py`.
 """
 
 import math
@@ -60,7 +60,7 @@ class Odds(Struct, frozen=True):
     drop_message: float = 3.5
     add_message: float = 0.96
     swap_message: float = 13
-    double_message: float = 0  # the three that double are not for networks, whose clocks count a signal once
+    double_message: float = 0
     undouble_message: float = 0
     withdraw_signal: float = 0.61
     spread_signal: float = 0.72
@@ -80,12 +80,6 @@ class Odds(Struct, frozen=True):
     borrow_term: float = 1.7
     borrow_gate: float = 0.85
     shortcut: float = 0.68
-    detour: float = 0  # these are for networks alone
-    change_places: float = 0
-    swap_nearby: float = 0
-    trade_messages: float = 0
-    redirect: float = 0
-    rely_on_site: float = 0
 
 
 class Tactics(Struct, frozen=True):
@@ -95,9 +89,7 @@ class Tactics(Struct, frozen=True):
     odds: Odds = Odds(double_message=4, undouble_message=1, toggle_double=1.5)
 
     # The native walk; native/walk.h describes each.
-    unit: float = 1
     heat: float = 0.23
-    focus: float = 0
     again: float = 0.054
     twins: float = 0.16
     weight: float = 2.4
@@ -107,7 +99,6 @@ class Tactics(Struct, frozen=True):
     probe_gap: float = 36
     anchor_gap: float = 170
     mutants: float = 5_000
-    hunts: float = 0
     patience: float = 560
     calm: float = 1_800
     proof_gap: float = 4_200
@@ -123,7 +114,6 @@ class Tactics(Struct, frozen=True):
     audit_states: float = 30
     late_price: float = 3.1
     late_rise: float = 0.01
-    trust: float = 1  # in the learned value
 
     # An excursion drifts at a higher cost, and then descends until it stalls.
     repair: float = 9_700  # for a start to become right
@@ -170,7 +160,6 @@ class Tactics(Struct, frozen=True):
     fresh_share: float = 0.42  # of the work, for such trials
     visit: float = 8_000  # to an entry
     visit_heat: float = 0.35
-    visit_trust: float = 1
     tolerance: float = 1  # an entry that is this much dearer than the cheapest is drawn 1/e as often
     novelty: float = 1  # its odds fall with its visits to this power
     renewal: float = 0.3  # how much higher a net's price may be than that of the like one which it replaces
@@ -353,7 +342,6 @@ def for_roaming(tactics: Tactics, *, following: bool) -> Tactics:
         tactics,
         values=values,
         heat=tactics.visit_heat,
-        trust=tactics.visit_trust,
         calm=_NEVER,
         full_calm=_NEVER,
     )

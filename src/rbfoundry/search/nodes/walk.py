@@ -1,6 +1,5 @@
 """The native walk, for one size of net. It releases the GIL, and returns after the work that it is given."""
 
-import struct
 from functools import lru_cache, partial
 from itertools import accumulate, combinations
 from math import comb
@@ -10,17 +9,14 @@ from typing import Any, NamedTuple
 from msgspec.structs import astuple
 
 from rbfoundry.core.model import Model
-from rbfoundry.core.pairs import ROW_BITS, rows
 from rbfoundry.search.nodes._native import ffi, lib
 from rbfoundry.search.nodes.fitting import without_dead_gates
-from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.nodes.net import WIDTH, Net, Quorum, Term, delivery, is_delivery, renumbered, slots
 from rbfoundry.search.nodes.tactics import Tactics
 
 MOST_NODES: int = lib.MOST_NODES
 LATE: int = lib.LATE
 """A net's rank is its messages, and this many more if it takes too many steps."""
-_THRESHOLD_TERMS = 4  # of a gate; only the quorums of unlike nodes need more
 _MOST_PLACEMENTS = 6000  # past this, one proof takes longer than a descent should
 
 
@@ -33,24 +29,12 @@ class Group(NamedTuple):
     The group can have `imagined` nodes too. As listeners they keep signals in the net that any node can
     deliver on, and in the core they give room to move. The way to a cheaper net often leads through both.
     Only a net in which no more nodes send than there really are can be an answer.
-
-    On a network it has a `layout`, and all its nodes are in the core. Messages then count by their price,
-    and steps are the layout's ticks of delay.
     """
 
     models: tuple[Model, ...]
     core: int
     imagined: int = 0
-    layout: Layout | None = None
     signed: bool = False
-
-    @classmethod
-    def on(cls, layout: Layout) -> "Group":
-        return cls((layout.covering,), layout.n, 0, layout, layout.signed)
-
-    @property
-    def terms(self) -> int:
-        return int(lib.TERMS) if self.layout else _THRESHOLD_TERMS
 
     @property
     def size(self) -> int:
@@ -100,47 +84,16 @@ class Symmetry(NamedTuple):
 
 
 @lru_cache(maxsize=64)
-def _placements(group: Group) -> tuple[Any, ...]:
-    """Those with a faulty origin first, and then the arrays that they point to."""
-    cuts = {0: ffi.NULL}
-    if group.layout:
-        for cut in {one.cut for one in group.layout.placements if one.cut}:
-            cuts[cut] = ffi.new("uint64_t[]", lib.MOST_NODES)
-            cuts[cut][0:ROW_BITS] = [group.slots_of(slots(row)) for row in rows(cut)]
-        placements = [
-            (group.slots_of(slots(liars)), group.slots_of(slots(crashers)), uniform, cuts[cut])
-            for liars, crashers, uniform, cut in group.layout.placements
-        ]
-    else:
-        placements = [
-            (group.slots_of(liars), group.slots_of({*faulty} - {*liars}), model.uniform, ffi.NULL)
-            for model in group.models
-            for faulty in combinations(range(group.core), model.f)
-            for liars in combinations(faulty, model.liars)
-        ]
+def _placements(group: Group) -> Any:
+    """Those with a faulty origin first."""
+    placements = [
+        (group.slots_of(liars), group.slots_of({*faulty} - {*liars}), model.uniform)
+        for model in group.models
+        for faulty in combinations(range(group.core), model.f)
+        for liars in combinations(faulty, model.liars)
+    ]
     Random(0).shuffle(placements)
-    return ffi.new("Placement[]", sorted(placements, key=lambda one: not (one[0] | one[1]) & 1)), cuts
-
-
-@lru_cache(maxsize=16)
-def _links(group: Group) -> tuple[Any, ...]:
-    """The native links, and then the arrays that they point to."""
-    if not (layout := group.layout):
-        return (ffi.NULL,)
-    liar_sets = [group.slots_of(slots(liars)) for liars in layout.forgers]
-    arrays = {
-        "enough": ffi.from_buffer("uint8_t[]", layout.enough_writers),
-        "liar_sets": ffi.new("uint64_t[]", liar_sets),
-        "silences": layout.native_silences(ffi),
-    }
-    fields = {
-        "price": layout.prices,
-        "delay": layout.ticks,
-        "linked": [group.slots_of(slots(nodes)) for nodes in layout.linked],
-        "near": [group.slots_of(slots(nodes)) for nodes in layout.near],
-        "liar_set_count": len(liar_sets),
-    }
-    return ffi.new("Links *", fields | arrays), arrays
+    return ffi.new("Placement[]", sorted(placements, key=lambda one: not (one[0] | one[1]) & 1))
 
 
 class Proved:
@@ -154,7 +107,6 @@ class Proved:
         self.messages: int = native.messages
         self.steps: int = native.steps
         self.outline: int = native.outline
-        self.most_sends: int = native.most_sends
         self.price: float = native.messages + native.worth
         self.fits: bool = native.senders <= group.models[0].n
         self.brief: bool = native.brief  # the proof, since the net was too dear to matter
@@ -162,13 +114,6 @@ class Proved:
     @property
     def gates(self) -> Any:
         return self._copy.gate
-
-    def writers(self, node: int) -> list[int]:
-        """The sender of each message to this node."""
-        stride, heard = self.group.stride, 0
-        for gate in self.gates[node * stride : (node + 1) * stride]:
-            heard |= gate.reads if gate.terms else 0
-        return [slot // stride for slot in slots(heard) if slot // stride != node]
 
     def net(self) -> Net:
         return _read(self.group, self.gates)
@@ -182,24 +127,13 @@ class Proved:
 class Walk:
     """Its pool of scenarios lasts from one start to the next."""
 
-    def __init__(
-        self, group: Group, tactics: Tactics, steps: int | None, seed: int, most_sends: int = 0
-    ) -> None:
-        self.group, (placements, self._cuts), self._links = group, _placements(group), _links(group)
+    def __init__(self, group: Group, tactics: Tactics, steps: int | None, seed: int) -> None:
+        self.group, placements = group, _placements(group)
         self._tactics, self.progress = _native_tactics(tactics, group.degree, steps), ffi.new("Progress *")
-        self._tactics.most_sends = most_sends
-        degree = group.degree if not group.layout or group.layout.is_threshold else 0
-        shape: tuple[int, ...] = group.size, group.core, group.stride, group.copies, group.liars, degree
-        shape += group.signed, group.trusted
+        shape = group.size, group.core, group.stride, group.copies, group.liars, group.degree
         discount, pool = group.imagined * group.degree, max(round(tactics.pool), 1)
-        walk = lib.walk_new(
-            ffi.new(
-                "Group *", (*shape, discount, pool, len(placements), placements, group.terms, self._links[0])
-            ),
-            self._tactics,
-            self.progress,
-            seed,
-        )
+        fields = *shape, group.signed, group.trusted, discount, pool, len(placements), placements
+        walk = lib.walk_new(ffi.new("Group *", fields), self._tactics, self.progress, seed)
         if walk == ffi.NULL:
             raise MemoryError("there is no room for a walk")
         self._walk = ffi.gc(walk, lib.free)
@@ -219,10 +153,9 @@ class Walk:
         native, length = self._tactics, symmetry.length
         native.cycle, native.cycles = symmetry
         # An edit is repeated round the cycles, so all that it gains or loses is that much greater.
-        native.unit = tactics.unit
         native.heat = tactics.heat * length**tactics.symmetric_heat
         native.weight = tactics.weight * length**tactics.symmetric_weight
-        native.slack = round(tactics.slack * tactics.unit * length**tactics.symmetric_slack)
+        native.slack = round(tactics.slack * length**tactics.symmetric_slack)
 
     def roam(self, tactics: Tactics, *, following: bool) -> None:
         """From the next start it has these tactics and no symmetry, and reports its `sightings`.
@@ -230,36 +163,12 @@ class Walk:
         If `following`, a node that delivers also relays all its signals. Against liars alone that keeps a
         right net right, since every correct node is then bound to deliver.
         """
-        native = _native_tactics(tactics, self.group.degree, self._tactics.steps)
-        native.motif_prices = self._tactics.motif_prices
-        self._tactics[0] = native[0]
+        self._tactics[0] = _native_tactics(tactics, self.group.degree, self._tactics.steps)[0]
         self._tactics.sighting, self._tactics.all_follow = True, following
-
-    def price_motifs(self, prices: bytes) -> None:
-        """A native float for each motif of native/value.h, or nothing."""
-        self._prices = ffi.from_buffer(f"float[{lib.MOTIFS}]", prices) if prices else ffi.NULL
-        self._tactics.motif_prices = self._prices
-
-    def anchor_motifs(self) -> tuple[int, bytes]:
-        """The messages of the newest anchor, and its motifs as 16-bit numbers."""
-        motifs, messages = ffi.new("uint16_t[]", lib.MOST_MOTIFS), ffi.new("int *")
-        count = lib.walk_motifs(self._walk, motifs, messages)
-        return messages[0], struct.pack(f"<{count}H", *motifs[0:count])
 
     def prove(self, *, brief: bool = False) -> None:
         """Begins a proof of the net, which the next run carries on."""
         lib.walk_prove(self._walk, brief)
-
-    @property
-    def delay(self) -> int:
-        """Of its net, on a network."""
-        return int(lib.walk_delay(self._walk))
-
-    def shun(self, senders: dict[int, int], toll: float) -> None:
-        """Each of these nodes pays the toll for each message from its mask of senders."""
-        self._tactics.toll = toll
-        for node in range(self.group.size):
-            self._tactics.shunned[node] = self.group.slots_of(slots(senders.get(node, 0)))
 
     def drift_to(self, messages: int) -> None:
         """Seek this many messages instead of the fewest. With 0, begin a new descent."""
@@ -311,7 +220,6 @@ def _written(group: Group, net: Net) -> Any:
         room = range(node * stride + (node == 0), (node + 1) * stride - 1) if node < group.core else ()
         places.update(zip(signals, room, strict=False))
         places[delivery(node)] = (node + 1) * stride - 1
-    net = group.layout.within_links(net.undoubled()) if group.layout else net
     fitting = {
         slot: tuple(term for term in gate if max(term.quorums).least <= lib.MOST_COUNT)[: lib.TERMS]
         for slot, gate in net.gates.items()
@@ -360,8 +268,6 @@ def _read(group: Group, gates: Any) -> Net:
 
 
 _REAL_TACTICS = [
-    "unit",
-    "focus",
     "heat",
     "again",
     "twins",
@@ -372,14 +278,12 @@ _REAL_TACTICS = [
     "late_price",
     "late_rise",
     "promotion",
-    "trust",
 ]
 _WHOLE_TACTICS = [
     "slack",
     "probe_gap",
     "anchor_gap",
     "mutants",
-    "hunts",
     "patience",
     "calm",
     "proof_gap",

@@ -1,1 +1,1 @@
-"""The per-node search on a real network: where its walks start, how they go on, and what they hand over."""
+"""The search on a network: where its lines start, how they go on, and what they hand over."""

@@ -20,9 +20,9 @@ from rbfoundry.core.families import family_of, subsets
 from rbfoundry.core.pairs import partners, rows
 from rbfoundry.core.protocol import ORIGIN, mask, ranks
 from rbfoundry.language.tariff import Charges
-from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.nodes.net import BROADCAST, WIDTH, Gate, Net, Quorum, Term, delivery, slots
 from rbfoundry.search.plans._native import ffi, lib
+from rbfoundry.search.plans.layout import Layout
 from rbfoundry.search.plans.links import network_fields, usual_price
 from rbfoundry.search.plans.tactics import Cooling
 from rbfoundry.search.plans.terms import Product, products, table_of

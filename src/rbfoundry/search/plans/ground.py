@@ -7,7 +7,7 @@ from rbfoundry.core.problem import Problem
 from rbfoundry.core.protocol import ORIGIN
 from rbfoundry.language.plan_bounds import floors
 from rbfoundry.language.tariff import Limits
-from rbfoundry.search.nodes.layout import Layout
+from rbfoundry.search.plans.layout import Layout
 from rbfoundry.search.plans.links import DENSE_WRITERS, fewest_writers, usual_price
 from rbfoundry.search.plans.tactics import PlanTactics
 from rbfoundry.search.plans.voting import Voting

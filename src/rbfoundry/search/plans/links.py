@@ -6,7 +6,7 @@ from typing import Any
 from rbfoundry.core.families import cheapest
 from rbfoundry.core.protocol import ranks
 from rbfoundry.language.obstacles import obstacles
-from rbfoundry.search.nodes.layout import Layout
+from rbfoundry.search.plans.layout import Layout
 
 DENSE_WRITERS = 6  # the faults are dense if each node needs as many
 _MANY, _VERY_MANY = 350, 1500  # placements

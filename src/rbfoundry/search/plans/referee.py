@@ -22,7 +22,7 @@ from rbfoundry.search.nodes.fitting import without_dead_gates
 from rbfoundry.search.nodes.net import Net
 from rbfoundry.search.tidy import arranged
 
-SWEPT_RULES, SWEPT_COUNTERS = 64, 32
+SWEPT_RULES, SWEPT_COUNTERS = 128, 128
 """The most rules, and sets of senders in their tests, that the checker's sweep allows a node."""
 _CHECK_SECONDS, _CHECK_STATES = 2.0, 5_000_000
 _MOST_STRETCH = 4  # of that time, from one try to the next on a busy machine

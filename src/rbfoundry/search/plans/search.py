@@ -19,8 +19,8 @@ from rbfoundry.search.nodes.net import Net
 from rbfoundry.search.plans.ground import Ground
 from rbfoundry.search.plans.lines.committee import CommitteeLine, Committees
 from rbfoundry.search.plans.lines.line import Line
+from rbfoundry.search.plans.lines.nets import net_shape
 from rbfoundry.search.plans.lines.repairs import Repairs
-from rbfoundry.search.plans.lines.walk import WalkLine, net_shape
 from rbfoundry.search.plans.lines.wiring import WiringLine
 from rbfoundry.search.plans.links import DENSE_WRITERS
 from rbfoundry.search.plans.referee import PlanReferee
@@ -28,12 +28,12 @@ from rbfoundry.search.plans.rescue import Rescue
 from rbfoundry.search.plans.shapes.library import Library
 from rbfoundry.search.plans.shapes.placing import Kin
 from rbfoundry.search.plans.shapes.shape import Shape
+from rbfoundry.search.plans.stopping import Outlook
 
 _LINES = 6  # that are kept
 _HOPE = 1.03  # times the best price: a run that cannot end below this is given up
 _DOUBT = 1.15  # times its energy, which a line with flaws may well end at
 _FAR_OFF = 3.2  # times the lower bound, which few annealed plans exceed and few built ones reach
-_NEAR = 1.05  # times a plan's price: its note says when the search first came this near
 _ALIKE_SHARE, _READ_SHARE = 0.4, 0.2  # of a committee's variants: one like it, and its plan as a wiring
 
 
@@ -48,9 +48,7 @@ class PlanSearch:
         self._lines: list[Line] = []
         self._seeds: deque[Net] = deque()
         self._bulky: tuple[float, Net] | None = None  # with its price
-        self._walked = math.inf  # the price of the last plan that was passed to a walk
         self.clock = 0
-        self._reached: dict[float, int] = {}  # each price that it has had, and the step at which it first did
 
     @property
     def price(self) -> float:
@@ -67,6 +65,11 @@ class PlanSearch:
         """The least price that a line may come to, once its flaws are mended."""
         return _DOUBT * min((line.energy for line in self._lines), default=math.inf)
 
+    @property
+    def outlook(self) -> Outlook:
+        best = min(self._lines, key=lambda line: line.price, default=None)
+        return Outlook(self.price, best.idle if best else 0, self._repairs.forecast, self._repairs.failing)
+
     def add_seed(self, net: Net) -> None:
         self._seeds.append(net)
 
@@ -75,11 +78,12 @@ class PlanSearch:
         tactics, first = self._tactics, self._tactics.first_steps * self._ground.difficulty
         while True:
             for _ in self._act(math.ceil(min(first + tactics.lengthening * self.clock, tactics.most_steps))):
-                for _ in range(1 + self._rescue.steps_due(self.price, self.is_far_off)):
+                is_alone = all(line.price == math.inf for line in self._lines)
+                due = self._rescue.steps_due(self.price, is_far_off=self.is_far_off, is_alone=is_alone)
+                for _ in range(1 + due):
                     self.clock += 1
                     yield False
                     self._rescue.step()
-            self._reached.setdefault(self.price, self.clock)
             self.clock += 1
             yield True
 
@@ -119,7 +123,7 @@ class PlanSearch:
         if self._seeds:
             return self._take_up(self._seeds.popleft(), steps)
         if price == math.inf and self.clock and self._rescue.has_flood:
-            return self._build()
+            return self._rescue.flood()
         if self._ground.is_dense and self._repairs.failing and self._committees.is_new and self.clock:
             return self._start_afresh(steps)
         if line and line.runs == 1 and line.price == math.inf and self.is_far_off and self._repairs.count > 1:
@@ -132,12 +136,10 @@ class PlanSearch:
         odds: dict[Callable[[], Iterator[None]], float] = {
             self._repair: tactics.shape_odds * promise,
             partial(self._start_afresh, steps): tactics.fresh_odds + tactics.rescue_odds * need,
-            self._build: tactics.rescue_odds * (price == math.inf and self._rescue.may_build(self.clock)),
         }
         if line:
             odds[partial(self._go_on, line, steps)] = 1 / (1 + line.idle)
             odds[partial(self._vary, line, steps)] = tactics.variant_odds * (price < math.inf)
-            odds[self._walk] = tactics.walk_odds * (price < self._walked)
         return self._random.choices(list(odds), list(odds.values()))[0]()
 
     def _standing(self, line: Line) -> float:
@@ -165,6 +167,11 @@ class PlanSearch:
             ]
 
     def _repair(self) -> Iterator[None]:
+        if taken := self._repairs.take_net():
+            net, placed = taken
+            if placed.price < self.price:
+                self._judged(partial(self.referee.judge, net), None, placed.entry.digest)
+            return
         line = yield from self._repairs.next_line()
         steps = self._tactics.repair_steps * self._ground.difficulty
         yield from self._try(line, round(steps) or 1, self._tactics.repair_warmth)
@@ -203,23 +210,9 @@ class PlanSearch:
             variant, warmth = (yield from WiringLine.reading(self._ground, net)), self._tactics.repair_warmth
         yield from self._try(variant, steps, warmth, line.parent)
 
-    def _walk(self) -> Iterator[None]:
-        """The walk can give a plan rules that neither annealer would derive."""
-        line, self._walked = min(self._lines, key=lambda one: one.price), self.price
-        if line.charges and not isinstance(line, WalkLine):
-            net = yield from line.net()
-            yield from self._try(WalkLine.started(self._ground, net, is_right=True), 0, 0, line.parent)
-
     def _take_up(self, net: Net, steps: int) -> Iterator[None]:
         line = yield from WiringLine.reading(self._ground, net)
         yield from self._try(line, steps, self._tactics.repair_warmth)
-        yield from self._try(WalkLine.started(self._ground, net, is_right=True), 0, 0)
-
-    def _build(self) -> Iterator[None]:
-        flaws, net = yield from self._rescue.built()
-        yield from self._try(WalkLine.started(self._ground, net, is_right=not any(flaws)), 0, 0)
-        if not any(flaws) and self.price == math.inf:  # It has more signals than a walk allows.
-            self._judged(partial(self.referee.judge, net), None)
 
     def _take_rules(self, rules: list[Rule]) -> Charges | None:
         """If it is the most promising plan, it is a seed even if it is late, since a repair can mend that."""
@@ -239,7 +232,5 @@ class PlanSearch:
         charges = judge()
         if len(found) > count:
             kept = shape() if shape and self.price <= self.hope else None
-            near = (step for price, step in self._reached.items() if price <= _NEAR * self.referee.price)
-            steps = next(near, self.clock)
-            found[-1] = replace(found[-1], note=self._repairs.note(kept, parent, self.referee.price, steps))
+            found[-1] = replace(found[-1], note=self._repairs.note(kept, parent, self.referee.price))
         return charges

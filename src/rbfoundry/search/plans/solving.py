@@ -61,10 +61,8 @@ def solve(
         for is_between_runs in search.run() if referee.price > bound else ():
             is_late = spent >= (budget.seconds if meets(search.price) else budget.seconds_for_first)
             if is_late or is_between_runs:
-                has_stalled = stopping.has_stalled(
-                    search.clock, search.price, search.hope, is_far_off=search.is_far_off
-                )
-                is_over = is_late or search.price <= bound or (has_stalled and meets(search.price))
+                has_stalled = meets(search.price) and stopping.has_stalled(search.clock, search.outlook)
+                is_over = is_late or search.price <= bound or has_stalled
                 is_awaited = search.price <= most < referee.price
                 if search.price < referee.price and (
                     is_over or is_awaited or stopping.may_check(search.clock)

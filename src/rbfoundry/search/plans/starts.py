@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
+from functools import lru_cache
 from itertools import islice
 
 from rbfoundry.core.errors import InputError
@@ -13,10 +14,12 @@ from rbfoundry.search.nodes.fitting import to_net
 from rbfoundry.search.nodes.net import Net
 from rbfoundry.search.plans.ground import Ground
 from rbfoundry.search.plans.lines.line import Steps
-from rbfoundry.search.plans.lines.walk import net_shape
+from rbfoundry.search.plans.lines.nets import net_shape
 from rbfoundry.search.plans.lines.wiring import wiring_shape
 from rbfoundry.search.plans.referee import PlanReferee
 from rbfoundry.search.plans.shapes.placing import Kin
+from rbfoundry.search.plans.shapes.shape import Shape
+from rbfoundry.search.plans.tactics import PlanTactics
 
 Start = tuple[str, Sequence[str]]
 """A text and its ranks: any plan for the problem's nodes, from any origin, right or wrong."""
@@ -46,11 +49,21 @@ def kin(ground: Ground, starts: Sequence[Start]) -> list[Kin]:
 def _kin(ground: Ground, starts: Sequence[Start]) -> Iterator[Kin]:
     problem = ground.problem
     for source, ranks in starts:
-        if (protocol := _parsed(problem, source, ranks)) and (net := to_net(protocol)):
-            theirs = Ground(problem.ranked(ranks), Limits(), 0, ground.tactics)
+        if sorted(ranks) == sorted(problem.ranks) and (
+            shape := _shape(source, problem.ranked(ranks), ground.is_dense)
+        ):
             places = [problem.ranks.index(name) for name in ranks]
             places[places.index(0)], places[0] = places[0], 0
-            yield Kin(net_shape(theirs, None, net) if ground.is_dense else wiring_shape(theirs, net), places)
+            yield Kin(shape, places)
+
+
+@lru_cache(maxsize=32)
+def _shape(source: str, ranked: Problem, is_dense: bool) -> Shape | None:
+    """A group's origins are searched one after another, and share most of their starts."""
+    if not ((protocol := _parsed(ranked, source, ranked.ranks)) and (net := to_net(protocol))):
+        return None
+    theirs = Ground(ranked, Limits(), 0, PlanTactics())
+    return net_shape(theirs, None, net) if is_dense else wiring_shape(theirs, net)
 
 
 def _parsed(problem: Problem, source: str, ranks: Sequence[str]) -> Protocol | None:

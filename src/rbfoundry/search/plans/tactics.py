@@ -1,54 +1,6 @@
-"""The numbers that steer the walks on a network. They describe shapes and edits, and no protocol."""
+"""The numbers that steer the search on a network. They describe shapes and edits, and no protocol."""
 
 from msgspec import Struct
-
-from rbfoundry.search.nodes.tactics import Odds, Tactics, Values
-
-_NO_VALUES = dict.fromkeys(Values.__struct_fields__, 0.0)
-_SHAPE = {
-    "signals": 1.0,
-    "signal_terms": 0.6,
-    "delivery_terms": 0.6,
-    "second_tests": 1,
-    "inputs": 0.3,
-    "relays": -0.21,
-    "relay_count": 0.1,
-    "easy_deliveries": 0.6,
-}
-_NEVER = 1 << 30
-_WALK = Tactics(
-    Values(**_NO_VALUES | _SHAPE),
-    Odds(
-        drop_message=3.5,
-        add_message=2,
-        swap_message=5,
-        withdraw_signal=1.5,
-        merge_signals=3,
-        toggle_relay=0.3,
-        borrow_gate=2,
-        detour=0.8,
-        change_places=0.5,
-        swap_nearby=2,
-        trade_messages=1.5,
-        redirect=2,
-        rely_on_site=4,
-    ),
-    heat=0.25,
-    focus=0.4,
-    weight=1.4,
-    pool=300,
-    anchor_gap=300,
-    patience=600,
-    mutants=2000,
-    hunts=2,
-    audits=5,
-    audit_states=300,
-    doubts=8,
-    calm=_NEVER,  # A line asks for a proof when its descent has ended.
-    full_calm=_NEVER,
-    late_price=8,
-    late_rise=0.003,
-)
 
 
 class EditOdds(Struct, frozen=True):
@@ -156,9 +108,8 @@ _BRISK = Cooling(
 
 
 class PlanTactics(Struct, frozen=True):
-    """Lengths of time are in steps of about three milliseconds, or for a walk in edits tried."""
+    """Lengths of time are in steps of about three milliseconds."""
 
-    walk: Tactics = _WALK
     cooling: Cooling = _BRISK
     stubborn: Cooling = _STUBBORN  # for a line that its first run has left with flaws
     plainness: float = 6  # times the toll on the steps of rules, for each plan of a line that was refused
@@ -187,40 +138,12 @@ class PlanTactics(Struct, frozen=True):
     youth: float = 0.04  # a line that has just gained counts as cheaper by this share
     tolerance: float = 0.03  # a line that is dearer than the best by this share gets 1/e as many runs
 
-    # It ends no sooner than this, and then once it has gained nothing for a share of that.
-    least_steps: float = 110
-    calm: float = 0.9
+    usual_steps: float = 470  # of a search that still gains, at twice the lower bound: stopping.py
 
     # The odds of what is done next, against 1 for another run of a good line that has just gained.
     shape_odds: float = 2
     shape_tolerance: float = 0.06  # they are 1/e of that if its forecast is dearer by this share
     fresh_odds: float = 0.03
     variant_odds: float = 0.07
-    walk_odds: float = 0.5
     rescue_odds: float = 0.7  # of a new start, while there is no plan or no shape
-    head_start: float = 350  # steps without a plan, after which starts are also built
-
-    # Each excursion draws its own unit and heat.
-    unit: float = 0.45  # of the price of some link between sites
-    unit_spread: float = 0.5
-    heat_spread: float = 0.3
-    hurry: float = 10  # the unit is this many times greater until the line keeps the limits
-
-    # It drifts at a higher price, or with a toll on some messages, and then descends until it stalls.
-    drift: float = 6_000
-    drift_heat: float = 1.5
-    kick: float = 6  # the most units that a drift adds
-    toll_share: float = 0.5
-    tolls: float = 1.5  # the mean number, beyond the first
-    toll: float = 10
-    keep: float = 3  # how many units dearer than its line's best an excursion may end, and be gone on from
-    boldness: float = 0.25  # that and the kick grow with a line's idle excursions to this power
-    repair: float = 40_000  # for a start to become right
-    stall: float = 5_500
-    fine_unit: float = 0.2  # of the unit, for a last descent that tidies the cheap messages
-    fine_stall: float = 0.33
-
-    # A built start.
-    hasty_share: float = 0.25
-    drafts: float = 3  # the most nets that are built for one start
-    thinning: float = 25
+    head_start: float = 350  # steps without a plan, of which the sidelines wait for two

@@ -8,7 +8,7 @@ import math
 from collections.abc import Callable, Generator, Iterator
 from dataclasses import replace
 from functools import cached_property
-from itertools import combinations
+from itertools import combinations, count, takewhile
 from random import Random
 from statistics import fmean
 
@@ -24,6 +24,7 @@ from rbfoundry.search.searcher import Searcher
 
 _STEPS = (2, 3)  # the limits on steps that it seeks under a limit on delay
 _LEAST_LIKENESS = 0.25  # of the prices. With less, its early plans are dear, and mislead the other searches.
+_FIRST_SLICES, _LENGTHENING = 500.0, 1.1  # of one search; and a factor for the next
 _TRIES = 300  # at timing the ranks of one protocol
 
 
@@ -57,10 +58,8 @@ class Thresholds:
     def run(self, limits: Limits, offer: Callable[[list[Rule]], object]) -> Iterator[None]:
         """Yields after each slice. It offers each find in the best ranks that it has seen, even if late."""
         steps, placed = self._steps(limits), set[str]()
-        searcher = Searcher(self._goal, self._random.getrandbits(63), checker=self._checker)
-        searcher.aim((UNLIMITED, most) for most in steps)
-        while True:
-            self._finds += searcher.run(0).found
+        for finds in self._searches(steps):
+            self._finds += finds
             for most in steps:
                 fitting = (one for one in self._finds if one.steps <= (most or math.inf))
                 best = min(fitting, key=lambda one: one.messages, default=None)
@@ -70,6 +69,16 @@ class Thresholds:
                     if rules := (yield from self._placed(protocol, limits.max_delay)):
                         offer(rules)
             yield
+
+    def _searches(self, steps: list[int | None]) -> Iterator[list[Found]]:
+        """The finds of each slice. A protocol of two steps comes early or never, so it then starts afresh."""
+        slices = _FIRST_SLICES if steps[0] == _STEPS[0] else math.inf
+        while True:
+            searcher = Searcher(self._goal, self._random.getrandbits(63), checker=self._checker)
+            searcher.aim((UNLIMITED, most) for most in steps)
+            for _ in takewhile(slices.__gt__, count()):
+                yield searcher.run(0).found
+            slices *= _LENGTHENING
 
     def _steps(self, limits: Limits) -> list[int | None]:
         """From as many as are sure to be in time, to as many as could be."""

@@ -23,8 +23,8 @@ from rbfoundry.core.families import (
 )
 from rbfoundry.core.protocol import ORIGIN, mask, ranks
 from rbfoundry.language.cost import at_least
-from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.plans._native import lib
+from rbfoundry.search.plans.layout import Layout
 
 _UNITS_SHARE = 0.9
 _MOST_FORGERIES: int = 64 * lib.FORGERY_WORDS  # the annealer over wirings refuses more

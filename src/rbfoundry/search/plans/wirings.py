@@ -8,9 +8,9 @@ from random import Random
 from typing import NamedTuple
 
 from rbfoundry.core.protocol import ORIGIN, mask, ranks
-from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.nodes.net import BROADCAST, WIDTH, Gate, Net, delivery, is_delivery, reads, slots
 from rbfoundry.search.plans._native import lib
+from rbfoundry.search.plans.layout import Layout
 
 KINDS: int = lib.KINDS
 

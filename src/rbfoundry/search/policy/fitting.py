@@ -10,13 +10,13 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from rbfoundry.search.policy.head import Fit, Head
+from rbfoundry.search.policy.head import Head
 from rbfoundry.search.policy.notes import UNIT, Lesson
 from rbfoundry.search.policy.weights import ONE, Table
 
 Vector = NDArray[np.float64]
 _GRADIENT_STEPS = 30
-_LEAST_PACE = 0.45
+_MATURE_PACE = 0.45  # its square is a factor in a mature table's steps
 _FREEDOM = 0.93  # the share of a table's distance from its anchor that a round leaves
 
 
@@ -25,14 +25,12 @@ def fitted(
 ) -> Table:
     """Each lesson comes with its request. With an `anchor`, the table stays within a few steps of that."""
     rows, size = _Rows(head, lessons), head.contexts * head.features
-    pace = max(head.settling / max(old.rounds, head.settling), _LEAST_PACE) if old and head.settling else 1
-    step, keep = head.step * pace * pace, 1 - (1 - head.keep) * pace * pace
-    start = keep * np.array(old.weights, np.float64) / ONE if old else np.zeros(size)
+    step = head.step
+    start = head.keep * np.array(old.weights, np.float64) / ONE if old else np.zeros(size)
     if old and anchor:
         start = (_FREEDOM * np.array(old.weights) + (1 - _FREEDOM) * np.array(anchor.weights)) / ONE
-        step = head.step * _LEAST_PACE * _LEAST_PACE
-    expected = 0 if head.fit is Fit.GAIN else rows.scores(start)
-    change = _solved(rows, head.damping, rows.pull(rows.weights * (rows.targets - expected)))
+        step = head.step * _MATURE_PACE * _MATURE_PACE
+    change = _solved(rows, head.damping, rows.pull(rows.weights * rows.targets))
     weights = np.clip(np.nan_to_num(start + step * change), -head.limit, head.limit)
     return Table(old.rounds + 1 if old else 1, tuple(np.rint(weights * ONE).astype(np.int64).tolist()))
 
@@ -77,7 +75,7 @@ class _Rows:
         return np.concatenate([_totals(self._columns, some, self._head.features) for some in terms])
 
     def _centred(self, numbers: Vector) -> Vector:
-        return numbers - self._means(numbers) if self._head.centred else numbers
+        return numbers - self._means(numbers)
 
     def _means(self, numbers: Vector) -> Vector:
         return np.take(_totals(self._groups, numbers, 0) / np.bincount(self._groups), self._groups)

@@ -1,6 +1,6 @@
 """The heads of the searches over crowds and per node."""
 
-from rbfoundry.search.policy.head import Fit, Head
+from rbfoundry.search.policy.head import Head
 
 # A dial is a tuned constant that the policy may turn. A weight of 1 moves its logarithm this far. For CHANCES
 # it moves that of the odds, and for SUMS the constant itself.
@@ -20,8 +20,6 @@ SEARCH_DIALS = {
     "lineage_toll": 0.015,
     "idle_toll": 0.012,
     "nodes.fresh_share": 0.8,
-    "nodes.trust": 0.5,
-    "nodes.visit_trust": 0.5,
 }
 """Of crowds/tactics.py or nodes/tactics.py. What they do shows only in a whole search's cost."""
 
@@ -55,9 +53,7 @@ SUMS = {
 SEARCHES = Head(
     "threshold-searches",
     len(SEARCH_DIALS),
-    Fit.GAIN,
     contexts=5,
-    centred=True,
     least_spread=0.05,
     round_size=1200,
     damping=1000,
@@ -70,9 +66,7 @@ SEARCHES = Head(
 EXCURSIONS = Head(
     "threshold-excursions",
     len(EXCURSION_DIALS),
-    Fit.GAIN,
     contexts=5,
-    centred=True,
     round_size=3000,
     damping=1000,
     step=24,
@@ -81,20 +75,5 @@ EXCURSIONS = Head(
     limit=4,
     about="the odds of the edits of crowds, the prices of their shapes, and the use of earlier attacks",
 )
-NETS = Head(
-    "threshold-nets",
-    4096,
-    Fit.GAIN,
-    contexts=3,
-    centred=True,
-    least_spread=2,
-    round_size=6000,
-    damping=1500,
-    step=2.5,
-    keep=0.88,
-    mature=5,
-    limit=2,
-    about="which motifs of a per-node protocol lead to a cheaper one",
-)
 
-HEADS: tuple[Head, ...] = (SEARCHES, EXCURSIONS, NETS)
+HEADS: tuple[Head, ...] = (SEARCHES, EXCURSIONS)

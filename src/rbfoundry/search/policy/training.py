@@ -40,8 +40,12 @@ class Trainer:
     """Each head has rounds of its own. The caller must not fold a note twice."""
 
     def __init__(self, start: Policy, heads: Sequence[Head] = HEADS) -> None:
+        """A table that fits no head is left out, as a search would ignore it."""
         self._heads = {head.name: head for head in heads}
-        self._state = _State(dict(start.tables))
+        sizes = {head.name: head.contexts * head.features for head in heads}
+        self._state = _State(
+            {name: one for name, one in start.tables.items() if len(one.weights) == sizes.get(name)}
+        )
 
     @classmethod
     def restore(cls, checkpoint: bytes, heads: Sequence[Head] = HEADS) -> "Trainer":
@@ -51,8 +55,7 @@ class Trainer:
             trainer._state = state = msgspec.msgpack.decode(checkpoint, type=_State)
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise InputError(f"the trainer's checkpoint is damaged: {error}") from None
-        sizes = {head.name: head.contexts * head.features for head in heads}
-        if any(len(table.weights) != sizes.get(name) for name, table in state.tables.items()) or not all(
+        if cls(Policy(state.tables), heads).policy().tables != state.tables or not all(
             trainer._fits(lesson) for one in state.rounds.values() for _, lesson in one.lessons
         ):
             raise InputError("the trainer's checkpoint is for other heads")

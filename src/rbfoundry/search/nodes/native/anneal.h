@@ -8,7 +8,6 @@ enum {
     FIRST_SCENARIOS = 128,
     ANCHORS = 12,
     ANCHOR_SPACING = 4, /* messages */
-    PRICE_SPACING = 2,  /* units, on a network */
     PROBE_WORK = WORDS - 1,
     DENSITIES = 3,
     NOISE_BYTES = 1024,
@@ -25,8 +24,7 @@ typedef struct {
 struct Walk {
     Lanes critical[2][SLOTS]; /* lanes in which a change in what a signal sends was seen to break the net */
     Lanes changed[2][SLOTS];  /* by the edit on trial, at the signals that it touched */
-    Block mutants, hunters;
-    Clocks clocks; /* on a network: the silent sets that have been seen to make a net late */
+    Block mutants;
     uint8_t noise[DENSITIES]
                  [NOISE_BYTES + sizeof(Lanes)]; /* random bits, a quarter, an eighth... of them set */
     Anchor anchors[ANCHORS]; /* the first is the last proved net, or the start; `depth` is the newest */
@@ -41,18 +39,13 @@ struct Walk {
     uint8_t order[SLOTS];     /* the signals as they fire without faults, which makes fixed points quick */
     int messages, depth;
     float price, penalty; /* penalty: the weight of the scenarios that beat the net */
-    Slots suspects;       /* of the nodes whose edits have raised the penalty, since it was last 0 */
-    float value;          /* the learned one, which only an edit that passes the pool is judged by */
     float late_price;
     int late, trial_late; /* as `count_late` has them: of the net, and of the edit on trial */
     int64_t clock, probed, proof_began, proof_ended, rested, anchored, gained,
         trusted;        /* the clock counts work */
     int proving, steps; /* the next placement, and the most steps so far */
-    int posted;         /* the placements that hunters have been given so far */
-    int next_clock;     /* the lane that the next such set takes */
     int doubts;         /* refutations since the last proof */
     bool brief;         /* the proof under way */
-    bool punctual;      /* on a network: an anchor has kept the limits, so all later ones must */
     bool unprobed;
     Block blocks[];
 };
@@ -138,14 +131,10 @@ WIDE static float replay_pool(Walk *walk, const uint8_t *order, bool same_signal
         judge(block, net, replay, false, &block->trial);
         keep_ordered(block, net, order, replay, &block->trial);
         sum += weigh(walk, block, &block->trial, limit - sum);
-        if (net->tactics->steps && !net->group.links && sum <= limit && any_lane(&block->honest)) {
+        if (net->tactics->steps && sum <= limit && any_lane(&block->honest)) {
             int late = count_late(block, net, order, net->tactics->steps);
             walk->trial_late += late, limit -= late * walk->late_price;
         }
-    }
-    if (net->group.links && sum <= limit) {
-        walk->trial_late = count_excess(&walk->clocks, net, order);
-        limit -= walk->trial_late * walk->late_price;
     }
     return sum > limit ? INFINITY : sum;
 }
@@ -156,14 +145,13 @@ static inline float price_of(const Walk *walk, int messages) {
     float cost = tactics->drift_to  ? tactics->drift_pull * abs(messages - tactics->drift_to)
                  : messages > floor ? messages
                                     : floor;
-    return cost / tactics->unit + shape_value(&walk->net);
+    return cost + shape_value(&walk->net);
 }
 
 /* Makes the net that was last replayed the walk's own. */
 static inline void adopt(Walk *walk, int messages, float price, float penalty) {
     walk->messages = messages, walk->price = price, walk->penalty = penalty, walk->current ^= 1;
     walk->late = walk->trial_late;
-    if (penalty == 0) walk->suspects = 0;
     for (int index = 0; index < walk->block_count; index++)
         walk->blocks[index].beaten = walk->blocks[index].trial;
     if (--walk->trusted > 0) return;
@@ -188,7 +176,7 @@ static void load(Walk *walk, const Gate *gates) {
     for (int node = 1; node <= net->tactics->cycle * net->tactics->cycles; node++)
         net->cycled |= net->own[node], net->wrapping |= node % net->tactics->cycle ? 0 : net->own[node];
     set_gates(net, gates);
-    sort_signals(net, walk->order), walk->value = value_of(net);
+    sort_signals(net, walk->order);
 }
 
 static void store(Walk *walk, int lane, const Scenario *scenario) {
@@ -250,8 +238,7 @@ static inline void try_move(Walk *walk) {
     Rng *rng = &walk->rng;
     const Tactics *tactics = net->tactics;
     begin_edit(net);
-    bool focused = tactics->focus > 0 && walk->suspects && rng_chance(rng, tactics->focus);
-    bool viable = make_move(net, rng, focused ? walk->suspects : ~(Slots)0, rng_chance(rng, tactics->twins));
+    bool viable = make_move(net, rng, ~(Slots)0, rng_chance(rng, tactics->twins));
     while (viable && !net->shuffled && rng_chance(rng, tactics->again)) {
         Slots nearby = net->own[net->owner[__builtin_ctzll(net->touched)]];
         viable = make_move(net, rng, rng_coin(rng) ? nearby : ~(Slots)0, false);
@@ -283,15 +270,8 @@ static inline void try_move(Walk *walk) {
         }
         return;
     }
-    float value = value_of(net);
-    if (value > walk->value && penalty + walk->trial_late * walk->late_price + value - walk->value > limit)
-        return undo_edit(net);
-    walk->value = value;
     if (net->touched & ~net->deliveries) sort_signals(net, walk->order);
     if (net->shuffled) walk->trusted = 0;
-    if (penalty > walk->penalty)
-        EACH_SLOT (slot, net->touched)
-            walk->suspects |= net->own[net->owner[slot]];
     adopt(walk, messages, price, penalty);
     walk->unprobed = true, walk->progress->accepted++;
 }

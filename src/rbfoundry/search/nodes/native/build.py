@@ -9,7 +9,7 @@ HERE = Path(__file__).resolve().parent
 POPCOUNT = ["-mpopcnt"] if platform.machine() == "x86_64" else []
 
 ffibuilder = FFI()
-ffibuilder.cdef((HERE / "silences.h").read_text() + (HERE / "walk.h").read_text())
+ffibuilder.cdef((HERE / "walk.h").read_text())
 ffibuilder.set_source(
     "rbfoundry.search.nodes._native",
     '#include "walk.c"',

@@ -1,19 +1,18 @@
 /* Draws an edit, and repeats it at like nodes. nodes/tactics.py names the edits in the order of MOVES, and
    gives their odds. */
 
-/* Those from FIRST_GATE_MOVE to LAST_GATE_MOVE start from any gate that is free to change, and the rest from
+/* Those from FIRST_GATE_MOVE on start from any gate that is free to change, and the rest from
    any node. */
-enum { FIRST_GATE_MOVE = 12, LAST_GATE_MOVE = 22 };
+enum { FIRST_GATE_MOVE = 12 };
 static bool (*const MOVES[MOVE_KINDS])(const Spot *) = {
-    drop_message,  add_message,        swap_message,   double_message, undouble_message, withdraw_signal,
-    spread_signal, merge_signals,      split_signal,   new_signal,     adopt_signal,     copy_node,
-    toggle_double, toggle_input,       swap_input,     change_count,   toggle_relay,     new_term,
-    drop_term,     change_second_test, borrow_term,    borrow_gate,    shortcut,         detour,
-    change_places, swap_nearby,        trade_messages, redirect,       rely_on_site};
+    drop_message,  add_message,        swap_message, double_message, undouble_message, withdraw_signal,
+    spread_signal, merge_signals,      split_signal, new_signal,     adopt_signal,     copy_node,
+    toggle_double, toggle_input,       swap_input,   change_count,   toggle_relay,     new_term,
+    drop_term,     change_second_test, borrow_term,  borrow_gate,    shortcut};
 
 /* The gates that were like an edited one get the same edit, as the nodes of a role would. */
-static inline void edit_twins(Net *net, int node, Slots among) {
-    Slots untouched = net->wiring_before.live & ~net->touched & ~net->own[0] & among;
+static inline void edit_twins(Net *net, int node) {
+    Slots untouched = net->wiring_before.live & ~net->touched & ~net->own[0];
     EACH_SLOT (slot, net->touched & net->wiring_before.live) {
         const Gate *was = &net->before[slot];
         EACH_SLOT (twin, untouched & (net->deliveries >> slot & 1 ? net->deliveries : ~net->deliveries)) {
@@ -55,7 +54,7 @@ static inline void keep_symmetry(Net *net, Rng *rng) {
 /* Makes one drawn edit within `region`. If it returns false, the caller must undo. */
 static inline bool make_move(Net *net, Rng *rng, Slots region, bool twins) {
     int move = net->tactics->moves[rng_next(rng) % ODDS_TABLE];
-    bool at_node = move < FIRST_GATE_MOVE || move > LAST_GATE_MOVE;
+    bool at_node = move < FIRST_GATE_MOVE;
     Slots choices =
         region & (at_node ? net->deliveries : net->wiring.live & ~net->wiring.forced & ~BROADCAST);
     if (!choices) return false;
@@ -68,8 +67,7 @@ static inline bool make_move(Net *net, Rng *rng, Slots region, bool twins) {
         at.test = (net->gate[at.slot].term[at.term].count[1] > 0) & rng_coin(rng);
     }
     if (!MOVES[move](&at) || !net->unsettled) return false;
-    if (twins && at.node && !(net->touched & ~net->own[at.node]))
-        edit_twins(net, at.node, around(net, rng, at.node));
+    if (twins && at.node && !(net->touched & ~net->own[at.node])) edit_twins(net, at.node);
     if (net->cycled) keep_symmetry(net, rng);
     return settle(net);
 }

@@ -28,7 +28,7 @@ static inline float following(Rng *rng) {
 
 static inline bool add_term(Net *net, int slot, Term term) {
     Gate *gate = edit_gate(net, slot);
-    if (gate->terms >= net->group.terms) return false;
+    if (gate->terms >= EDITED_TERMS) return false;
     gate->term[gate->terms++] = term;
     return true;
 }
@@ -116,14 +116,8 @@ static inline int free_slot(const Spot *at) {
     return unused ? __builtin_ctzll(unused) : 0;
 }
 
-/* The nodes that an edit may draw on. On a network they are the neighbours, or as often just the site. */
-static inline Slots around(const Net *net, Rng *rng, int node) {
-    const Links *links = net->group.links;
-    return links ? (rng_coin(rng) ? links->near : links->linked)[node] : ~(Slots)0;
-}
-
 static inline Slots unheard_at(const Spot *at) {
-    return signals_of(at->net) & ~at->net->wiring.hears[at->node] & around(at->net, at->rng, at->node);
+    return signals_of(at->net) & ~at->net->wiring.hears[at->node];
 }
 
 static inline bool can_drop(const Spot *at) {

@@ -41,7 +41,6 @@ typedef struct {
     Slots forced;            /* the deliveries that their nodes' messages leave no choice in */
     Slots hears[MOST_NODES]; /* a node's own signals too */
     uint8_t fan[SLOTS];      /* the other nodes that read each signal */
-    int price;               /* of the messages, on a network */
 } Wiring;
 
 typedef struct {
@@ -160,19 +159,11 @@ static bool can_forge(const Net *net, const Term *T, Slots forged, Slots rest, i
 
 /* Whether liars alone can meet a term of a gate at `node`. */
 static inline bool floodable(const Net *net, int node, const Term *T) {
-    const Links *links = net->group.links;
     int needed = T->count[0] - count_of(doubled_in(T) & ~net->own[node]);
     if (!forgeable(net, node, T->from[0], needed) || !forgeable(net, node, T->from[1], T->count[1]))
         return false;
-    for (int index = 0; links && index < links->liar_set_count; index++)
-        if (term_holds(T, links->liar_sets[index] & ~net->own[node])) return true;
     Slots signer = net->group.is_signed ? net->own[0] : 0, rest = (T->from[0] | T->from[1]) & ~net->own[node];
-    return !links && can_forge(net, T, signer, rest & ~signer, net->group.trusted - 1);
-}
-
-/* The slots that a node may read. */
-static inline Slots within_reach(const Net *net, int node) {
-    return net->group.links ? net->group.links->linked[node] : ~(Slots)0;
+    return can_forge(net, T, signer, rest & ~signer, net->group.trusted - 1);
 }
 
 /* Drops a test that asks nothing or that the other implies. False if the term is empty or can never hold. */
@@ -237,7 +228,7 @@ static inline void normalize(Net *net, int slot) {
     Gate *gate = &net->gate[slot];
     int node = net->owner[slot];
     bool may_relay = net->group.liars && !(net->deliveries >> slot & 1);
-    Slots allowed = within_reach(net, node) & ~one_slot(slot);
+    Slots allowed = ~one_slot(slot);
     for (Term *T = gate->term + gate->terms; T-- > gate->term;)
         if (!normalize_term(T, allowed))
             *T = gate->term[--gate->terms];
@@ -278,17 +269,6 @@ static inline void undo_edit(Net *net) {
     net->wiring = net->wiring_before;
 }
 
-/* Charges the links for a change in what a node hears. False if it has too few writers. */
-static inline bool wire_links(Net *net, int node, Slots heard, Slots was) {
-    const Links *links = net->group.links;
-    EACH_SLOT (slot, heard ^ was)
-        net->wiring.price += links->price[node][net->owner[slot]] * (heard >> slot & 1 ? 1 : -1);
-    uint32_t bit = node << net->group.size;
-    EACH_SLOT (slot, heard)
-        bit |= 1u << net->owner[slot];
-    return !node || links->enough[bit / 8] >> bit % 8 & 1;
-}
-
 /* Works out what one node hears. With just `degree` messages, any `trusted` of them must make it deliver
    and no fewer may, so its delivery is written for it, unless that consults a lock of its own. False if it
    has fewer writers than that. */
@@ -310,7 +290,6 @@ static inline bool wire_node(Net *net, int node) {
     wiring->hears[node] = for_signals | net->gate[delivery].reads;
     EACH_SLOT (slot, heard ^ was)
         wiring->fan[slot] += heard >> slot & 1 ? 1 : -1;
-    if (net->group.links) return wire_links(net, node, heard, was);
     return !node || count_of(one_of_each(net, heard)) >= net->group.degree;
 }
 
@@ -343,15 +322,7 @@ static inline bool settle(Net *net) {
     return viable;
 }
 
-static inline int sends_of(const Net *net, int node) {
-    int sends = 0;
-    EACH_SLOT (slot, signals_of(net) & net->own[node])
-        sends += net->wiring.fan[slot];
-    return sends;
-}
-
 static inline int messages_of(const Net *net) {
-    if (net->group.links) return net->wiring.price;
     int last = net->group.size - 1, messages = (net->group.copies - 1) * count_of(heard_at(net, last));
     for (int node = 0; node <= last; node++)
         messages += count_of(heard_at(net, node));
@@ -362,7 +333,7 @@ static inline int messages_of(const Net *net) {
 static inline float shape_value(const Net *net) {
     const Tactics *tactics = net->tactics;
     float value = tactics->fan_value[0][net->wiring.fan[0]];
-    int doubles = 0, tolls = 0;
+    int doubles = 0;
     EACH_SLOT (slot, signals_of(net) & ~BROADCAST)
         value += net->gate[slot].worth +
                  tactics->fan_value[2 - (net->gate[slot].reads & BROADCAST)][net->wiring.fan[slot]];
@@ -371,8 +342,6 @@ static inline float shape_value(const Net *net) {
         value += net->gate[delivery_of(net, node)].worth + tactics->heard_value[node > 0][count_of(heard)];
         doubles += count_of(heard ^ one_of_each(net, heard));
     }
-    for (int node = 0; tactics->toll && node < net->group.size; node++)
-        tolls += count_of(heard_at(net, node) & tactics->shunned[node]);
-    return value + tactics->toll * tolls + tactics->double_value * doubles +
+    return value + tactics->double_value * doubles +
            tactics->sender_value * count_of(one_of_each(net, signals_of(net)));
 }

@@ -29,8 +29,8 @@ typedef struct {
 } Branch;
 
 /* The signals that must reach a correct node once they are sent. */
-static inline Slots sure_at(Placement placement, int node) {
-    return ~(placement.liars | placement.crashers | (placement.cut ? placement.cut[node] : 0));
+static inline Slots sure_of(Placement placement) {
+    return ~(placement.liars | placement.crashers);
 }
 
 static inline void index_readers(Refuter *r) {
@@ -179,7 +179,7 @@ static bool conclude(Refuter *r, const Branch *branch) {
                                                                  : 3,
                                                  &help))
                 return false;
-            Slots offered = wired & branch->least & ~sure_at(r->placement, node);
+            Slots offered = wired & branch->least & ~sure_of(r->placement);
             bool generous = !(victim & own) && (offered ? !(offered & ~help) || (help && rng_coin(r->rng))
                                                         : witness & own || rng_coin(r->rng));
             helps[node] = r->sure[node] | help | (generous ? ~offered : 0);
@@ -221,7 +221,7 @@ static bool explore(Refuter *r, const Branch *branch) {
 static inline Scenario silence(Placement placement) {
     Scenario scenario = {placement};
     for (int node = 0; node < MOST_NODES; node++)
-        scenario.helps[node] = sure_at(placement, node);
+        scenario.helps[node] = sure_of(placement);
     return scenario;
 }
 
@@ -243,7 +243,7 @@ static bool refute(Refuter *r, Placement placement, int limit, int *steps) {
     r->placement = placement, r->correct = ~(placement.liars | placement.crashers);
     r->counted = placement.uniform ? ~placement.liars : r->correct;
     for (int node = 0; node < net->group.size; node++)
-        r->sure[node] = r->correct & net->own[node] ? sure_at(placement, node) : ~(Slots)0;
+        r->sure[node] = r->correct & net->own[node] ? sure_of(placement) : ~(Slots)0;
     Slots signals = signals_of(net);
     bool can_forge = placement.liars & (net->group.is_signed ? BROADCAST : ~(Slots)0);
     Branch root = {.contested = can_forge ? signals : 0,
@@ -256,7 +256,7 @@ static bool refute(Refuter *r, Placement placement, int limit, int *steps) {
     if (!(r->correct & BROADCAST)) return open && lower_most(r, &root) && explore(r, &root);
 
     r->states -= 2;
-    int taken = open || net->group.links ? 0 : count_steps(r);
+    int taken = open ? 0 : count_steps(r);
     *steps = taken > *steps ? taken : *steps;
     if (open || (limit && taken > limit)) return r->found = silence(placement), true;
     return false;

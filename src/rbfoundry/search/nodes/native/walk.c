@@ -9,7 +9,6 @@
 #include <stdlib.h>
 #include <string.h>
 
-#include "silences.h"
 #include "walk.h"
 
 #include "rng.h"
@@ -18,18 +17,12 @@
 
 #include "moves.h"
 
-#include "link_moves.h"
-
 #include "editing.h"
 #include "outline.h"
 #include "pool.h"
 #include "refute.h"
-#include "value.h"
-
-#include "clocks.h"
 
 #include "anneal.h"
-#include "hunt.h"
 
 /* Replays mutants of one block's scenarios, each with a few faulty messages and locks changed. If one beats
    the net it joins the pool. Most flaws are found so, for a hundredth of what a proof takes. */
@@ -76,12 +69,8 @@ static inline int rank_of(const Walk *walk) {
 static void record_proof(Walk *walk) {
     Progress *progress = walk->progress;
     const Net *net = &walk->net;
-    int place = net->group.links ? walk->late > 0 : min(walk->steps, MOST_STEPS);
+    int place = min(walk->steps, MOST_STEPS);
     Proved *last = &progress->last, *cheapest = &progress->cheapest[place];
-    if (net->group.links) walk->steps = slowest_run(net, walk->order).delay;
-    last->most_sends = 0;
-    for (int node = 0; node < net->group.size; node++)
-        last->most_sends = max(last->most_sends, sends_of(net, node));
     describe(net, walk->messages, last);
     last->steps = walk->steps, last->brief = walk->brief;
     if (!cheapest->messages || last->messages < cheapest->messages ||
@@ -96,21 +85,13 @@ static bool survives(Walk *walk, int mutants) {
     int probes = mutants / LANES + 1;
     while (walk->penalty == 0 && probes-- && !probe(walk))
         ;
-    for (int hunts = walk->net.tactics->hunts; walk->penalty == 0 && hunts-- && !hunt(walk);)
-        ;
     return walk->penalty == 0;
 }
 
 /* Makes the net the newest anchor. The one before is kept too if that is the first, or has led well down. */
 static void drop_anchor(Walk *walk) {
     Anchor *top = &walk->anchors[walk->depth];
-    int spacing = walk->net.group.links ? PRICE_SPACING * walk->net.tactics->unit : ANCHOR_SPACING;
-    if (walk->net.group.links && walk->depth == ANCHORS - 1) { /* a long descent forgets every other one */
-        for (int kept = 1; 2 * kept - 1 < ANCHORS; kept++)
-            walk->anchors[walk->depth = kept] = walk->anchors[2 * kept - 1];
-        top = &walk->anchors[walk->depth];
-    }
-    if (!walk->depth || (walk->depth < ANCHORS - 1 && top->messages + spacing <= top[-1].messages))
+    if (!walk->depth || (walk->depth < ANCHORS - 1 && top->messages + ANCHOR_SPACING <= top[-1].messages))
         walk->depth++, top++;
     memcpy(top->gate, walk->net.gate, sizeof top->gate);
     top->messages = walk->messages;
@@ -159,24 +140,12 @@ static void continue_proof(Walk *walk) {
         walk->rested = walk->clock + tactics->calm + tactics->proof_rest * (walk->clock - walk->proof_began);
 }
 
-/* Whether a silent set that has no clock yet makes the net late. It then gets one. */
-static bool is_late_after_all(Walk *walk) {
-    const Net *net = &walk->net;
-    if (!net->group.links || !net->tactics->steps || walk->late) return false;
-    Slowest slowest = slowest_run(net, walk->order);
-    walk->clock += net->group.links->silences.count / CLOCKS * PROBE_WORK;
-    if (slowest.delay <= net->tactics->steps) return false;
-    set_clock(&walk->clocks, walk->next_clock++ % CLOCKS, &net->group.links->silences, slowest.silence);
-    reassess(walk);
-    return true;
-}
-
 /* An anchor is proved briefly when the descent pauses, and in full when it has stopped, since a full proof of
    a dense net takes longer than the whole descent from it. */
 static void try_anchor(Walk *walk) {
     const Tactics *tactics = walk->net.tactics;
     Progress *progress = walk->progress;
-    if (!survives(walk, tactics->mutants) || is_late_after_all(walk)) return;
+    if (!survives(walk, tactics->mutants)) return;
     index_readers(&walk->refuter);
     for (int tries = tactics->audits; tries--;)
         if (is_refuted(walk, rng_below(&walk->rng, 1 + rng_below(&walk->rng, walk->hostile)),
@@ -184,7 +153,6 @@ static void try_anchor(Walk *walk) {
             return;
     drop_anchor(walk);
     if (tactics->sighting && !walk->late) sight(&walk->net, walk->messages, progress);
-    walk->punctual = walk->net.group.links && !walk->late;
     walk->anchored = walk->clock, walk->unprobed = false;
     walk->price = price_of(walk, walk->messages);
     if (!progress->lowest || rank_of(walk) < progress->lowest)
@@ -197,11 +165,6 @@ static void try_anchor(Walk *walk) {
         walk->proving = walk->steps = 0, walk->proof_began = walk->clock, walk->brief = !full;
 }
 
-static void begin_proof(Walk *walk) {
-    index_readers(&walk->refuter);
-    walk->proving = walk->steps = walk->brief = 0, walk->proof_began = walk->clock;
-}
-
 void walk_run(Walk *walk, int work) {
     Net *net = &walk->net;
     Progress *progress = walk->progress;
@@ -209,15 +172,11 @@ void walk_run(Walk *walk, int work) {
     EACH_SLOT (slot, net->wiring.live & ~BROADCAST)
         net->gate[slot].worth = worth_of(net, slot);
     reassess(walk);
-    progress->sighted = 0, walk->value = value_of(net);
+    progress->sighted = 0;
     for (int64_t end = walk->clock + work; walk->clock < end;) {
-        bool hopeful = walk->unprobed && walk->penalty == 0 && !(walk->late && walk->punctual);
+        bool hopeful = walk->unprobed && walk->penalty == 0;
         if (walk->proving != NOT_PROVING) {
             continue_proof(walk);
-        } else if (progress->concluding) {
-            go_back(walk);
-            if (!(progress->concluding = walk->depth)) return;
-            begin_proof(walk);
         } else if (hopeful && (!progress->lowest || rank_of(walk) < progress->lowest ||
                                walk->messages < walk->anchors[walk->depth].messages ||
                                walk->clock - walk->anchored > tactics->anchor_gap)) {
@@ -239,30 +198,15 @@ void walk_start(Walk *walk, const Gate *gates) {
     load(walk, gates);
     memcpy(walk->anchors->gate, walk->net.gate, sizeof walk->net.gate);
     walk->anchors->messages = messages_of(&walk->net), walk->proving = NOT_PROVING;
-    int lanes = walk->net.group.links ? CLOCKS : walk->pinned;
-    walk->late_price = fminf(walk->net.tactics->late_price / lanes, walk->net.tactics->weight);
-    walk->unprobed = true, walk->depth = walk->doubts = walk->punctual = walk->progress->concluding = 0,
-    walk->anchored = walk->clock;
-}
-
-int walk_delay(const Walk *walk) {
-    return slowest_run(&walk->net, walk->order).delay;
-}
-
-/* Of the newest anchor. Returns how many there are. */
-int walk_motifs(const Walk *walk, uint16_t *motifs, int *messages) {
-    Net net = walk->net;
-    set_gates(&net, walk->anchors[walk->depth].gate), *messages = messages_of(&net);
-    return list_motifs(&net, motifs);
+    walk->late_price = fminf(walk->net.tactics->late_price / walk->pinned, walk->net.tactics->weight);
+    walk->unprobed = true, walk->depth = walk->doubts = 0, walk->anchored = walk->clock;
 }
 
 void walk_prove(Walk *walk, bool brief) {
     reassess(walk);
-    while (is_late_after_all(walk))
-        ;
     if (brief && walk->penalty > 0) return; /* so short a search might miss what the pool knows */
-    begin_proof(walk);
-    walk->brief = brief;
+    index_readers(&walk->refuter);
+    walk->proving = walk->steps = 0, walk->proof_began = walk->clock, walk->brief = brief;
 }
 
 /* The group, the tactics and the progress must outlive the walk. NULL if there is no memory. */
@@ -303,8 +247,6 @@ Walk *walk_new(const Group *group, const Tactics *tactics, Progress *progress, u
         Scenario scenario = silence(group->placements[index]);
         store(walk, walk->room + index - hostile, &scenario);
     }
-    if (group->links) set_clocks(&walk->clocks, net, 0);
-    if (group->links) post_hunters(walk, LANES);
     /* Probes need something to mutate, so the pool starts with some scenarios drawn at random. */
     for (int drawn = 0; drawn < FIRST_SCENARIOS; drawn++) {
         Scenario scenario = silence(walk->placements[drawn % max(hostile, 1)]);

@@ -4,9 +4,9 @@
    Slot 0 is the origin's broadcast. Nothing names a receiver: a signal is sent to the nodes that read it. */
 
 enum { SLOTS = 64, TERMS = 6, MOST_NODES = 21, MOST_STEPS = 12, MOST_COUNT = 16 };
-enum { MOVE_KINDS = 29, GATE_TRAITS = 16, ODDS_TABLE = 256, SIGHTINGS = 8 };
-enum { MOTIFS = 4096, MOST_MOTIFS = 1500 }; /* that there are, and that a net can have */
-enum { LATE = 100000000 };                  /* counts as this many messages more, where nets are ranked */
+enum { MOVE_KINDS = 23, GATE_TRAITS = 16, ODDS_TABLE = 256, SIGHTINGS = 8 };
+enum { EDITED_TERMS = 4 }; /* the most that an edit may give a gate */
+enum { LATE = 100000000 }; /* counts as this many messages more, where nets are ranked */
 
 /* One or two tests, "count of these signals". A second count of 0 means that there is one, and the second set
    then holds those of its signals that are doubled: they count twice. */
@@ -31,7 +31,6 @@ typedef struct {
 typedef struct {
     uint64_t liars, crashers;
     bool uniform;
-    const uint64_t *cut; /* NULL, or for each node the slots of those that it is cut from */
 } Placement;
 
 /* A run in normal form. Value 1 goes first, with every faulty message, and takes each lock that it reaches
@@ -41,17 +40,6 @@ typedef struct {
     uint64_t kept, helps[MOST_NODES];
 } Scenario;
 
-/* A real network. On one, `messages` always means their price, and `steps` means ticks of delay. */
-typedef struct {
-    int price[MOST_NODES][MOST_NODES];
-    int16_t delay[MOST_NODES][MOST_NODES];
-    uint64_t linked[MOST_NODES], near[MOST_NODES]; /* the slots of a node's neighbours, and of its site */
-    const uint8_t *enough; /* a bit for each node and set of writers: whether Theorem N3 allows them */
-    int liar_set_count;
-    const uint64_t *liar_sets; /* those that can forge a value, as slots */
-    Silences silences;
-} Links;
-
 /* Only the first `core` nodes may send. The last node stands for `copies` like nodes. */
 typedef struct {
     int size, core, stride, copies, liars, degree; /* degree: the fewest nodes that each must hear from */
@@ -59,19 +47,16 @@ typedef struct {
     int discount;           /* the messages of those copies that are only imagined */
     int pool, placement_count; /* pool: the room for scenarios with a faulty origin */
     const Placement *placements;
-    int terms;          /* the most that an edit may give a gate */
-    const Links *links; /* NULL if all nodes and links are alike */
 } Group;
 
 /* Everything that is a matter of policy. It may change between calls. */
 typedef struct {
     uint8_t moves[ODDS_TABLE];  /* a move is drawn evenly from this table */
-    float unit;                 /* the price that counts as one message, against heat and weights */
     float heat, again, twins;   /* again: the odds of one more edit; twins: that like gates follow an edit */
     float weight, raise, decay; /* of a scenario: at first, more while it wins, and the return to the first */
     int slack;                  /* savings beyond this, from the anchor, earn nothing */
     int probe_gap, anchor_gap;  /* work between single probes, and between tries at a new anchor */
-    int mutants, hunts;         /* that an anchor must survive */
+    int mutants;                /* that an anchor must survive */
     int patience;               /* more work without a new anchor, before going back to the last */
     int calm, proof_gap;        /* work before a brief proof: since the last gain, and since the last proof */
     int brief_states;           /* that such a proof may visit, for each placement */
@@ -81,13 +66,9 @@ typedef struct {
     int doubts;                 /* refutations in a row, before going back to the last proved net */
     int memory;                 /* accepted moves for which `critical` lanes are trusted */
     int steps;                  /* the limit, or 0 */
-    int most_sends;             /* the limit for each node, or 0. A message over it counts as being late */
     float late_price, late_rise; /* of a node that misses it: at first, and its growth while any does */
     int drift_to;                /* if not 0, the walk seeks this many messages instead of the fewest */
     float drift_pull;
-    uint64_t shunned[MOST_NODES]; /* the signals for which each node pays a toll */
-    float toll;
-    float focus;       /* the odds that an edit of a wrong net is near the edits that made it wrong */
     float promotion;   /* the odds that a scenario which stops an edit moves to the first block */
     int cycle, cycles; /* from node 1 on, this many runs of `cycle` nodes, whose rotation keeps the net */
     bool sighting;     /* whether anchors are reported */
@@ -96,14 +77,12 @@ typedef struct {
     float fan_value[3][MOST_NODES];   /* by readers: of the broadcast, of a signal that reads it, of others */
     float heard_value[2][SLOTS];      /* by messages heard: at the origin, and at others */
     float sender_value, double_value; /* for a node that sends; for a second message on one link */
-    const float *motif_prices;        /* or NULL. See value.h */
-    float trust;                      /* the messages that a learned value of 1 counts as */
 } Tactics;
 
 /* A net that no scenario beats. `messages` is 0 if there is none. */
 typedef struct {
     Gate gate[SLOTS];
-    int messages, steps, senders, most_sends;
+    int messages, steps, senders;
     float worth;
     bool brief;       /* the proof */
     uint64_t outline; /* see outline.h */
@@ -115,7 +94,6 @@ typedef struct {
     int sighted;
     Gate refuted[SLOTS]; /* the last net that passed the pool and then failed */
     int fewest, lowest;  /* the least rank in this descent of a proved net, and of an anchor; or 0 */
-    bool concluding; /* Python sets it, to have the anchors proved in full, newest first, until one passes */
     int64_t moves, replays, accepted, probes, probe_hits, proofs, refutations, states;
 } Progress;
 
@@ -125,6 +103,4 @@ Walk *walk_new(const Group *group, const Tactics *tactics, Progress *progress, u
 void free(void *memory);
 void walk_start(Walk *walk, const Gate *gates);
 void walk_prove(Walk *walk, bool brief);
-int walk_delay(const Walk *walk);
-int walk_motifs(const Walk *walk, uint16_t *motifs, int *messages);
 void walk_run(Walk *walk, int work);

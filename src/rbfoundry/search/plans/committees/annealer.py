@@ -5,18 +5,18 @@ from random import Random
 
 from rbfoundry.core.protocol import ORIGIN, mask, ranks
 from rbfoundry.language.tariff import Charges
-from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.nodes.net import BROADCAST, WIDTH, Gate, Net, Quorum, Term, delivery, slots
 from rbfoundry.search.plans.committees import cases
 from rbfoundry.search.plans.committees._native import ffi, lib
 from rbfoundry.search.plans.committees.cases import Committee
 from rbfoundry.search.plans.committees.choosing import KINDS, Wiring
+from rbfoundry.search.plans.layout import Layout
 from rbfoundry.search.plans.links import network_fields, usual_price
 from rbfoundry.search.plans.tactics import CommitteeTactics
 from rbfoundry.search.plans.voting import Vote
 
-_SLICE = 150_000  # of work, which takes about three milliseconds
-_MENDING_SLICE = 250_000
+_SLICE = 270_000  # of work, which takes about three milliseconds
+_MENDING_SLICE = 450_000
 _NO_PRICE = 1 << 30
 _ROUNDS = 3  # in a slice, if there is a limit on delay
 _GAIN = 0.7  # of a lack

@@ -23,7 +23,7 @@ from rbfoundry.search.plans.voting import Forgery
 Words = NDArray[np.uint64]
 """Each word has 64 cases, and the last axis runs over the words."""
 
-_BLOCK_WORDS = 8
+_BLOCK_WORDS = 4  # WORDS of native/slots.h
 _ALL = ~np.uint64(0)
 
 

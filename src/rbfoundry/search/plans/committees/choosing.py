@@ -8,9 +8,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from rbfoundry.core.protocol import ORIGIN, mask, ranks
-from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.plans.committees._native import lib
 from rbfoundry.search.plans.committees.cases import Committee
+from rbfoundry.search.plans.layout import Layout
 
 KINDS: int = lib.KINDS
 _MESSAGES_A_PAIR = 1.3  # from one member to another, in a usual plan

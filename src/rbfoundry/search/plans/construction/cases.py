@@ -7,10 +7,10 @@ from rbfoundry.core.adversary import Placement
 from rbfoundry.core.pairs import Pairs
 from rbfoundry.core.protocol import ORIGIN, ranks
 from rbfoundry.language.cost import at_least, lanes_of
-from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.plans.construction.circuit import BROADCAST, DONE, READY, VOTE, Circuit, Signal, signals
 from rbfoundry.search.plans.construction.runs import Race, Runs, Threats
 from rbfoundry.search.plans.construction.tables import Block, Table, size_of, table_of
+from rbfoundry.search.plans.layout import Layout
 
 
 class Outline(NamedTuple):
@@ -19,6 +19,8 @@ class Outline(NamedTuple):
     voters: int
     core: int  # the nodes that say when they are ready
     heeds_crashers: bool = True  # if not, a node whose delivery does not count may be done when it likes
+    is_hasty: bool = False  # whether a late node may be done on the votes alone, which takes long to learn
+    spreads_sends: bool = False  # whether the busiest senders are spared, rather than the dearest links
 
 
 class Doubts:

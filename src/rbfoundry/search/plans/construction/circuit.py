@@ -3,7 +3,7 @@
 A signal is one type at one node, and is sent to just the nodes whose triggers count it.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from functools import lru_cache
 from typing import NamedTuple
@@ -131,6 +131,12 @@ class Circuit(NamedTuple):
             for other in inputs(triggers):
                 readers[other] |= 1 << signal.node
         return readers
+
+    def sends(self) -> Counter[int]:
+        """The messages of each node to the others."""
+        return Counter(
+            one.node for one, nodes in self.readers().items() for _ in ranks(nodes & ~(1 << one.node))
+        )
 
     def needed_for(self, ends: Iterable[Signal]) -> "Circuit":
         """Without the signals on which none of these depends."""

@@ -21,13 +21,14 @@ from rbfoundry.search.plans.construction.circuit import (
     signals,
 )
 from rbfoundry.search.plans.construction.learning import Learner
-from rbfoundry.search.plans.construction.routing import Detour, Router, random_lane
+from rbfoundry.search.plans.construction.routing import Detour, Path, Router, random_lane
 from rbfoundry.search.plans.construction.runs import Race, Runs, Threats
 from rbfoundry.search.plans.construction.thinning import Need, need_of, thinned
 
 _NOISE = 0.3
+_FORWARDER = 3  # the sends that it counts as
 _LANES_TRIED = 5  # the detour for the hardest of them often serves the rest
-_MOST_FORWARDERS, _MOST_TRIGGERS = 100, 1500
+_MOST_FORWARDERS, _MOST_TRIGGERS = 120, 1500
 
 
 class Construction:
@@ -68,20 +69,49 @@ class Construction:
             yield from self._establish(self._hearers, runs, doubts.stalls)
 
     def _hasten(self) -> Iterator[None]:
-        """Where some node is late, all learn to act on the first messages that allow it.
+        """Where some node is late, all learn to act on the first messages that allow it, and get shortcuts.
 
-        Failing that, they may also be done on so many votes that the whole core must become ready.
+        Failing that, a hasty outline lets them be done on so many votes that the core must become ready.
         """
         race = self._cases.race()
         self._add(VOTE, self._everyone)
         race.spread(self.circuit)
-        yield from self._hurry(race)
-        if race.lacking(self._hearers) and self._voters:
+        yield from self._shorten(race)
+        if race.lacking(self._hearers) and self._outline.is_hasty:
             self._doubts.append(Doubts(VOTE, self._outline, self._cases))
             yield from self._cure(self._doubts[-1])
-            yield from self._hurry(race)
+            yield from self._shorten(race)
         if race.lacking(self._hearers):
             raise StuckError("some node is late")
+
+    def _shorten(self, race: Race) -> Iterator[None]:
+        """Until no node is late, or no path lets any node act sooner in some run that ends late."""
+        yield from self._hurry(race)
+        while late := race.lacking(self._hearers):
+            if not (paths := self._shortcut(race, random_lane(late, self._random))):
+                return
+            for path in paths:
+                reduce(self.circuit.forwarder, path.through, path.source)
+            self._require_room()
+            yield from self._hurry(race)
+
+    def _shortcut(self, race: Race, lane: int) -> list[Path]:
+        """The cheapest by which a late node is done in time, or else some node is ready or votes sooner."""
+        router, limit = self._router(race, lane), self._layout.limit or 0
+        late = [one for one in self._hearers if race.waiting(one) >> lane & 1]
+
+        def sooner(ends: list[Signal], threats: Threats) -> Iterator[Detour | None]:
+            correct = (one for one in ends if race.table.alive[one.node] >> lane & 1)
+            return (router.detour(one, threats, 0, router.sent.get(one, limit) - 1) for one in correct)
+
+        for detours in (
+            (router.detour(one, doubts.stalls, 0, limit) for one in late for doubts in self._doubts),
+            sooner(self._core, self._outvoted),
+            sooner(self._voters, self._cases.invented),
+        ):
+            if useful := [one for one in detours if one and one.paths]:
+                return min(useful).paths
+        return []
 
     def _thin(self) -> Iterator[None]:
         """Leaves out forwarders, the dearest messages, and triggers.
@@ -137,11 +167,15 @@ class Construction:
             self.circuit = self.circuit.needed_for([*self._hearers, *self._core])
 
     def _worst_inputs(self, signal: Signal) -> list[Signal]:
-        """Forwarders first, and then roughly the dearest messages."""
+        """Forwarders first, and then roughly the dearest messages. Or else those of the busiest senders."""
         circuit, prices = self.circuit, self._layout.prices[signal.node]
+        sends = circuit.sends() if self._outline.spreads_sends else None
 
-        def rank(one: Signal) -> tuple[bool, float]:
-            return one in circuit.sources, prices[one.node] * self._random.lognormvariate(0, _NOISE)
+        def rank(one: Signal) -> tuple[float, ...]:
+            is_forwarder, noise = one in circuit.sources, self._random.lognormvariate(0, _NOISE)
+            if sends:
+                return ((one.node != signal.node) * sends[one.node] + _FORWARDER * is_forwarder + noise,)
+            return is_forwarder, prices[one.node] * noise
 
         return sorted(inputs(circuit.triggers[signal]), key=rank, reverse=True)
 
@@ -158,6 +192,9 @@ class Construction:
     def _add(self, stage: int, nodes: int) -> None:
         for signal in signals(stage, nodes):
             self.circuit.triggers.setdefault(signal, ())
+
+    def _router(self, runs: Runs, lane: int) -> Router:
+        return Router(self.circuit, runs, lane, self._layout, self._random, self._outline.spreads_sends)
 
     def _learner(self, signal: Signal, threats: Threats) -> Learner:
         return Learner(self.circuit, signal, threats, self._layout, self._random)
@@ -206,7 +243,7 @@ class Construction:
 
     def _detour(self, stage: int, runs: Runs, lane: int, threats: Threats) -> Detour:
         """The cheapest that lets one more node act in this lane, perhaps once some stalls are cured."""
-        router = Router(self.circuit, runs, lane, self._layout, self._random)
+        router = self._router(runs, lane)
         stuck = (signal for signal in self.circuit.holders(stage) if runs.waiting(signal) >> lane & 1)
         excused = self._doubts[0].curable if stage == DONE else 0
         if not (detours := [*filter(None, (router.detour(signal, threats, excused) for signal in stuck))]):

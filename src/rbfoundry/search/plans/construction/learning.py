@@ -8,9 +8,9 @@ from operator import and_, or_
 from random import Random
 
 from rbfoundry.core.protocol import MAX_TESTS, Test, ranks
-from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.plans.construction.circuit import Circuit, Inbox, Signal, Trigger, holding
 from rbfoundry.search.plans.construction.runs import Threats
+from rbfoundry.search.plans.layout import Layout
 
 
 class Learner:
@@ -25,10 +25,16 @@ class Learner:
             one for one in circuit.triggers if linked >> one.node & 1 and circuit.root(one) != signal
         ]
         self._every, self._shunned = threats.truthful[signal.node], 0
+        self._unsafe, self._heard = 0, [0] * len(self._offered)  # lanes, for as long as no more is heard
 
     def learn(self, inbox: Inbox, wanted: int, most: float) -> bool:
         """Adds triggers for the `wanted` lanes that can safely have one. Returns whether there were any."""
         threats, added = self._threats, 0
+        heard_before, self._heard = self._heard, [inbox[one.type][one.node] for one in self._offered]
+        for before, now in zip(heard_before, self._heard, strict=True):
+            if before is not now:
+                self._unsafe ^= self._unsafe & (before ^ now)
+        wanted ^= wanted & self._unsafe
         arrived = {one: lanes for one in self._offered if (lanes := inbox[one.type][one.node] & wanted)}
         wanted = reduce(or_, arrived.values(), 0)
         while wanted and added < most:
@@ -42,7 +48,8 @@ class Learner:
                         possible = fewer
                     else:
                         unsent.append(arrived[one])
-                wanted &= reduce(or_, unsent, 0)
+                left = wanted & reduce(or_, unsent, 0)
+                self._unsafe, wanted = self._unsafe | lane | wanted ^ left, left
             else:
                 self._shunned = 0 if possible & threats.shunned else threats.shunned
                 ways = [(holding([way], inbox, wanted), way) for way in self._generalised(heard)]

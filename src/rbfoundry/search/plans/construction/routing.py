@@ -1,21 +1,23 @@
 """Finds paths that bring a node further signals, until no threat can send it all that it hears."""
 
 import heapq
+import math
 from collections.abc import Iterator
 from random import Random
 from typing import NamedTuple
 
 from rbfoundry.core.protocol import ranks
-from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.plans.construction.circuit import Circuit, Signal
 from rbfoundry.search.plans.construction.runs import Runs, Threats
 from rbfoundry.search.plans.construction.tables import nodes_in
+from rbfoundry.search.plans.layout import Layout
 
 _VOICE = (
     0.5  # more for a forwarder at a node that has another voice in its stage, since one liar then forges both
 )
+_BURDEN = 0.7  # more for each forwarder that its node has already, if sends are spread
 _NOISE = 0.2
-_THREATS_TRIED = 5
+_THREATS_TRIED = 30
 
 
 class Path(NamedTuple):
@@ -37,29 +39,36 @@ def random_lane(lanes: int, random: Random) -> int:
 class Router:
     """For one lane of some runs."""
 
-    def __init__(self, circuit: Circuit, runs: Runs, lane: int, layout: Layout, random: Random) -> None:
+    def __init__(
+        self, circuit: Circuit, runs: Runs, lane: int, layout: Layout, random: Random, spreads_sends: bool
+    ) -> None:
+        self._burden = _BURDEN * spreads_sends
         self._circuit, self._random, table = circuit, random, runs.table
-        self._sent = [one for one in circuit.triggers if runs.sent[one.type][one.node] >> lane & 1]
+        self.sent, self._delays = runs.times(circuit, lane), layout.ticks
         alive = nodes_in(lane, table.alive)
         self._links = [
             linked & alive & ~sum((lanes >> lane & 1) << other for other, lanes in cut.items())
             for linked, cut in zip(layout.linked, table.cut, strict=True)
         ]
 
-    def detour(self, signal: Signal, threats: Threats, excused: int) -> Detour | None:
-        """None if some threat has a liar on every path from the signals that it cannot send itself."""
+    def detour(self, signal: Signal, threats: Threats, excused: int, by: float = math.inf) -> Detour | None:
+        """None if some threat has a liar on every path from the signals that it cannot send itself.
+
+        Only what reaches the node `by` this time counts.
+        """
         node, circuit, random = signal.node, self._circuit, self._random
         possible, total, paths = threats.truthful[node], 0.0, []
-        for other in self._sent:
-            if self._links[node] >> other.node & 1:
+        for other, time in self.sent.items():
+            if self._links[node] >> other.node & 1 and time + self._delays[other.node][node] <= by:
                 possible &= threats.may(other)
         costs = [1 + _NOISE * random.random() for _ in self._links]
         for other in circuit.triggers:
             costs[other.node] += _VOICE * (circuit.root(other).type == signal.type)
+            costs[other.node] += self._burden * (other in circuit.sources)
         while harm := threats.harm(possible) & ~excused:
             options = []
             for threat in {random_lane(harm & threats.barred or harm, random) for _ in range(_THREATS_TRIED)}:
-                for cost, path in self._paths(node, threats, threat, costs):
+                for cost, path in self._paths(node, threats, threat, costs, by):
                     may = threats.may(path.source)
                     for step in path.through:
                         may |= threats.table.lying[step]
@@ -74,16 +83,26 @@ class Router:
         return Detour(total, paths, threats.harm(possible))
 
     def _paths(
-        self, node: int, threats: Threats, threat: int, costs: list[float]
+        self, node: int, threats: Threats, threat: int, costs: list[float], by: float
     ) -> Iterator[tuple[float, Path]]:
-        """By Dijkstra's method, the cheapest from each signal that the threat cannot send, past no liar."""
+        """By Dijkstra's method, one from each signal that the threat cannot send, past no liar.
+
+        It is the cheapest, or the quickest if it must arrive `by` some time.
+        """
         seen, lane = nodes_in(threat, threats.table.lying) | 1 << node, 1 << threat
-        waiting = [(0.0, other, tuple[int, ...]()) for other in ranks(self._links[node])]
+        delays, haste = self._delays, by < math.inf
+        waiting = [
+            (haste * delays[one][node], 0.0, one, tuple[int, ...]()) for one in ranks(self._links[node])
+        ]
+        heapq.heapify(waiting)
         while waiting:
-            cost, end, through = heapq.heappop(waiting)
+            delay, cost, end, through = heapq.heappop(waiting)
             if not seen >> end & 1:
                 seen |= 1 << end
-                sources = (one for one in self._sent if through and one.node == end)
-                yield from ((cost, Path(one, through)) for one in sources if not threats.may(one) & lane)
+                timely = (one for one, time in self.sent.items() if one.node == end and time + delay <= by)
+                yield from (
+                    (cost, Path(one, through)) for one in timely if through and not threats.may(one) & lane
+                )
                 for other in ranks(self._links[end] & ~seen):
-                    heapq.heappush(waiting, (cost + costs[end], other, (end, *through)))
+                    further = delay + haste * delays[other][end], cost + costs[end], other, (end, *through)
+                    heapq.heappush(waiting, further)

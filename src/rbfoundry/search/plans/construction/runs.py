@@ -5,7 +5,6 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 
 from rbfoundry.core.protocol import MAX_TYPES, ranks
-from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.plans.construction.circuit import (
     BROADCAST,
     VOTE,
@@ -17,6 +16,7 @@ from rbfoundry.search.plans.construction.circuit import (
     listening,
 )
 from rbfoundry.search.plans.construction.tables import Table
+from rbfoundry.search.plans.layout import Layout
 
 Seeds = Mapping[Signal, int]
 """The lanes in which some signals are sent from the start."""
@@ -30,6 +30,7 @@ class Runs:
 
     def __init__(self, table: Table, seeds: Seeds) -> None:
         self.table, self.seeds = table, seeds
+        self._up = [{other: table.every ^ lanes for other, lanes in cut.items()} for cut in table.cut]
         self.reset()
 
     def reset(self) -> None:
@@ -62,12 +63,18 @@ class Runs:
                     news = [some | bit for some in news]
 
     def inbox(self, node: int) -> Inbox:
-        if not (cut := self.table.cut[node]):
+        if not (up := self._up[node]):
             return self.sent
         return [
-            [lanes and lanes & ~cut.get(other, 0) for other, lanes in enumerate(row)] if any(row) else row
+            [lanes & up[other] if other in up else lanes for other, lanes in enumerate(row)]
+            if any(row)
+            else row
             for row in self.sent
         ]
+
+    def times(self, circuit: Circuit, lane: int) -> dict[Signal, int]:
+        """When each signal is sent in this lane, if it is. Without delays, that is always 0."""
+        return {one: 0 for one in circuit.triggers if self.sent[one.type][one.node] >> lane & 1}
 
     def waiting(self, signal: Signal) -> int:
         """The lanes in which its node is correct, and has not sent it."""
@@ -90,6 +97,7 @@ class Race(Runs):
     def reset(self) -> None:
         n = self._layout.n
         self.sent = [[0] * n for _ in range(MAX_TYPES)]
+        self._sendings: list[tuple[Signal, int, int]] = []
         self._inboxes = [[[0] * n for _ in range(MAX_TYPES)] for _ in range(n)]
 
     def spread(self, circuit: Circuit) -> None:
@@ -98,6 +106,9 @@ class Race(Runs):
 
     def inbox(self, node: int) -> Inbox:
         return self._inboxes[node]
+
+    def times(self, circuit: Circuit, lane: int) -> dict[Signal, int]:
+        return {signal: now for signal, now, lanes in self._sendings if lanes >> lane & 1}
 
     def causes(self, circuit: Circuit) -> dict[Signal, tuple[Inbox, int]]:
         """For each signal: in each lane, what its node had heard when it was sent; and those lanes."""
@@ -119,6 +130,7 @@ class Race(Runs):
 
         def send(now: int, signal: Signal, lanes: int) -> None:
             self.sent[signal.type][signal.node] |= lanes
+            self._sendings.append((signal, now, lanes))
             for other in ranks(hearers.get(signal, 0)):
                 if (arrival := (now + delays[signal.node][other], other))[0] <= limit:
                     if arrival not in mail:

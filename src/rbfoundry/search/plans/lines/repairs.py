@@ -5,15 +5,16 @@ from collections.abc import Sequence
 from functools import cached_property
 from typing import NamedTuple
 
+from rbfoundry.search.nodes.net import Net
 from rbfoundry.search.plans.ground import Ground
 from rbfoundry.search.plans.lines.committee import CommitteeLine
 from rbfoundry.search.plans.lines.line import Line, Steps
-from rbfoundry.search.plans.lines.walk import WalkLine
+from rbfoundry.search.plans.lines.nets import placed_net
 from rbfoundry.search.plans.lines.wiring import WiringLine
 from rbfoundry.search.plans.shapes.faults import shelf_name
 from rbfoundry.search.plans.shapes.library import Library
 from rbfoundry.search.plans.shapes.placing import Kin, Placed, Placer
-from rbfoundry.search.plans.shapes.shape import CommitteeRules, Lesson, Note, Shape, WiringRules
+from rbfoundry.search.plans.shapes.shape import CommitteeRules, Lesson, NetRules, Note, Shape, WiringRules
 
 _LESSONS = 8  # in one note
 _FAILURE, _WORST_FAILURE = (
@@ -42,6 +43,11 @@ class Repairs:
         """The share of the repairs that ended with flaws. It is 1 until there has been one."""
         return sum(not one.is_right for one in self._made) / self.count if self._made else 1
 
+    @property
+    def forecast(self) -> float | None:
+        """Of the first shape, once that has been repaired."""
+        return self._made[0].placed.forecast if self._made else None
+
     @cached_property
     def _next(self) -> Placed | None:
         return next(self._waiting, None)
@@ -50,21 +56,26 @@ class Repairs:
         """From 0 to 1, by how the next shape's forecast compares with the first's and with the best price."""
         if not self._next:
             return 0
-        price = max(price, self._made[0].placed.forecast if self._made else 0)
+        price = max(price, self.forecast or 0)
         return math.exp(-max(self._next.forecast / price - 1, 0) / self._ground.tactics.shape_tolerance)
+
+    def take_net(self) -> tuple[Net, Placed] | None:
+        """The next shape, if it is a net. That is a whole plan, and needs no repair."""
+        if not (placed := self._next) or not isinstance(rules := placed.shape.rules, NetRules):
+            return None
+        del self._next
+        return placed_net(rules, placed.places), placed
 
     def next_line(self) -> Steps[Line | None]:
         """None if the next shape cannot be a start here."""
         if not (placed := self._next):
             return None
         ground, shape, places = self._ground, placed.shape, placed.places
-        line: Line | None
+        line: Line | None = None
         if isinstance(shape.rules, WiringRules):
             line = yield from WiringLine.placed(ground, shape, shape.rules, places)
         elif isinstance(shape.rules, CommitteeRules):
             line = yield from CommitteeLine.placed(ground, shape, shape.rules, places)
-        else:
-            line = WalkLine.placed(ground, shape.rules, places)
         if line:
             line.parent = placed.entry.digest
         return line
@@ -76,7 +87,7 @@ class Repairs:
             self._made.append(_Repair(self._next, energy, is_right))
             del self._next
 
-    def note(self, shape: Shape | None, parent: bytes, price: float, steps: int) -> bytes:
+    def note(self, shape: Shape | None, parent: bytes, price: float) -> bytes:
         """For a plan of this price. It has no shape of its own if its parent's fitted, and was as cheap."""
         lessons = []
         for placed, energy, is_right in self._made[:_LESSONS]:
@@ -87,4 +98,4 @@ class Repairs:
             one.entry.digest == parent and one.fits and price >= round(one.price) for one, _, _ in self._made
         ):
             shape = None
-        return Note(shelf_name(self._ground.problem), shape, parent, tuple(lessons), steps).to_bytes()
+        return Note(shelf_name(self._ground.problem), shape, parent, tuple(lessons)).to_bytes()

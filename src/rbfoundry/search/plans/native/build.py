@@ -10,7 +10,7 @@ WALK = HERE.parents[1] / "nodes" / "native"  # for the headers that they share
 POPCOUNT = ["-mpopcnt"] if platform.machine() == "x86_64" else []
 
 ffibuilder = FFI()
-HEADERS = WALK / "silences.h", HERE / "network.h", HERE / "annealer.h", HERE / "placer.h"
+HEADERS = HERE / "silences.h", HERE / "network.h", HERE / "annealer.h", HERE / "placer.h"
 ffibuilder.cdef("".join(map(Path.read_text, HEADERS)))
 ffibuilder.set_source(
     "rbfoundry.search.plans._native",

@@ -2,7 +2,7 @@
 
 enum {
     MOST_WEIGHTS = 20, /* first weights, beyond which a weight grows no faster */
-    BLOCKS = 6,
+    BLOCKS = 12,
     EVICTION_DRAWS = 8
 };
 enum { SIGNAL_SIZE = 6, AUDITS = 8 }; /* in steps of a rule; and the most after one edit */

@@ -110,19 +110,19 @@ WIDE static void replay(const Block *block, const Circuit *circuit, const Wiring
     *broken = starved & witnessed;
 }
 
-static inline void time_rule(const Rule *rule, const Times *arrivals, Times *result) {
-    Times value[MOST_STEPS + 2];
+/* Returns one of the `value`s. Without AVX-512, a copy of it would be made in parts that stall its reader. */
+static inline const Times *time_rule(const Rule *rule, const Times *arrivals, Times *value) {
     EACH_TIME (lane)
         value[0].at[lane] = NEVER, value[1].at[lane] = 0;
-    for (int i = 0; i < rule->steps; i++) {
-        Step step = rule->step[i];
-        Times time;
-        EACH_TIME (lane)
-            time.at[lane] = sooner(value[step.low].at[lane],
-                                   later(arrivals[step.input].at[lane], value[step.high].at[lane]));
-        value[i + 2] = time;
-    }
-    *result = value[rule->root];
+    for (int i = 0; i < rule->steps; i++)
+        for (size_t part = 0; part < sizeof(Times) / sizeof(SomeTimes); part++) {
+            SomeTimes low = value[rule->step[i].low].parts[part],
+                      high = value[rule->step[i].high].parts[part];
+            SomeTimes input = arrivals[rule->step[i].input].parts[part],
+                      both = high ^ ((high ^ input) & (input > high));
+            value[i + 2].parts[part] = low ^ ((low ^ both) & (both < low));
+        }
+    return &value[rule->root];
 }
 
 /* When the `timed` signals are sent, which must include all that are heard. Also when each node delivers, or
@@ -131,7 +131,7 @@ WIDE static void time_circuit(const Clocks *clocks, const Circuit *circuit, cons
                               Times *restrict fired, Times *restrict delivered) {
     const Network *network = circuit->network;
     Slots sent = timed & ~BROADCAST;
-    Times arrivals[SLOTS], unique, now;
+    Times arrivals[SLOTS], values[2][MOST_STEPS + 2];
     EACH (slot, sent | BROADCAST)
         EACH_TIME (lane)
             fired[slot].at[lane] = slot ? NEVER : 0;
@@ -143,20 +143,18 @@ WIDE static void time_circuit(const Clocks *clocks, const Circuit *circuit, cons
             EACH (slot, wiring->heard[node])
                 arrive(clocks, node, slot / KINDS, fired + slot, network->delay[node][slot / KINDS],
                        arrivals + slot);
-            time_rule(rule_at(circuit, KINDS * node + UNIQUE), arrivals, &unique);
+            const Times *unique = time_rule(rule_at(circuit, KINDS * node + UNIQUE), arrivals, values[0]);
             int16_t change = 0;
             Times changes = {0};
             EACH (slot, sent & own(node)) {
-                now = unique;
-                if (slot % KINDS != UNIQUE) time_rule(rule_at(circuit, slot), arrivals, &now);
-                if (slot % KINDS < UNIQUE)
-                    EACH_TIME (lane)
-                        now.at[lane] = sooner(now.at[lane], unique.at[lane]);
+                int kind = slot % KINDS;
+                const Times *now =
+                    kind == UNIQUE ? unique : time_rule(rule_at(circuit, slot), arrivals, values[1]);
+                const Times *relay = kind < UNIQUE ? unique : now, *silent = &clocks->silent[node];
                 EACH_TIME (lane) {
-                    now.at[lane] = later(now.at[lane], clocks->silent[node].at[lane]);
-                    changes.at[lane] |= now.at[lane] ^ fired[slot].at[lane];
+                    int16_t time = later(sooner(now->at[lane], relay->at[lane]), silent->at[lane]);
+                    changes.at[lane] |= time ^ fired[slot].at[lane], fired[slot].at[lane] = time;
                 }
-                fired[slot] = now;
             }
             EACH_TIME (lane)
                 change |= changes.at[lane];
@@ -166,9 +164,9 @@ WIDE static void time_circuit(const Clocks *clocks, const Circuit *circuit, cons
         EACH (slot, wiring->heard[node])
             arrive(clocks, node, slot / KINDS, fired + slot, network->delay[node][slot / KINDS],
                    arrivals + slot);
-        time_rule(rule_at(circuit, KINDS * node + FINAL), arrivals, &now);
+        const Times *now = time_rule(rule_at(circuit, KINDS * node + FINAL), arrivals, values[0]);
+        int16_t counts = node || !network->sure_of_itself ? -1 : 0;
         EACH_TIME (lane)
-            now.at[lane] = clocks->silent[node].at[lane] ? 0 : now.at[lane];
-        delivered[node] = node || !network->sure_of_itself ? now : (Times){0};
+            delivered[node].at[lane] = now->at[lane] & counts & -!clocks->silent[node].at[lane];
     }
 }

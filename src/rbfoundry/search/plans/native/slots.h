@@ -47,9 +47,10 @@ static inline unsigned owners(Slots slots) {
     return packed(slots | slots >> 1, FIRST_SLOTS);
 }
 
-enum { WORDS = 8 };
+enum { WORDS = 4 }; /* 8 gains nothing with AVX-512, and without it the search takes twice as long. */
 
 #include "lanes.h"
+#include "times.h"
 
 /* What a wiring costs, by the signals that each node has `heard`. */
 

@@ -21,13 +21,21 @@ from rbfoundry.search.plans.shapes.faults import distance, shelf_name
 from rbfoundry.search.plans.shapes.library import Entry, Library
 from rbfoundry.search.plans.shapes.outlines import OUTLINE, SLOWNESS_STEPS, outline_of
 from rbfoundry.search.plans.shapes.ranker import MESSAGE_FEATURES, MISFITS, NODE_FEATURES
-from rbfoundry.search.plans.shapes.shape import ENGINES, CommitteeRules, Shape, packed, unpacked_shape
+from rbfoundry.search.plans.shapes.shape import (
+    ENGINES,
+    CommitteeRules,
+    NetRules,
+    Shape,
+    packed,
+    unpacked_shape,
+)
 
 GONE: int = lib.GONE
 _PLACING = np.dtype(
     [("shape", "i4"), ("misfits", "i4", len(MISFITS)), ("forecast", "f4"), ("place", "u1", 16)]
 )
 _ENDS = np.cumsum([len(MESSAGE_FEATURES), len(NODE_FEATURES), len(MISFITS)])
+_NETS = ENGINES.index(NetRules)  # which cannot be repaired, and so must fit as they are
 _MOST_DISTANCE, _MOST_SHELVES = 3.5, 4
 _LOSSES = 5  # the first features of a message, which say that it is lost
 _MOST_BARREN = 3  # tournaments in a row that give nothing new
@@ -94,7 +102,9 @@ class Placer:
         kin = waiting[len(waiting) - len(self._kin) :].copy()
         for placing, (_, places) in zip(kin, self._kin, strict=True):
             placing["place"][: len(places)] = places
-        waiting = np.concatenate([kin, self._round(waiting[is_apt | (self._distances == 0)], 0)])
+        is_whole = (self._outlines["n"] == self._ground.layout.n) & (self._distances == 0)
+        is_apt = np.where(self._outlines["engine"] == _NETS, is_whole, is_apt | (self._distances == 0))
+        waiting = np.concatenate([kin, self._round(waiting[is_apt], 0)])
         is_scattered = any(
             ours & ~site for ours, site in zip(self._ground.layout.fellows, self._mates, strict=True)
         )
@@ -106,7 +116,8 @@ class Placer:
                 best = self._round(best[:kept], edits)
                 best = best[np.sort(np.unique(best["shape"], return_index=True)[1])]
             for placed in map(self._placed, best):
-                if all(abs(placed.traffic - other).sum() > tactics.likeness for other in seen):
+                is_usable = placed.fits or placed.shape.engine != _NETS
+                if is_usable and all(abs(placed.traffic - other).sum() > tactics.likeness for other in seen):
                     seen.append(placed.traffic)
                     barren = 0
                     yield placed

@@ -80,7 +80,7 @@ class Note(Struct, frozen=True, array_like=True):
     shape: Shape | None
     parent: bytes
     lessons: tuple[Lesson, ...]
-    steps: Annotated[int, Meta(ge=0)] = 0  # that its search took to come within 5% of the plan's price
+    races: tuple[Annotated[float, Meta(ge=-20, le=20)], ...] = ()  # that its worker has run: worker/races.py
 
     def __post_init__(self) -> None:
         """A net's gates are read only when it is placed, where bad ones would stop every such search."""

@@ -4,7 +4,7 @@
    be a million cases, so counts are worked out on the few that mattered lately. A scan of them all then
    confirms the counts, or adds one to those few. */
 
-enum { RECENT_BLOCKS = 2, MOST_OWED_BLOCKS = 100 };
+enum { RECENT_BLOCKS = 4, MOST_OWED_BLOCKS = 200 };
 
 /* For each node, the lanes of a block in which it is at rest, and those in which it may deliver. */
 typedef struct {

@@ -1,0 +1,1 @@
+"""The commands for requests that the engineer does not wait for."""

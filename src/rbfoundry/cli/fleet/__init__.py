@@ -1,0 +1,1 @@
+"""The subcommands of `rbfoundry fleet`, and what they share."""

@@ -1,0 +1,101 @@
+"""What each peer's first answer to this process showed, until this member has it too.
+
+A lost folder may have counted towards any of it, and a peer may still rely on that. So the loss is a fault
+until every peer has answered, and the member has caught up with each answer.
+"""
+
+from typing import NamedTuple
+
+from rbfoundry.controller.streams import pairs
+from rbfoundry.controller.streams.context import Context
+from rbfoundry.controller.streams.peers import Link, Peer
+from rbfoundry.controller.streams.state import Row
+
+
+class _Shown(NamedTuple):
+    """It outlives the row of a stream that is forgotten and then shown again."""
+
+    stream: bytes
+    urgent: bool
+    epoch: int
+    slots: int  # with the open ones that a lost folder may have delivered
+    stable: int  # The peer hands no votes back below this.
+
+
+class Witnesses:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self.heard: dict[Peer, None] = {}  # the peers that have answered this process
+        self.ahead: set[Peer] = set()  # of those, the ones that it has not caught up with
+        self.is_waived = False  # on the operator's word
+        self._shown: dict[Peer, list[_Shown]] = {}
+
+    def on_answered(self, link: Link) -> None:
+        """A later answer replaces one that is still awaited, since the peer may have lost its folder too."""
+        context, peer = self._context, link.peer
+        if peer in self._shown or peer not in self.heard:
+            rows = (row for each in context.streams.values() if context.takes_in(each) for row in each.rows)
+            self._shown[peer] = [
+                self._show(link, row) for row in rows if peer in row.said or row in link.voted
+            ]
+            self.heard[peer] = None
+            self.ahead.add(peer)
+
+    def _show(self, link: Link, row: Row) -> _Shown:
+        """Without liars a lost folder may have been a quorum alone, or have delivered in an open slot."""
+        stream, count, said = row.stream, row.count_of(link.peer), row.said.get(link.peer)
+        epoch, stable = self._context.epochs[stream.epoch], said.stable if said else 0
+        if not epoch.has_liars:
+            stable = min(stable, count)
+            if epoch.uniform:
+                count = max(count, link.voted.get(row, 0))
+        return _Shown(stream.id, row.urgent, stream.epoch, count, stable)
+
+    def forget(self) -> None:
+        self.heard, self.ahead, self._shown = {}, set(), {}
+
+    def advance(self) -> None:
+        for peer, shown in list(self._shown.items()):
+            while shown and not self._lacks(shown[-1], is_final=True):
+                shown.pop()
+            if any(map(self._lacks, reversed(shown))) != (peer in self.ahead):
+                self.ahead ^= {peer}
+                self._context.must_review = True
+            if not shown:
+                del self._shown[peer]
+
+    def _lacks(self, shown: _Shown, is_final: bool = False) -> bool:
+        """Among liars a count is awaited only as far as it is sure, which later answers may raise."""
+        context, count = self._context, shown.slots
+        row = context.row(shown.stream, shown.urgent)
+        if shown.epoch >= context.folder.closed and shown.stable > (row.at.stable if row else 0):
+            return True
+        if not is_final and (context.epochs[shown.epoch].has_liars or context.entered.has_liars):
+            count = min(count, context.sure_count(row, counts_absent=True)) if row else 0
+        return count > (row.at.count if row else 0)
+
+    def open_slots(self) -> set[str]:
+        """The origins of the awaited slots that no peer has passed."""
+        peers = self.ahead if self._context.folder.blank else self.ahead & self.blamed()
+        shown = (each for peer in peers for each in self._shown[peer])
+        rows = ((self._context.row(each.stream, each.urgent), each.slots) for each in shown)
+        return {
+            row.lane.name for row, count in rows if row and count > max(self._context.counts(row).values())
+        }
+
+    def doubted(self) -> set[Peer]:
+        """Those that may have what it lacks. In a pair, that includes a replaced key's batches."""
+        return set(self.heard) if self.heard and pairs.must_retire(self._context) else self.ahead
+
+    def blamed(self) -> set[Peer]:
+        """Health shows these, lest an image show all members as `up`. An absent one prevents that too."""
+        now, doubted = self._context.entered, self.doubted()
+        return doubted if doubted and now.mask(self._context.connected()) == now.everyone else set()
+
+    def awaited(self) -> list[Peer]:
+        if self.is_waived:
+            return []
+        context = self._context
+        seated = (peer for peer in context.peers.values() if peer.is_seated and peer.name != context.me.name)
+        unsure = self.doubted() | {peer for peer in self._shown if not peer.answered}
+        return [peer for peer in seated if peer not in self.heard or peer in unsure]

@@ -1,0 +1,91 @@
+"""Damage under a running replica is met without anybody reading the data."""
+
+import asyncio
+import os
+from functools import partial
+
+import pytest
+
+from rbfoundry.ledger.disk import DiskUnusable
+from rbfoundry.replica import scrubber
+from testbed.ledger.rig import ALL, read
+from tests.ledger.replicas import PATIENCE, fill, leader_of, rig, start_settled, trial, until
+
+__all__ = ["rig"]
+
+
+def flip_a_bit(file) -> None:
+    with file.open("r+b") as opened:
+        middle = file.stat().st_size // 2
+        os.pwrite(opened.fileno(), bytes([os.pread(opened.fileno(), 1, middle)[0] ^ 16]), middle)
+
+
+@pytest.mark.parametrize("name", ["000007.sst", "MANIFEST-000005"])
+@pytest.mark.parametrize("damage", [flip_a_bit, lambda file: os.truncate(file, 2500)])
+async def test_a_byte_that_changes_is_damage(tmp_path, monkeypatch, name, damage):
+    monkeypatch.setattr(scrubber, "PIECE_BYTES", 1000)
+    (tmp_path / name).write_bytes(bytes(3500))
+    await (one_pass := partial(scrubber.Scrubber().one_pass, tmp_path))()
+    damage(tmp_path / name)
+    with pytest.raises(DiskUnusable, match=name):
+        await one_pass()
+
+
+async def test_files_may_come_grow_and_go(tmp_path):
+    for name in "000007.sst", "MANIFEST-000005", "LOG":
+        (tmp_path / name).write_bytes(b"first")
+    await (one_pass := partial(scrubber.Scrubber().one_pass, tmp_path))()
+    during = asyncio.create_task(one_pass())
+    await asyncio.sleep(0)
+    (tmp_path / "000007.sst").rename(tmp_path / "000008.sst")
+    (tmp_path / "LOG").write_bytes(b"other")
+    with (tmp_path / "MANIFEST-000005").open("ab") as manifest:
+        manifest.write(b", and then much more")
+    await during, await one_pass()
+    flip_a_bit(tmp_path / "MANIFEST-000005")
+    with pytest.raises(DiskUnusable):
+        await one_pass()
+
+
+def mark_what_is_read() -> None:
+    one_pass = scrubber.Scrubber.one_pass
+
+    async def marking(self, folder):
+        await one_pass(self, folder)
+        for file, so_far in self._sums.items():
+            if so_far.size > 50_000:
+                (folder.parent / f"read-{file.name}").touch()
+
+    scrubber.Scrubber.one_pass = marking
+
+
+@trial
+async def test_a_leader_and_a_follower_whose_tables_rot_unread_are_filled_again(rig, client):
+    await start_settled(rig, client, *ALL, prepare=mark_what_is_read)
+    saved = await fill(client, "saved", 1, size=100_000)
+    leader = await leader_of(client)
+    folders = [rig.folders[leader - 1], rig.folders[leader % 5]]
+    await until(client, lambda _: all(any(folder.glob("read-*.sst")) for folder in folders))
+    for folder in folders:
+        flip_a_bit(max(folder.glob("state-*/*.sst"), key=lambda file: file.stat().st_size))
+    await until(client, lambda _: all(any(folder.glob("set-aside-*/reason.txt")) for folder in folders))
+    assert await client.settle(PATIENCE)
+    rig.kill(*[number for number in ALL if rig.folders[number - 1] not in folders][:2])
+    assert await read(client, saved) == saved
+
+
+@pytest.mark.parametrize(
+    ("files", "damage"), [("state-*/*.sst", os.unlink), ("meta", flip_a_bit), ("log-*", flip_a_bit)]
+)
+def test_a_lost_table_file_and_a_rotten_meta_or_log_are_met_too(rig, files, damage):
+    async def body(rig, client):
+        await start_settled(rig, client, *ALL, prepare=mark_what_is_read)
+        saved = await fill(client, "saved", 1, size=100_000)
+        folder = rig.folders[await leader_of(client) % 5]
+        await until(client, lambda _: any(folder.glob("read-*.sst")))
+        damage(max(folder.glob(files), key=lambda file: file.stat().st_size))
+        await until(client, lambda _: any(folder.glob("set-aside-*/reason.txt")))
+        assert await client.settle(PATIENCE)
+        assert await read(client, saved) == saved
+
+    trial(body)(rig)
