@@ -135,11 +135,29 @@ def test_a_link_that_is_listed_twice_is_refused_in_a_new_file_but_not_in_a_store
         [link("a", "b", absent=True), link("a1", "b1")],
         [link("a1", "b"), link("b1", "a", 90, 300)],
         [link("a1", "b", 90, 300), link("b1", "a"), link("a1", "b1", 90, 300)],
-        [*SPANS, link("a", "c", via=["b"]), link("c", "a", via=["b"])],
+        [*SPANS, link("a", "c", delay=10, via=["b"]), link("c", "a", delay=10, via=["b"])],
     ],
 )
 def test_an_exception_a_removal_and_a_plain_repeat_are_taken(entries):
     require_unambiguous(network(SIZES, *entries))
+
+
+@pytest.mark.parametrize(
+    ("spans", "via", "least"),
+    [
+        ([link("a", "b", delay=7), link("b", "d", delay=4)], ["b"], 10),
+        ([link("a", "b"), link("b", "c"), link("c", "d", delay=30)], ["b", "c"], 38),
+        ([link("a", "b1", delay=50), link("a", "b2", delay=3), link("b", "d")], ["b"], 7),
+    ],
+)
+def test_a_route_that_is_quicker_than_its_spans_is_refused_in_a_new_file(spans, via, least):
+    def with_route(delay):
+        return network({"a": 1, "b": 2, "c": 1, "d": 1}, *spans, link("a", "d", delay=delay, via=via))
+
+    require_unambiguous(with_route(least))
+    with pytest.raises(InputError, match=rf"between a and d.* quicker than its spans .* at least {least},"):
+        require_unambiguous(with_route(least - 1))
+    assert parse_network(with_route(least - 1)).n == 5
 
 
 def test_bad_cut_terms():
@@ -185,7 +203,8 @@ def test_one_sentence_says_which_links_stay_up(faults, words):
 
 def test_an_exception_to_a_route_must_say_which_way_it_goes():
     def with_a_slower_node(**way):
-        return network(SIZES, *SPANS, link("a", "c", via=["b"]), link("a1", "c", delay=30, **way))
+        route = link("a", "c", delay=10, via=["b"])
+        return network(SIZES, *SPANS, route, link("a1", "c", delay=30, **way))
 
     with pytest.raises(InputError, match=r"entry 4 .* takes pairs from the route of entry 3 .*via = \[\]"):
         require_unambiguous(with_a_slower_node())

@@ -223,7 +223,7 @@ def test_rents_that_differ_little_do_not_stall_the_solver():
         {"A": ["a1"], "B": ["b1"], "C": ["c1", "c2"], "D": ["d1", "d2"]}, [one.entry for one in links]
     )
     links += [Link(tuple(ends), (), 5, *figures, Decimal(rent)) for ends, *figures, rent in offers]
-    links += [Link(("C", "D"), (), 5, 9, 2, Decimal(1207))]
+    links += [Link(("C", "D"), (), 5, 6, 2, Decimal(1207))]
     links += [Link((one, other), (via,), 9, 9, 1, Decimal(50)) for one, via, other in ("ABC", "BCD")]
     design = Design("g", text, ("crash:1,uniform",), 10, links=tuple(links))
     goods = pruning.links_to_buy(design)

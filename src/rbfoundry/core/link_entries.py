@@ -76,13 +76,7 @@ def dependencies(listed: Sequence[Standing]) -> tuple[tuple[Span, ...], dict[str
 
     Where several spans join two sites, the file does not say which one a route takes, so it depends on all.
     """
-    last = {frozenset(entry.ends): entry for entry, _, _ in listed}
-    spans = [
-        (entry, owned)
-        for entry, named, owned in listed
-        if entry.is_span
-        if owned or (not named and last[frozenset(entry.ends)] is entry)
-    ]
+    spans = _spans(listed)
     joined = {frozenset(entry.sites) for entry, _ in spans}
     carried: dict[frozenset[str], Pairs] = defaultdict(int)
     transits: dict[str, Pairs] = defaultdict(int)
@@ -100,6 +94,38 @@ def dependencies(listed: Sequence[Standing]) -> tuple[tuple[Span, ...], dict[str
         Span(entry.way, entry.circuits, owned | carried[frozenset(entry.sites)]) for entry, owned in spans
     )
     return tuple(found), dict(transits)
+
+
+def _spans(listed: Sequence[Standing]) -> list[tuple[Entry, Pairs]]:
+    """The spans that no later entry has replaced, each with the pairs that it links."""
+    last = {frozenset(entry.ends): entry for entry, _, _ in listed}
+    return [
+        (entry, owned)
+        for entry, named, owned in listed
+        if entry.is_span
+        if owned or (not named and last[frozenset(entry.ends)] is entry)
+    ]
+
+
+def require_no_shortcut(listed: Sequence[Standing]) -> None:
+    """Raises InputError if a route is quicker than its spans together.
+
+    Each span's delay was rounded up, so a route may be 1 ms quicker for each span after its first. Where
+    several spans join two sites, it may take the quickest.
+    """
+    delays: dict[frozenset[str], list[int]] = defaultdict(list)
+    for span, _ in _spans(listed):
+        if span.link:
+            delays[frozenset(span.sites)].append(span.link.delay)
+    for route, _, owned in listed:
+        if not (route.via and route.link and owned):
+            continue
+        hops = [min(delays[frozenset(hop)]) for hop in pairwise(route.sites)]
+        if route.link.delay < (least := sum(hops) - len(route.via)):
+            raise InputError(
+                f"{route.place}: the route takes {route.link.delay} ms, which is quicker than its spans "
+                f"({' + '.join(map(str, hops))} ms): expected a delay of at least {least}, or quicker spans"
+            )
 
 
 def require_no_clash(listed: Sequence[Standing]) -> None:

@@ -17,6 +17,7 @@ from rbfoundry.core.link_entries import (
     dependencies,
     doubt_about_spans,
     require_no_clash,
+    require_no_shortcut,
     standings,
 )
 from rbfoundry.core.network import MAX_NETWORK_NODES, TO_ONESELF, Link, Network
@@ -54,11 +55,13 @@ def read_network(path: Path | str) -> str:
 
 
 def require_unambiguous(text: str) -> None:
-    """The test of a file that a user gives. Raises InputError, also if it lists a link twice.
+    """The test of a file that a user gives. Raises InputError, also if the file contradicts itself.
 
-    `parse_network` lets the later entry win, since ledgers and rollouts hold files that rely on that.
+    It may list a link twice, or have a route that is quicker than its spans. `parse_network` takes such a
+    file and lets the later entry win, since ledgers and rollouts hold files that rely on that.
     """
-    require_no_clash(_read(text)[1])
+    require_no_clash(standing := _read(text)[1])
+    require_no_shortcut(standing)
 
 
 def parse_network(text: str) -> Network:

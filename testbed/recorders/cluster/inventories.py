@@ -39,7 +39,7 @@ def design(rng):
     for a, b in itertools.combinations(range(len(sizes)), 2):
         exists = b == a + 1 or rng.random() < (0.9 if b - a == len(sizes) - 1 else 0.6)
         via = [a + 1] if exists and b == a + 2 and len(sizes) == 4 and rng.random() < 0.5 else []
-        figures = {"price": rng.choice([3, 10, 40]), "delay": rng.choice([2, 5, 30])}
+        figures = {"price": rng.choice([3, 10, 40]), "delay": rng.choice([2, 5, 30]) + 60 * len(via)}
         own = {
             "circuits": 1 if via else rng.choice([1, 1, 2]),
             "rent": 0 if via else 10 * rng.randint(20, 99),
