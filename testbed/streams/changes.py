@@ -37,12 +37,6 @@ class Changes:
     def change(self):
         """To any roster and model that keep a correct member, and allow the faults that they inherit."""
         world, random = self.world, self.random
-        if world.files.chain.latest.partner_may_lie and random.random() < 0.9:
-            self.renew()
-            return
-        if world.files.chain.latest.partner_may_lie:
-            self._trust_the_partner()
-            return
         if world.design.network or random.random() < 0.2:
             self.renew()
             return
@@ -64,12 +58,6 @@ class Changes:
             self.counts["changes"] += 1
             world.change(roster, name, gone=gone, via=self._told(staying))
             world.unrecovered.update(world.correct(gone))
-
-    def _trust_the_partner(self):
-        """The only other change that the operator may sign for a pair whose model has liars."""
-        if self._fits(design("pair"), self.world.roster):
-            self.counts["changes"] += 1
-            self.world.change(name="pair", via=self._told(self.world.roster))
 
     def renew(self):
         """Any number of keys at once, on their folders. One more may go to a new device, beside the old."""
@@ -124,8 +112,7 @@ class Changes:
         world = self.world
         victims = self.random.sample(world.correct(), len(world.correct()))[:-1]
         most = world.record.newest.faults.most + 1 - (len(world.roster) - len(world.correct()))
-        has_fixed_names = world.design.network or world.files.chain.latest.partner_may_lie
-        if has_fixed_names or world.unrecovered or len(victims) < most:
+        if world.design.network or world.unrecovered or len(victims) < most:
             return
         world.kill(victims[:most])
         world.record.broken.update(number for number in world.record.certificates if number >= world.closed)

@@ -98,7 +98,6 @@ def _example(name):
 # How to make each design, and how often seeds draw it. Large groups cost more, so they are drawn less.
 _DESIGNS = {
     "pair": (_thresholds(2, "crash:1", EAGER), 14),
-    "lying-pair": (_thresholds(2, "byzantine:1", EAGER), 0),  # `Upheaval` draws it.
     "crash-3": (_thresholds(3, "crash:1", RING, EAGER), 14),
     "two-crashes-3": (_thresholds(3, "crash:2", EAGER), 4),
     "uniform-3": (_thresholds(3, "crash:1,uniform", MAJORITY), 10),

@@ -175,8 +175,7 @@ class Liar(Device):
         row = header.stream, header.urgent
         for name in names:
             self.offered[name, *row][header.slot] = batch
-        tip = header if self.world.files.chain.latest.partner_may_lie else batch.digest[:8]
-        counts = wire.Counts(*row, header.slot + 1, header.slot + 1, 0, tip)
+        counts = wire.Counts(*row, header.slot + 1, header.slot + 1, 0, batch.digest[:8])
         self.say(names, counts, wire.Offers(*row, header.slot, [batch.digest]), *_pieces(batch))
 
     def _serve(self, peer, pull):
@@ -194,25 +193,8 @@ class Liar(Device):
             wire.Place(wire.Order(stream.epoch, stream.rank, id), count),
         )
         for urgent in (False, True):
-            counts = wire.Counts(id, urgent, count, count, count, self._proof(id, urgent, count))
-            self.say(names, self._mark(origin, urgent, place), counts)
-
-    def _mark(self, origin, urgent, place):
-        """Signed by a key of that name, where a pair asks for that and liars have one."""
-        chain, keys = self.world.files.chain, [each.key for each in self.world.liars if each.name == origin]
-        if chain.latest.partner_may_lie and keys:
-            return batches.sign_mark(keys[-1], chain.first.group, origin, urgent, place)
-        return wire.Mark(origin, urgent, place)
-
-    def _proof(self, id, urgent, count):
-        """The best header that liars can show for a count, where the other member of a pair asks for one."""
-        world = self.world
-        if not world.files.chain.latest.partner_may_lie:
-            return b""
-        if (owner := world[world.labels[world.tap.streams[id].key]]).is_lying:
-            return owner.forge(id, count - 1, urgent).header
-        headers = (each for each in world.tap.headers.values() if (each.stream, each.urgent) == (id, urgent))
-        return max(headers, key=lambda each: each.slot, default=b"")
+            counts = wire.Counts(id, urgent, count, count, count)
+            self.say(names, wire.Mark(origin, urgent, place), counts)
 
     def pose_in(self, names, epoch):
         """A whole status, by which the epoch is the newest and is open."""

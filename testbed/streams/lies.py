@@ -64,8 +64,8 @@ def two_faced(liar, message):
 
 
 def unfinished(liar, message):
-    """It votes, and never ends its first status, or the history of a replaced key."""
-    return None if type(message) in (wire.Complete, wire.MayRetire) else message
+    """It votes, and never ends its first status."""
+    return None if type(message) is wire.Complete else message
 
 
 def blank(liar, message):

@@ -200,7 +200,7 @@ _add("8 it deletes by its own mark", "a_mark_that_only_one_member_reaches_delete
 _add("8 marks come before a share", "a_member_that_was_away_misses_only_what_is_old",
      _FORGETTING + "_horizon", "self._context.share", "self._context.share // 2")
 _add("8 each run must send a step before its mark moves", "an_origin_sends_a_little_in_each_of_many_runs",
-     _FORGETTING + "__init__", "", "context.lanes[context.me.name][0].until_marking = context.share // 8")
+     _FORGETTING + "__init__", "", "for lane, _ in context.lanes.values(): lane.until_marking = 1 << 17")
 _add("8 marks are not echoed", "a_member_skips_during_a_change",
      _FORGETTING + "echo", "", "return")
 _add("8 any one mark is echoed", "liars_cannot_make_a_member_skip",
@@ -213,7 +213,7 @@ _add("8 it gives up on peers that cannot lie",
      "a_member_waits_for_peers_that_have_an_old_batch_and_cannot_lie",
      _PULLING + "_skip_to", "may_lie and ", "")
 _add("8 it skips before a dead connection times out",
-     "a_silent_partner_is_waited_for_until_its_connection_would_have_timed_out",
+     "silent_peers_are_waited_for_until_their_connections_would_have_timed_out",
      _PULLING + "_give_up_on", "2 * self._patience", "self._patience")
 _add("8 it never skips", "a_member_that_was_away_misses_only_what_is_old",
      _PULLING + "_skip_to", "", "return 0")
@@ -287,10 +287,10 @@ _add("an image does not wait for open slots", "an_images_delivery_binds_the_grou
      "starting.witnesses:Witnesses._show", "epoch.uniform", "epoch.uniform and self._context.folder.blank")
 _add("health blames a voter for an absent origin",
      "an_open_slot_of_an_absent_origin_makes_no_other_member_a_fault",
-     "starting.witnesses:Witnesses.open_slots", " & self.blamed()", "")
+     "starting.witnesses:Witnesses.open_slots", "self.blamed()", "self.ahead")
 _add("health blames a peer for an absent one",
      "a_batch_that_needs_an_absent_member_does_not_make_its_other_holder_a_fault",
-     "starting.witnesses:Witnesses.blamed", "", "return self.doubted()")
+     "starting.witnesses:Witnesses.blamed", "", "return self.ahead")
 
 _add("9 it owes what it has on others' word",
      "a_batch_on_the_word_of_a_liar_and_a_dead_origin_does_not_hold_up_a_closing",
@@ -298,74 +298,4 @@ _add("9 it owes what it has on others' word",
 _add("7 a loose count is a receipt", "a_batch_that_nobody_owes_is_not_confirmed",
      _CONTEXT + "backed", "type(said) is LooseCounts", "False")
 
-_add("a pair takes counts without proof", "a_liar_adds_slots_to_an_old_stream_of_its_partner",
-     "pairs:proven", "not context.entered.partner_may_lie", "True")
-_add("a pair takes any mark", "a_liar_calls_old_what_its_partner_has_just_sent",
-     _FORGETTING + "echo", "context.entered.partner_may_lie", "False")
-_add("a pair takes no mark", "an_image_takes_its_own_past_from_a_partner_that_may_lie",
-     "pairs:take_mark", "", "return")
-_add("a pair takes a mark up to a lost batch", "a_liar_calls_old_what_its_partner_has_lost",
-     "pairs:signed_until", "", "return max(lane.marks.values(), default=NOWHERE)")
-_add("anyone signs a mark", "a_liar_signs_a_mark_in_its_partners_name",
-     "pairs:take_mark", "context.chain.name_of(mark.key) == lane.name", "True")
-_add("a retired key signs a mark", "a_liar_passes_on_a_mark_of_its_partners_retired_key",
-     "pairs:take_mark", "is_retired(context, lane, last)", "False")
-_add("a member marks its partner's lane",
-     "an_emptied_member_skips_what_only_its_partner_has_seen_a_share_after",
-     _FORGETTING + "on_vouched", "pairs.is_partners(self._context, lane)", "False")
-_add("a partner need sign no marks", "a_liar_signs_no_marks",
-     _FORGETTING + "has_room", "", "return True")
-_add("a pair takes votes back", "a_liar_hands_its_partner_a_vote_in_a_slot_of_its_own",
-     "votes.ballots:Ballots.voter", " and epoch.uniform", "")
-_add("a pair recovers at its partner's pace", "a_liar_never_serves_what_it_has_signed",
-     "starting.recovering:Recovering.advance", "not context.entered.partner_may_lie", "True")
-_add("a retired key proves a count", "a_liar_passes_on_what_its_partners_retired_key_has_signed",
-     "pairs:is_retired", "", "return False")
-_add("a liar keeps its retired key", "a_liar_uses_a_right_that_its_new_key_lacks",
-     "pairs:is_retired", "", "return False")
-_add("a key is retired by the closing", "an_image_takes_its_own_past_from_a_partner_that_may_lie",
-     "pairs:_retired_by", "context.folder.retired", "context.folder.closed")
-_add("a pair drains before it has retired a key", "a_liar_keeps_its_partner_from_retiring_a_key",
-     _CHANGING + "drain", "pairs.must_retire(context)", "False")
-_add("a partner may retire a key at once", "a_key_is_not_retired_before_the_partner_has_what_it_alone_had",
-     "pairs:_has_handed_over", "", "return True")
-_add("a member is up before it has retired a key",
-     "an_emptied_member_is_not_up_before_it_has_retired_the_replaced_keys",
-     "starting.witnesses:Witnesses.doubted", "", "return self.ahead")
-_add("anyone proves a count", "a_liar_proves_its_partners_slots_with_its_own_signature",
-     "pairs:proven", "context.check_header(row, digest, header)", "pass")
-_add("any stream proves a count", "a_liar_proves_its_partners_slots_with_a_header_of_another_stream",
-     "pairs:proven", "(header.stream, header.urgent) != (row.stream.id, row.urgent)", "False")
-_add("a claim outlives its key", "a_liar_serves_what_it_had_claimed_once_its_key_is_retired",
-     "pairs:retire", "proven(context, row, said)", "said")
-_add("a proof outlives its key", "a_liar_claims_again_with_a_proof_from_before_its_key_was_retired",
-     "pairs:proven", "row.at.held if", "most if")
-_add("a partner retires keys unasked", "a_liar_gives_leave_to_retire_keys_of_epochs_to_come",
-     "pairs:retire", " <= link.asked_until", "")
-_add("a key marks later epochs", "a_liar_signs_a_mark_beyond_its_keys_epochs",
-     "pairs:take_mark", "mark.place.order.epoch <= last", "True")
-_add("a pair owes a retired key's batch",
-     "an_image_goes_on_after_a_batch_that_its_partner_can_no_longer_take",
-     "pairs:is_replaced", "", "return False")
-_add("a batch waits for a retired key's",
-     "an_image_goes_on_after_a_batch_that_its_partner_can_no_longer_take",
-     "vouching:Vouching._follows", "pairs.is_retired(self._context, row.lane, order.epoch)", "False")
-_add("keys stay retired under crash faults",
-     "a_pair_that_moves_to_crash_faults_takes_retired_keys_batches_again",
-     "rules:Rules.review_epochs", "not context.entered.partner_may_lie", "False")
-_add("any key shows another folder", "a_liar_feigns_another_folder_of_its_partner_with_a_retired_key",
-     "pairs:shows_a_fault", "", "return stream.name == context.me.name and not stream.mine")
-_add("a partner's streams are not paced", "the_liar_of_a_pair_opens_streams_without_end",
-     _LISTING + "consider", "not context.entered.partner_may_lie", "True")
-_add("a blank folder paces its partner", "an_emptied_member_takes_all_its_partners_streams_at_once",
-     _LISTING + "consider", " or context.folder.blank", "")
-_add("a pair waits long for a liar", "a_silent_liar_does_not_hold_up_its_partners_alarms",
-     _SIGNING + "_pass", "not is_hurried", "True")
-_add("a pair's files leave a slow partner behind", "a_correct_partner_on_a_slow_link_misses_no_file",
-     _SIGNING + "_pass", " and row.urgent", "")
-_add("a pair waits for its own lost batch", "a_liar_has_kept_a_header_that_its_partner_has_lost",
-     _CONTEXT + "sure_count", "is_hearsay or ", "")
-_add("a key stays retired beside another folder",
-     "a_second_copy_hands_the_partner_what_a_retired_key_had_signed",
-     "pairs:shows_a_fault", "", "return False")
 # fmt: on

@@ -10,6 +10,7 @@ from rbfoundry.controller.streams import wire
 from testbed.streams.designs import WEIGHTS
 from testbed.streams.fate import Fate
 
+SMALL_GROUPS = {name: weight for name, weight in WEIGHTS.items() if weight >= 2}
 LATENCIES = (0.001, 0.001, 0.003, 0.01, 0.04, 0.15)
 CUES = (
     wire.Complete,
@@ -25,7 +26,7 @@ PAUSES = (0, 0.001, 0.002, 0.004, 0.01, 0.021, 0.023, 0.025, 0.03, 0.045, 0.065,
 
 
 class Upheaval(Fate):
-    groups = {name: weight for name, weight in WEIGHTS.items() if weight >= 2} | {"lying-pair": 14}
+    groups = SMALL_GROUPS
     episodes = 2, 3, 4
     absence = 0.7  # A bare quorum shows what waits for one member too many.
 

@@ -16,6 +16,7 @@ from weakref import WeakValueDictionary
 
 from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.certificates.addresses import split_address
+from rbfoundry.controller.certificates.changes import check_pair
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.effects import Surroundings
 from rbfoundry.controller.group import Group, Keys
@@ -105,6 +106,7 @@ class Driver:
         self._named_readers: WeakValueDictionary[str, Reader] = WeakValueDictionary()  # the newest of each
 
     def check_bundle(self, bundle: Bundle, group: Group) -> None:
+        check_pair(group.certificate)
         bundle.check(group.certificate)
 
     def open_store(self, folder: Path) -> Store:

@@ -17,11 +17,13 @@ from typing import Literal, cast
 
 import msgspec
 
+from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.certificates.addresses import split_address
 from rbfoundry.controller.channel import Channel, Owner
 from rbfoundry.controller.config import Limits, Timing
 from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.events import Delivery, Event, Missed
+from rbfoundry.controller.group import Group
 from rbfoundry.controller.keys import Keys, verify
 from rbfoundry.controller.sending import Broadcast
 from rbfoundry.controller.storage.store import MemoryStore, Store
@@ -76,6 +78,10 @@ class Actor(Controller):
     def _verify(self, key: bytes, purpose: bytes, data: bytes, signature: bytes) -> bool:
         """Unless an origin's protocol is `signed`, a forgery reaches the rules as if it had signed that."""
         return key not in self._signers or verify(key, purpose, data, signature)
+
+    def check_bundle(self, bundle: Bundle, group: Group) -> None:
+        """A protocol for two nodes and a Byzantine fault gets a live run, though controllers refuse it."""
+        bundle.check(group.certificate)
 
     def open_store(self, folder: Path) -> Store:
         return super().open_store(folder) if self._setup.keeps_disk else MemoryStore()

@@ -6,8 +6,8 @@ A case asserts that its scenario has come about, and whatever it demands beyond 
 from importlib import import_module
 
 _SUBJECTS = (
-    *("catching_up", "changing", "claims", "confirming", "floods", "forcing"),
-    *("lost_folders", "lost_votes", "pairs", "reading", "recovering", "retired_keys", "reviewed"),
+    *("catching_up", "changing", "confirming", "floods", "forcing"),
+    *("lost_folders", "lost_votes", "reading", "recovering", "retired_keys", "reviewed", "shares"),
 )
 CASES = {
     name: case

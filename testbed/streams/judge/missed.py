@@ -46,8 +46,6 @@ def _judge_gap(record, gap, had, versions):
     ]
     known = [call for call in absent if gap.covers(call.name, versions.get(call.payload, ""))]
     unknown = [call for call in absent if call.payload not in versions]
-    if int(gap.version[1:9], 16) <= max(record.lying_partners(gap.origin, gap.at).values(), default=0):
-        return  # It could as well have signed the range, and a share after it.
     lies = _lies_of(record, gap.origin, gap.at)
     if any(may_split(record, payload) for payload in lies):
         return  # A slot in which correct members differ is missed.
@@ -85,8 +83,7 @@ def _may_be_outrun(record, call, gap):
     is_slow = any(
         label == gap.run.label and begin <= gap.at and call.at <= end for label, begin, end in record.slow
     )
-    may_hurry = terms.faults.has_liars and (call.urgent or len(terms.roster) > 2)
-    return (is_slow or gap.by_a_fault or not record.has_even_delays) and may_hurry
+    return (is_slow or gap.by_a_fault or not record.has_even_delays) and terms.faults.has_liars
 
 
 def _every_quorum_has_it(record):

@@ -229,22 +229,6 @@ class Record:
     def has_lied(self, name):
         return any(label[0] == name for label in self.liars)
 
-    def lying_partners(self, name, by):
-        """The name's keys that have lied in a pair, whose other member has nobody else to ask about it.
-
-        Each comes with its last epoch there. A key that turns after it is retired, or after the group has
-        taken another model, is not believed any more.
-        """
-        every = self.certificates.values()
-        pairs = [each for each in every if len(each.roster) == 2 and each.faults.has_liars]
-        end = min([by, *(each.at for each in every if each not in pairs)])
-        keys = {label: terms.number for terms in pairs for label in terms.roster if label[0] == name}
-        return {
-            label: epoch
-            for label, epoch in keys.items()
-            if self.liars.get(label, inf) <= min(end, self.retired.get(label, inf))
-        }
-
     def is_stolen(self, label):
         """Whether this key lies, or a later one of its name, which can outrank all that this one has sent."""
         return any(liar[0] == label[0] and liar >= label for liar in self.liars)

@@ -10,8 +10,7 @@ from rbfoundry.controller.events import Delivery, Replayed
 from rbfoundry.controller.keys import public_key
 from rbfoundry.controller.streams import batches, wire
 from rbfoundry.core.errors import InputError
-from testbed.certificates import Operator, unproven
-from testbed.known import source
+from testbed.certificates import Operator
 from testbed.streams import lies
 from testbed.streams.cases.stage import (
     A_WHILE,
@@ -349,57 +348,3 @@ def test_members_outlive_any_header_that_a_liar_signs(seed):
     later = world.send("a", wait=1)
     world.rest()
     assert world.who_has(own.payload) == world.who_has(later.payload) == "abc"
-
-
-@pytest.mark.parametrize("lie", ["rank", "counts", "mark", "epoch"])
-def test_the_liar_of_a_pair_cannot_stop_the_other_with_the_greatest_numbers(lie):
-    bench, most, last = Bench("ab", "byzantine:1", "eager"), wire.MAX_COUNT, (1 << 32) - 1
-    for name in "ab":
-        bench[name].broadcast(b"so that it has a stream")
-    bench.run(A_WHILE)
-    signed, streams = bench["b"].opening.stream.signed, bench["a"].context.streams.values()
-    highest = batches.sign_stream(
-        bench.operator.keys("b"), bench["b"].context.group, replace(signed, rank=most)
-    )
-    messages = {
-        "rank": [wire.Listed(highest)],
-        "counts": [wire.Counts(each.id, False, most, most, most) for each in streams],
-        "mark": [
-            wire.Mark(each.name, False, wire.Place(wire.Order(last, most, each.id), most)) for each in streams
-        ],
-        "epoch": [wire.Standing(last, last, ())],
-    }
-    bench["a"].receive(bench.key("b"), wire.encode(messages[lie]))
-    bench.run(1)
-    bench.cut("a", "b")
-    del bench.machines["b"]
-    for payload in b"first", b"after a restart":
-        bench["a"].broadcast(payload)
-        bench.run(A_WHILE)
-        assert bench.payloads("a")[-1] == payload
-        bench.start("a")
-
-
-def test_the_liar_of_a_pair_cannot_make_the_other_skip_slots_of_its_own_that_it_has_not_signed():
-    bench = Bench("ab", "byzantine:1", "eager")
-    bench["a"].broadcast(b"first")
-    bench.run(A_WHILE)
-    own = bench["a"].opening.stream
-    lie = wire.Counts(own.id, False, 5, 5, 5), wire.Mark("a", False, wire.Place(own.order, 5))
-    bench["a"].receive(bench.key("b"), wire.encode(list(lie)))
-    bench.run(A_WHILE)
-    bench["a"].broadcast(b"second")
-    bench.run(A_WHILE)
-    assert [type(event) for event in bench.events["a"]] == [Delivery] * 2
-
-
-def test_a_member_runs_no_bundle_on_the_word_of_a_partner_that_may_lie():
-    bench = Bench("ab", "byzantine:1", "eager")
-    bench.operator.certify("ab", [bench.fault])
-    bundle = unproven(source("eager") + "\n# another text\n", 2, [bench.fault])
-    bench["b"].reconfigure(bench.operator.chain, bundle)
-    bench.run(A_WHILE)
-    assert bench["a"].epoch == 1
-    bench["a"].reconfigure(bench.operator.chain, bundle)
-    bench.run(A_WHILE)
-    assert bench["a"].epoch == 2

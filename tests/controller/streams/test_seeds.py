@@ -22,12 +22,6 @@ def test_every_promise_holds_in_each_group(group):
     assert simulate(0, group=group)["new starts"] >= 2
 
 
-@pytest.mark.parametrize("first", range(0, 80, 20))
-def test_a_lying_partner_does_no_harm(first):
-    counts = sum((simulate(seed, group="lying-pair") for seed in range(first, first + 20)), Counter())
-    assert counts["lies"] and counts["renewed keys"]
-
-
 @pytest.mark.parametrize("first", range(0, 30, 10))
 def test_every_promise_holds_when_restores_and_changes_come_together(first):
     counts = sum((Upheaval(seed).run() for seed in range(first, first + 10)), Counter())
@@ -62,15 +56,6 @@ def test_the_seeds_that_sweeps_have_failed(seed):
     assert simulate(seed)["delivery"]
 
 
-@pytest.mark.parametrize("seed", [204015, 207795])
-def test_a_partner_that_may_lie_is_waited_for_while_it_keeps_up(seed):
-    assert simulate(seed, group="lying-pair")["bursts"]
-
-
-def test_a_pair_is_idle_soon_after_the_last_lie():
-    assert simulate(7494, group="lying-pair")["lies"]
-
-
 def test_a_first_status_is_not_complete_without_its_votes():
     assert simulate(500635, group="uniform-3")["empty starts"]
 
@@ -96,7 +81,3 @@ def test_a_seed_tells_the_same_story_twice():
     for story in stories:
         simulate(3, group="liar-4", transcript=story.append, shows_frames=True)
     assert stories[0] == stories[1] and any("Vote" in line for line in stories[0])
-
-
-def test_a_batch_that_needs_an_absent_peer_keeps_nobody_recovering():
-    assert Upheaval(1051, group="lying-pair").run()["delivery"]

@@ -29,8 +29,7 @@ def test_a_lone_alarm_costs_its_votes_and_counts_that_ride_on_heartbeats(name, c
     waits_for_counts = name.startswith(("uniform-liar", "uniform-mixed"))  # by rule 6, so they leave at once
     statuses = confirm * (n - 1) + n * (n - 1) * (ceil(seconds / 3) + waits_for_counts)
     assert world.frames.total() - frames <= messages + statuses
-    proofs = 170 * (n + confirm) * (name == "lying-pair")  # There each count carries a header.
-    assert world.bytes.total() - size <= 190 * messages + 100 * n * (n - 1) + proofs
+    assert world.bytes.total() - size <= 190 * messages + 100 * n * (n - 1)
     assert all(len(world.got(label)) == 1 for label in world.roster)
 
 

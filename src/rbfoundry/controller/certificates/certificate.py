@@ -180,13 +180,6 @@ class Certificate(
         return (*lying, *(Placement(0, faulty, uniform) for faulty in adversary.faulty_sets))
 
     @cached_property
-    def partner_may_lie(self) -> bool:
-        """Whether it is of a pair whose fault model has liars."""
-        if self.n != 2:
-            return False
-        return any(self.adversary.liar_sets) if self.layout else any(model.liars for model in self.models)
-
-    @cached_property
     def digest(self) -> bytes:
         """Covers everything but the signature."""
         return hashlib.sha256(msgspec.structs.replace(self, signature=b"").to_bytes()).digest()
@@ -335,14 +328,6 @@ class Chain:
                 raise InputError(f"{what} gives {member.name} the key that {name} had: expected a new key")
         if any(key not in self._names or key in new.index for key in new.gone):
             raise InputError(f"{what} calls a key gone that is in it, or was never in the group")
-        upgrade = next((each for each in (*self, new) if each.archive), self.first)
-        since_upgrade = self.after(upgrade.number - 1)
-        if new.force and new.partner_may_lie and any({*each.keys} != {*new.keys} for each in since_upgrade):
-            raise InputError(
-                f"{what} closes by force, but a pair with Byzantine faults that has replaced a key could not "
-                "then tell what it has missed from what that key signs later. Leave out --close, and replace "
-                "a member that holds up the closing with --new-key"
-            )
         self._certificates += (new,)
         self._names |= zip(new.keys, new.names, strict=True)
 

@@ -21,10 +21,25 @@ def check_servable(certificate: Certificate) -> None:
     They rely on one fact: a quorum, less any members that may fail, cannot be all liars. For thresholds that
     is just what theorems A and B demand.
     """
+    check_pair(certificate)
     if certificate.layout:
         check_quorums(certificate.adversary, certificate.network)
     elif reason := impossible_together(certificate.models):
         raise InputError(f"no protocol can serve this group: {reason}")
+
+
+def check_pair(certificate: Certificate) -> None:
+    """Refuse Byzantine faults for two members. A chain's earlier certificates may have them, as crashes."""
+    if certificate.n == 2 and (
+        any(certificate.adversary.liar_sets)
+        if certificate.layout
+        else any(model.liars for model in certificate.models)
+    ):
+        raise InputError(
+            f"controllers cannot run {' or '.join(certificate.faults)} in a group of two, since neither "
+            "member could check what the other says: expected crash:1, or at least four members. To keep an "
+            "existing group, sign its next epoch with `rbfoundry keys --after group.json --fault crash:1`"
+        )
 
 
 def check_quorums(adversary: Adversary, network: Network) -> None:
@@ -64,7 +79,6 @@ def check_change(before: Certificate, after: Certificate) -> None:
             f"{who} would leave at once, and no member would stay to hand over the history. "
             "Add the new members in one epoch, and remove the old ones in later ones"
         )
-    _check_pair(before, after)
     if after.force:
         if leaving - gone or after.n > before.n:
             raise UnsafeChange(
@@ -85,20 +99,6 @@ def check_change(before: Certificate, after: Certificate) -> None:
         f"{who} would leave at once, and could take a confirmed broadcast with them. {advice}. "
         "If they are all lost for good, accept that with --gone and --close"
     )
-
-
-def _check_pair(before: Certificate, after: Certificate) -> None:
-    """With a third name there would be three parties, and no protocol lets those agree beside a liar."""
-    if after.partner_may_lie and not before.partner_may_lie:
-        raise UnsafeChange(
-            "a pair cannot check what one member says of the group's earlier history, so it tolerates a liar "
-            "only if it has always done so. Use crash:1, keep four members, or start a new group"
-        )
-    if before.partner_may_lie and set(before.names) != set(after.names):
-        raise UnsafeChange(
-            "a pair cannot tolerate a liar while its names change, since a new member could not tell which "
-            "of the two to believe. Replace a member with --new-key, or first change the pair to crash:1"
-        )
 
 
 def exposure(before: Chain, closed: int, chain: Chain) -> str:

@@ -23,14 +23,13 @@ from rbfoundry.controller.streams.wire import (
     Malformed,
     Order,
     Place,
-    SignedMark,
     Stream,
     pack,
 )
 
 TIP_BYTES = 8  # of a digest, by which members notice that they differ
 LEAST_WEIGHT = 512  # a batch counts as at least this many bytes
-STREAM, BATCH, MARK = b"stream", b"stream batch", b"mark"  # the purposes for which a member signs
+STREAM, BATCH = b"stream", b"stream batch"  # the purposes for which a member signs
 
 
 class Line(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -87,14 +86,6 @@ def make_batch(
     )
     digest = digest_of(header)
     return Batch(digest, replace(header, signature=key.sign(BATCH, digest)), body)
-
-
-def mark_digest(group: bytes, urgent: bool, place: Place) -> bytes:
-    return sha256(pack((group, urgent, place))).digest()
-
-
-def sign_mark(key: Signer, group: bytes, name: str, urgent: bool, place: Place) -> SignedMark:
-    return SignedMark(name, urgent, place, key.public, key.sign(MARK, mark_digest(group, urgent, place)))
 
 
 def read_body(body: bytes) -> list[Line]:

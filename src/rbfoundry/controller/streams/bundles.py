@@ -62,7 +62,7 @@ class Bundles:
         shown = {peer: bundle_of(peer, epoch) for peer in epoch.bits}
         for digest in filter(None, dict.fromkeys(shown.values())):
             members = epoch.mask(peer for peer in shown if shown[peer] == digest)
-            if epoch.is_lasting(members) if own or epoch.partner_may_lie else epoch.is_honest(members):
+            if epoch.is_lasting(members) if own else epoch.is_honest(members):
                 return digest
         return own
 

@@ -7,7 +7,7 @@ import msgspec
 from rbfoundry.controller.certificates.certificate import Certificate, Chain, Conflict
 from rbfoundry.controller.certificates.closing import Drained, awaited, closed_before
 from rbfoundry.controller.storage.store import Store
-from rbfoundry.controller.streams import pairs, rows
+from rbfoundry.controller.streams import rows
 from rbfoundry.controller.streams.bundles import Bundles
 from rbfoundry.controller.streams.confirming import Confirming
 from rbfoundry.controller.streams.context import Context
@@ -166,9 +166,7 @@ class Changing:
             if now.reach(LASTING, context.backed(row), 0) < self._debt(row, count):
                 return
             del self._owed_counts[row]
-        if pairs.must_retire(context):
-            return
-        marks = () if now.partner_may_lie else self._owed_marks.items()  # Either member's mark will do.
+        marks = self._owed_marks.items()
         if all(now.reach(LASTING, context.marks(lane), NOWHERE) >= place for lane, place in marks):
             folder.drained, context.must_review = folder.entered, True
             self.take_drained(Drained.of(context.keys, now.certificate))
@@ -176,8 +174,6 @@ class Changing:
     def _debt(self, row: Row, count: int) -> int:
         """Of a closed epoch a member owes what is stable, unless too few have it to convince the others."""
         context, epoch = self._context, row.stream.epoch
-        if pairs.is_replaced(context, row):
-            return 0
         if epoch >= context.folder.closed:
             count = min(count, row.at.count) if epoch < context.folder.forgotten else count
             count = min(count, max(row.firm, row.at.signed)) if row.at.loose else count
@@ -195,5 +191,4 @@ class Changing:
         """The names for which the closing of the epochs before this one waits."""
         context = self._context
         keys = awaited(context.chain, context.folder.closed, now.number)
-        names = {context.peers[key].name for key in keys if (key, now.number) not in self.signed}
-        return sorted(names.union(now.names_but([context.me]) if pairs.must_retire(context) else ()))
+        return sorted({context.peers[key].name for key in keys if (key, now.number) not in self.signed})

@@ -25,7 +25,6 @@ from rbfoundry.controller.streams.wire import (
     Malformed,
     Order,
     Place,
-    SignedMark,
     Stream,
     pack,
 )
@@ -143,9 +142,7 @@ class Context:
         """
         now, epoch, counts = self.entered, self.epochs[row.stream.epoch], self.counts(row)
         lasting = now.reach(LASTING, counts, 0)
-        # A liar may have kept a header, and no body, from a folder that this member has lost.
-        is_hearsay = now.partner_may_lie and row.lane.name == self.me.name and not self.folder.blank
-        if is_hearsay or self.may_be_split(row.stream):
+        if self.may_be_split(row.stream):
             return lasting
         if not (has_ended := epoch.number < self.folder.closed):
             lasting = now.reach(SURVIVING, self.in_reach(counts), lasting)
@@ -278,8 +275,6 @@ class Context:
     def save_mark(self, lane: Lane) -> None:
         key = bytes([lane.urgent]) + lane.name.encode()
         self.store.put(rows.MARK + key, pack(lane.mark))
-        if lane.signed_mark:
-            self.store.put(rows.SIGNED_MARK + key, pack(lane.signed_mark))
 
     def save_folder(self) -> None:
         if (data := pack(self.folder)) != self._saved_folder:
@@ -305,5 +300,3 @@ class Context:
             row.lane.kept += row.at.kept
         for key, data in store.scan(rows.MARK):
             self.lanes[key[1:].decode()][key[0]].mark = decode(data, type=Place)
-        for key, data in store.scan(rows.SIGNED_MARK):
-            self.lanes[key[1:].decode()][key[0]].signed_mark = decode(data, type=SignedMark)

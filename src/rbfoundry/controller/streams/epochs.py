@@ -20,7 +20,6 @@ class Epoch(Quorums):
     def __init__(self, certificate: Certificate) -> None:
         super().__init__(certificate)
         self.certificate, self.number = certificate, certificate.number
-        self.partner_may_lie = certificate.partner_may_lie  # It runs as `crash:1`, behind `pairs.py`.
         self.seats: tuple[Peer | None, ...] = ()  # in the roster's order; None while a gone key has no heir
         self.bits: dict[Peer, int] = {}
         self.vacant = 0

@@ -30,7 +30,7 @@ def facts_of(rules: Rules, verdict: Verdict, syncing_since: float) -> Facts:
         peers={
             peer.key: _standing(rules, verdict, peer, rows) for peer in now.bits if peer is not context.me
         },
-        is_honest=now.is_lasting if now.partner_may_lie else now.is_honest,
+        is_honest=now.is_honest,
         origins={row: row.lane.name for row in rows},
         waits=_waits(rules),
         warnings=[

@@ -1,12 +1,11 @@
 """Rule 8: a mark says which part of a lane is old. Below a quorum's marks, members may delete and skip."""
 
-from rbfoundry.controller.streams import pairs
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.epochs import HONEST, QUORUM
 from rbfoundry.controller.streams.history import History
 from rbfoundry.controller.streams.reading.readers import Readers
 from rbfoundry.controller.streams.state import Lane, Row
-from rbfoundry.controller.streams.wire import MAX_BODY_BYTES, NOWHERE, Order, Place
+from rbfoundry.controller.streams.wire import NOWHERE, Order, Place
 
 _STEPS = 8  # in a share. A mark moves by steps, so that no batch costs a walk over the history.
 _RESERVE_BYTES = 32 << 20  # of the disk, for the database's log and for a start
@@ -24,7 +23,6 @@ class Forgetting:
         self._disk = -1, 0  # the disk's spare bytes, and the history that fitted when it had those
         self._is_pruning = False
         self._stuck_at = -1  # the history's weight when nothing in it could be deleted
-        self._refused: dict[Row, None] = {}  # those that wait for a deletion
 
     # Marks.
 
@@ -35,7 +33,7 @@ class Forgetting:
             at.steps = [*at.steps[-_STEPS:], (at.count, at.weight)]
         at.weight += weight
         lane.until_marking -= weight
-        if lane.until_marking <= 0 and not pairs.is_partners(self._context, lane):
+        if lane.until_marking <= 0:
             lane.until_marking = self._step
             self._raise_mark(lane, self._horizon(lane))
 
@@ -58,8 +56,6 @@ class Forgetting:
         context = self._context
         for epoch in context.trusted:
             end = Place(Order(epoch.number + 1, 0, b""), 0)
-            if context.entered.partner_may_lie:
-                end = min(end, pairs.signed_until(lane))
             self._raise_mark(lane, min(epoch.reach(HONEST, lane.marks, lane.mark), end))
         self._stuck_at = -1
 
@@ -92,20 +88,9 @@ class Forgetting:
         lanes = (lane for both in context.lanes.values() for lane in both if lane.kept)
         if any(self._prune(lane, last_read) for lane in sorted(lanes, key=lambda lane: -lane.kept)):
             self._stuck_at = -1
-            context.dirty |= self._refused
-            self._refused = {}
             context.wake(context.now)
         else:
             self._stuck_at = kept
-
-    def has_room(self, row: Row) -> bool:
-        """A partner that may lie could fill the disk by signing no marks. A correct one's leave less."""
-        context, lane = self._context, row.lane
-        is_unmarked = pairs.is_partners(context, lane) and lane.kept > 2 * (context.share + MAX_BODY_BYTES)
-        if is_unmarked and self._history.kept > self._room() * _OVERFULL:
-            self._refused[row] = None
-            return False
-        return True
 
     def _room(self) -> int:
         """The history is cut short before it fills the disk, on which a member could not even start."""

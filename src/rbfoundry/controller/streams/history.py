@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import msgspec
 
-from rbfoundry.controller.streams import pairs, rows
+from rbfoundry.controller.streams import rows
 from rbfoundry.controller.streams.batches import (
     Batch,
     check_body,
@@ -60,7 +60,6 @@ class History:
         self._store.put(slot_key(rows.BODY, row.key, slot), batch.body)
         row.records[slot] = Record(batch.digest, batch.header)
         at.held = max(at.held, slot + 1)
-        pairs.note_signed(self._context, row, batch.header)
         self._add_weight(row, weight_of(batch.header))
 
     def notice_theft(self, row: Row, header: Header) -> None:

@@ -16,7 +16,7 @@ from rbfoundry.controller.streams.state import StreamState
 BURST = 256  # streams that one key may open at once
 SECONDS_PER_STREAM = 30.0  # after that
 SLOWING_STREAMS = 1024  # of one key in one epoch, which double the price of the next
-MANY = 4 * SLOWING_STREAMS  # beyond which health warns, and a partner that may lie is paced too
+MANY = 4 * SLOWING_STREAMS  # beyond which health warns
 MOST_HEARSAY = 1024  # streams of one name that a peer lists and this member does not
 _REPEATS = 64  # listings that a peer is sent again with each heartbeat
 
@@ -57,14 +57,8 @@ class Listing:
             witnesses = list(stream.listers)
         else:
             witnesses = [peer for peer in stream.listers if any(row.count_of(peer) for row in stream.rows)]
-        if stream.listed or not context.is_honest(stream.epoch, witnesses):
-            return
-        if not context.entered.partner_may_lie or stream.name == context.me.name or context.folder.blank:
+        if not stream.listed and context.is_honest(stream.epoch, witnesses):
             self.add(stream)
-        elif self.first_hand[stream.origin.key, stream.epoch] < MANY:  # It opens them while cut off, too.
-            self._add_first_hand(stream)
-        else:
-            self._pace(context.peers[stream.origin.key], stream)
 
     def _take_word(self, origin: Peer, stream: StreamState) -> None:
         context = self._context
@@ -82,10 +76,7 @@ class Listing:
             self._paced[origin] = highest, context.now + (price + 0.001 - allowance) * SECONDS_PER_STREAM
             return
         self._allowances[origin] = allowance - price, context.now
-        self._add_first_hand(stream)
-
-    def _add_first_hand(self, stream: StreamState) -> None:
-        self.first_hand[stream.origin.key, stream.epoch] += 1
+        self.first_hand[tally] += 1
         stream.first_hand = True
         self.add(stream)
 

@@ -13,7 +13,6 @@ from rbfoundry.controller.certificates.closing import Drained
 from rbfoundry.controller.streams.state import Lane, Row, StreamState
 from rbfoundry.controller.streams.wire import (
     MAX_MESSAGES,
-    AskToRetire,
     Message,
     Recalled,
     Running,
@@ -64,8 +63,6 @@ class Link:
         self.has_rival = False  # of a certificate, so the peer is ignored while this link lasts
         self.congested = False
         self.voted: dict[Row, int] = {}  # one above the last slot in which the peer's first status had a vote
-        self.asked_until = 0  # of the last `AskToRetire` that was sent
-        self.question: AskToRetire | None = None  # the peer's, until it is answered
         self._busy = busy
         # The parts of the status that are owed, in the order in which they are sent.
         self.standing: Standing | None = None  # the last that was sent

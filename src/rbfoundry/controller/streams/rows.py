@@ -7,6 +7,7 @@ import msgspec
 from rbfoundry.controller.streams.wire import NOWHERE, Header, Order, Place, Stream
 
 # A key is one of these, and then what is named. Those of the log and its readers begin with "L".
+# A pair's folder of release 0.8.0 may have a few rows under "N", which nothing reads.
 FOLDER = b"F"  # nothing: the `Folder`
 CERTIFICATE = b"C"  # number
 DRAINED = b"D"  # number, key: that member's signature
@@ -14,7 +15,6 @@ BUNDLE = b"P"  # digest
 STREAM = b"S"  # stream: a `SavedStream`
 PROGRESS = b"W"  # stream, lane: its `Progress`
 MARK = b"M"  # lane, name: a `Place`
-SIGNED_MARK = b"N"  # lane, name: a `SignedMark`
 RECORD = b"R"  # stream, lane, slot: a `Record`
 BODY = b"B"  # stream, lane, slot
 INSTANCE = b"I"  # stream, lane, slot: a `SavedInstance`
@@ -41,7 +41,6 @@ class Folder(msgspec.Struct):
     closed: int = 0  # the epochs before this one are closed
     drained: int = 0  # the last epoch for which it has signed `drained`
     forgotten: int = 0  # it has given up its unfinished batches of the epochs before this one
-    retired: int = 0  # beside a partner that may lie, it takes no more from keys that left by this epoch
     agreed: int = 0  # the last epoch in which a quorum has shown the same bundle
     bundles: dict[int, bytes] = {}  # the digest for each open epoch
     secrets: dict[bytes, bytes] = {}  # with which each of its keys has tagged its votes
@@ -78,7 +77,6 @@ class Progress(msgspec.Struct, array_like=True):
     steps: list[tuple[int, int]] = []  # some recent slots, each with the weight before it
     kept: int = 0  # the weight of the batches on disk
     loose: int = 0  # how many of its last slots it has taken on others' word, where those may all fail
-    proof: Header | None = None  # the latest that it has seen, in a pair whose model has liars
 
 
 class Record(NamedTuple):

@@ -10,7 +10,7 @@ from rbfoundry.controller.config import Limits
 from rbfoundry.controller.effects import Surroundings
 from rbfoundry.controller.keys import Signer
 from rbfoundry.controller.storage.store import Store
-from rbfoundry.controller.streams import pairs, wire
+from rbfoundry.controller.streams import wire
 from rbfoundry.controller.streams.batches import stream_id
 from rbfoundry.controller.streams.bodies.pulling import Pulling
 from rbfoundry.controller.streams.bodies.serving import Serving
@@ -135,13 +135,6 @@ class Rules:
         self.context.effects.hang_up.append(link.peer.key)
         self.close_link(link)
 
-    def _trust_retired_keys(self) -> None:
-        """The partner's counts of them were cut down, so it must say them again."""
-        if self.context.folder.retired:
-            self.context.folder.retired = 0
-            for link in list(self.context.links):
-                self._hang_up(link)
-
     # Messages.
 
     def dispatch(self, link: Link, message: Message) -> None:
@@ -174,22 +167,14 @@ class Rules:
                 self.serving.on_received(link, nonce)
             case wire.Mark(name, urgent, place) if name in context.lanes:
                 lane = context.lanes[name][urgent]
-                if type(message) is wire.SignedMark and context.entered.partner_may_lie:
-                    pairs.take_mark(context, lane, message)
                 lane.marks[peer] = place
                 self.forgetting.echo(lane)
             case wire.Listed(signed):
                 stream = context.take_stream(signed)
                 self.statuses.on_listed(link, stream)
                 self.listing.on_listed(link, stream)
-                if pairs.shows_a_fault(context, stream):
-                    self._trust_retired_keys()
                 if stream.name == context.me.name:
                     self.opening.on_shown(stream)
-            case wire.AskToRetire():
-                link.question = message
-            case wire.MayRetire(until):
-                pairs.retire(context, link, until)
             case wire.Running():
                 self.meetings.on_running(peer, message)
             case wire.Recalled() if peer not in self.witnesses.heard:
@@ -245,7 +230,7 @@ class Rules:
 
     def _on_counts(self, peer: Peer, row: Row, counts: wire.Counts) -> None:
         context = self.context
-        row.said[peer] = counts = pairs.proven(context, row, counts)
+        row.said[peer] = counts
         context.recount(row)
         if not row.stream.listed:
             self.listing.consider(row.stream)
@@ -291,7 +276,6 @@ class Rules:
             self.signing.advance()
             if not context.dirty and not context.must_review:
                 break
-        pairs.ask_and_answer(context)
         if self.recovering.advance():
             self.statuses.restate(self.recovering.is_up, self.recovering.is_witness)
         self.forgetting.advance(beats)
@@ -337,8 +321,6 @@ class Rules:
             context.recount_all()
         if has_entered:
             self._forgive()
-            if not context.entered.partner_may_lie:
-                self._trust_retired_keys()
         if changing.trust() or has_entered:
             for stream in list(context.streams.values()):
                 self.listing.consider(stream)

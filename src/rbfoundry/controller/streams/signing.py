@@ -47,7 +47,6 @@ class _Backlog:
         self.base = self.lines = self.weight = 0
         self.batches: deque[tuple[int, int]] = deque()  # the lines and the weight of each, from `base` on
         self.moved_at = 0.0
-        self.passed = 0  # the weight of all before those
 
     def add(self, lines: int, weight: int, now: float) -> None:
         if not self.batches:
@@ -59,7 +58,7 @@ class _Backlog:
         while self.batches and self.base < count:
             lines, weight = self.batches.popleft()
             self.base, self.lines, self.weight = self.base + 1, self.lines - lines, self.weight - weight
-            self.moved_at, self.passed = now, self.passed + weight
+            self.moved_at = now
 
 
 class _Queue:
@@ -70,7 +69,6 @@ class _Queue:
         self.row: Row | None = None  # of the running stream
         self.unstable = _Backlog()
         self.unshared = _Backlog()  # the same, with those that a peer in step still lacks
-        self.eased = 0.0, 0  # when that last left or freed half of the room, and its `passed` then
         self.slack = 0  # how much of that the origin does not wait for
 
     @property
@@ -156,20 +154,11 @@ class Signing:
         """The origin also waits for connected peers that keep up, so that they miss nothing.
 
         In a pair it must, since it is a quorum alone. Elsewhere it waits only before their history would run
-        out, and never where a Byzantine peer could hold it back. For a partner that may lie, alarms wait only
-        a moment.
+        out, and never where a Byzantine peer could hold it back.
         """
         context, epoch, backlog = self._context, self._context.entered, queue.unshared
         count = row.at.stable
         queue.unstable.pass_to(count, context.now)
-        eased_at, passed = queue.eased
-        is_hurried = epoch.partner_may_lie and row.urgent
-        if not is_hurried or not backlog.passed - passed < self._room / 2 <= backlog.weight:
-            queue.eased = context.now, backlog.passed
-        elif context.now < (due := eased_at + context.timing.lag):
-            context.wake(due)
-        else:
-            backlog.pass_to(count, context.now)
         if backlog.base < count and (epoch.has_brief_quorums or not epoch.has_liars):
             queue.slack = (
                 0 if epoch.has_brief_quorums else context.limits.history_bytes // (4 * len(epoch.seats))

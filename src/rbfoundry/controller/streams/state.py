@@ -4,7 +4,7 @@ from typing import TYPE_CHECKING
 
 from rbfoundry.controller.certificates.certificate import Entry
 from rbfoundry.controller.streams.rows import Progress, Record, row_key
-from rbfoundry.controller.streams.wire import NOWHERE, Counts, Order, Place, SignedMark, Stream
+from rbfoundry.controller.streams.wire import NOWHERE, Counts, Order, Place, Stream
 
 if TYPE_CHECKING:
     from rbfoundry.controller.streams.peers import Peer
@@ -20,7 +20,6 @@ class Lane:
         self.unfinished: dict[Row, int] = {}  # the rows with a safe count that it has not delivered
         self.has_late = False  # it has delivered in a lower stream since it last signed here
         self.mark = NOWHERE
-        self.signed_mark: SignedMark | None = None  # the highest that a partner which may lie has shown
         self.marks: dict[Peer, Place] = {}  # what the peers have said
         self.until_marking = 0  # the weight to vouch for first. It starts at 0, as runs may be short.
         self.kept = 0  # the weight of its batches on disk

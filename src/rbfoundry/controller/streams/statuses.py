@@ -10,7 +10,6 @@ same hash takes its own counts for the sender's. One that has not asks for them.
 
 from hashlib import sha256
 
-from rbfoundry.controller.streams import pairs
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.listing import Listing
 from rbfoundry.controller.streams.peers import Frame, Link, Peer
@@ -25,6 +24,7 @@ from rbfoundry.controller.streams.wire import (
     HasDrained,
     Listed,
     LooseCounts,
+    Mark,
     Order,
     Standing,
     Summary,
@@ -210,7 +210,7 @@ class Statuses:
         """The part that comes before any vote. Returns whether all of it has left."""
         while link.marks and frame.room > 0:
             lane, _ = link.marks.popitem()
-            frame.add(pairs.told_mark(self._context, lane))
+            frame.add(Mark(lane.name, lane.urgent, lane.mark))
         while link.summaries and frame.room > 0:
             frame.add(link.summaries.popleft())
         while link.listings and frame.room > 0:
@@ -227,7 +227,7 @@ class Statuses:
         while link.counts and frame.room > 0:
             del link.counts[row := next(iter(link.counts))]
             at = row.at
-            fields = row.stream.id, row.urgent, at.count, at.stable, at.low, at.proof or at.tip
+            fields = row.stream.id, row.urgent, at.count, at.stable, at.low, at.tip
             frame.add(LooseCounts(*fields, row.firm) if at.loose else Counts(*fields))
         if not (link.is_complete or link.counts or link.drained or any(link.votes)):
             link.is_complete = True

@@ -1,6 +1,5 @@
 """Rules 5 and 6: raising a row's count over its next batch, and delivering what is vouched for."""
 
-from rbfoundry.controller.streams import pairs
 from rbfoundry.controller.streams.batches import TIP_BYTES, version, weight_of
 from rbfoundry.controller.streams.bodies.pulling import Pulling
 from rbfoundry.controller.streams.context import Context
@@ -92,8 +91,6 @@ class Vouching:
         """Whether all that the batch comes after is delivered or missed. Nothing waits across force."""
         for order, slot in header.afters:
             lower = row.lane.rows.get(order)
-            if pairs.is_retired(self._context, row.lane, order.epoch):  # It will get no more of that.
-                slot = min(slot, lower.at.held if lower else 0)
             is_passed = (self._passed(lower, delivers) if lower else 0) >= slot
             if not is_passed and not self._context.is_forced(order.epoch, row.stream.epoch):
                 return not self._waits_for(row, order)
@@ -112,15 +109,12 @@ class Vouching:
             self._blocked.setdefault((row.lane, lower), {})[row] = None
         return bool(lower)
 
-    def _may_hold(self, row: Row, header: Header) -> bool:
-        return self._follows(row, header) and self._forgetting.has_room(row)
-
     def _hold(self, row: Row) -> None:
         """Under crash faults a slot has one batch, and a member writes it down before it votes for it."""
         context, at = self._context, row.at
         while row.stream.epoch == context.entered.number and at.held < row.base + context.limits.slots:
             batch = next(iter(self._cache.at(row, at.held).values()), None)
-            if batch is None or not self._may_hold(row, batch.header):
+            if batch is None or not self._follows(row, batch.header):
                 break
             self._history.hold(row, batch)
             self._cache.drop(row, batch.header.slot)
@@ -158,14 +152,12 @@ class Vouching:
         context, at, slot = self._context, row.at, row.at.count
         held = self._history.held(row, slot) if slot < at.held else None
         digest = self._voting.decision(row, slot) or self._pulling.offered(row, slot)
-        if pairs.is_retired(context, row.lane, row.stream.epoch):
-            digest = None
         is_settled = slot < at.stable or context.has_ended(row)
         if held and not digest and is_settled and not context.epochs[row.stream.epoch].has_liars:
             digest = held.digest
         if held and held.digest == digest:
             return held if self._follows(row, held.header) else None
-        if digest and (batch := self._cache.at(row, slot).get(digest)) and self._may_hold(row, batch.header):
+        if digest and (batch := self._cache.at(row, slot).get(digest)) and self._follows(row, batch.header):
             self._history.hold(row, batch)
             return row.records[slot]
         return None

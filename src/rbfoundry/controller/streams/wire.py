@@ -151,32 +151,12 @@ class HasDrained(_Message, frozen=True, tag=4):
     signature: Signature
 
 
-class AskToRetire(_Message, frozen=True, tag=22):
-    """In a pair beside a liar: has the sender all that the keys signed which left between these epochs?"""
-
-    since: Small
-    until: Small
-
-
-class MayRetire(_Message, frozen=True, tag=23):
-    """Answers that, once the asker's counts on this connection have reached the sender's."""
-
-    until: Small
-
-
 class Mark(_Message, frozen=True, tag=5):
     """Below this place, the sender holds the name's lane to be old."""
 
     name: Name
     urgent: bool
     place: Place
-
-
-class SignedMark(Mark, frozen=True, tag=24):
-    """Where a partner may lie, a mark counts only with the signature of a key of the lane's own name."""
-
-    key: Key
-    signature: Signature
 
 
 class Summary(_Message, frozen=True, tag=19):
@@ -215,8 +195,7 @@ class Counts(InRow, frozen=True, tag=9):
     count: Count
     stable: Count
     low: Count = 0  # it can serve the slots from this one up to its count
-    # How the digest of the last of those begins. Where a partner may lie, the latest header proves the count.
-    tip: Annotated[bytes, Meta(max_length=8)] | Header = b""
+    tip: Annotated[bytes, Meta(max_length=8)] = b""  # how the digest of the last of those begins
 
 
 class LooseCounts(Counts, frozen=True, tag=21):
@@ -302,10 +281,7 @@ Message = (
     | Certified
     | Standing
     | HasDrained
-    | AskToRetire
-    | MayRetire
     | Mark
-    | SignedMark
     | Summary
     | Listed
     | Running

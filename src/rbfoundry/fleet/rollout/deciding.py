@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from rbfoundry.controller.bundle import Bundle, Proof
 from rbfoundry.controller.certificates.certificate import Certificate
-from rbfoundry.controller.certificates.changes import UnsafeChange, check_change
+from rbfoundry.controller.certificates.changes import UnsafeChange, check_change, check_pair
 from rbfoundry.controller.certificates.locked_keys import StoredKeys
 from rbfoundry.controller.group import Group as Certified
 from rbfoundry.controller.group import Keys, make_group
@@ -347,6 +347,7 @@ class Decider:
                 f"{error}. If controllers were only renamed, restore the names. Or move "
                 f"the folder {name} away to start a new group, and empty every controller's data folder"
             ) from None
+        check_pair(roster.certificate)
         keys = [
             *made,
             *(epochs.kept_keys(self._folder, before, roster) if isinstance(before, Certified) else ()),

@@ -266,7 +266,7 @@ class Pulling:
             return at.count + 1
         if (limit := self._forgetting.old_slots(row, row.ahead)) <= at.count:
             return 0
-        may_lie = any(each.has_liars or each.partner_may_lie for each in context.trusted)
+        may_lie = any(each.has_liars for each in context.trusted)
         if may_lie and gap.failures >= _FAILURES_TO_SKIP:  # A correct peer serves what it claims.
             return limit
         lows = sorted({at.count, *(said.low for said in row.said.values() if at.count < said.low < limit)})

@@ -30,7 +30,7 @@ class Recovering:
         """Returns whether `is_up` or `is_witness` has changed."""
         context, heard, before = self._context, len(self._witnesses.heard), (self.is_up, self.is_witness)
         self.has_started = self.has_started or self._can_start()
-        if self.has_started and self._heard < heard and not context.entered.partner_may_lie:
+        if self.has_started and self._heard < heard:
             self._heard = heard
             for row in (row for stream in context.streams.values() for row in stream.rows):
                 if context.takes_in(row.stream) and any(

@@ -6,7 +6,6 @@ until every peer has answered, and the member has caught up with each answer.
 
 from typing import NamedTuple
 
-from rbfoundry.controller.streams import pairs
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.peers import Link, Peer
 from rbfoundry.controller.streams.state import Row
@@ -76,26 +75,22 @@ class Witnesses:
 
     def open_slots(self) -> set[str]:
         """The origins of the awaited slots that no peer has passed."""
-        peers = self.ahead if self._context.folder.blank else self.ahead & self.blamed()
+        peers = self.ahead if self._context.folder.blank else self.blamed()
         shown = (each for peer in peers for each in self._shown[peer])
         rows = ((self._context.row(each.stream, each.urgent), each.slots) for each in shown)
         return {
             row.lane.name for row, count in rows if row and count > max(self._context.counts(row).values())
         }
 
-    def doubted(self) -> set[Peer]:
-        """Those that may have what it lacks. In a pair, that includes a replaced key's batches."""
-        return set(self.heard) if self.heard and pairs.must_retire(self._context) else self.ahead
-
     def blamed(self) -> set[Peer]:
         """Health shows these, lest an image show all members as `up`. An absent one prevents that too."""
-        now, doubted = self._context.entered, self.doubted()
-        return doubted if doubted and now.mask(self._context.connected()) == now.everyone else set()
+        now = self._context.entered
+        return self.ahead if self.ahead and now.mask(self._context.connected()) == now.everyone else set()
 
     def awaited(self) -> list[Peer]:
         if self.is_waived:
             return []
         context = self._context
         seated = (peer for peer in context.peers.values() if peer.is_seated and peer.name != context.me.name)
-        unsure = self.doubted() | {peer for peer in self._shown if not peer.answered}
+        unsure = self.ahead | {peer for peer in self._shown if not peer.answered}
         return [peer for peer in seated if peer not in self.heard or peer in unsure]
