@@ -85,11 +85,11 @@ _add("3 the backlog outgrows the share", "a_burst_of_files_with_no_fault",
      _SIGNING + "_take", "", "room = 1 << 40",
      _SIGNING + "has_room", "", "return True")
 _add("3 a pair does not wait for its partner", "a_burst_of_files_in_a_pair",
-     _SIGNING + "_pass", "epoch.has_brief_quorums or not epoch.has_liars", "False")
+     "backlogs:Backlogs.advance", "epoch.has_brief_quorums or not epoch.has_liars", "False")
 _add("3 only a pair waits for a slower member", "a_burst_of_files_beside_one_slower_member",
-     _SIGNING + "_pass", "not epoch.has_liars", "False")
+     "backlogs:Backlogs.advance", "not epoch.has_liars", "False")
 _add("3 a pair waits for ever", "a_stalled_partner_does_not_stop_its_pair",
-     _SIGNING + "_pass", "context.timing.overdue", "1e9")
+     "backlogs:Backlogs.advance", "context.timing.overdue", "1e9")
 
 _add("4 batches are not checked for signatures", "a_liar_signs_for_a_correct_origin",
      _CONTEXT + "check_header", "", "return")

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from rbfoundry.controller.certificates.certificate import Certificate
 from rbfoundry.controller.config import MAX_PAYLOAD, check_payload
+from rbfoundry.controller.streams.backlogs import Backlogs
 from rbfoundry.controller.streams.batches import LEAST_WEIGHT, Line, line_id, make_batch, weight_of
 from rbfoundry.controller.streams.confirming import Confirming
 from rbfoundry.controller.streams.context import Context
@@ -17,7 +18,6 @@ from rbfoundry.controller.streams.wire import MAX_COUNT, MAX_LINES, Place
 from rbfoundry.core.errors import InputError
 
 _LINE_BYTES = 40  # at most, for a line's fields beside its payload
-_SLOWEST_PEER = 4096  # bytes a second
 OVERTAKEN = (
     "its stream has ended while it waited, and it would now outrank a later broadcast: "
     "send it again if it still holds"
@@ -40,48 +40,20 @@ class _Waiting(NamedTuple):
         return len(self.line.payload) + _LINE_BYTES
 
 
-class _Backlog:
-    """The batches of the running stream that some members have yet to pass."""
-
-    def __init__(self) -> None:
-        self.base = self.lines = self.weight = 0
-        self.batches: deque[tuple[int, int]] = deque()  # the lines and the weight of each, from `base` on
-        self.moved_at = 0.0
-
-    def add(self, lines: int, weight: int, now: float) -> None:
-        if not self.batches:
-            self.moved_at = now
-        self.batches.append((lines, weight))
-        self.lines, self.weight = self.lines + lines, self.weight + weight
-
-    def pass_to(self, count: int, now: float) -> None:
-        while self.batches and self.base < count:
-            lines, weight = self.batches.popleft()
-            self.base, self.lines, self.weight = self.base + 1, self.lines - lines, self.weight - weight
-            self.moved_at = now
-
-
 class _Queue:
-    def __init__(self) -> None:
+    def __init__(self, backlogs: Backlogs) -> None:
         self.waiting: deque[_Waiting] = deque()
         self.waiting_bytes = 0
         self.sign_at = -math.inf
         self.row: Row | None = None  # of the running stream
-        self.unstable = _Backlog()
-        self.unshared = _Backlog()  # the same, with those that a peer in step still lacks
-        self.slack = 0  # how much of that the origin does not wait for
-
-    @property
-    def weight(self) -> int:
-        """Of the backlog that holds up new batches."""
-        return max(self.unstable.weight, self.unshared.weight - self.slack)
+        self.backlogs = backlogs
 
 
 class Signing:
     def __init__(self, context: Context, history: History, opening: Opening, confirming: Confirming) -> None:
         self._context, self._history, self._opening, self._confirming = context, history, opening, confirming
-        self._queues = _Queue(), _Queue()
         self._room = min(context.limits.window_bytes, context.share // 4)  # for each lane's backlog
+        self._queues = [_Queue(Backlogs(context, history, self._room)) for _ in range(2)]
         self._tickets = 0  # the highest that has been given out
         self._last_urgent = 0
         self._signed = 0  # the highest that has been signed
@@ -111,7 +83,10 @@ class Signing:
 
     def has_room(self, urgent: bool) -> bool:
         queue, limits = self._queues[urgent], self._context.limits
-        lines, weight = len(queue.waiting) + queue.unstable.lines, queue.waiting_bytes + queue.weight
+        lines, weight = (
+            len(queue.waiting) + queue.backlogs.unstable.lines,
+            queue.waiting_bytes + queue.backlogs.weight,
+        )
         return lines < limits.window and weight < min(limits.window_bytes, self._context.share)
 
     def take_turn(self, time_ns: int | None) -> Turn:
@@ -136,11 +111,12 @@ class Signing:
         for urgent in (True, False):
             queue, row = self._queues[urgent], stream.rows[urgent] if stream else None
             if queue.row is not row:
-                queue.row, queue.unstable, queue.unshared = row, _Backlog(), _Backlog()
+                queue.row = row
+                queue.backlogs.begin()
                 self._overtaken = self._signed
         for queue in reversed(self._queues):
             if queue.row:
-                self._pass(queue, queue.row)
+                queue.backlogs.advance(queue.row)
             if queue.waiting and context.me.key not in context.entered.certificate.index:
                 while queue.waiting:
                     self._refuse(self._pop(queue), f"{context.me.name} has been removed from the group")
@@ -149,25 +125,6 @@ class Signing:
                     queue.sign_at = context.now + context.timing.pace
                 if queue.waiting and context.now < queue.sign_at:
                     context.wake(queue.sign_at)
-
-    def _pass(self, queue: _Queue, row: Row) -> None:
-        """The origin also waits for connected peers that keep up, so that they miss nothing.
-
-        In a pair it must, since it is a quorum alone. Elsewhere it waits only before their history would run
-        out, and never where a Byzantine peer could hold it back.
-        """
-        context, epoch, backlog = self._context, self._context.entered, queue.unshared
-        count = row.at.stable
-        queue.unstable.pass_to(count, context.now)
-        if backlog.base < count and (epoch.has_brief_quorums or not epoch.has_liars):
-            queue.slack = (
-                0 if epoch.has_brief_quorums else context.limits.history_bytes // (4 * len(epoch.seats))
-            )
-            _, weight = backlog.batches[0] if backlog.batches else (0, 0)
-            if context.now < backlog.moved_at + context.timing.overdue + weight / _SLOWEST_PEER:
-                counts = (row.count_of(peer) for peer in epoch.bits if peer.link)
-                count = min([count, *(each for each in counts if each >= backlog.base)])
-        backlog.pass_to(count, context.now)
 
     def _may_sign(self, row: Row) -> bool:
         if not self._opening.is_listed or not (row.urgent or self._context.folder.knows_past):
@@ -204,13 +161,13 @@ class Signing:
         return []
 
     def _sign(self, queue: _Queue, row: Row) -> bool:
-        context, unstable, room = self._context, queue.unstable, self._room
+        context, unstable, room = self._context, queue.backlogs.unstable, self._room
         # A writer gets its answers in order, so an alarm's waits for those of the lines that it passed.
         is_passed = not row.urgent and queue.waiting[0].line.counter < self._last_urgent
         if not (taken := self._take(queue, context.share * 3 // 4 if is_passed else room)):
             return False
         lines = [each.line for each in taken]
-        weight = queue.weight + max(sum(each.size for each in taken), LEAST_WEIGHT)
+        weight = queue.backlogs.weight + max(sum(each.size for each in taken), LEAST_WEIGHT)
         is_filling = 2 * (unstable.lines + len(lines)) >= context.limits.window or 2 * weight >= room
         asks = is_filling or any(each.confirm for each in taken)
         batch = make_batch(
@@ -219,8 +176,7 @@ class Signing:
         self._history.hold(row, batch)
         row.at.signed, row.lane.has_late = row.at.signed + 1, False
         self._signed = max(self._signed, batch.header.last)
-        for backlog in unstable, queue.unshared:
-            backlog.add(len(lines), weight_of(batch.header), context.now)
+        queue.backlogs.add(len(lines), weight_of(batch.header))
         accepted = ((line.counter, line_id(batch.digest, index)) for index, line in enumerate(lines))
         context.effects.accepted += accepted
         self._confirming.expect(row, batch)
@@ -230,7 +186,7 @@ class Signing:
     def _take(self, queue: _Queue, room: int) -> list[_Waiting]:
         """The lines of the next batch. There is room for one more batch until the backlog fills `room`."""
         taken: list[_Waiting] = []
-        left = min(MAX_PAYLOAD, room - queue.weight)
+        left = min(MAX_PAYLOAD, room - queue.backlogs.weight)
         while queue.waiting and len(taken) < MAX_LINES and (queue.waiting[0].size if taken else 1) <= left:
             waiting = self._pop(queue)
             try:  # A new certificate may have taken a prefix away.
