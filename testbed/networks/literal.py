@@ -10,19 +10,19 @@ def literal_placements(text, faults, ranks):
     named = _named(file, ranks)
     listed = {"node": [[name] for name in ranks], "site": [[site] for site in file["sites"]]}
     domains = {
-        domain: [frozenset().union(*map(named.get, unit)) for unit in units]
+        domain: [
+            (frozenset().union(*map(named.get, unit)), frozenset(file["sites"].keys() & unit))
+            for unit in units
+        ]
         for domain, units in (listed | file.get("domains", {})).items()
     }
     needs, circuits = _dependencies(file, ranks)
-    sites = [(site, named[site]) for site in file["sites"]]
     found = set()
     for fault in faults:
         terms = [term.replace("@", ":").split(":") for term in fault.split(",") if term != "uniform"]
         most_cut = sum(int(count) for kind, count, *_ in terms if kind == "cut")
         terms = [(kind, int(count), (*rest, "node")[0]) for kind, count, *rest in terms if kind != "cut"]
-        choices = [
-            _choices(kind, count, domains[name], sites * (name == "site")) for kind, count, name in terms
-        ]
+        choices = [_choices(kind, count, domains[name]) for kind, count, name in terms]
         for broken, *chosen in product(_up_to(circuits, most_cut), *choices):
             liars = frozenset().union(
                 *(nodes for (nodes, _), term in zip(chosen, terms, strict=True) if term[0] == "byzantine")
@@ -74,15 +74,17 @@ def _dependencies(file, ranks):
     return needs, [(span, circuit) for span in spans for circuit in range(entries[span].get("circuits", 1))]
 
 
-def _choices(kind, count, units, sites):
-    """Pairs of the nodes that a term strikes, and the sites that are lost with their routers."""
+def _choices(kind, count, whole_units):
+    """Pairs of the nodes that a term strikes, and the sites that are lost with their routers.
+
+    A whole unit is such a pair too: its nodes, and the sites that it names.
+    """
+    units = [nodes for nodes, _ in whole_units]
     if kind == "outage":
         parts = {*units, *(frozenset([node]) for unit in units for node in unit)}
     else:
         parts = {frozenset(some) for unit in units for some in _up_to(unit, len(unit))}
-    strikes = [(nodes, frozenset()) for nodes in parts] + [
-        (nodes, frozenset([site])) for site, nodes in sites
-    ]
+    strikes = [(nodes, frozenset()) for nodes in parts] + whole_units
     return {
         (frozenset().union(*(nodes for nodes, _ in some)), frozenset().union(*(lost for _, lost in some)))
         for some in _up_to(strikes, count)

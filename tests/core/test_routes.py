@@ -3,6 +3,7 @@
 import msgspec
 import pytest
 
+from rbfoundry.controller.certificates.layout import Layout
 from rbfoundry.core.adversary import Adversary, Faults, parse_adversary
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
@@ -40,10 +41,35 @@ def test_a_route_is_cut_with_each_span_on_its_way_once_all_circuits_are():
 
 @pytest.mark.parametrize("kind", ["outage", "crash", "byzantine"])
 def test_only_a_whole_site_takes_the_routes_through_it(kind):
-    text = network(SIZES, *SPANS, link("a", "c", via=["b"])) + '[domains]\nhall = [["b"]]\n'
+    text = network(SIZES, *SPANS, link("a", "c", via=["b"])) + '[domains]\nhall = [["b1", "b2"]]\n'
     assert cuts(text, f"{kind}:1@site") == {("b1 b2", "a1c1", "a2c1")}
     assert cuts(text, f"{kind}:2") == cuts(text, f"{kind}:1@hall") == set()
     assert cuts(THROUGH_A_POP, f"{kind}:1@site") == cuts(THROUGH_A_POP, "cut:1") == {("", "a1c1")}
+
+
+@pytest.mark.parametrize("kind", ["outage", "crash", "byzantine"])
+def test_a_whole_unit_takes_the_routes_through_each_site_that_it_names(kind):
+    def with_zones(text, *units):
+        return cuts(f"{text}[domains]\nzone = {list(units)}\n", f"{kind}:1@zone")
+
+    text = network(SIZES, *SPANS, link("a", "c", via=["b"]))
+    assert with_zones(text, ["b"]) == with_zones(text, ["b1", "b2"], ["b"]) == {("b1 b2", "a1c1", "a2c1")}
+    assert with_zones(text, ["b", "a1"]) == {("a1 b1 b2", "a2c1")}
+    assert with_zones(THROUGH_A_POP, ["pop"]) == {("", "a1c1")}
+    lone = network(dict.fromkeys("abc", 1), *SPANS, link("a", "c", via=["b"]))
+    assert with_zones(lone, ["b"]) == {("b1", "a1c1")} and with_zones(lone, ["b1"]) == set()
+
+
+def test_a_region_is_the_same_problem_as_its_site_and_a_certificate_states_it():
+    text = hub_and_spurs(via=["hub"]) + '[domains]\nzone = [["west"], ["hub"], ["east"]]\n'
+    by_zone, by_site = (Problem.on_network(text, [f"outage:1@{name}"]) for name in ("zone", "site"))
+    assert by_zone.id == by_site.id and "a site that a unit of zone names" in by_zone.assumption
+    names = by_zone.ranks[::-1]
+    layout = msgspec.json.decode(
+        msgspec.json.encode(Layout.of(by_zone.network, by_zone.faults, names)), type=Layout
+    )
+    layout.check(len(names))
+    assert parse_adversary(layout.network(names), by_zone.faults).cuts == by_site.ranked(names).adversary.cuts
 
 
 def test_a_pair_with_a_faulty_end_is_not_also_cut():
@@ -90,7 +116,6 @@ def test_bad_spans_and_routes(entries, message):
     ("text", "message"),
     [
         (THROUGH_A_POP.replace(', via = ["pop"]', ""), r"pop is empty: .*unless some `via` names it"),
-        (THROUGH_A_POP + '[domains]\nhall = [["pop"]]', "the site pop has no nodes"),
         (THROUGH_A_POP.replace('["a", "pop"]', '["pop", "pop"]'), "the same site, which has no nodes"),
         (THROUGH_A_POP.replace('["a", "pop"]', '["a", "pop"], via = ["c"]'), "the route ends at pop"),
     ],

@@ -29,7 +29,7 @@ __all__ = ["FaultModel", "Kind", "Term", "parse_models"]
 
 MAX_PLACEMENTS = 50_000
 MAX_LISTING_STEPS = 100_000
-MAX_ROUTE_SETS = 5_000  # that the sites of one model can take with them
+MAX_ROUTE_SETS = 5_000  # that the units of one model can take with them
 
 
 class Placement(NamedTuple):
@@ -205,7 +205,7 @@ def _require_shape(adversary: Adversary) -> None:
             0 <= one < other < n for one, other in pairs
         )
         fits &= all(circuits > 0 for circuits, _ in term.spans)
-        fits &= all(not site or site in term.units for site, _ in term.transits)
+        fits &= all(not unit or unit in term.units for unit, _ in term.transits)
     if not fits:
         raise InputError(f"these are not the fault models of a network of {n} nodes")
 
@@ -268,18 +268,18 @@ def _cuts(terms: Sequence[Term], adversary: Adversary) -> set[Pairs]:
 
 
 def _with_term(chosen: _Choices, term: Term, n: int) -> _Choices:
-    """Each choice, with each that the term allows. A whole site may also take the routes through it."""
+    """Each choice, with each that the term allows. A whole unit may also take its sites' routes."""
     choices, add = set(term.units), with_any
     if term.kind is Kind.OUTAGE:
         choices, add = choices | {1 << rank for rank in ranks(term.nodes)}, with_all
-    transits = [(site, pairs_of(routed)) for site, routed in term.transits]
+    transits = [(unit, pairs_of(routed)) for unit, routed in term.transits]
     for _ in range(term.most):
         grown = defaultdict(int, chosen)
         for cut, family in chosen.items():
             for nodes in choices:
                 grown[cut] |= add(family, nodes, n)
-            for site, routed in transits:
-                grown[cut | routed] |= with_all(family, site, n)
+            for unit, routed in transits:
+                grown[cut | routed] |= with_all(family, unit, n)
             if len(grown) > MAX_ROUTE_SETS:
                 raise InputError(
                     f"{term.fault} can cut more than the limit of {MAX_ROUTE_SETS:,} different sets of "

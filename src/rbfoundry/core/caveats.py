@@ -37,8 +37,10 @@ def _links_lost(model: FaultModel) -> str:
     lost = []
     if circuits := sum(term.most for term in model.terms if term.spans):
         lost.append(f"those that {circuits} cut circuit{'s' * (circuits > 1)} between sites can take down")
-    if any(term.transits and term.most for term in model.terms):
-        lost.append("those whose `via` names a site that fails whole")
+    domains = dict.fromkeys(term.domain for term in model.terms if term.transits and term.most)
+    for domain in domains:
+        how = "that fails whole" if domain == "site" else f"that a unit of {domain} names, if it fails whole"
+        lost.append(f"those whose `via` names a site {how}")
     return " and ".join(lost)
 
 

@@ -37,6 +37,7 @@ class Network:
     """`links[i][j]` is None where there is no link. `domains` includes the built-in `site` and `node`.
 
     `transits` has the pairs that are routed through each site. Only there may a site have no nodes.
+    `regions` has, by domain of the file, the units that name such sites, each with those sites' pairs.
     `doubt_about_spans` says why no `cut` term can be used, if the file leaves open how many fibres there are.
     """
 
@@ -47,6 +48,7 @@ class Network:
     spans: tuple[Span, ...] = ()
     transits: Mapping[str, Pairs] = field(default_factory=dict)
     doubt_about_spans: str = ""
+    regions: Mapping[str, tuple[tuple[int, Pairs], ...]] = field(default_factory=dict)
 
     @property
     def n(self) -> int:
@@ -58,6 +60,12 @@ class Network:
     def neighbours(self, rank: int) -> int:
         """The other nodes to which this one has a link."""
         return mask(other for other, link in enumerate(self.links[rank]) if link and other != rank)
+
+    def routed_units(self, domain: str) -> list[tuple[int, Pairs]]:
+        """The nodes of each unit that takes routes with it, which may be none, and the routes' pairs."""
+        if domain == "site":
+            return [(self.sites.get(site, 0), pairs) for site, pairs in self.transits.items()]
+        return list(self.regions.get(domain, ()))
 
     def ranked(self, names: Sequence[str]) -> "Network":
         """The same network, numbered in this order. Raises InputError unless it names each node once."""
@@ -81,6 +89,10 @@ class Network:
             tuple(span._replace(pairs=moved(span.pairs, new_ranks)) for span in self.spans),
             {site: moved(pairs, new_ranks) for site, pairs in self.transits.items()},
             self.doubt_about_spans,
+            {
+                domain: tuple((move(nodes), moved(pairs, new_ranks)) for nodes, pairs in units)
+                for domain, units in self.regions.items()
+            },
         )
 
 

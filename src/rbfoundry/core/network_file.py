@@ -21,7 +21,7 @@ from rbfoundry.core.link_entries import (
     standings,
 )
 from rbfoundry.core.network import MAX_NETWORK_NODES, TO_ONESELF, Link, Network
-from rbfoundry.core.pairs import between, listed
+from rbfoundry.core.pairs import Pairs, between, listed
 
 MAX_BYTES = 65_536
 MAX_FIGURE = 10_000  # for a price and for a delay
@@ -111,12 +111,16 @@ def _parsed(text: str) -> tuple[Network, list[Standing]]:
     for rank in range(len(nodes)):
         links[rank][rank] = TO_ONESELF
     domains = {"site": tuple(sites.values()), "node": tuple(named[node].nodes for node in nodes)}
-    for domain, units in _table(file.get("domains", {}), "[domains]", "a table of domains").items():
+    (spans, transits), doubt = dependencies(standing), doubt_about_spans(standing)
+    regions = {}
+    for domain, value in _table(file.get("domains", {}), "[domains]", "a table of domains").items():
         if domain in domains:
             raise InputError(f"[domains] {domain}: this domain is built in, so give yours another name")
-        domains[domain] = _units(units, f"[domains] {_name(domain, '[domains]')}", named)
-    (spans, transits), doubt = dependencies(standing), doubt_about_spans(standing)
-    return Network(nodes, sites, tuple(map(tuple, links)), domains, spans, transits, doubt), standing
+        units = _units(value, f"[domains] {_name(domain, '[domains]')}", named, transits)
+        domains[domain] = tuple(dict.fromkeys(members for members, _ in units if members))
+        if routed_units := tuple((members, routed) for members, routed in units if routed):
+            regions[domain] = routed_units
+    return Network(nodes, sites, tuple(map(tuple, links)), domains, spans, transits, doubt, regions), standing
 
 
 def _toml(text: str) -> dict[str, Any]:
@@ -229,18 +233,18 @@ def _link(entry: dict[str, Any], place: str) -> Link:
     return Link(entry["price"], entry["delay"])
 
 
-def _units(value: Any, place: str, named: dict[str, End]) -> tuple[int, ...]:
+def _units(
+    value: Any, place: str, named: dict[str, End], transits: dict[str, Pairs]
+) -> list[tuple[int, Pairs]]:
+    """The nodes of each, and the pairs that are routed through the sites that it names."""
     units = []
     for number, unit in enumerate(_list(value, place, 'a list of units, such as [["a1", "b1"], ["a2"]]'), 1):
-        members, here = 0, f"{place}, unit {number}"
+        members, routed, here = 0, 0, f"{place}, unit {number}"
         for member in _list(unit, here, 'a list of one or more nodes or sites, such as ["a1", "b1"]'):
-            if not (nodes := _known(member, here, named).nodes):
-                raise InputError(
-                    f"{here}: the site {member} has no nodes, and only a term over @site takes its routers"
-                )
-            members |= nodes
-        units.append(members)
-    return tuple(dict.fromkeys(units))
+            members |= _known(member, here, named).nodes
+            routed |= transits.get(member, 0)
+        units.append((members, routed))
+    return list(dict.fromkeys(units))
 
 
 def _name(value: Any, place: str) -> str:

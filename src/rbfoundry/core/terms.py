@@ -22,7 +22,7 @@ FORMS = (
 _TERM = re.compile(r"((?ai:byzantine|crash|outage|cut))\s*:\s*([0-9]{1,6})(?:\s*@\s*([A-Za-z0-9_.-]+))?")
 
 Dependents = tuple[tuple[int, tuple[Pair, ...]], ...]
-"""For each of some spans or sites: a number that describes it, and the pairs of nodes that depend on it."""
+"""For each of some spans or units: a number that describes it, and the pairs of nodes that depend on it."""
 
 
 class Kind(StrEnum):
@@ -66,8 +66,8 @@ class NodeTerm(NamedTuple):
 class CuttingTerm:
     """A term that also cuts links. It is a type of its own since bundles sign each `NodeTerm`'s bytes.
 
-    A `cut` term has `spans`, each with its number of circuits. A term over sites has `transits`: each site
-    that a route passes through, with the set of its nodes, which may be empty.
+    A `cut` term has `spans`, each with its number of circuits. Any other has `transits`: each unit that
+    names a site on some route, with the set of its nodes, which may be empty.
     """
 
     kind: Kind
@@ -164,7 +164,7 @@ def _term(network: Network, text: str, place: str) -> Term:
     if (units := network.domains.get(domain or "node")) is None:
         known = ", ".join(list(network.domains)[:20])
         raise InputError(f"{place}, but the network has no such domain: expected one of {known}")
-    if domain == "site" and network.transits:
-        transits = ((network.sites.get(site, 0), listed(pairs)) for site, pairs in network.transits.items())
+    if routed := network.routed_units(domain):
+        transits = ((nodes, listed(pairs)) for nodes, pairs in routed)
         return CuttingTerm(kind, most, domain, units, (), tuple(sorted(transits)))
     return NodeTerm(kind, most, domain, units)

@@ -21,6 +21,7 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     # As in a `Network`. It has spans only if some fault model has a `cut` term.
     spans: tuple[tuple[tuple[str, ...], int, tuple[Pair, ...]], ...] = ()
     transits: dict[str, tuple[Pair, ...]] = {}
+    regions: dict[str, tuple[tuple[int, tuple[Pair, ...]], ...]] = {}  # of the `domains`
 
     @classmethod
     def of(cls, network: Network, faults: Sequence[str], names: Sequence[str]) -> "Layout":
@@ -38,12 +39,19 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
             tuple(network.links[one][other] for one, other in combinations(range(network.n), 2)),
             tuple(sorted((sites, circuits, listed(pairs)) for sites, circuits, pairs in spans)),
             {site: listed(pairs) for site, pairs in sorted(network.transits.items())},
+            {
+                name: tuple(sorted((members, listed(pairs)) for members, pairs in network.regions[name]))
+                for name in sorted(named & network.regions.keys())
+            },
         )
 
     def check(self, n: int) -> None:
         sets = [*self.sites.values(), *(unit for units in self.domains.values() for unit in units)]
         fits = len(self.links) == n * (n - 1) // 2 and all(0 < members < 1 << n for members in sets)
-        dependents = (*(pairs for _, _, pairs in self.spans), *self.transits.values())
+        dependents = [*(pairs for _, _, pairs in self.spans), *self.transits.values()]
+        for name, units in self.regions.items():
+            dependents += (pairs for _, pairs in units)
+            fits &= name in self.domains and all(members in (0, *self.domains[name]) for members, _ in units)
         fits &= all(0 <= one < other < n for pairs in dependents for one, other in pairs)
         fits &= all(len(sites) == 2 and circuits > 0 for sites, circuits, _ in self.spans)
         if not (fits and 2 <= n <= MAX_NETWORK_NODES and all(min(link) > 0 for link in self.links if link)):
@@ -57,7 +65,12 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
         built_in = {"site": tuple(self.sites.values()), "node": tuple(1 << at for at in everyone)}
         spans = tuple(Span(sites, circuits, pairs_of(pairs)) for sites, circuits, pairs in self.spans)
         transits = {site: pairs_of(pairs) for site, pairs in self.transits.items()}
-        return Network(names, self.sites, tuple(map(tuple, links)), self.domains | built_in, spans, transits)
+        regions = {
+            name: tuple((members, pairs_of(pairs)) for members, pairs in units)
+            for name, units in self.regions.items()
+        }
+        domains = self.domains | built_in
+        return Network(names, self.sites, tuple(map(tuple, links)), domains, spans, transits, regions=regions)
 
 
 def check_nodes(network: Network, names: Sequence[str]) -> None:
