@@ -1,14 +1,16 @@
 """Spans and routes in a network file, and the pairs that each placement cuts."""
 
+from itertools import combinations, count
+
 import msgspec
 import pytest
 
 from rbfoundry.controller.certificates.layout import Layout
-from rbfoundry.core.adversary import Adversary, Faults, parse_adversary
+from rbfoundry.core.adversary import Adversary, Faults, parse_adversary, require_quick_to_list
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.network_file import parse_network, read_network, require_unambiguous
-from rbfoundry.core.pairs import listed
+from rbfoundry.core.pairs import listed, touching
 from rbfoundry.core.problem import Problem
 from testbed.networks.cuts import chain, hub_and_spurs, link, network, ring
 
@@ -183,6 +185,36 @@ def test_a_route_that_is_quicker_than_its_spans_is_refused_in_a_new_file(spans, 
     with pytest.raises(InputError, match=rf"between a and d.* quicker than its spans .* at least {least},"):
         require_unambiguous(with_route(least - 1))
     assert parse_network(with_route(least - 1)).n == 5
+
+
+def routed_through_pops(routes):
+    """Six controllers. So many of their pairs each have a route through a site with only routers."""
+    sizes, entries = dict.fromkeys("abcdef", 1), []
+    for number, ends in enumerate(combinations("abcdef", 2)):
+        if number < routes:
+            sizes[pop := f"x{number}"] = 0
+            entries += [*(link(end, pop) for end in ends), link(*ends, delay=10, via=[pop])]
+        else:
+            entries.append(link(*ends, circuits=99))
+    return parse_network(network(sizes, *entries))
+
+
+def test_the_work_of_listing_cuts_goes_by_the_placements_and_not_by_the_ways_to_reach_them(monkeypatch):
+    steps, file = count(), routed_through_pops(8)
+
+    def counted(nodes):
+        assert next(steps) < 500_000
+        return touching(nodes)
+
+    monkeypatch.setattr("rbfoundry.core.adversary.touching", counted)
+    placements = parse_adversary(file, ["byzantine:2@site,outage:2@site,cut:8"]).placements
+    assert next(steps) > len(placements) > 1000
+
+
+def test_too_many_ways_to_combine_lost_routes_are_refused_before_any_is_listed():
+    require_quick_to_list(routed_through_pops(12), ["byzantine:2@site,outage:3@site,cut:12"])
+    with pytest.raises(InputError, match="2,000,000 ways to combine"):
+        require_quick_to_list(routed_through_pops(12), ["byzantine:5@site,outage:5@site"])
 
 
 def test_bad_cut_terms():

@@ -82,7 +82,11 @@ def test_no_theorem_rules_out_a_verified_plan():
             "cut:2",
             "are cut, no path of links leads from a1 to b1, though both are correct (theorem N7)",
         ),
-        (chain(), "cut:1", "a link between a1 and c1, safe from cuts; or milder faults, crash:0"),
+        (
+            chain(),
+            "cut:1",
+            "a link between a1 and c1, safe from cuts by 2 circuits; or milder faults, crash:0",
+        ),
         (
             ring(size=2),
             "byzantine:1,cut:1",

@@ -4,9 +4,10 @@ This is all that a proof on a network depends on. A set of nodes is a bit mask o
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from functools import lru_cache
 from itertools import accumulate, product
+from math import prod
 from typing import Any, NamedTuple
 
 from rbfoundry.core.errors import InputError
@@ -29,6 +30,7 @@ __all__ = ["FaultModel", "Kind", "Term", "parse_models"]
 
 MAX_PLACEMENTS = 50_000
 MAX_LISTING_STEPS = 100_000
+MAX_PAIRINGS = 2_000_000  # of a choice of liars with a choice of crashers, where routes tell choices apart
 MAX_ROUTE_SETS = 5_000  # that the units of one model can take with them
 
 
@@ -168,7 +170,8 @@ def parse_adversary(network: Network, faults: Sequence[str]) -> Adversary:
 
 def require_quick_to_list(network: Network, faults: Sequence[str]) -> None:
     """Raises InputError. Few placements may still take minutes to list, if many terms and units overlap."""
-    terms = (term for model in parse_models(network, faults) for term in model.terms)
+    models = parse_models(network, faults)
+    terms = (term for model in models for term in model.terms)
     steps = (
         min(term.most, network.n) * (sum(map(int.bit_count, term.units)) + len(term.transits))
         + len(term.units)
@@ -179,6 +182,16 @@ def require_quick_to_list(network: Network, faults: Sequence[str]) -> None:
         raise InputError(
             f"listing these fault models' placements takes more than the limit of {MAX_LISTING_STEPS:,} "
             "steps: use fewer terms, or domains with fewer units"
+        )
+    pairings = (
+        prod(sum(map(int.bit_count, side.values())) for side in _choices(model, network.n))
+        for model in models
+        if any(term.transits for term in model.terms)
+    )
+    if any(total > MAX_PAIRINGS for total in accumulate(pairings)):
+        raise InputError(
+            f"these fault models have more than the limit of {MAX_PAIRINGS:,} ways to combine their liars "
+            "with their crashers and the routes that each takes: ask for fewer faults"
         )
 
 
@@ -215,9 +228,8 @@ def _listed(adversary: Adversary) -> _Listed:
     _require_shape(adversary)
     found: set[Placement] = set()
     for model in adversary.models:
-        for some in _placements(model, adversary):
-            found.update(some)
-            _require_few(len(found), adversary)
+        found |= _placements(model, adversary)
+        _require_few(len(found), adversary)
     return _Listed(
         tuple(sorted(found)),
         frozenset(found),
@@ -235,34 +247,41 @@ def _require_few(placements: int, adversary: Adversary) -> None:
         )
 
 
-def _placements(model: FaultModel, adversary: Adversary) -> Iterable[list[Placement]]:
-    """Some at a time, so that the caller can stop at its limit. One may come more than once."""
+def _placements(model: FaultModel, adversary: Adversary) -> set[Placement]:
+    found: set[Placement] = set()
+    lying, crashing = _choices(model, adversary.n)
+    for (lie_cut, liar_family), (crash_cut, crasher_family) in product(lying.items(), crashing.items()):
+        crasher_sets, cut = sets_of(crasher_family), lie_cut | crash_cut
+        for liars in sets_of(liar_family):
+            found.update(
+                Placement(liars, each, model.uniform and each != 0, cut and cut & ~touching(liars | each))
+                for each in {crashers & ~liars for crashers in crasher_sets}
+            )
+            _require_few(len(found), adversary)
+    cutting = [term for term in model.terms if term.kind is Kind.CUT]
+    return _with_cuts(found, cutting, adversary) if cutting else found
+
+
+def _choices(model: FaultModel, n: int) -> tuple[_Choices, _Choices]:
+    """Of its liars, and of its crashers."""
     lying = crashing = {0: ONLY_EMPTY}
-    severed = _cuts([term for term in model.terms if term.kind is Kind.CUT], adversary)
     for term in model.terms:
         if term.kind is Kind.BYZANTINE:
-            lying = _with_term(lying, term, adversary.n)
+            lying = _with_term(lying, term, n)
         elif term.kind is not Kind.CUT:
-            crashing = _with_term(crashing, term, adversary.n)
-    for (lie_cut, liar_family), (crash_cut, crasher_family) in product(lying.items(), crashing.items()):
-        crasher_sets = sets_of(crasher_family)
-        for liars in sets_of(liar_family):
-            besides = {crashers & ~liars for crashers in crasher_sets}
-            for cut in {lie_cut | crash_cut | spans for spans in severed}:
-                yield [
-                    Placement(liars, each, model.uniform and each != 0, cut and cut & ~touching(liars | each))
-                    for each in besides
-                ]
+            crashing = _with_term(crashing, term, n)
+    return lying, crashing
 
 
-def _cuts(terms: Sequence[Term], adversary: Adversary) -> set[Pairs]:
-    """The pairs that depend on each set of spans that some `cut` terms can take down between them."""
-    most, spent = sum(term.most for term in terms), {0: 0}  # the fewest circuits that each cut takes
-    for circuits, dependents in terms[0].spans if terms else ():
+def _with_cuts(placements: set[Placement], terms: Sequence[Term], adversary: Adversary) -> set[Placement]:
+    """Each placement, with each set of spans that some `cut` terms can take down between them."""
+    most, spent = sum(term.most for term in terms), dict.fromkeys(placements, 0)  # the fewest circuits
+    for circuits, dependents in terms[0].spans:
         pairs = pairs_of(dependents)
-        for cut, before in list(spent.items()):
-            if before + circuits < spent.get(cut | pairs, most + 1):
-                spent[cut | pairs] = before + circuits
+        affordable = [item for item in spent.items() if item[1] + circuits <= most]
+        for (liars, crashers, uniform, cut), before in affordable:
+            grown = Placement(liars, crashers, uniform, cut | pairs & ~touching(liars | crashers))
+            spent[grown] = min(before + circuits, spent.get(grown, most))
         _require_few(len(spent), adversary)
     return set(spent)
 

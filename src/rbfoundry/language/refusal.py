@@ -10,6 +10,7 @@ from rbfoundry.core.network import Link, Network
 from rbfoundry.core.network_file import parse_network
 from rbfoundry.core.pairs import Pairs, between, listed, touching
 from rbfoundry.core.problem import Problem
+from rbfoundry.core.terms import Kind
 from rbfoundry.language.milder import strongest
 from rbfoundry.language.obstacles import Cover, Cut, Divide, Split
 from rbfoundry.language.paths import Severed, Slowest
@@ -219,7 +220,11 @@ def _more_links(refused: Problem, origins: Sequence[Problem]) -> Iterator[str]:
     ]
     if not absent or not lifts(absent):
         return
-    uncut = ", safe from cuts" * refused.adversary.cuts_links
+    models = refused.adversary.models
+    most_cut = max(sum(term.most for term in model.terms if term.kind is Kind.CUT) for model in models)
+    uncut = f", safe from cuts by {most_cut + 1} circuits" if most_cut else ""
+    if not most_cut and refused.adversary.cuts_links:
+        uncut = ", with no `via`"
     choices = {f"a link between {one} and {other}": [(one, other)] for one, other in absent}
     for (site, members), (far_site, far_members) in combinations(file.sites.items(), 2):
         ends = file.names(members), file.names(far_members)
