@@ -68,8 +68,7 @@ to the rules. That is also right for a backup from before the upgrade that is re
 ## What is left out
 
 - Archived events are never pruned, and do not count toward `--history`. The folder can take that much more space for good.
-- A `delivery` in the archive stays one, even if its origin is removed before a program reads it.
-- If every folder has pruned the whole of a lane, the archive does not show that lane. A member that lagged only there reports no `missed`.
+- This design trusted the file as it came. [The archive's seal](archive-seal.md) has the checks that followed.
 - An archive can be made only from folders that have not been converted. Keep the copies, or the file.
 - The file is taken at a start, not on SIGHUP.
 - `upgrade/` has about 1,370 lines. The old formats already go straight to the new log, but their readers are most of it.

@@ -12,7 +12,7 @@ import pytest
 from rbfoundry.controller.events import Missed, Replayed
 from rbfoundry.controller.storage.disk import Disk
 from rbfoundry.controller.streams.reading.archive import LACKS_ARCHIVE
-from rbfoundry.controller.upgrade import migration
+from rbfoundry.controller.upgrade import taking
 from rbfoundry.controller.upgrade.archive_file import ArchiveFile
 from rbfoundry.core.errors import InputError
 from tests.controller.migration.upgraded import (
@@ -82,7 +82,7 @@ async def test_a_member_that_lags_reports_missed_once_and_warns_until_it_has_the
         assert {b"c is down", b"ALARM c is down", b"unconfirmed"} <= set(replayed)
         assert len(replayed) == len(set(replayed))
         # All have pruned, so c cannot know that the archive has all that a and b sent while it was down.
-        assert [event.origin for event in events if isinstance(event, Missed)] == ["a", "b"]
+        assert [event.origin for event in events if isinstance(event, Missed)] == ["a", "b", None]
 
 
 async def test_an_emptied_member_and_a_new_one_get_all_that_the_group_had():
@@ -139,8 +139,8 @@ def test_one_folder_cannot_put_words_into_the_mouth_of_another_member():
     ("change", "refusal"),
     [
         (lambda data: data[:-9], "cut short"),
-        (lambda data: data.replace(b"breaker7=open", b"breaker7=shut"), "damaged or another archive"),
-        (lambda data: data[:20] + bytes([not data[20]]) + data[21:], "damaged or another archive"),
+        (lambda data: data.replace(b"breaker7=open", b"breaker7=shut"), "damaged"),
+        (lambda data: data[:20] + bytes([not data[20]]) + data[21:], "damaged"),
         (lambda data: data + b"\xff\xff\xff\xff", "cut short"),
         (lambda data: b"", "not an archive"),
         (None, "cannot read the archive"),
@@ -161,7 +161,7 @@ async def test_another_file_is_refused_and_nothing_of_it_is_taken(change, refusa
 
 async def test_taking_that_is_cut_short_goes_on_at_the_next_start(monkeypatch):
     group, commit = Upgraded("0.7.0", "level"), Disk.commit
-    monkeypatch.setattr(migration, "_COMMIT_BYTES", 500_000)
+    monkeypatch.setattr(taking, "_COMMIT_BYTES", 500_000)
 
     def commit_and_fail(disk):
         commit(disk)

@@ -58,14 +58,12 @@ def first_events(name, count):
 
 def test_a_node_gives_its_old_events_and_then_what_only_the_archive_has(upgraded):
     before = recorded("c")
-    events = first_events("c", len(before) + 4)
-    assert [(each["position"], each["id"]) for each in events[:-4]] == [
+    events = first_events("c", len(before) + 5)
+    assert [(each["position"], each["id"]) for each in events[:-5]] == [
         (each["position"], each["id"]) for each in before
     ]
-    assert (events[-4]["event"], events[-4]["origin"]) == (
-        "missed",
-        "a",
-    )  # since b had pruned
+    # since b had pruned
+    assert [(each["event"], each["origin"]) for each in events[-5:-3]] == [("missed", "a"), ("missed", None)]
     assert sorted((each["event"], each["text"][:5]) for each in events[-3:]) == [
         ("replayed", text) for text in ("ALARM", "large", "uncon")
     ]

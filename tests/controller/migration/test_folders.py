@@ -62,6 +62,23 @@ def contents_of(folder, member, group="group"):
         return contents, list(contents.delivered())
 
 
+async def logged_as_if_all_had_stayed(node):
+    """A folder that is opened `alone` has lost its peers, whose deliveries would come as `Replayed`."""
+    await logged(node)
+    node.machine.log.stayed = None
+    return await logged(node)
+
+
+def pruned_by(folder, member):
+    """The archive's broadcasts that are older than all that a pruned folder keeps of their lanes."""
+    contents, kept = contents_of(folder, member)
+    oldest = {(each.origin, each.urgent): each.version for each in reversed(kept)}
+    older = (
+        each for each in ArchiveFile(ARCHIVE) if each.version < oldest.get((each.origin, each.urgent), "")
+    )
+    return broadcasts(each.replayed() for each in older if len(kept) < contents.last)
+
+
 def test_the_recording_of_0_7_0_has_every_kind_of_event():
     unpack("0.7.0")
     events = [event for name in "abce" for _, read in recorded(name, "uneven") for event in read or ()]
@@ -103,6 +120,7 @@ async def test_a_folder_from_before_0_6_0_gives_the_same_events_from_every_posit
 async def test_the_group_goes_on_and_its_new_versions_are_higher(release, stage):
     group = Upgraded(release, stage)
     archived = {(each.origin, each.id, each.version, each.payload) for each in ArchiveFile(ARCHIVE)}
+    pruned = {name: pruned_by(f"{stage}/{name}", name) for name in group.group.names}
     async with group.running(group.group.names, archive=ARCHIVE) as nodes:
         ends = {name: (await logged(node))[-1].position for name, node in nodes.items()}
         for origin in nodes.values():
@@ -113,9 +131,9 @@ async def test_the_group_goes_on_and_its_new_versions_are_higher(release, stage)
                 assert event.position > ends[name]
                 assert all(event.version > version for _, _, version, _ in archived)
                 ends[name] = event.position
-        for node in nodes.values():
+        for name, node in nodes.items():
             events = await logged(node)
-            assert archived <= broadcasts(events)
+            assert archived - pruned[name] <= broadcasts(events)
             assert len(broadcasts(events)) == sum(not isinstance(event, Missed) for event in events)
 
 
@@ -140,7 +158,7 @@ async def test_a_folder_of_0_6_0_gives_the_same_events(name):
     operator = Operator()
     operator.chain = Chain(contents_of(name, name)[0].certificates)
     async with alone(name, name, operator) as node:
-        events = await logged(node)
+        events = await logged_as_if_all_had_stayed(node)
     assert msgspec.to_builtins(events[: len(recorded(name))]) == recorded(name) != []
 
 
@@ -158,7 +176,7 @@ async def test_folders_that_have_been_through_liars_and_lost_disks(folder):
     unpack("0.5.0-simulated")
     before = json.loads(Path(f"{folder}.json").read_text())
     async with alone(folder, folder[-1], group="world") as node:
-        events = await logged(node)
+        events = await logged_as_if_all_had_stayed(node)
     joined, known = [], {event["position"] for event in before}
     for event in (event for event in events if event.position <= max(known)):
         if joined and joined[-1].position not in known:  # A pruned run is now cut where the positions jump.

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from rbfoundry.controller.group import Group
 from rbfoundry.controller.storage.disk import FORMAT, format_of
-from rbfoundry.controller.upgrade import migration
+from rbfoundry.controller.upgrade import taking
 from rbfoundry.core.errors import InputError
 from rbfoundry.system.durable import locked
 from testbed.record_controllers import RELEASES
@@ -101,7 +101,7 @@ async def test_a_damaged_folder_is_neither_converted_nor_archived(release, damag
 @pytest.mark.parametrize(("release", "stage"), [("0.3.0", "."), ("0.5.0", "."), ("0.7.0", "uneven")])
 async def test_a_migration_that_is_killed_at_any_step_can_be_run_again(release, stage, monkeypatch):
     group, results = Upgraded(release, stage), []
-    monkeypatch.setattr(migration, "_COMMIT_BYTES", 1_500_000)
+    monkeypatch.setattr(taking, "_COMMIT_BYTES", 1_500_000)
     for step in range(1000):
         shutil.copytree(group.stage / "b", "copy")
         if not (child := os.fork()):

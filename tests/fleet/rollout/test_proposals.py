@@ -11,11 +11,13 @@ from functools import partial
 from itertools import count
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from rbfoundry.cli.fleet import rollouts
 from rbfoundry.controller.certificates.keyring import Record
 from rbfoundry.controller.keys import Keys
+from rbfoundry.controller.upgrade.archive_file import ArchiveFile, write_archive
 from rbfoundry.fleet.rollout import epochs, proposal
 from rbfoundry.fleet.status.objections import Heard
 from testbed.record_controllers import FIXTURES
@@ -312,7 +314,8 @@ def test_an_earlier_releases_rollout_is_upgraded_by_a_proposal(desk, release):
     for group, home in ("north", "epoch-2/n1"), ("south", "epoch-1/s1"):
         desk.run("archive", f"out/{group}/history.archive", f"out/{group}/{home}/group.json", "--empty")
     desk.propose("--upgrade")
-    (archive := Path("out/north/history.archive")).write_bytes((made := archive.read_bytes())[:-1] + b"\1")
+    made = (archive := Path("out/north/history.archive")).read_bytes()
+    write_archive(archive, msgspec.structs.replace(ArchiveFile(archive).header, is_partial=True), [])
     assert "North was to be changed" in desk.run("fleet", "apply", "change.json", code=10)
     archive.write_bytes(made)
     assert [step["protocol"] for step in desk.change("--upgrade").values()] == ["kept"] * 2

@@ -134,7 +134,10 @@ def test_an_earlier_releases_rollout_opens_whole_and_is_upgraded_on_request(tmp_
         assert (state, folder, lack in why) == ("blocked", "epoch-1", True)
     assert files(tmp_path / "out") == before
     archive_for(tmp_path, "south/epoch-1/s1")
+    (stray := tmp_path / "out/north" / epochs.ARCHIVE).hardlink_to(tmp_path / "out/south" / epochs.ARCHIVE)
     got = roll(NORTH + SOUTH[:3], upgrade=True)
+    assert "another group file, of epoch 1 of south" in got["North"][2]
+    stray.unlink()
     assert [got[name][:2] for name in got] == [("blocked", "epoch-2"), ("changed", "epoch-2")]
     assert got["South"][2].startswith("removed s4; it gets the archive")
     archive_for(tmp_path, "north/epoch-2/n1")

@@ -4,7 +4,6 @@ from rbfoundry.controller.streams import listing
 from rbfoundry.controller.streams.bundles import bundle_of
 from rbfoundry.controller.streams.health import Facts, Standing, Wait
 from rbfoundry.controller.streams.peers import Peer
-from rbfoundry.controller.streams.reading.archive import LACKS_ARCHIVE
 from rbfoundry.controller.streams.rules import Rules
 from rbfoundry.controller.streams.starting.recovering import Verdict
 from rbfoundry.controller.streams.state import Row
@@ -38,7 +37,7 @@ def facts_of(rules: Rules, verdict: Verdict, syncing_since: float) -> Facts:
             for (key, epoch), streams in rules.listing.first_hand.items()
             if epoch == now.number and streams > listing.MANY
         ]
-        + [LACKS_ARCHIVE] * rules.archive.is_lacking(context.chain),
+        + rules.archive.warnings(context.chain),
         alarms=context.alarms,
         unconfirmed=rules.confirming.unconfirmed,
         unconfirmed_since=rules.confirming.oldest,

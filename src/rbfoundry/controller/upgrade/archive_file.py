@@ -1,8 +1,11 @@
 """The archive: one file with a group's broadcasts from before the upgrade, which a certificate names.
 
-After its first line comes one byte, which says whether it is *partial*: some broadcasts were already gone.
-Then come its records, each after its length, in the order of origins and versions. Its digest covers the
-records' hashes and that byte, so a member can compute it from its own log without writing the file.
+After its first line come its header, its entries in the order of origins and versions, and its digest, each
+after its length. The digest covers the hashes of the others, so a member can compute it from its own log
+without writing the file. Its last bytes name the group file that the archive was made for, so the digest
+alone shows in which certificate it belongs.
+
+Release 0.8.0 wrote format 1, which has one byte in place of the header, only records, and no digest.
 """
 
 import os
@@ -11,6 +14,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager
 from hashlib import sha256
 from pathlib import Path
+from typing import BinaryIO
 
 import msgspec
 
@@ -19,34 +23,69 @@ from rbfoundry.controller.upgrade.logs import Record
 from rbfoundry.core.errors import InputError
 from rbfoundry.system.durable import move, sync_path
 
-_FIRST_LINE = b"rbfoundry archive 1\n"
+SEAL_BYTES = 8
+
+_FIRST_LINE, _FORMAT_1 = b"rbfoundry archive 2\n", b"rbfoundry archive 1\n"
 _LENGTH_BYTES = 4
-_MOST_RECORD_BYTES = 2 * MAX_PAYLOAD
+_MOST_PART_BYTES = 2 * MAX_PAYLOAD
+
+
+class Source(msgspec.Struct, frozen=True, array_like=True):
+    """The group file that an archive was made for. The seal also covers any archive that this file names."""
+
+    name: str
+    epoch: int
+    seal: bytes
+
+
+class Header(msgspec.Struct, frozen=True, array_like=True):
+    source: Source | None  # None in format 1
+    is_partial: bool  # some broadcasts were gone already
+    unordered: tuple[str, ...] | None = ()  # the origins whose versions did not always rise; None if unknown
+
+
+class LeftOut(msgspec.Struct, frozen=True):
+    """A broadcast that some folder had, and that may be a forgery."""
+
+    origin: str
+    version: str
+    urgent: bool
+    is_final: bool  # even with its origin's folder
+
+
+Entry = Record | LeftOut
 
 encode = msgspec.msgpack.Encoder().encode
-decode = msgspec.msgpack.Decoder(Record).decode
+decode = msgspec.msgpack.Decoder(Entry).decode
 
 
-def hash_of(record: Record) -> bytes:
-    return sha256(encode(record)).digest()
+def hash_of(part: Header | Entry) -> bytes:
+    return sha256(encode(part)).digest()
 
 
-def digest_of(hashes: Iterable[bytes], is_partial: bool) -> bytes:
-    digest = sha256(_FIRST_LINE + bytes([is_partial]))
+def digest_of(header: Header, hashes: Iterable[bytes]) -> bytes:
+    digest = sha256(
+        _FIRST_LINE + hash_of(header) if header.source else _FORMAT_1 + bytes([header.is_partial])
+    )
     for each in hashes:
         digest.update(each)
-    return digest.digest()
+    return digest.digest()[:-SEAL_BYTES] + header.source.seal if header.source else digest.digest()
 
 
-def write_archive(path: Path, records: Iterable[Record], is_partial: bool) -> None:
+def write_archive(path: Path, header: Header, entries: Iterable[Entry]) -> None:
     """The file appears whole or not at all. It is for its user alone, as the data folders are."""
     draft = path.with_name(f".{path.name}.{os.urandom(4).hex()}.tmp")
+
+    def write(data: bytes) -> bytes:
+        file.write(len(data).to_bytes(_LENGTH_BYTES) + data)
+        return sha256(data).digest()
+
     try:
         draft.touch(0o600)
         with draft.open("wb") as file:
-            file.write(_FIRST_LINE + bytes([is_partial]))
-            for data in map(encode, records):
-                file.write(len(data).to_bytes(_LENGTH_BYTES) + data)
+            file.write(_FIRST_LINE)
+            write(encode(header))
+            write(encode(digest_of(header, map(write, map(encode, entries)))))
         sync_path(draft)
         move(draft, path)
     finally:
@@ -54,16 +93,26 @@ def write_archive(path: Path, records: Iterable[Record], is_partial: bool) -> No
 
 
 class ArchiveFile:
-    """Reads the whole file, and raises `InputError` unless it is an archive."""
+    """Reads the whole file, and raises `InputError` unless it is a sound archive."""
 
     def __init__(self, path: Path) -> None:
         self.path = path
-        with self._explaining(), path.open("rb") as file:
-            start = file.read(len(_FIRST_LINE) + 1)
-        if start not in (_FIRST_LINE + b"\0", _FIRST_LINE + b"\1"):
-            raise InputError(f"{path} is not an archive: expected one that was made from the data folders")
-        self.is_partial = bool(start[-1])
-        self.digest = digest_of(map(hash_of, self), self.is_partial)
+        with self._opened() as file:
+            first_line = file.read(len(_FIRST_LINE))
+            if first_line == _FORMAT_1 and (flag := file.read(1)) in (b"\0", b"\1"):
+                self.header, trailer = Header(None, flag == b"\1", None), 0
+            elif first_line == _FIRST_LINE:
+                self.header = msgspec.msgpack.decode(_next_part(file), type=Header)
+                trailer = _LENGTH_BYTES + len(encode(sha256().digest()))
+            else:
+                raise InputError(
+                    f"{path} is not an archive: expected one that was made from the data folders"
+                )
+            self._start, self._end = file.tell(), os.fstat(file.fileno()).st_size - trailer
+            self.digest = digest_of(self.header, map(hash_of, self.entries()))
+            file.seek(max(self._start, self._end))
+            if trailer and _next_part(file) != encode(self.digest):
+                raise self._damage()
 
     def check(self, digest: bytes | None) -> "ArchiveFile":
         """`digest` is the one in the group's latest certificate."""
@@ -75,20 +124,34 @@ class ArchiveFile:
             )
         return self
 
+    def entries(self) -> Iterator[Entry]:
+        with self._opened() as file:
+            file.seek(self._start)
+            while file.tell() < self._end:
+                yield decode(_next_part(file))
+
     def __iter__(self) -> Iterator[Record]:
-        with self._explaining(), self.path.open("rb") as file:
-            file.seek(len(_FIRST_LINE) + 1)
-            while length := file.read(_LENGTH_BYTES):
-                yield decode(file.read(min(int.from_bytes(length), _MOST_RECORD_BYTES)))
+        return (entry for entry in self.entries() if isinstance(entry, Record))
+
+    def _damage(self) -> InputError:
+        return InputError(f"{self.path} is damaged or cut short: copy the archive again")
 
     @contextmanager
-    def _explaining(self) -> Iterator[None]:
+    def _opened(self) -> Iterator[BinaryIO]:
         try:
-            yield
+            with self.path.open("rb") as file:
+                yield file
         except OSError as error:
             raise InputError(f"{self.path}: cannot read the archive: {error.strerror}") from None
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
-            raise InputError(f"{self.path} is damaged or cut short: copy the archive again") from None
+            raise self._damage() from None
+
+
+def _next_part(file: BinaryIO) -> bytes:
+    """Empty if it is cut short."""
+    length = int.from_bytes(file.read(_LENGTH_BYTES))
+    data = file.read(min(length, _MOST_PART_BYTES))
+    return data if len(data) == length else b""
 
 
 @contextmanager

@@ -1,10 +1,11 @@
 """Makes a group's archive from the data folders of its stopped members, which it does not change.
 
 A folder is only its member's word. So a broadcast is taken from its origin's folder, or from more folders
-than may be Byzantine. The same folders give the same file in any order.
+than may be Byzantine. Any other is only named. The same folders give the same file in any order.
 """
 
 import sqlite3
+from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from itertools import chain, groupby
 from pathlib import Path
@@ -16,6 +17,9 @@ from rbfoundry.controller.group import Group
 from rbfoundry.controller.storage.disk import DATABASE, format_of
 from rbfoundry.controller.upgrade.archive_file import (
     ArchiveFile,
+    Entry,
+    Header,
+    LeftOut,
     decode,
     encode,
     hash_of,
@@ -28,6 +32,7 @@ from rbfoundry.controller.upgrade.drafts import guarding
 from rbfoundry.controller.upgrade.groups import EarlierGroup
 from rbfoundry.controller.upgrade.history import Damaged
 from rbfoundry.controller.upgrade.logs import Record
+from rbfoundry.controller.upgrade.sealing import source_of
 from rbfoundry.core.errors import InputError
 
 _FIRST_NEW_VERSION = "x"
@@ -60,16 +65,15 @@ def make_archive(
         with scratch_table(_COLUMNS) as table:
             witnesses = _Witnesses(table, group)
             if earlier:
-                kept = ArchiveFile(earlier).check(named)
-                witnesses.add(kept, group.names)
-                witnesses.is_partial = kept.is_partial
+                witnesses.add_archive(ArchiveFile(earlier).check(named))
             for member, folder in folders.items():
                 witnesses.add_folder(member, folder)
-            verdicts = [record is not None for record in witnesses.believed()]
-            write_archive(path, filter(None, witnesses.believed()), witnesses.is_partial or not all(verdicts))
+            header = Header(source_of(group), witnesses.is_partial, tuple(sorted(witnesses.unordered)))
+            kinds = Counter(map(type, witnesses.entries()))
+            write_archive(path, header, witnesses.entries())
     except (OSError, sqlite3.DatabaseError) as error:
         raise InputError(f"{path}: cannot write the archive: {error}") from None
-    return Made(ArchiveFile(path).digest, sum(verdicts), verdicts.count(False))
+    return Made(ArchiveFile(path).digest, kinds[Record], kinds[LeftOut])
 
 
 class _Witnesses:
@@ -78,7 +82,7 @@ class _Witnesses:
     def __init__(self, table: sqlite3.Connection, group: Group | EarlierGroup) -> None:
         self._table, self._group = table, group
         self._bits = {name: 1 << at for at, name in enumerate(group.names)}
-        self.is_partial = False
+        self.is_partial, self.unordered = False, set[str]()
         if isinstance(group, Group):
             self._is_honest = Quorums(group.certificate).is_honest
             self._entries = {member.name: member for member in group.certificate.members}
@@ -86,16 +90,35 @@ class _Witnesses:
             liars = max(model.liars for model in group.models) if len(group.names) > 2 else 0
             self._is_honest, self._entries = lambda members: members.bit_count() > liars, {}
 
-    def add(self, records: Iterable[Record], members: Iterable[str]) -> None:
-        holders = sum(self._bits[name] for name in members)
+    def _add(self, entry: Entry, holders: int) -> None:
+        if entry.version >= _FIRST_NEW_VERSION:
+            raise Damaged("a version that no earlier release gave")
+        self._table.execute(
+            "INSERT INTO records VALUES (?, ?, ?, ?, ?) ON CONFLICT (origin, version, hash) "
+            "DO UPDATE SET holders = holders | excluded.holders",
+            (entry.origin, entry.version, hash_of(entry), holders, encode(entry)),
+        )
+
+    def _add_in_order(self, records: Iterable[Record], member: str) -> None:
+        """A record may come twice, as delivered and as unconfirmed."""
+        highest: dict[tuple[str, bool], str] = {}
+        bit, query = (
+            self._bits[member],
+            "SELECT 1 FROM records WHERE origin = ? AND version = ? AND holders & ?",
+        )
         for record in records:
-            if record.version >= _FIRST_NEW_VERSION:
-                raise Damaged("a version that no earlier release gave")
-            self._table.execute(
-                "INSERT INTO records VALUES (?, ?, ?, ?, ?) ON CONFLICT (origin, version, hash) "
-                "DO UPDATE SET holders = holders | excluded.holders",
-                (record.origin, record.version, hash_of(record), holders, encode(record)),
-            )
+            if record.version > highest.get(lane := (record.origin, record.urgent), ""):
+                highest[lane] = record.version
+            elif not self._table.execute(query, (record.origin, record.version, bit)).fetchone():
+                self.unordered.add(record.origin)
+            self._add(record, bit)
+
+    def add_archive(self, file: ArchiveFile) -> None:
+        self.is_partial, self.unordered = file.header.is_partial, set(file.header.unordered or ())
+        for entry in file.entries():
+            self._add(entry, sum(self._bits.values()) * isinstance(entry, Record))
+            if file.header.unordered is None:
+                self.unordered.add(entry.origin)
 
     def add_folder(self, member: str, folder: Path) -> None:
         group, path = self._group, folder / DATABASE
@@ -109,17 +132,20 @@ class _Witnesses:
             with read_only(path) as db:
                 contents = read_contents(db, path, member, group.name)
                 check_group(contents, folder, group.chain if isinstance(group, Group) else group)
-                self.add(chain(contents.delivered(), contents.undelivered(), contents.unconfirmed), [member])
+                waiting = sorted([*contents.undelivered(), *contents.unconfirmed])
+                self._add_in_order(chain(contents.delivered(), waiting), member)
                 kept = sum(not isinstance(each.event, Missed) for each in contents.log())
                 self.is_partial |= kept < contents.last
 
-    def believed(self) -> Iterator[Record | None]:
-        """One record for each version, or None if too few stand behind any."""
+    def entries(self) -> Iterator[Entry]:
+        """One for each version."""
         rows = self._table.execute("SELECT origin, version, holders, record FROM records ORDER BY 1, 2, hash")
         for _, rivals in groupby(rows, key=lambda row: row[:2]):
             _, _, holders, data = max(rivals, key=lambda row: (self._is_honest(row[2]), row[2].bit_count()))
-            record = decode(data)
-            origin = self._entries.get(record.origin)
-            is_own = holders & self._bits.get(record.origin, 0)
-            may_send = origin is None or origin.may_send(record.payload)
-            yield record if self._is_honest(holders) or (is_own and may_send) else None
+            entry = decode(data)
+            if isinstance(entry, Record) and not self._is_honest(holders):
+                origin = self._entries.get(entry.origin)
+                is_own = bool(holders & self._bits.get(entry.origin, 0))
+                if not is_own or (origin and not origin.may_send(entry.payload)):
+                    entry = LeftOut(entry.origin, entry.version, entry.urgent, is_final=is_own)
+            yield entry

@@ -4,30 +4,30 @@ The old log keeps its events, positions and readers. Nothing else is carried ove
 names the archive also closes every epoch that the folder has run.
 """
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import TypeVar
 
 from rbfoundry.controller.certificates.certificate import Chain
 from rbfoundry.controller.events import Missed
 from rbfoundry.controller.storage.disk import DATABASE, format_of
 from rbfoundry.controller.storage.store import Store
 from rbfoundry.controller.streams.member import Machine
-from rbfoundry.controller.streams.reading.log import EventEntry, Line, Log, Place, write_note
+from rbfoundry.controller.streams.reading.log import Line, Log, Place, write_note
 from rbfoundry.controller.streams.reading.positions import Doubt, Positions
 from rbfoundry.controller.streams.rows import FOLDER
-from rbfoundry.controller.upgrade.archive_file import ArchiveFile, digest_of, hash_of, scratch_table
+from rbfoundry.controller.upgrade.archive_file import ArchiveFile, Header, digest_of, hash_of, scratch_table
 from rbfoundry.controller.upgrade.contents import LAST_EARLIER_FORMAT, check_group, read_contents
 from rbfoundry.controller.upgrade.database import read_only
 from rbfoundry.controller.upgrade.drafts import guarding, open_draft, replacing_database
-from rbfoundry.controller.upgrade.logs import Contents, Logged, Record
+from rbfoundry.controller.upgrade.logs import Contents, Record
+from rbfoundry.controller.upgrade.sealing import check_source, sources_in
+from rbfoundry.controller.upgrade.taking import archived, committing, compare, take
 from rbfoundry.core.errors import InputError
 
-_COMMIT_BYTES = 4 << 20
-_EVENT_BYTES = 256  # what an event is taken to cost besides its payload
-_VOUCH = "make the group's archive with this folder too, and start with that archive"
-
-Item = TypeVar("Item", Logged, Record)
+_VOUCH = (
+    "make a second archive with this folder too, from the latest group.json and with the first as --earlier. "
+    "Sign it, and restart every member with it"
+)
 
 
 def migrate_folder(
@@ -53,6 +53,8 @@ def migrate_folder(
             digest = _named_archive(contents, folder, chain)
             file = ArchiveFile(archive).check(digest) if archive else None
             _check_unconfirmed(contents, folder, file)
+            if file:
+                _check_log(contents, folder, file)
             with open_draft(draft) as disk:
                 _write_log(contents, disk)
                 machine = open_machine(disk)
@@ -73,10 +75,21 @@ def migrate_folder(
 def take_archive(machine: Machine, archive: Path) -> None:
     """Add what the log lacks of the archive, as `Replayed`. Only before the machine's first tick.
 
-    Raises `InputError` unless the latest certificate names this file. The file is not read if the log has it.
+    The file is not read if the log has the latest archive. The certificate that names that one may have come
+    from a peer, ahead of the file, so an earlier archive is passed over. Any other raises `InputError`.
     """
-    if machine.archive.is_lacking(machine.chain) or machine.chain.latest.archive is None:
-        _take(machine, ArchiveFile(archive).check(machine.chain.latest.archive))
+    certificates, state = machine.chain, machine.archive
+    if certificates.latest.archive and not state.is_lacking(certificates):
+        return
+    if state.holds_any and not archive.exists():
+        return
+    file, latest = ArchiveFile(archive), certificates.latest.archive
+    if file.digest != latest and any(each.archive == file.digest for each in certificates):
+        return
+    file.check(latest)
+    own = (event for event, _ in archived(machine.log) if not isinstance(event, Missed))
+    state.note_surplus(compare(file, own, in_order=False).beyond > 0)
+    _take(machine, file)
 
 
 def _named_archive(contents: Contents, folder: Path, chain: Chain) -> bytes:
@@ -95,12 +108,29 @@ def _check_unconfirmed(contents: Contents, folder: Path, file: ArchiveFile | Non
     """The new rules cannot send an old batch, so only the archive can bring it to the others."""
     unsaved = {(record.origin, record.version) for record in contents.unconfirmed}
     if unsaved and file:
-        unsaved.difference_update((record.origin, record.version) for record in file)
+        settled = (each for each in file.entries() if isinstance(each, Record) or each.is_final)
+        unsaved.difference_update((each.origin, each.version) for each in settled)
     if unsaved:
         raise InputError(
             f"{folder} is from rbfoundry 0.7.0 or earlier, and {len(unsaved):,} of its broadcasts are "
             "unconfirmed, so it has not been changed. Either run the group with that release until they are "
             f"confirmed, or {_VOUCH}"
+        )
+
+
+def _check_log(contents: Contents, folder: Path, file: ArchiveFile) -> None:
+    """Peers do not serve the old history, so the others would never get what the archive lacks."""
+    delivered = compare(file, contents.delivered())
+    if delivered.contradicted:
+        raise InputError(
+            f"{folder} and {file.path} give different payloads to {delivered.contradicted:,} broadcasts, so "
+            "one of them is damaged, and the folder has not been changed. Make the archive again from as "
+            "many folders as you can, and sign it with `rbfoundry keys --discard`"
+        )
+    if beyond := delivered.beyond + compare(file, contents.undelivered(), in_order=False).beyond:
+        raise InputError(
+            f"{folder} has {beyond:,} broadcasts that {file.path} lacks, so it has not been changed. The "
+            f"archive is older than the folder, or was made without it: {_VOUCH}"
         )
 
 
@@ -116,7 +146,7 @@ class _NoBatches:
 
 def _write_log(contents: Contents, store: Store) -> None:
     log, positions = Log(store, _NoBatches()), Positions(store)
-    for number, width, event, _ in _committing(contents.log(), store, log):
+    for number, width, event, _ in committing(contents.log(), store, log):
         log.add_archived(event, number, width)
     log.last = contents.last
     log.save()
@@ -134,60 +164,20 @@ def _write_log(contents: Contents, store: Store) -> None:
 
 def _claim(machine: Machine, contents: Contents, digest: bytes) -> bool:
     """A member whose log has the very broadcasts of the archive needs no file. Returns whether it has."""
+    sources = [source for source in sources_in(machine.chain) if digest.endswith(source.seal)]
     with scratch_table("origin, version, hash, PRIMARY KEY (origin, version)") as table:
         rows = ((record.origin, record.version, hash_of(record)) for record in contents.delivered())
         table.executemany("INSERT OR IGNORE INTO records VALUES (?, ?, ?)", rows)
         for is_partial in False, True:
             hashes = (row[0] for row in table.execute("SELECT hash FROM records ORDER BY origin, version"))
-            if digest_of(hashes, is_partial) == digest:
+            if digest_of(Header(sources[0] if sources else None, is_partial), hashes) == digest:
                 machine.archive.note_held(digest)
                 return table.total_changes > 0
     return False
 
 
 def _take(machine: Machine, file: ArchiveFile) -> bool:
-    """Returns whether the log had any of it. After a crash, the next call adds the rest.
-
-    A member that has the last broadcast of a lane has delivered or reported all before it. Any other may also
-    lack what was gone before the archive was made, and reports that as missed.
-    """
-    log, store = machine.log, machine.context.store
-    with scratch_table("origin, version, PRIMARY KEY (origin, version)") as table:
-        table.executemany("INSERT OR IGNORE INTO records VALUES (?, ?)", _archived(log))
-
-        def has(record: Record) -> bool:
-            query = "SELECT 1 FROM records WHERE origin = ? AND version = ?"
-            return table.execute(query, (record.origin, record.version)).fetchone() is not None
-
-        has_last, had_any = {}, False
-        for record in file:
-            is_held = has_last[record.origin, record.urgent] = has(record)
-            had_any |= is_held
-        if file.is_partial:
-            for origin in sorted({origin for (origin, _), is_held in has_last.items() if not is_held}):
-                log.add_missed(origin, 1, is_loss=had_any)
-        for record in _committing((record for record in file if not has(record)), store, log):
-            log.add_archived(record.replayed(), log.last + 1)
+    check_source(file, machine.chain)
+    had_any = take(machine.log, machine.context.store, file)
     machine.archive.note_held(file.digest)
     return had_any
-
-
-def _archived(log: Log) -> Iterator[tuple[str, str]]:
-    """The origin and version of each broadcast from before the upgrade."""
-    number = 0
-    while found := log.find(number + 1):
-        number, entry = found
-        if isinstance(entry, EventEntry) and not isinstance(entry.event, Missed):
-            yield entry.event.origin, entry.event.version
-
-
-def _committing(items: Iterable[Item], store: Store, log: Log) -> Iterator[Item]:
-    """Commits between the items, since the store keeps all else in memory."""
-    size = 0
-    for item in items:
-        yield item
-        size += _EVENT_BYTES + len(getattr(item.event if isinstance(item, Logged) else item, "payload", b""))
-        if size > _COMMIT_BYTES:
-            log.save()
-            store.commit()
-            size = 0

@@ -15,6 +15,7 @@ from rbfoundry.controller.certificates.locked_keys import StoredKeys
 from rbfoundry.controller.group import Group as Certified
 from rbfoundry.controller.group import Keys, make_group
 from rbfoundry.controller.upgrade.groups import is_current, key_sets
+from rbfoundry.controller.upgrade.sealing import digest_to_sign
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import mask
@@ -191,10 +192,11 @@ class Decider:
         if before is None or not orders.upgrade:
             return None
         if is_current(before):
-            named = before.certificate.archive
-            return digest if named and (digest := self._archive_in(before.name)) != named else None
-        if digest := self._archive_in(before.name):
-            return digest
+            if not (named := before.certificate.archive) or not (file := self._archive_in(before.name)):
+                return None
+            return digest_to_sign(file, before) if file.digest != named else None
+        if file := self._archive_in(before.name):
+            return digest_to_sign(file, before)
         raise InputError(
             f"{EARLIER_FILES}. To upgrade it, stop its controllers, and make "
             f"{self._folder / before.name / epochs.ARCHIVE} from their data folders with `rbfoundry archive`"
@@ -356,7 +358,8 @@ class Decider:
             reasons = [*reasons, f"{', '.join(new_keys)} got a new key, and must be restarted with it"]
         if lacking := sorted(set(roster.names) - {own.member for own in keys}):
             reasons = [*reasons, f"the key of {', '.join(lacking)} is not here, so keep the controller's own"]
-        if roster.certificate.archive not in (None, self._archive_in(name)):
+        named = roster.certificate.archive
+        if named and not ((file := self._archive_in(name)) and file.digest == named):
             reasons = [*reasons, f"its {epochs.ARCHIVE} is not here, so a new or emptied controller lacks it"]
         return NextEpoch(roster, keys, choice, joined(reasons), options=group.options)
 

@@ -278,10 +278,9 @@ def a_home_in(epoch: Path) -> Path:
     raise InputError(f"{epoch} holds no controller's folder; copy one back from a controller")
 
 
-def archive_in(folder: Path, name: str) -> bytes | None:
-    """The digest of the archive in a group's folder, if it has one."""
+def archive_in(folder: Path, name: str) -> ArchiveFile | None:
     path = folder / name / ARCHIVE
-    return ArchiveFile(path).digest if path.exists() else None
+    return ArchiveFile(path) if path.exists() else None
 
 
 def write_epoch(
@@ -298,7 +297,7 @@ def write_epoch(
     Each folder gets a hard link to the group's archive, which may be large.
     """
     epoch, named = path_of(folder, group), group.certificate.archive
-    has_archive = named is not None and archive_in(folder, group.name) == named
+    has_archive = bool(named and (archive := archive_in(folder, group.name)) and archive.digest == named)
     # The new folder is synced at the end, which is quicker than file by file.
     with signer.record.adding(group.chain), new_folder(epoch) as draft:
         save_bundle(draft / BUNDLE, bundle, signer.key)

@@ -37,5 +37,6 @@ def command(
     if made.left_out:
         paragraph(
             f"Left out {counted(made.left_out, 'broadcast')} that too few of these folders hold to rule out "
-            "a forgery. If you can, delete the file and make it again with more folders."
+            "a forgery. Members that lack them will report them as missed. If you can, delete the file and "
+            "make it again with more folders."
         )

@@ -33,6 +33,7 @@ from rbfoundry.controller.upgrade.groups import (
     key_sets,
     load_any_group,
 )
+from rbfoundry.controller.upgrade.sealing import digest_to_sign
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.network import Network
 from rbfoundry.core.network_file import read_network
@@ -169,7 +170,7 @@ def command(
         operator=signing_key(next_key) if next_key else None,
         follows=key_sets(last),
         gone=gone,
-        archive=_digest(archive) if archive else None,
+        archive=_digest(archive, last) if archive and last else None,
         discarded=discarded,
     )
     check_servable(group.certificate)
@@ -204,9 +205,9 @@ def _closing_in(path: Path | None, last: Group) -> tuple[Drained, ...]:
     return copy.drained or ()
 
 
-def _digest(archive: str) -> bytes:
+def _digest(archive: str, last: Group | EarlierGroup) -> bytes:
     is_digest = re.fullmatch("[0-9a-fA-F]{64}", archive)
-    return bytes.fromhex(archive) if is_digest else ArchiveFile(Path(archive)).digest
+    return digest_to_sign(bytes.fromhex(archive) if is_digest else ArchiveFile(Path(archive)), last)
 
 
 def _usual_faults(last: Group | EarlierGroup | None, bundle: Bundle | None) -> tuple[str, ...]:

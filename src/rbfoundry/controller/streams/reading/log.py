@@ -8,7 +8,7 @@ folder has forgotten. The log therefore numbers the folder's starts, and labels 
 start that is known to have come before its signing. Only the origin can know that, and `meet` takes its word.
 """
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from typing import NamedTuple, Protocol, TypeVar
 
 import msgspec
@@ -113,6 +113,7 @@ class Log:
         self.began_at_first_start = read_note(store, "first start", bool, False)
         if first_start and self.start == 1:
             self.trust_first_start(True)
+        self.stayed: Container[str] | None = None  # the names that have kept their keys since the upgrade
         self._lanes: dict[bytes, _Lane] = {}
         self._recent: dict[int, Entry] = {}  # by the number of their first event
 

@@ -186,7 +186,9 @@ class Reader:
 
     def _whole(self, event: Delivery | Replayed | Missed, last: int) -> Event:
         self.done = last
-        if isinstance(event, Delivery) and last <= self.tail.doubt.through:
+        stayed = self._log.stayed
+        is_foreign = stayed is not None and event.origin not in stayed
+        if isinstance(event, Delivery) and (is_foreign or last <= self.tail.doubt.through):
             event = Replayed(
                 0, event.origin, event.id, event.payload, event.version, event.time, event.expires
             )
