@@ -1,6 +1,6 @@
 """Sweeps seeds, or tells the story of one.
 
-python -m testbed.streams --seeds 1000 --jobs 4 [--upheaval]
+python -m testbed.streams --seeds 1000 --jobs 4 [--upheaval | --squeeze]
 python -m testbed.streams --first 17 --show [--frames]
 """
 
@@ -15,6 +15,7 @@ from multiprocessing import Pool
 from testbed.streams.designs import WEIGHTS
 from testbed.streams.fate import Fate
 from testbed.streams.judge.record import Violation
+from testbed.streams.squeeze import Squeeze
 from testbed.streams.upheaval import Upheaval
 
 PROGRESS_SEEDS = 1000
@@ -58,8 +59,10 @@ def main():
     parser.add_argument("--show", action="store_true", help="print the timeline of the first seed")
     parser.add_argument("--frames", action="store_true", help="with every message")
     parser.add_argument("--upheaval", action="store_true", help="crowd restores and changes together")
+    parser.add_argument("--squeeze", action="store_true", help="slow links, small disks, liars that withhold")
     options = parser.parse_args()
-    run = partial(attempt, group=options.group, kind=Upheaval if options.upheaval else Fate)
+    kind = Upheaval if options.upheaval else Squeeze if options.squeeze else Fate
+    run = partial(attempt, group=options.group, kind=kind)
     if options.show:
         failure = run(options.first, transcript=print, shows_frames=options.frames)[-1]
         print(": ".join(failure or ["passed"]))

@@ -63,6 +63,30 @@ def two_faced(liar, message):
     return replace(message, stable=message.count * liar.world.random.getrandbits(1)) if is_counts else message
 
 
+def unmarked(liar, message):
+    """It does its part for a quorum, and calls nothing old."""
+    return None if type(message) is wire.Mark else message
+
+
+def unstable(liar, message):
+    """It does its part for a quorum, and calls nothing stable."""
+    return replace(message, stable=0) if isinstance(message, wire.Counts) else message
+
+
+def forgetful(liar, message):
+    """It says that it has deleted all but its last batch, and serves nothing."""
+    if isinstance(message, wire.Counts):
+        return replace(message, low=max(message.count - 1, 0))
+    return None if is_offer(message) else message
+
+
+def hoarding(liar, message):
+    """It says that it has kept everything, and serves nothing."""
+    if isinstance(message, wire.Counts):
+        return replace(message, low=0)
+    return None if is_offer(message) else message
+
+
 def unfinished(liar, message):
     """It votes, and never ends its first status."""
     return None if type(message) is wire.Complete else message
@@ -110,9 +134,9 @@ def _some(liar):
     return liar.world.random.sample(names, liar.world.random.randint(1, len(names)))
 
 
-def change_mood(liar):
+def change_mood(liar, choices=None):
     random = liar.world.random
-    choices = random.choice(_MOODS)
+    choices = choices or random.choice(_MOODS)
     moods = {name: random.choice(choices) for name in _names(liar)}
     liar.world.note(f"    {', '.join(f'{mood.__name__} to {name}' for name, mood in moods.items())}")
     for each in liar.world.liars if random.random() < 0.7 else [liar]:

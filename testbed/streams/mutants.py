@@ -22,7 +22,7 @@ def _add(name, case, *patches):
 _OPENING, _LISTING, _SIGNING = "starting.opening:Opening.", "listing:Listing.", "signing:Signing."
 _VOTING, _VOUCHING, _CONFIRMING = "votes.voting:Voting.", "vouching:Vouching.", "confirming:Confirming."
 _FORGETTING, _PULLING, _CHANGING = "forgetting:Forgetting.", "bodies.pulling:Pulling.", "changing:Changing."
-_CONTEXT = "context:Context."
+_CONTEXT, _SKIPPING, _BACKLOGS = "context:Context.", "bodies.skipping:Skipping.", "backlogs:Backlogs."
 
 # fmt: off
 _add("1 a stream has no random id", "an_old_image_meets_the_members_that_never_heard_of_it",
@@ -66,7 +66,7 @@ _add("2 the origin's word is not paced", "liars_pass_the_limit_on_streams",
      _LISTING + "_pace", "allowance < price", "False")
 _add("2 a listing is repeated for the dead",
      "a_stream_that_only_the_dead_could_vouch_for_is_not_shown_for_ever",
-     _LISTING + "overlooked", "context.in_reach(dict.fromkeys(listers, 1))", "listers")
+     _LISTING + "_claimants", "context.in_reach(dict.fromkeys(listers, 1))", "listers")
 _add("4 early votes are not asked for on entering", "votes_that_came_before_their_epoch_are_asked_for_again",
      _VOTING + "review", "if slots.dropped", "if False")
 _add("2 empty streams outlive a closing", "liars_pass_the_limit_on_streams",
@@ -85,11 +85,11 @@ _add("3 the backlog outgrows the share", "a_burst_of_files_with_no_fault",
      _SIGNING + "_take", "", "room = 1 << 40",
      _SIGNING + "has_room", "", "return True")
 _add("3 a pair does not wait for its partner", "a_burst_of_files_in_a_pair",
-     "backlogs:Backlogs.advance", "epoch.has_brief_quorums or not epoch.has_liars", "False")
+     _BACKLOGS + "advance", "epoch.has_liars and (not epoch.has_brief_quorums)", "True")
 _add("3 only a pair waits for a slower member", "a_burst_of_files_beside_one_slower_member",
-     "backlogs:Backlogs.advance", "not epoch.has_liars", "False")
+     _BACKLOGS + "advance", "epoch.has_liars and ", "")
 _add("3 a pair waits for ever", "a_stalled_partner_does_not_stop_its_pair",
-     "backlogs:Backlogs.advance", "context.timing.overdue", "1e9")
+     _BACKLOGS + "_measure", "context.timing.overdue", "1e9")
 
 _add("4 batches are not checked for signatures", "a_liar_signs_for_a_correct_origin",
      _CONTEXT + "check_header", "", "return")
@@ -208,15 +208,57 @@ _add("8 any one mark is echoed", "liars_cannot_make_a_member_skip",
 _add("8 it skips on an honest set's marks", "a_mark_that_only_one_member_reaches_deletes_nothing",
      _FORGETTING + "old_slots", "reach(QUORUM,", "reach(HONEST,")
 _add("8 it skips what it could fetch", "a_roomy_history_serves_more_than_its_share",
-     _PULLING + "_skip_to", "may_lie and gap.failures >= _FAILURES_TO_SKIP", "True")
+     _SKIPPING + "target", "", "return self._forgetting.old_slots(row, row.ahead)")
 _add("8 it gives up on peers that cannot lie",
      "a_member_waits_for_peers_that_have_an_old_batch_and_cannot_lie",
-     _PULLING + "_skip_to", "may_lie and ", "")
-_add("8 it skips before a dead connection times out",
-     "silent_peers_are_waited_for_until_their_connections_would_have_timed_out",
-     _PULLING + "_give_up_on", "2 * self._patience", "self._patience")
+     _SKIPPING + "target", "context.is_honest(since, pending)", "False")
+_add("8 it skips before a dead connection times out", "liars_deny_what_a_late_peer_has",
+     _SKIPPING + "_has_time", "_PATIENCE * ", "0.5 * ")
 _add("8 it never skips", "a_member_that_was_away_misses_only_what_is_old",
      _PULLING + "_skip_to", "", "return 0")
+
+_add("8 it waits for ever for a liar's claim", "a_liar_claims_what_the_others_have_deleted",
+     _SKIPPING + "_has_time", "", "return True")
+_add("8 absent peers get no time", "liars_deny_what_a_late_peer_has",
+     _SKIPPING + "target", "peer.is_seated and ", "False and ")
+_add("8 slow peers are given up among liars", "a_member_waits_for_an_honest_set_however_slow",
+     _SKIPPING + "target", "context.is_honest(since, pending)", "False")
+_add("8 a lane grows while liars withhold their marks", "a_liar_withholds_its_marks_beside_an_absent_member",
+     _FORGETTING + "_admits", "", "return True")
+_add("8 it deletes more than it must", "a_slow_member_is_waited_for_after_it_has_been_away",
+     _FORGETTING + "_prune", "history.kept <= goal", "False")
+_add("8 a reader may fill the disk", "a_slow_reader_does_not_fill_a_small_disk",
+     _FORGETTING + "_is_overfull", "self._disk[1]", "self._disk[1] * _OVERFULL")
+_add("5 offers wait for bodies", "offers_pass_the_bodies_on_a_slow_link",
+     "bodies.serving:Serving.fill", "while offers and",
+     "while offers and not self._owed[link][False].sending and")
+_add("5 any bytes earn a source time", "a_liar_repeats_one_body_to_stay_the_source",
+     _PULLING + "_allow_for", "", "gap.credited = header.slot, 0")
+_add("3 a peer that has fallen behind is left behind", "a_slow_member_is_waited_for_after_it_has_been_away",
+     _BACKLOGS + "_follow", "if not was_in_step:", "if follower.excused or not was_in_step:")
+_add("3 a reset ends the wait", "a_slow_member_is_waited_for_through_resets",
+     _BACKLOGS + "_follow", "context.timing.stall", "0")
+_add("3 a new stream ends the wait", "a_slow_member_is_waited_for_through_new_streams",
+     _BACKLOGS + "_measure", "(*self._earlier, row)", "(row,)")
+_add("3 the wait ignores a small disk", "a_slow_member_is_waited_for_where_the_disk_limits_the_history",
+     _BACKLOGS + "advance", "self._history.room", "context.limits.history_bytes")
+_add("2 a listing is repeated only for a quorum", "liars_bury_a_listing_and_take_their_own_back",
+     _LISTING + "expect", "self.flooded.add(link)", "pass")
+_add("2 long streams cost the same", "a_liars_long_streams_cost_more",
+     _LISTING + "_pace", "max(length, 1)", "1")
+_add("4 a liar keeps instances open", "a_liar_calls_nothing_stable_beside_an_absent_member",
+     _VOTING + "_room", "min(row.base, slots.settled)", "row.base")
+_add("4 a header's claim holds up votes", "a_liars_bare_headers_hold_up_no_vote",
+     _VOTING + "may_begin", "self.pacing.admits(row)",
+     "self.pacing.may_vouch(row) and not self.pacing.charge(row, [*instance.candidates.values()][0].header)")
+_add("a status waits for later votes", "a_member_starts_amid_more_votes_than_its_link_carries",
+     "statuses:Statuses.fill_complete", "link.first_votes & owed", "owed")
+_add("bad lines convict whoever passes them on", "padded_lines_convict_only_their_origin",
+     "history:Cache.add", "context.convict(context.peers[row.stream.origin.key], bad)", "raise")
+_add("a padded line of a history is refused", "a_history_keeps_the_padded_lines_of_an_earlier_release",
+     "history:Cache.add", "not is_offered", "True")
+_add("9 it owes less than it calls stable", "liars_leave_one_member_with_a_stable_slot_of_a_closed_epoch",
+     _CHANGING + "_claim", "", "return row.at.held")
 
 _add("9 it enters before a quorum has the certificate",
      "the_old_epoch_runs_until_a_quorum_of_the_new_is_ready",

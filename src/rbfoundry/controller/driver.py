@@ -164,7 +164,10 @@ class Driver:
             if isinstance(store, Disk):
                 resources.enter_context(unshared(self.folder.stat()))
             damaged = store.set_aside if isinstance(store, Disk) else None
-            alarm = f"the history was damaged, so this member starts afresh: its files are in {damaged}"
+            alarm = (
+                "the history was damaged, so this member starts afresh: "
+                f"unless the disk is nearly full, its files are in {damaged}"
+            )
             if damaged:  # no later start would know
                 if_refused.callback(self._on_alarm, alarm)
             mark = fingerprint(self.folder) if isinstance(store, Disk) else ""

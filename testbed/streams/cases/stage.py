@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 from rbfoundry.controller.config import Limits
-from rbfoundry.controller.streams import wire
+from rbfoundry.controller.streams import forgetting, wire
 from testbed.streams import lies
 from testbed.streams.tap import is_data, is_vote
 
@@ -53,6 +53,18 @@ def listed_stream(world, liar, **fields):
         each.say(all_names(world), wire.Listed(world.tap.streams[stream]))
     world.run(0.5)
     return stream
+
+
+def shrink_disk(world, label, room):
+    """Its disk takes only so much history, beside the reserve."""
+    world.record.is_roomy = False
+
+    def measure():
+        if (device := world[label]).is_running:
+            device.store.spare_bytes = forgetting.RESERVE_BYTES + room - device.machine.history.kept
+        world.timeline.after(0.1, measure)
+
+    measure()
 
 
 def all_names(world):

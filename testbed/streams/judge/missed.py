@@ -19,13 +19,14 @@ def judge(record):
 
 def is_pushed_out(record, call, by, versions):
     """Whether the name has sent a share above the call in its lane. Unknown versions may be above it."""
-    calls = (
-        other.payload
-        for other in record.calls.values()
-        if (other.name, other.urgent) == (call.name, call.urgent) and other is not call and other.at <= by
-    )
-    payloads = [*calls, *_lies_of(record, call.name, by)]
-    return _is_a_share(record, payloads, versions.get(call.payload, ""), versions)
+    calls = [each for each in record.calls.values() if (each.name, each.urgent) == (call.name, call.urgent)]
+    own = {
+        each for each in calls[: calls.index(call)] if each.run is call.run or each in call.run.folder.calls
+    }
+    others = (each.payload for each in calls if each is not call and each not in own and each.at <= by)
+    stream = record.stream_of(call)
+    version = versions.get(call.payload, stream.order if stream else "")
+    return _is_a_share(record, [*others, *_lies_of(record, call.name, by)], version, versions)
 
 
 def _is_a_share(record, payloads, version, versions):
@@ -50,8 +51,8 @@ def _judge_gap(record, gap, had, versions):
     if any(may_split(record, payload) for payload in lies):
         return  # A slot in which correct members differ is missed.
     sent = [call.payload for call in record.calls.values() if call.name == gap.origin and call.at <= gap.at]
-    text = f"{who} misses a lie of {gap.origin}, though less than a share has followed it"
-    need(not lies or _is_a_share(record, [*sent, *lies], gap.version, versions), "missed", text)
+    text = f"{who} misses a range of {gap.origin}, though less than a share has followed it"
+    need(_is_a_share(record, [*sent, *lies], gap.version, versions), "missed", text)
     unknown += [payload for payload in lies if payload not in had]
     text = f"{who} counts {gap.count} of {gap.origin}, and lacks only {len(known + unknown)} in that range"
     need(0 < gap.count <= len(known + unknown), "missed", text)
@@ -74,16 +75,25 @@ def _find_fault(record, gap, calls, versions):
         )
         if is_early and _every_quorum_has_it(record):
             return f"{text}, though every quorum has it"
+        if _is_within_reach(record, call, gap):
+            return f"{text}, though enough correct members in its reach have it"
     return None
 
 
 def _may_be_outrun(record, call, gap):
-    """An origin may not wait for a slower link, or a folder that cannot vote, if a liar could feign it."""
+    """An origin may not wait for a slower link, or a folder that cannot vote, if a liar could feign it.
+
+    That loses nothing until some member's history runs out.
+    """
     terms = record.certificates[call.epoch or record.newest.number]
     is_slow = any(
         label == gap.run.label and begin <= gap.at and call.at <= end for label, begin, end in record.slow
     )
-    return (is_slow or gap.by_a_fault or not record.has_even_delays) and terms.faults.has_liars
+    return (
+        (is_slow or gap.by_a_fault or not record.has_even_delays)
+        and not record.is_roomy
+        and terms.faults.has_liars
+    )
 
 
 def _every_quorum_has_it(record):
@@ -91,3 +101,15 @@ def _every_quorum_has_it(record):
     is_intact = record.is_roomy and not record.liars and not record.forgetting
     faults = record.newest.faults
     return is_intact and len(record.certificates) == 1 and not faults.has_liars
+
+
+def _is_within_reach(record, call, gap):
+    """Whether an honest set of correct peers has delivered it, and none has had a reason to delete it."""
+    skipped = {folder for folder in record.folders if any(event.kind == MISSED for event in folder.log)}
+    holders = {
+        run.label
+        for run in record.runs
+        if run.label in gap.reach and run.began <= gap.at < run.ended and run.folder not in skipped
+        if any(event.payload == call.payload and event.at < gap.at for event in run.folder.log)
+    } - {*record.liars, *record.twins}
+    return record.is_roomy and all(terms.faults.is_honest(holders) for terms in record.certificates.values())

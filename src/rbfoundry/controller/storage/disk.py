@@ -9,7 +9,8 @@ start writes again all that the last run may have left unsynced, before anything
 Each row of the database has a checksum of its key and value. A damaged key could hide rows, but a search that
 it misleads ends beside it, so neighbours are checked too. A member that finds damage stops, and leaves an
 empty folder named `damaged`. A read that merely failed looks the same, so its next start checks every row.
-Only if that fails too does it move the files in there, and begin with none.
+Only if that fails too does it move the files in there, and begin with none. No start reads them again, so
+they are deleted if the disk has too little room for the history that replaces them.
 """
 
 import os
@@ -62,6 +63,7 @@ PRAGMA journal_size_limit = 33554432;
 """
 _STATEMENT_ROWS = 256, 64, 16, 4, 1  # SQLite before 3.32 allows 999 variables in a statement
 _LOG_BYTES = 16 << 20
+_TIGHT_BYTES = 4 * _LOG_BYTES  # free on the disk
 _CACHED_ROWS, _CACHED_BYTES = 4096, 512
 _DAMAGE = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB
 _LAST_RECORD = b"\0"  # the key of the mark and number of the last record that the database has
@@ -129,6 +131,7 @@ class Disk:
     def _open(self, path: Path, files: ExitStack) -> None:
         if (self._folder / _DAMAGED).is_dir():
             self._examine(path)
+        self._drop_damaged_files()
         if not path.exists():
             _create(path)
         self._connect(path, files)
@@ -182,6 +185,11 @@ class Disk:
                 move(self._folder / name, self._folder / _DAMAGED / name)
         self.set_aside = self._folder / f"{_DAMAGED}-{time.time_ns()}"
         move(self._folder / _DAMAGED, self.set_aside)
+
+    def _drop_damaged_files(self) -> None:
+        for folder in sorted(self._folder.glob(f"{_DAMAGED}-[0-9]*")):
+            for name in _FILES if shutil.disk_usage(self._folder).free < _TIGHT_BYTES else ():
+                (folder / name).unlink(missing_ok=True)
 
     def _check_format(self, path: Path) -> None:
         if (version := format_of(path)) is None:
@@ -338,11 +346,9 @@ class Disk:
     def _free_bytes(self) -> int:
         """SQLite's log cannot use the database's free pages, so on a full disk it takes its room in time."""
         log = self._folder / f"{DATABASE}-wal"
+        self._drop_damaged_files()
         free = shutil.disk_usage(self._folder).free
-        if (
-            free < 4 * _LOG_BYTES
-            and 0 < (lacking := _LOG_BYTES - log.stat().st_size) < free - _LOG_BYTES // 2
-        ):
+        if free < _TIGHT_BYTES and 0 < (lacking := _LOG_BYTES - log.stat().st_size) < free - _LOG_BYTES // 2:
             with log.open("r+b") as file:
                 os.posix_fallocate(file.fileno(), 0, _LOG_BYTES)
             return free - lacking

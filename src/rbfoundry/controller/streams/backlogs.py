@@ -1,33 +1,50 @@
-"""What an origin has signed and others have yet to pass. It signs no more while that fills its room."""
+"""What an origin has signed and others have yet to pass. It signs no more while that fills its room.
 
+It waits for a quorum. Where no peer can be Byzantine, it also waits for each peer that makes progress, so
+that none falls further behind than the origin's history is sure to reach. That holds wherever the peer
+stands, and through new streams and connections. A peer that has been away is kept from falling back further.
+"""
+
+import math
+from bisect import bisect_right
 from collections import deque
+from dataclasses import dataclass
 
+from rbfoundry.controller.streams.batches import weight_of
+from rbfoundry.controller.streams.bodies.skipping import SLOWEST_PEER
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.history import History
+from rbfoundry.controller.streams.peers import Peer
 from rbfoundry.controller.streams.state import Row
 
-_SLOWEST_PEER = 4096  # bytes a second
+_STEPS = 16  # in the room, by which a peer's lag is measured
+_HEADROOM = 8  # this part of the room is left free for each peer that comes into step
 
 
-class _Backlog:
-    """The batches of the running stream that some members have yet to pass."""
+class _Unstable:
+    """The batches of the running stream that a quorum has yet to pass."""
 
     def __init__(self) -> None:
         self.base = self.lines = self.weight = 0
-        self.batches: deque[tuple[int, int]] = deque()  # the lines and the weight of each, from `base` on
-        self.moved_at = 0.0
+        self._batches: deque[tuple[int, int]] = deque()  # the lines and the weight of each, from `base` on
 
-    def add(self, lines: int, weight: int, now: float) -> None:
-        if not self.batches:
-            self.moved_at = now
-        self.batches.append((lines, weight))
+    def add(self, lines: int, weight: int) -> None:
+        self._batches.append((lines, weight))
         self.lines, self.weight = self.lines + lines, self.weight + weight
 
-    def pass_to(self, count: int, now: float) -> None:
-        while self.batches and self.base < count:
-            lines, weight = self.batches.popleft()
+    def pass_to(self, count: int) -> None:
+        while self._batches and self.base < count:
+            lines, weight = self._batches.popleft()
             self.base, self.lines, self.weight = self.base + 1, self.lines - lines, self.weight - weight
-            self.moved_at = now
+
+
+@dataclass(slots=True)
+class _Follower:
+    counts: list[int] | None = None  # in the rows of which it lacks something
+    moves_by: float = -math.inf  # unless it has stalled
+    returns_by: float = -math.inf  # if its connection has only been reset
+    passed: int = 0  # the origin's `_signed`, less the weight that this peer lacks
+    excused: int = 0  # how much of its lag came about while the origin did not wait for it
 
 
 class Backlogs:
@@ -35,38 +52,95 @@ class Backlogs:
 
     def __init__(self, context: Context, history: History, room: int) -> None:
         self._context, self._history, self._room = context, history, room
-        self.slack = 0  # how much of `unshared` the origin does not wait for
+        self._followers: dict[Peer, _Follower] = {}
+        self._signed = 0  # the weight of all that this process has signed
+        self._allowed = 0  # how much of that is no backlog for the slowest peer in step
         self.begin()
 
     def begin(self) -> None:
         """The running stream has changed."""
-        self.unstable = _Backlog()
-        self.unshared = _Backlog()  # the same, with those that a peer in step still lacks
+        self.unstable = _Unstable()
+        self._slots = 0
+        self._steps = [(0, self._signed)]  # some of its slots, each with the weight before it
+        self._earlier: list[Row] = []  # the lane's other rows of which some peer lacks something
+        self._surveyed_at = -math.inf
 
     @property
     def weight(self) -> int:
         """Of the backlog that holds up new batches."""
-        return max(self.unstable.weight, self.unshared.weight - self.slack)
+        return max(self.unstable.weight, self._signed - self._allowed)
 
     def add(self, lines: int, weight: int) -> None:
-        for backlog in self.unstable, self.unshared:
-            backlog.add(lines, weight, self._context.now)
+        self.unstable.add(lines, weight)
+        if self._slots and _STEPS * (self._signed + weight - self._steps[-1][1]) > self._room:
+            self._steps.append((self._slots, self._signed))
+        self._slots, self._signed = self._slots + 1, self._signed + weight
 
     def advance(self, row: Row) -> None:
-        """The origin also waits for connected peers that keep up, so that they miss nothing.
-
-        In a pair it must, since it is a quorum alone. Elsewhere it waits only before their history would run
-        out, and never where a Byzantine peer could hold it back.
-        """
-        context, epoch, backlog = self._context, self._context.entered, self.unshared
-        count = row.at.stable
-        self.unstable.pass_to(count, context.now)
-        if backlog.base < count and (epoch.has_brief_quorums or not epoch.has_liars):
-            self.slack = (
-                0 if epoch.has_brief_quorums else context.limits.history_bytes // (4 * len(epoch.seats))
+        context, epoch = self._context, self._context.entered
+        self.unstable.pass_to(row.at.stable)
+        del self._steps[: self._step_of(row.at.low)]
+        if epoch.has_liars and not epoch.has_brief_quorums:
+            self._allowed = self._signed + context.share
+            return
+        peers = [peer for peer in epoch.bits if peer is not context.me]
+        if context.now >= self._surveyed_at + context.timing.retry:
+            self._surveyed_at, others = (
+                context.now,
+                (each for each in row.lane.rows.values() if each is not row),
             )
-            _, weight = backlog.batches[0] if backlog.batches else (0, 0)
-            if context.now < backlog.moved_at + context.timing.overdue + weight / _SLOWEST_PEER:
-                counts = (row.count_of(peer) for peer in epoch.bits if peer.link)
-                count = min([count, *(each for each in counts if each >= backlog.base)])
-        backlog.pass_to(count, context.now)
+            connected = [peer for peer in peers if peer.link]
+            self._earlier = [each for each in others if any(_lacks(each, peer) for peer in connected)]
+        elif self._signed <= self._allowed:
+            return
+        # Where the origin is a quorum alone, its peers must also confirm a batch before it grows old.
+        slack = 0 if epoch.has_brief_quorums else self._history.room // (4 * len(epoch.seats))
+        self._allowed = min((self._follow(row, peer, slack) for peer in peers), default=self._signed)
+
+    def _follow(self, row: Row, peer: Peer, slack: int) -> int:
+        """How much the origin may have signed before this peer's lag counts as a backlog."""
+        context, follower = self._context, self._followers.setdefault(peer, _Follower())
+        was_in_step = context.now < follower.moves_by
+        if peer.link and peer.answered:
+            if context.now >= follower.returns_by:  # It has been away, and had no chance to move.
+                follower.counts = None
+            self._measure(row, peer, follower)
+        elif follower.returns_by == math.inf:
+            follower.returns_by = context.now + context.timing.stall
+        if context.now >= (until := min(follower.moves_by, follower.returns_by)):
+            follower.moves_by = -math.inf
+            return self._signed + slack
+        excess = self._signed - follower.passed - slack
+        if not was_in_step:
+            follower.excused = excess - self._room + self._room // _HEADROOM
+        follower.excused = max(0, min(follower.excused, excess))
+        if excess > follower.excused:
+            context.wake(until)
+        return follower.passed + slack + follower.excused
+
+    def _measure(self, row: Row, peer: Peer, follower: _Follower) -> None:
+        """The batches of an earlier row are taken to be of equal weight."""
+        context, lag = self._context, 0
+        lacking = [each for each in (*self._earlier, row) if _lacks(each, peer)]
+        for each in lacking:
+            at, count = each.at, _next_slot(each, peer)
+            if each is row:
+                lag += self._signed - self._steps[self._step_of(count)][1]
+            else:
+                lag += at.kept * (at.held - count) // (at.held - at.low)
+        counts = [each.count_of(peer) for each in lacking]
+        if counts != follower.counts or not lacking:
+            weights = (weight_of(self._history.held(each, _next_slot(each, peer)).header) for each in lacking)
+            follower.moves_by = context.now + context.timing.overdue + max(weights, default=0) / SLOWEST_PEER
+        follower.counts, follower.passed, follower.returns_by = counts, self._signed - lag, math.inf
+
+    def _step_of(self, slot: int) -> int:
+        return max(bisect_right(self._steps, (slot, math.inf)) - 1, 0)
+
+
+def _next_slot(row: Row, peer: Peer) -> int:
+    return max(row.count_of(peer), row.at.low)
+
+
+def _lacks(row: Row, peer: Peer) -> bool:
+    return _next_slot(row, peer) < row.at.held

@@ -3,6 +3,7 @@
 Pure functions that know no state. Tests and live runs build their streams and batches with them too.
 """
 
+import sys
 from collections.abc import Sequence
 from functools import lru_cache
 from hashlib import sha256
@@ -32,13 +33,21 @@ LEAST_WEIGHT = 512  # a batch counts as at least this many bytes
 STREAM, BATCH = b"stream", b"stream batch"  # the purposes for which a member signs
 
 
-class Line(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class BadLines(Malformed):
+    """A body that its origin has signed, and that breaks a rule."""
+
+
+class Line(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
     """One broadcast. Times are in microseconds by the origin's clock, and no rule reads them."""
 
     payload: Annotated[bytes, Meta(max_length=MAX_PAYLOAD)]
     counter: Count
     time: Count = 0
     lifetime: Count = 0  # from `time` to the expiry; 0 never expires
+
+
+class _PaddedLine(Line, frozen=True, forbid_unknown_fields=False):
+    """Release 0.8.0 let a Byzantine origin add fields, and histories may still have such lines."""
 
 
 class Batch(NamedTuple):
@@ -48,6 +57,7 @@ class Batch(NamedTuple):
 
 
 _bodies = msgspec.msgpack.Decoder(list[Line])
+_padded_bodies = msgspec.msgpack.Decoder(list[_PaddedLine])
 
 
 @lru_cache(maxsize=256)  # Each peer lists each stream.
@@ -88,25 +98,32 @@ def make_batch(
     return Batch(digest, replace(header, signature=key.sign(BATCH, digest)), body)
 
 
-def read_body(body: bytes) -> list[Line]:
+def read_body(body: bytes) -> Sequence[Line]:
+    """Of a batch that has been vouched for. Padding may be nested as deeply as an empty stack allows."""
     try:
-        lines: list[Line] = _bodies.decode(body)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
-        raise Malformed("a batch whose lines cannot be read") from None
-    return lines
+        return _bodies.decode(body)
+    except msgspec.ValidationError:
+        sys.setrecursionlimit(2 * (limit := sys.getrecursionlimit()))
+        try:
+            return _padded_bodies.decode(body)
+        finally:
+            sys.setrecursionlimit(limit)
 
 
 def check_body(header: Header, body: bytes, origin: Entry) -> None:
-    """Every member judges a body alike, and passes on only those that it has checked."""
+    """The verdict depends on the bytes alone. No field is skipped, which would take room on the stack."""
     if len(body) != header.size or sha256(body).digest() != header.body:
         raise Malformed("a body that is not its header's")
-    lines = read_body(body)
+    try:
+        lines = _bodies.decode(body)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        raise BadLines("a batch whose lines cannot be read") from None
     if len(lines) != header.lines or (lines[0].counter, lines[-1].counter) != (header.first, header.last):
-        raise Malformed("a batch with other lines than its header says")
-    if any(one.counter >= following.counter for one, following in pairwise(lines)):
-        raise Malformed("a batch whose counters do not rise")
+        raise BadLines("a batch with other lines than its header says")
+    if any(line.counter >= following.counter for line, following in pairwise(lines)):
+        raise BadLines("a batch whose counters do not rise")
     if origin.prefixes is not None and not all(origin.may_send(line.payload) for line in lines):
-        raise Malformed(f"a payload that {origin.name} may not send")
+        raise BadLines(f"a payload that {origin.name} may not send")
 
 
 def weight_of(header: Header) -> int:

@@ -141,14 +141,25 @@ class Changing:
     # Draining.
 
     def _debts(self) -> Owed:
-        """All that it has vouched for, held or signed, and the marks that excuse what it no longer has."""
+        """Its batches, and the marks that excuse what it no longer has."""
         context, owed = self._context, Owed([], [])
         for lane in (lane for both in context.lanes.values() for lane in both):
             earlier = [row for row in lane.rows.values() if row.stream.epoch < context.folder.entered]
-            owed.counts.extend((row.stream.id, row.urgent, row.at.held) for row in earlier if row.at.held)
+            claims = ((row, self._claim(row)) for row in earlier)
+            owed.counts.extend((row.stream.id, row.urgent, count) for row, count in claims if count)
             if gone := [row.place(row.at.low) for row in earlier if row.at.low]:
                 owed.marks.append((lane.name, lane.urgent, min(max(gone), lane.mark)))
         return owed
+
+    def _claim(self, row: Row) -> int:
+        """All that it has vouched for, held or signed. Among liars also what it calls stable.
+
+        It may get such a batch later. Beside liars, its word would then make a peer sure of the batch,
+        although the rest of the old quorum has left.
+        """
+        epoch = self._context.epochs[row.stream.epoch]
+        may_mislead = (epoch.has_liars or self._context.entered.has_liars) and not epoch.has_brief_quorums
+        return max(row.at.held, row.at.stable if may_mislead else 0)
 
     def _owe(self, owed: Owed) -> None:
         context = self._context

@@ -108,6 +108,11 @@ class Context:
         """A peer that is away may be dead, so its count is no reason to wait."""
         return {peer: count for peer, count in counts.items() if peer.link or peer is self.me}
 
+    def servers(self, row: Row, slot: int) -> list[Peer]:
+        """The peers in reach that claim to have the slot's batch."""
+        said = ((peer, each) for peer, each in row.said.items() if peer.link and peer.answered)
+        return [peer for peer, each in said if each.low <= slot < each.count and not peer.liar]
+
     def stable_counts(self, row: Row) -> dict[Peer, int]:
         """Each as far as its sender also vouches."""
         counts = {peer: min(said.count, said.stable) for peer, said in row.said.items() if peer.answered}
@@ -254,6 +259,11 @@ class Context:
     def alarm(self, text: str) -> None:
         self.alarms.append(text)
         self.new_alarms.append(text)
+
+    def convict(self, peer: Peer, malformed: Malformed) -> None:
+        if not peer.liar and peer is not self.me:
+            peer.liar = True
+            self.alarm(f"{peer.name} has sent {malformed}, and is ignored until the next epoch")
 
     def alarm_once(self, text: str) -> None:
         if text not in self.alarms:

@@ -5,14 +5,14 @@ from rbfoundry.controller.streams.epochs import HONEST, QUORUM
 from rbfoundry.controller.streams.history import History
 from rbfoundry.controller.streams.reading.readers import Readers
 from rbfoundry.controller.streams.state import Lane, Row
-from rbfoundry.controller.streams.wire import NOWHERE, Order, Place
+from rbfoundry.controller.streams.wire import MAX_BODY_BYTES, NOWHERE, Order, Place
 
 _STEPS = 8  # in a share. A mark moves by steps, so that no batch costs a walk over the history.
-_RESERVE_BYTES = 32 << 20  # of the disk, for the database's log and for a start
+RESERVE_BYTES = 32 << 20  # of the disk, for the database's log and for a start
 _INFLATION = 3  # a batch takes less than so many times its weight on disk
 _AT_ONCE = 64  # batches that are deleted in a tick
 _SLACK = 64  # a full history shrinks by this part of its limit, so that it is seldom searched
-_OVERFULL = 1.5  # times its limit. Up to there, a reader that keeps reading may hold up the deletion.
+_OVERFULL = 1.5  # times its limit, or what the disk can take. Up to there, the deletion may be held up.
 CRAMPED = "the disk is nearly full, so this member keeps less history than it was told to"
 
 
@@ -20,9 +20,13 @@ class Forgetting:
     def __init__(self, context: Context, history: History, readers: Readers) -> None:
         self._context, self._history, self._readers = context, history, readers
         self._step = max(context.share // _STEPS, 1)
-        self._disk = -1, 0  # the disk's spare bytes, and the history that fitted when it had those
+        self._disk = (
+            -1,
+            context.limits.history_bytes,
+        )  # the disk's spare bytes, and the history that fitted when it had those
         self._is_pruning = False
         self._stuck_at = -1  # the history's weight when nothing in it could be deleted
+        self._refused: dict[Row, None] = {}  # those that wait for a deletion
 
     # Marks.
 
@@ -80,29 +84,53 @@ class Forgetting:
 
     def advance(self, beats: bool) -> None:
         """The lane that holds the most loses its oldest batches."""
-        context, kept, room = self._context, self._history.kept, self._room()
+        context, kept = self._context, self._history.kept
+        room = self._history.room = self._room()
+        for row in [row for row in self._refused if self._admits(row.lane)]:
+            del self._refused[row]
+            context.mark_dirty_at(row, context.now)
         self._is_pruning = kept > (room - room // _SLACK if self._is_pruning else room)
         if not self._is_pruning or (not beats and 0 <= self._stuck_at >= kept - room // _SLACK):
             return
-        last_read = self._readers.slowest() if kept < room * _OVERFULL else self._readers.log.last
+        last_read = self._readers.log.last if self._is_overfull() else self._readers.slowest()
         lanes = (lane for both in context.lanes.values() for lane in both if lane.kept)
-        if any(self._prune(lane, last_read) for lane in sorted(lanes, key=lambda lane: -lane.kept)):
+        if any(
+            self._prune(lane, last_read, room - room // _SLACK)
+            for lane in sorted(lanes, key=lambda lane: -lane.kept)
+        ):
             self._stuck_at = -1
             context.wake(context.now)
         else:
             self._stuck_at = kept
 
+    def has_room(self, row: Row) -> bool:
+        """Whether the row may take another batch. If not, it runs again once it may.
+
+        Byzantine members can give a quorum their counts and withhold their marks. The lane then waits as it
+        would if they were silent. Two shares are enough for the marks of correct members to move.
+        """
+        if not (admits := self._admits(row.lane)):
+            self._refused[row] = None
+        return admits
+
+    def _admits(self, lane: Lane) -> bool:
+        return lane.kept <= 2 * (self._context.share + MAX_BODY_BYTES) or not self._is_overfull()
+
+    def _is_overfull(self) -> bool:
+        return self._history.kept > min(self._disk[1], self._context.limits.history_bytes * _OVERFULL)
+
     def _room(self) -> int:
         """The history is cut short before it fills the disk, on which a member could not even start."""
         context, kept, spare = self._context, self._history.kept, self._context.store.spare_bytes
         if spare != self._disk[0]:
-            free = spare - _RESERVE_BYTES
+            free = spare - RESERVE_BYTES
             self._disk = spare, max(0, kept + min(free // _INFLATION, free))
         if self._disk[1] < min(kept, context.limits.history_bytes):
             context.alarm_once(CRAMPED)
         return min(self._disk[1], context.limits.history_bytes)
 
-    def _prune(self, lane: Lane, last_read: int) -> bool:
+    def _prune(self, lane: Lane, last_read: int, goal: int) -> bool:
+        """It stops at the goal, since origins count on the history to reach that far."""
         log, history = self._readers.log, self._history
         for order in sorted(order for order, row in lane.rows.items() if row.at.kept):
             row = lane.rows[order]
@@ -117,6 +145,8 @@ class Forgetting:
                     history.delete(row, record)
                     if record.entry:
                         log.drop(record.entry)
-                at.low = max(at.low, old[-1].header.slot + 1)
+                    at.low = max(at.low, record.header.slot + 1)
+                    if history.kept <= goal:
+                        break
                 return True
         return False

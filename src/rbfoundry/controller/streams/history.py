@@ -6,6 +6,7 @@ import msgspec
 
 from rbfoundry.controller.streams import rows
 from rbfoundry.controller.streams.batches import (
+    BadLines,
     Batch,
     check_body,
     digest_of,
@@ -34,6 +35,7 @@ class History:
     def __init__(self, context: Context) -> None:
         self._context, self._store = context, context.store
         self.kept = sum(lane.kept for lanes in context.lanes.values() for lane in lanes)
+        self.room = context.limits.history_bytes  # how much it may keep, which is less on a small disk
 
     def record(self, row: Row, slot: int) -> Record | None:
         if record := row.records.get(slot):
@@ -128,14 +130,23 @@ class Cache:
         """By digest."""
         return self._lanes.get(row.lane, {}).get(row, {}).get(slot, {})
 
-    def add(self, row: Row, batch: Batch) -> None:
-        """The caller has checked the header's signature. Raises `Malformed` for a body that breaks a rule."""
+    def add(self, row: Row, batch: Batch, is_offered: bool = False) -> None:
+        """The caller has checked the header's signature. Raises `Malformed` for a body that is not its own.
+
+        Bad lines convict the origin that has signed them, and never the peer that passes them on. If an
+        honest set offers the batch, a correct member has judged them already.
+        """
         context, lane, slot = self._context, row.lane, batch.header.slot
         if batch.digest in self.at(row, slot) or not 0 <= slot - row.at.count < MAX_PULL:
             return
         if (held := row.records.get(slot)) and held.digest == batch.digest:
             return
-        check_body(batch.header, batch.body, row.stream.origin)
+        try:
+            check_body(batch.header, batch.body, row.stream.origin)
+        except BadLines as bad:
+            if not is_offered:
+                context.convict(context.peers[row.stream.origin.key], bad)
+                return
         cached = self._lanes.setdefault(lane, {})
         slots = cached[row] = cached.pop(row, {})
         slots.setdefault(slot, {})[batch.digest] = batch

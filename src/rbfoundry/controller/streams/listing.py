@@ -5,8 +5,9 @@ are held down at the door. Their price doubles as a key's streams add up, so a c
 and yet no member is ever refused for good.
 """
 
-from collections import Counter
-from collections.abc import Callable
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable
+from weakref import WeakSet
 
 from rbfoundry.controller.streams import rows
 from rbfoundry.controller.streams.context import Context
@@ -18,7 +19,7 @@ SECONDS_PER_STREAM = 30.0  # after that
 SLOWING_STREAMS = 1024  # of one key in one epoch, which double the price of the next
 MANY = 4 * SLOWING_STREAMS  # beyond which health warns
 MOST_HEARSAY = 1024  # streams of one name that a peer lists and this member does not
-_REPEATS = 64  # listings that a peer is sent again with each heartbeat
+_REPEATS = 64  # listings that a peer is sent again with each heartbeat, on any one member's word
 
 
 class Listing:
@@ -29,6 +30,7 @@ class Listing:
         self._hearsay: dict[tuple[Peer, str], dict[StreamState, None]] = {}  # the oldest first
         self._allowances: dict[Peer, tuple[float, float]] = {}  # the streams that each may open, as of when
         self._paced: dict[Peer, tuple[StreamState, float]] = {}  # the highest that waits, and until when
+        self.flooded: WeakSet[Link] = WeakSet()  # whose peers may have had no room for this member's listings
         streams = context.streams.values()
         self.first_hand = Counter((each.origin.key, each.epoch) for each in streams if each.first_hand)
 
@@ -67,7 +69,9 @@ class Listing:
 
     def _pace(self, origin: Peer, stream: StreamState) -> None:
         context, tally = self._context, (stream.origin.key, stream.epoch)
-        price = 2 ** (self.first_hand[tally] // SLOWING_STREAMS)
+        # A correct stream names a folder and a process of each member at most. A longer one pays for more.
+        length = (len(stream.signed.blanks) + len(stream.signed.met)) // (2 * len(context.peers))
+        price = 2 ** (self.first_hand[tally] // SLOWING_STREAMS) * max(length, 1)
         allowance, since = self._allowances.get(origin, (BURST, context.now))
         allowance = min(allowance + (context.now - since) / SECONDS_PER_STREAM, max(BURST, price))
         if allowance < price:
@@ -103,29 +107,41 @@ class Listing:
             context.recount(row)
         for link in context.links:
             if link.peer not in stream.listers:
-                link.unlisted[stream] = None
+                self.expect(link, [stream])
             link.listings[stream] = None
             link.wake()
+
+    def expect(self, link: Link, streams: Iterable[StreamState]) -> None:
+        """This member lists the streams, and the peer does not yet."""
+        link.unlisted |= dict.fromkeys(streams)
+        if len(link.unlisted) > MOST_HEARSAY:
+            self.flooded.add(link)
 
     def overlooked(self, link: Link) -> list[StreamState]:
         """The next streams that the peer should list by now. It may have had no room for the hearsay.
 
-        Only an honest set that is in reach can convince it, so without one nothing is repeated.
+        Each reason for a repeat has its own turns, so no liar's claims can crowd out a correct member's.
         """
-        context, found = self._context, []
-        for stream in link.unlisted:
-            epoch, listers = context.epochs[stream.epoch], context.listers(stream)
-            holders = [
-                peer
-                for row in stream.rows
-                for peer, count in context.in_reach(context.counts(row)).items()
-                if count
-            ]
-            is_needed = stream.epoch >= context.folder.closed and epoch.is_quorum(epoch.mask(listers))
-            witnesses = context.in_reach(dict.fromkeys(listers, 1)) if is_needed else holders
-            if context.is_honest(stream.epoch, witnesses):
-                found.append(stream)
-        return sorted(found, key=lambda stream: stream.order)[:_REPEATS]
+        queues = defaultdict[tuple[Peer | None, bool], list[StreamState]](list)
+        for stream in sorted(link.unlisted, key=lambda stream: stream.order):
+            for claimant in self._claimants(link, stream):
+                queues[claimant, stream.epoch < self._context.folder.closed].append(stream)
+        return list(dict.fromkeys(stream for queue in queues.values() for stream in queue[:_REPEATS]))
+
+    def _claimants(self, link: Link, stream: StreamState) -> list[Peer | None]:
+        """The members that have a batch in it, and None if a quorum lists it, so that votes may begin.
+
+        Only an honest set that is in reach can convince the peer, so without one nothing is repeated. Liars
+        can take their part of a quorum back, but not what a correct member has decided on their word.
+        """
+        context, epoch = self._context, self._context.epochs[stream.epoch]
+        is_open, listers = stream.epoch >= context.folder.closed, context.listers(stream)
+        counts = (context.in_reach(context.counts(row)) for row in stream.rows)
+        holders = list({peer: None for each in counts for peer, count in each.items() if count})
+        is_quorate = is_open and epoch.is_quorum(epoch.mask(listers))
+        takes_listers = is_quorate or (is_open and link in self.flooded)
+        witnesses = context.in_reach(dict.fromkeys(listers, 1)) if takes_listers else holders
+        return [*holders, *[None] * is_quorate] if context.is_honest(stream.epoch, witnesses) else []
 
     def forget_peer(self, peer: Peer) -> None:
         """A new connection has begun, and the peer may have another folder."""

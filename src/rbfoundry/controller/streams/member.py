@@ -36,7 +36,6 @@ from rbfoundry.controller.storage.store import Store
 from rbfoundry.controller.streams import wire
 from rbfoundry.controller.streams.facts import facts_of
 from rbfoundry.controller.streams.health import Watch
-from rbfoundry.controller.streams.peers import Peer
 from rbfoundry.controller.streams.reading.readers import Mark, Reader
 from rbfoundry.controller.streams.rules import Rules
 from rbfoundry.controller.streams.signing import Turn
@@ -197,7 +196,7 @@ class Machine(Rules):
         try:
             messages = wire.decode(frame)
         except Malformed as malformed:
-            self._convict(known, malformed)
+            self.context.convict(known, malformed)
         else:
             for message in messages:
                 self.on_message(peer, message)
@@ -208,11 +207,7 @@ class Machine(Rules):
             try:
                 self.dispatch(known.link, message)
             except Malformed as malformed:
-                self._convict(known, malformed)
-
-    def _convict(self, peer: Peer, malformed: Malformed) -> None:
-        peer.liar = True
-        self.context.alarm(f"{peer.name} has sent {malformed}, and is ignored until the next epoch")
+                self.context.convict(known, malformed)
 
     def say(self, peer: bytes, message: Message) -> None:
         self._begin_input()

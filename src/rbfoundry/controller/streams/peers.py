@@ -73,6 +73,7 @@ class Link:
         self.running: Running | None = None
         self.recalls: deque[Recalled] = deque()
         self.counts: dict[Row, None] = {}
+        self.first_votes: set[Instance] | None = None  # those of `votes` that belong to the status
         self.is_complete = False
         self.beats = False  # the heartbeat is owed
         # Everything else that is owed.

@@ -363,9 +363,11 @@ class Rules:
         if is_told := is_told and peer.is_seated and self.statuses.fill_streams(link, frame):
             self.ballots.fill(link, frame, urgent=True)
             self.serving.fill(link, frame, FRAME_BYTES // 2)  # A Byzantine origin's alarms may be large.
-            self.ballots.fill(link, frame, urgent=False)
             self.statuses.fill_counts(link, frame)
+            self.statuses.fill_complete(link, frame)
             link.fill(frame)
+            self.ballots.fill(link, frame, urgent=False)
+            self.statuses.fill_complete(link, frame)
             self.serving.fill(link, frame, frame.room)
         if frame.parts or link.beats:
             self._send(link, frame)

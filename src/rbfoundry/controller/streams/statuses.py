@@ -73,7 +73,7 @@ class Statuses:
         link.marks = {lane: None for both in context.lanes.values() for lane in both if lane.mark.order.epoch}
         for name in context.lanes:
             streams = self._streams_of(name)
-            link.unlisted |= dict.fromkeys(streams)
+            self._listing.expect(link, streams)
             for stream in streams[:_UNFOLDED]:
                 self._show(link, stream)
             if folded := streams[_UNFOLDED:]:
@@ -102,8 +102,9 @@ class Statuses:
         return True
 
     def on_listed(self, link: Link, stream: StreamState) -> None:
-        """A peer that lists a stream late may have had no room for this member's counts."""
-        if link.peer.answered and stream in link.unlisted and any(row.at.count for row in stream.rows):
+        """A peer that lists a stream late may have had no room for this member's listing, counts or votes."""
+        may_lack = link in self._listing.flooded or any(row.at.count for row in stream.rows)
+        if link.peer.answered and stream in link.unlisted and may_lack:
             self._show(link, stream)
 
     def on_standing(self, link: Link, standing: Standing) -> None:
@@ -229,6 +230,13 @@ class Statuses:
             at = row.at
             fields = row.stream.id, row.urgent, at.count, at.stable, at.low, at.tip
             frame.add(LooseCounts(*fields, row.firm) if at.loose else Counts(*fields))
-        if not (link.is_complete or link.counts or link.drained or any(link.votes)):
-            link.is_complete = True
+
+    def fill_complete(self, link: Link, frame: Frame) -> None:
+        """It follows the votes that were owed when the status began. Later ones may never let up."""
+        if link.is_complete:
+            return
+        owed = {*link.votes[False], *link.votes[True]}
+        link.first_votes = owed if link.first_votes is None else link.first_votes & owed
+        if not (link.counts or link.drained or link.first_votes):
+            link.is_complete, link.first_votes = True, None
             frame.add(Complete())

@@ -109,19 +109,28 @@ class Vouching:
             self._blocked.setdefault((row.lane, lower), {})[row] = None
         return bool(lower)
 
+    def _may_hold(self, row: Row, header: Header) -> bool:
+        return self._follows(row, header) and self._forgetting.has_room(row)
+
     def _hold(self, row: Row) -> None:
         """Under crash faults a slot has one batch, and a member writes it down before it votes for it."""
         context, at = self._context, row.at
         while row.stream.epoch == context.entered.number and at.held < row.base + context.limits.slots:
             batch = next(iter(self._cache.at(row, at.held).values()), None)
-            if batch is None or not self._follows(row, batch.header):
+            if batch is None or not self._may_hold(row, batch.header):
                 break
             self._history.hold(row, batch)
             self._cache.drop(row, batch.header.slot)
 
     def _vouch(self, row: Row) -> None:
         context, at, before = self._context, row.at, row.at.count
-        while at.count < at.stable + context.limits.slots and (record := self._next(row)):
+        pacing, has_liars = self._voting.pacing, context.epochs[row.stream.epoch].has_liars
+        while at.count < at.stable + context.limits.slots:
+            is_paced = has_liars and self._voting.decision(row, at.count)
+            if (is_paced and not pacing.may_vouch(row)) or not (record := self._next(row)):
+                break
+            if is_paced:
+                pacing.charge(row, record.header)
             self._forgetting.on_vouched(row, weight_of(record.header))
             self._cache.drop(row, at.count)
             self._pulling.on_passed(row, at.count)
@@ -157,7 +166,7 @@ class Vouching:
             digest = held.digest
         if held and held.digest == digest:
             return held if self._follows(row, held.header) else None
-        if digest and (batch := self._cache.at(row, slot).get(digest)) and self._follows(row, batch.header):
+        if digest and (batch := self._cache.at(row, slot).get(digest)) and self._may_hold(row, batch.header):
             self._history.hold(row, batch)
             return row.records[slot]
         return None

@@ -1,6 +1,6 @@
 """Gets the offers and bodies that a member lacks. Its timers choose whom to ask, and never what is true.
 
-Only when no honest set can serve a slot does the member skip, and then only as far as rule 8 allows.
+`skipping.py` says when a slot is not worth asking for any more.
 """
 
 import math
@@ -8,16 +8,16 @@ from collections import defaultdict
 
 from rbfoundry.controller.streams.batches import Batch, digest_of
 from rbfoundry.controller.streams.bodies.pieces import Joiner
+from rbfoundry.controller.streams.bodies.skipping import Skipping
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.forgetting import Forgetting
 from rbfoundry.controller.streams.history import Cache
 from rbfoundry.controller.streams.peers import Link, Peer
 from rbfoundry.controller.streams.state import Lane, Row, StreamState
 from rbfoundry.controller.streams.votes.voting import Voting
-from rbfoundry.controller.streams.wire import MAX_BODY_BYTES, MAX_PULL, Offers, Piece, Pull
+from rbfoundry.controller.streams.wire import MAX_PULL, Header, Offers, Piece, Pull
 
 _MOST_PATIENCE = 64  # times as long as a source gets at first
-_FAILURES_TO_SKIP = 3
 _REST = 20  # a source that has been slow is passed over for so many times as long as it took
 
 
@@ -31,8 +31,7 @@ class _Gap:
         self.asked: Peer | None = None  # the last source
         self.asked_at = -math.inf
         self.asked_from = -1, -1  # the row's count and held slots at that time
-        self.credit = 0  # the bytes that may still earn time before the row moves
-        self.credited_at = -1, -1, -math.inf
+        self.credited = -1, 0  # the slot whose body has last earned time, and how many of its bytes
         self.failures = 0  # since it last made progress
         self.lone_source = -1, math.inf  # a slot that only its origin has had, and since when
 
@@ -41,7 +40,8 @@ class Pulling:
     def __init__(
         self, context: Context, cache: Cache, voting: Voting, forgetting: Forgetting, follows_offers: bool
     ) -> None:
-        self._context, self._cache, self._voting, self._forgetting = context, cache, voting, forgetting
+        self._context, self._cache, self._voting = context, cache, voting
+        self._skipping = Skipping(context, forgetting)
         self._follows_offers = follows_offers
         self._gaps: dict[Row, _Gap] = {}
         self._offers: dict[Row, dict[int, dict[Peer, bytes]]] = {}  # only for rows that have a gap
@@ -70,6 +70,7 @@ class Pulling:
     def on_passed(self, row: Row, slot: int) -> None:
         if row in self._offers:
             self._offers[row].pop(slot, None)
+        self._skipping.on_passed(row)
 
     def on_piece(self, peer: Peer, piece: Piece) -> None:
         context = self._context
@@ -77,19 +78,28 @@ class Pulling:
         if (row := context.row(header.stream, header.urgent)) is None or header.slot < row.at.count:
             return
         if gap := self._gaps.get(row):
-            self._allow_for(row, gap, peer, header.slot, len(piece.data))
+            self._allow_for(row, gap, peer, header, piece)
         if body is not None:
             context.check_header(row, digest := digest_of(header), header)
-            self._cache.add(row, Batch(digest, header, body))
+            self._cache.add(row, Batch(digest, header, body), digest == self.offered(row, header.slot))
 
-    def _allow_for(self, row: Row, gap: _Gap, peer: Peer, slot: int, size: int) -> None:
-        """An origin's uplink serves everyone at once. While it sends the next body, nobody else is asked."""
-        context, patience = self._context, self._patience.get(row.lane, 1)
+    def _allow_for(self, row: Row, gap: _Gap, peer: Peer, header: Header, piece: Piece) -> None:
+        """Only new bytes of the next body that is lacking earn time, and no more than its origin has signed.
+
+        An origin's uplink serves everyone at once. While it sends the next body, nobody else is asked.
+        """
+        context, slot, patience = self._context, header.slot, self._patience.get(row.lane, 1)
         is_push = gap.source is None and peer.key == row.stream.origin.key and slot <= row.at.held
-        if gap.credited_at != (row.at.count, row.at.held, gap.asked_at):
-            gap.credit, gap.credited_at = 2 * MAX_BODY_BYTES, (row.at.count, row.at.held, gap.asked_at)
-        if (is_push or peer is gap.source) and gap.credit > 0:
-            gap.credit -= size
+        if not (is_push or peer is gap.source) or slot >= row.at.count + MAX_PULL:
+            return
+        if slot > gap.credited[0] and slot == self._first_lacking(row, slot + 1):
+            if len(piece.data) < header.size:  # A whole body is about to be checked.
+                context.check_header(row, digest_of(header), header)
+            gap.credited = slot, piece.offset
+        stop = piece.offset + len(piece.data)
+        if slot == gap.credited[0] and (size := min(stop - gap.credited[1], len(piece.data))) > 0:
+            gap.credited = slot, stop
+            self._skipping.on_bytes(row, peer, stop)
             seconds = size * patience / context.limits.progress_bytes
             seconds *= context.entered.certificate.n if is_push else 1
             gap.due = min(gap.due + seconds, context.now + patience * context.timing.stall)
@@ -122,6 +132,7 @@ class Pulling:
     def _close(self, row: Row) -> None:
         self._gaps.pop(row, None)
         self._offers.pop(row, None)
+        self._skipping.forget(row)
 
     # Asking.
 
@@ -130,8 +141,7 @@ class Pulling:
         context, at, gap = self._context, row.at, self._gaps.get(row)
         count, held = self._wanted(row)
         if count <= at.count and held <= at.held:
-            if gap:
-                self._close(row)
+            self._close(row)
             return 0
         is_filled = gap and gap.source is None and gap.count <= at.count and gap.held <= at.held
         if gap is None or is_filled:
@@ -149,10 +159,11 @@ class Pulling:
             gap.failures = 0 if has_moved or gap.asked_at == -math.inf else gap.failures + 1
             if gap.failures and gap.asked:  # Its answer was of no use, however quick.
                 self._turns[gap.asked] = max(self._turns.values()) + context.timing.retry
-            if skip_to := self._skip_to(row, gap):
-                self._close(row)
+            if skip_to := self._skip_to(row):
+                del self._gaps[row]
+                self._offers.pop(row, None)
                 return skip_to
-            if self._is_in_vain(row, gap):
+            if self._is_in_vain(row, gap) and not self._skipping.is_waiting(row):
                 return 0
             self._ask(row, gap, min(max(count, held), at.count + MAX_PULL))
         context.mark_dirty_at(row, gap.due)
@@ -162,7 +173,7 @@ class Pulling:
         """If every peer took long to get a body, its origin's link is slow. The first to have it is asked."""
         context, slot, origin = self._context, row.at.count, self._context.peers[row.stream.origin.key]
         since = gap.lone_source[1] if gap.lone_source[0] == slot else math.inf
-        if all(peer is origin for peer in self._servers(row, slot)):
+        if all(peer is origin for peer in self._context.servers(row, slot)):
             gap.lone_source = slot, min(since, context.now)
             return
         gap.lone_source = -1, math.inf
@@ -192,12 +203,12 @@ class Pulling:
         context, at, stream = self._context, row.at, row.stream
         bodies = self._first_lacking(row, stop)
         stop = next((slot for slot in range(bodies + 1, stop) if self._has_large(row, slot)), stop)
-        ahead = self._servers(row, at.count)
-        sources = self._servers(row, bodies) or self._voters(row, bodies) or ahead
+        ahead = self._context.servers(row, at.count)
+        sources = self._context.servers(row, bodies) or self._voters(row, bodies) or ahead
         has_served = gap.asked in sources and not gap.failures and self._turns[gap.asked] <= context.now
         if has_served and gap.asked and not context.entered.has_liars:
             sources = [gap.asked]  # Its link's window has grown.
-        gap.asked_at, gap.asked_from = context.now, (at.count, at.held)
+        gap.asked_at, gap.asked_from, gap.credited = context.now, (at.count, at.held), (-1, 0)
         gap.asked = gap.source = min(sources, key=lambda peer: self._turns.get(peer, -math.inf), default=None)
         if gap.source is None:
             gap.due = context.now + context.timing.retry
@@ -233,12 +244,6 @@ class Pulling:
                 return slot
         return stop
 
-    def _servers(self, row: Row, slot: int) -> list[Peer]:
-        said = {peer: counts for peer, counts in row.said.items() if not peer.liar}
-        return [
-            peer for peer in said if peer.link and peer.answered and said[peer].low <= slot < said[peer].count
-        ]
-
     def _voters(self, row: Row, slot: int) -> list[Peer]:
         """Those that have voted in this slot or a later one. They may have passed it without saying so."""
         voted: dict[Peer, None] = {}
@@ -255,27 +260,17 @@ class Pulling:
 
     # Skipping.
 
-    def _skip_to(self, row: Row, gap: _Gap) -> int:
-        context, at, since, now = self._context, row.at, row.stream.epoch, self._context.entered
-        in_reach = (peer for peer in context.answered() if peer.link or peer is context.me)
-        servers = self._servers(row, at.count) if self.offered(row, at.count) else []
-        is_served = servers and (gap.failures < _FAILURES_TO_SKIP or context.is_honest(since, servers))
-        if is_served or not now.is_quorum(now.mask(in_reach)):
-            return 0
-        if at.done == at.count and self._is_split(row):
+    def _skip_to(self, row: Row) -> int:
+        at = row.at
+        offered = self.offered(row, at.count)
+        if not offered and at.done == at.count and self._is_split(row) and self._skipping.hears_a_quorum():
             return at.count + 1
-        if (limit := self._forgetting.old_slots(row, row.ahead)) <= at.count:
-            return 0
-        may_lie = any(each.has_liars for each in context.trusted)
-        if may_lie and gap.failures >= _FAILURES_TO_SKIP:  # A correct peer serves what it claims.
-            return limit
-        lows = sorted({at.count, *(said.low for said in row.said.values() if at.count < said.low < limit)})
-        start = next((low for low in lows if context.is_honest(since, self._servers(row, low))), limit)
-        return start if start > at.count else 0
+        offers = self._offers.get(row, {}).get(at.count, {})
+        return self._skipping.target(row, None if offered else offers)
 
     def _is_in_vain(self, row: Row, gap: _Gap) -> bool:
         """Whether all that could serve the next slot have been asked. One that gets it later will say so."""
-        epoch, servers = self._context.epochs[row.stream.epoch], self._servers(row, row.at.count)
+        epoch, servers = self._context.epochs[row.stream.epoch], self._context.servers(row, row.at.count)
         if epoch.has_liars and not servers:  # Its origin may have given nobody the body.
             return gap.failures > epoch.certificate.n
         offers = self._offers.get(row, {}).get(row.at.count, {})

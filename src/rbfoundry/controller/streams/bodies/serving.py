@@ -19,7 +19,6 @@ _ANSWER_BYTES = 2 << 20  # of bodies, after which an answer takes no more batche
 
 @dataclass(slots=True)
 class _Range:
-    offers: int  # the next slot to offer
     bodies: int  # the next slot whose body is owed
     stop: int
     offset: int = 0  # in that body
@@ -49,12 +48,13 @@ class Serving:
     def __init__(self, context: Context, history: History) -> None:
         self._context, self._history = context, history
         self._owed: dict[Link, tuple[_Owed, _Owed]] = {}
+        self._offers: dict[Link, dict[Row, range]] = {}  # that are owed, and wait for no body
         self._flows: dict[Link, Flow] = {}
         self._pings: dict[Link, int] = {}  # the last of each peer, until it is answered
 
     def on_connect(self, link: Link) -> None:
         """One round trip is timed while the link is still empty."""
-        self._owed[link] = _Owed(), _Owed()
+        self._owed[link], self._offers[link] = (_Owed(), _Owed()), {}
         self._flows[link] = Flow(max(1, self._context.chain.latest.n - 1))
         link.say(self._ping(link, 0))
 
@@ -64,7 +64,7 @@ class Serving:
         return Ping(nonce)
 
     def on_disconnect(self, link: Link) -> None:
-        del self._owed[link], self._flows[link]
+        del self._owed[link], self._offers[link], self._flows[link]
         self._pings.pop(link, None)
 
     def on_ping(self, link: Link, nonce: int) -> None:
@@ -88,7 +88,8 @@ class Serving:
         ):
             bodies, offset = bodies + 1, 0
         if pull.start < stop and row.stream.listed:
-            asked = {(row, False): _Range(pull.start, bodies, stop, offset)}
+            self._offers[link][row] = range(pull.start, stop)
+            asked = {(row, False): _Range(bodies, stop, offset)}
             owed.ranges = asked | owed.ranges if offset else owed.ranges | asked
             link.wake()
 
@@ -99,17 +100,25 @@ class Serving:
             if link.peer not in self._context.epochs[row.stream.epoch].bits or row.count_of(link.peer) > slot:
                 continue
             if both[row.urgent] or row.urgent or link.congested or max(header.size, link.queued_bytes) > most:
-                both[row.urgent].ranges.setdefault((row, True), _Range(slot, slot, slot)).stop = slot + 1
+                both[row.urgent].ranges.setdefault((row, True), _Range(slot, slot)).stop = slot + 1
                 link.wake()
             else:
                 link.say(Piece(header, 0, self._history.body(row, slot) or b""))
 
     def fill(self, link: Link, frame: Frame, portion: int) -> None:
-        """With what waits for no window: an acknowledgement, and the urgent lanes' answers and bodies."""
+        """With what waits for no window: an acknowledgement, offers, and the urgent lanes' bodies."""
         if link in self._pings:
             frame.add(Received(self._pings.pop(link)))
+        offers = self._offers[link]
+        while offers and frame.room > 0:
+            self._offer(frame, row := next(iter(offers)), offers.pop(row))
         if owed := self._owed[link][True]:
             self._fill(link, frame, owed, portion)
+
+    def _offer(self, frame: Frame, row: Row, slots: range) -> None:
+        if row.at.low <= slots.start < (stop := min(slots.stop, row.at.count)):
+            digests = [self._history.held(row, slot).digest for slot in range(slots.start, stop)]
+            frame.add(Offers(row.stream.id, row.urgent, slots.start, digests))
 
     def frames(self, link: Link) -> Iterator[Frame]:
         """The ordinary lanes get as many as fill the window, so that slow ticks do not slow them."""
@@ -162,10 +171,6 @@ class Serving:
 
     def _answer(self, frame: Frame, row: Row, wanted: _Range, owed: _Owed) -> bool:
         at = row.at
-        if at.low <= wanted.offers < (stop := min(wanted.stop, at.count)):
-            digests = [self._history.held(row, slot).digest for slot in range(wanted.offers, stop)]
-            frame.add(Offers(row.stream.id, row.urgent, wanted.offers, digests))
-        wanted.offers = wanted.stop
         if wanted.room > 0 and at.low <= wanted.bodies < min(wanted.stop, at.held):
             wanted.room -= self._begin(row, wanted.bodies, owed, wanted.offset)
             wanted.bodies, wanted.offset = wanted.bodies + 1, 0

@@ -1,9 +1,12 @@
-"""Keeps a Byzantine origin from using up every processor with its broadcasts. It only delays votes.
+"""Keeps a Byzantine origin from using up every processor with its broadcasts. It only delays them.
 
 Under Byzantine faults, a lane gets hardly more instances a second than a correct origin can start. While
 others broadcast too, it also gets no more broadcasts a second than half again theirs, leaving out the busiest
 of them as far as they may all be Byzantine. Each lane is sure of a rate far above what alarms need.
 Files get only that rate, even in a quiet group, since they fill the links and disks that an alarm will need.
+
+An instance costs only its own turn. Lines and bytes are charged once the member vouches for a decided batch,
+and delay only the next of those. A header alone is a bare claim, and must hold up no vote.
 """
 
 import math
@@ -21,32 +24,38 @@ _MEMORY = 0.5  # seconds, of the rates and of who is broadcasting
 
 class Pacing:
     def __init__(self, context: Context) -> None:
-        self._context = context
-        self._free_at: dict[Lane, float] = {}
+        self._context, self._pace = context, context.timing.pace * _HASTE
+        self._begins_at: dict[Lane, float] = {}
+        self._vouches_at: dict[Lane, float] = {}
         self._rates: dict[str, tuple[float, float]] = {}  # by origin: its rate, and when that was measured
 
-    def admits(self, row: Row, header: Header) -> bool:
+    def admits(self, row: Row) -> bool:
         """Whether an instance may begin now. If so it is charged, and if not the row runs again in time."""
-        context, lane = self._context, row.lane
-        if context.now < (free_at := self._free_at.get(lane, -math.inf)):
-            context.mark_dirty_at(row, free_at)
-            return False
-        self.charge(row, header)
-        return True
+        if admits := self._is_free(self._begins_at, row):
+            self._delay(self._begins_at, row, self._pace)
+        return admits
+
+    def may_vouch(self, row: Row) -> bool:
+        """The same for a batch that an instance has decided, which `charge` is then given."""
+        return self._is_free(self._vouches_at, row)
 
     def charge(self, row: Row, header: Header) -> None:
-        context, lane = self._context, row.lane
-        now, pace = context.now, context.timing.pace * _HASTE
-        if not pace:
-            return
-        free_at = self._free_at.get(lane, -math.inf)
-        bulk = weight_of(header) / _LINE_BYTES
+        name, bulk = row.lane.name, weight_of(header) / _LINE_BYTES
         cost = header.lines + int(bulk)
-        self._rates[lane.name] = self._rate(lane.name) + cost / _MEMORY, now
-        if not row.stream.mine:
-            seconds = max(pace, cost / self._allowed(lane.name)) if cost > pace * SURE_RATE else pace
-            seconds = max(seconds, (bulk - header.lines) / SURE_RATE)
-            self._free_at[lane] = max(free_at, now - context.limits.slots * pace) + seconds
+        self._rates[name] = self._rate(name) + cost / _MEMORY, self._context.now
+        seconds = cost / self._allowed(name) if cost > self._pace * SURE_RATE else 0
+        self._delay(self._vouches_at, row, max(seconds, (bulk - header.lines) / SURE_RATE))
+
+    def _is_free(self, times: dict[Lane, float], row: Row) -> bool:
+        if self._context.now >= (free_at := times.get(row.lane, -math.inf)):
+            return True
+        self._context.mark_dirty_at(row, free_at)
+        return False
+
+    def _delay(self, times: dict[Lane, float], row: Row, seconds: float) -> None:
+        if self._pace and seconds > 0 and not row.stream.mine:
+            earliest = self._context.now - self._context.limits.slots * self._pace
+            times[row.lane] = max(times.get(row.lane, -math.inf), earliest) + seconds
 
     def _rate(self, origin: str) -> float:
         rate, at = self._rates.get(origin, (0.0, self._context.now))

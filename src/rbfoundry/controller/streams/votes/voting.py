@@ -48,7 +48,7 @@ class Voting:
         self.context, self.history, self.cache, self._serving = context, history, cache, serving
         self.rows: dict[Row, Slots] = {}
         self.bound: dict[Instance, None] = {}  # those with forgotten votes, in which it counts as a fault
-        self._pacing = Pacing(context)
+        self.pacing = Pacing(context)
         self._candidates: dict[bytes, Candidate] = {}  # of all open instances, by digest
         self._open: Counter[tuple[bytes, bool]] = Counter()  # instances, by key and lane
         self._early: dict[Row, Dropped] = {}  # the votes that came before the member could take part
@@ -169,8 +169,11 @@ class Voting:
         return candidate
 
     def _room(self, slots: Slots) -> int:
-        """The first slot in which no instance may be opened yet."""
-        return slots.row.base + (1 if self.is_crowded(slots.row) else self.context.limits.slots)
+        """The first slot in which no instance may be opened yet. A crowded row must first end one."""
+        row = slots.row
+        return (
+            min(row.base, slots.settled) + 1 if self.is_crowded(row) else row.base + self.context.limits.slots
+        )
 
     def is_crowded(self, row: Row) -> bool:
         return self._open[row.stream.origin.key, row.urgent] >= WINDOWS_PER_KEY * self.context.limits.slots
@@ -287,7 +290,7 @@ class Voting:
         may_have_voted = folder.blank and folder.blank not in row.stream.signed.blanks
         if folder.known[0] < row.stream.epoch or (may_have_voted and not row.stream.mine):
             return False
-        return self._pacing.admits(row, next(iter(instance.candidates.values())).header)
+        return self.pacing.admits(row)
 
     def _begin(self, instance: Instance) -> None:
         slots, node = instance.slots, instance.node
@@ -334,8 +337,6 @@ class Voting:
     def decide(self, instance: Instance, digest: bytes) -> None:
         if instance.slots.epoch.has_liars:  # The votes that it has acted on must be handed back.
             self._unsaved[instance] = None
-            if digest != next(iter(instance.candidates)):  # It was charged for a rival.
-                self._pacing.charge(instance.slots.row, instance.candidates[digest].header)
         self.bound.pop(instance, None)
         self.context.mark_dirty(instance.slots.row)
 

@@ -1,0 +1,80 @@
+"""Rule 8: a member skips an old slot only when its peers' own words show that it cannot get the batch.
+
+It needs an honest set's offers, and one body. So it waits, with no limit, while an honest set in reach claims
+the slot and has yet to serve it, since one of those is correct. Peers that are absent, or few enough to be
+all Byzantine, may never serve it. Each of those gets a limited time, and only if its answer could matter.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from rbfoundry.controller.streams.context import Context
+from rbfoundry.controller.streams.forgetting import Forgetting
+from rbfoundry.controller.streams.peers import Peer
+from rbfoundry.controller.streams.state import Row
+
+SLOWEST_PEER = 4096  # bytes a second
+_PATIENCE = 2  # times the silence after which a connection is made again
+
+
+@dataclass(slots=True)
+class _Wait:
+    since: float
+    served: int = 0  # the most bytes of one body that the peer has sent since
+
+
+class Skipping:
+    def __init__(self, context: Context, forgetting: Forgetting) -> None:
+        self._context, self._forgetting = context, forgetting
+        self._waits: dict[Row, dict[Peer, _Wait]] = {}  # They last through skips, until the row is served.
+
+    def on_passed(self, row: Row) -> None:
+        """A peer that stays away is waited for only once."""
+        if waits := self._waits.get(row):
+            self._waits[row] = {peer: wait for peer, wait in waits.items() if not peer.link}
+
+    def on_bytes(self, row: Row, peer: Peer, served: int) -> None:
+        if wait := self._waits.get(row, {}).get(peer):
+            wait.served = max(wait.served, served)
+
+    def forget(self, row: Row) -> None:
+        self._waits.pop(row, None)
+
+    def is_waiting(self, row: Row) -> bool:
+        """Whether the row must be looked at again although nothing has arrived."""
+        return row in self._waits and self._forgetting.old_slots(row, row.ahead) > row.at.count
+
+    def hears_a_quorum(self) -> bool:
+        context, now = self._context, self._context.entered
+        return now.is_quorum(now.mask(peer for peer in context.connected() if peer.answered))
+
+    def target(self, row: Row, offers: Mapping[Peer, bytes] | None) -> int:
+        """The count to skip to, or 0. `offers` are the next slot's, or None if only its body is lacking."""
+        context, count, since = self._context, row.at.count, row.stream.epoch
+        limit = self._forgetting.old_slots(row, row.ahead)
+        if limit <= count or not self.hears_a_quorum():
+            self.forget(row)
+            return 0
+        pending = [peer for peer in context.servers(row, count) if peer not in (offers or ())]
+        if context.is_honest(since, pending):
+            return 0
+        unheard = (peer for peer in context.peers.values() if not (peer.link and peer.answered))
+        pending += (peer for peer in unheard if peer.is_seated and not peer.liar and peer is not context.me)
+        awaited = [peer for peer in pending if self._has_time(row, peer)]
+        if awaited and (offers is None or self._would_do(row, offers, awaited)):
+            return 0
+        failed = set(pending) - set(awaited)
+        lows = sorted({said.low for said in row.said.values() if count < said.low < limit})
+        served = (low for low in lows if context.is_honest(since, set(context.servers(row, low)) - failed))
+        return next(served, limit)
+
+    def _has_time(self, row: Row, peer: Peer) -> bool:
+        context = self._context
+        wait = self._waits.setdefault(row, {}).setdefault(peer, _Wait(context.now))
+        return (
+            context.now < wait.since + _PATIENCE * context.limits.silence_seconds + wait.served / SLOWEST_PEER
+        )
+
+    def _would_do(self, row: Row, offers: Mapping[Peer, bytes], awaited: list[Peer]) -> bool:
+        sides = ([peer for peer in offers if offers[peer] == digest] for digest in {*offers.values()})
+        return any(self._context.is_honest(row.stream.epoch, {*side, *awaited}) for side in ([], *sides))

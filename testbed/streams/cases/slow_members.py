@@ -1,0 +1,137 @@
+"""Members behind slow links, and small disks. They cost time, and lose nothing that peers still have."""
+
+from dataclasses import replace
+
+from rbfoundry.controller.config import Limits
+from rbfoundry.controller.streams import wire
+from testbed.streams.cases.stage import A_WHILE, CRAMPED, SHARE, is_confirmed, payloads, shrink_disk
+from testbed.streams.tap import is_offer
+from testbed.streams.world import World
+
+FILE = SHARE // 8
+SLOW = 20_000  # bytes a second, which is five files
+
+
+def _with_a_slow_member(design="crash-3", **settings):
+    """The last member is the slow one."""
+    world = World.running(design, **settings)
+    world.send("a", wait=1)
+    world.slow_down(world.roster, world.roster[-1], SLOW)
+    return world
+
+
+def _has_all(world, calls):
+    world.run(6 * A_WHILE)
+    assert not world.missed(slow := world.roster[-1])
+    assert {call.payload for call in calls} <= {*payloads(world, slow)}
+    world.rest()
+
+
+def a_slow_member_is_waited_for_through_resets():
+    for design in "crash-3", "pair":
+        world = _with_a_slow_member(design, **CRAMPED)
+        calls = [world.send("a", FILE) for _ in range(80)]
+        for _ in range(3):
+            world.run(1.5)
+            world.cut("a", world.roster[-1])
+            world.run(0.5)
+            world.network.cuts.clear()
+            world.network.redial()
+        _has_all(world, calls)
+        assert all(is_confirmed(world, call) for call in calls)
+
+
+def a_slow_member_is_waited_for_after_it_has_been_away():
+    """It comes back far behind, though within the history."""
+    world = _with_a_slow_member(share=SHARE, limits=replace(Limits(), history_bytes=6 * SHARE))
+    world.crash("c")
+    calls = [world.send("a", FILE, wait=0.3) for _ in range(24)]
+    world.start("c")
+    world.run(1)
+    _has_all(world, calls + [world.send("a", FILE) for _ in range(120)])
+
+
+def a_slow_member_is_waited_for_through_new_streams():
+    """Each run of the origin sends less than it may be ahead of a peer."""
+    world = _with_a_slow_member(share=SHARE, limits=replace(Limits(), history_bytes=3 * SHARE))
+    world.slow_down("ab", "c", SLOW // 4)
+    calls = []
+    for _ in range(30):
+        world.restart("a")
+        world.run(1.2)
+        calls += [world.send("a", FILE, wait=0.03) for _ in range(4)]
+    accepted = [call for call in calls if call.id]
+    assert len(accepted) > 30
+    _has_all(world, accepted)
+
+
+def a_slow_member_is_waited_for_where_the_disk_limits_the_history():
+    world = _with_a_slow_member(share=SHARE)
+    for label in "ab":
+        shrink_disk(world, label, 2 * SHARE)
+    world.run(A_WHILE)
+    _has_all(world, [world.send("a", FILE) for _ in range(80)])
+    assert world["a"].machine.history.kept <= 2 * SHARE
+
+
+def a_member_waits_for_an_honest_set_however_slow():
+    """Its requests go unanswered for minutes. Three peers claim the batches, so one of them is correct."""
+    world = World.running("liar-4", share=SHARE)
+    world.crash("b")
+    calls = [world.send("a", FILE, wait=0.5) for _ in range(30)]
+    world.drop(lambda _sender, _receiver, message: is_offer(message))
+    world.start("b")
+    world.run(30 * A_WHILE)
+    world.rest()
+    assert payloads(world, "b") == [call.payload for call in calls]
+
+
+def offers_pass_the_bodies_on_a_slow_link():
+    """Every peer is busy with a file for b, which takes a minute. b asks for their offers again meanwhile."""
+    world = World.running("liar-4")
+    world.crash("b")
+    for origin in "acd":
+        world.send(origin, 600_000, wait=A_WHILE)
+    world.slow_down("acd", "b", SLOW // 2)
+    offered = set()
+
+    def note(sender, receiver, message):
+        if receiver == "b" and type(message) is wire.Offers:
+            offered.add((sender, message.stream))
+
+    world.drop(note)
+    world.start("b")
+    world.run(2)
+    offered.clear()
+    world.run(A_WHILE)
+    assert not payloads(world, "b") and len(offered) == 9
+    world.rest()
+
+
+def a_member_starts_amid_more_votes_than_its_link_carries():
+    """Both alarms must arrive while that lasts."""
+    world = World.running("two-liars-7")
+    world.slow_down("abcdef", "g", 3 * SLOW)
+    for step in range(200):
+        if step == 20:
+            world.crash("g")
+        elif step == 60:
+            world.start("g")
+            alarms = [world.send(origin, urgent=True) for origin in "ag"]
+        for origin in "abcdef":
+            world.send(origin, 900, wait=0.01)
+    assert all({*"abcdef"} <= {*world.who_has(alarm.payload)} for alarm in alarms)
+    assert "g" in world.who_has(alarms[0].payload)
+
+
+def a_slow_reader_does_not_fill_a_small_disk():
+    world = World.running("crash-3", share=SHARE)
+    shrink_disk(world, "b", room := 8 * SHARE)
+    world.send("a", wait=1)
+    reader = world["b"].machine.open_reader(None, from_oldest=True)
+    for step in range(120):
+        world.send("a", FILE, wait=0.2)
+        if step % 10 == 0:
+            assert reader.read(1)
+        assert world["b"].machine.history.kept <= room + 2 * FILE
+    world.rest()
