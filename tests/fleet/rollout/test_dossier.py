@@ -16,6 +16,7 @@ from rbfoundry import api
 from rbfoundry.controller.bundle import Bundle, Proof
 from rbfoundry.controller.certificates.signing_keys import signing_key
 from rbfoundry.controller.keys import public_key
+from rbfoundry.controller.streams.health import digest_in_health
 from rbfoundry.fleet.dossier.seal import sealed, unsealed
 from rbfoundry.fleet.rollout import epochs, trust
 from rbfoundry.fleet.rollout.proposal import Refused
@@ -51,7 +52,8 @@ def test_a_dossier_leads_from_the_rows_to_the_files_and_holds_no_secret(desk):
         section = shown.partition(f'id="group-{name}"')[2].partition("</section>")[0]
         home = min(Path("out", name, "epoch-2").iterdir())
         request = re.search(r'"request": "([\w.]+)"', Path("out", name, "record-1.json").read_text())[1]
-        digests = [sha256((home / one).read_bytes()).hexdigest() for one in ("group.json", "protocol.bundle")]
+        in_health = digest_in_health(certificate(name), certificate(name).bundle)
+        digests = [sha256((home / "protocol.bundle").read_bytes()).hexdigest(), in_health]
         assert all(one in section for one in (row, request, *digests, certificate(name).keys[0].hex()))
         protocol = shown.partition(f'id="{re.search("#(protocol-[0-9a-f]+)", section)[1]}"')[2]
         protocol = protocol.partition("</section>")[0]

@@ -29,6 +29,10 @@ REMOVED = "this member has been removed: it sends nothing, and stops once its ep
 _MISSED_SECONDS = 3600  # of running, for which a loss stays a warning, so that monitoring sees it
 
 
+def digest_in_health(certificate: Certificate, bundle: bytes) -> str:
+    return sha256(certificate.digest + bundle).hexdigest()[:32]
+
+
 class Wait(Enum):
     """What waits for other members. The warning ends with their names."""
 
@@ -128,7 +132,7 @@ class Watch:
         return Health(
             member=facts.member,
             epoch=certificate.number,
-            digest=sha256(certificate.digest + facts.bundle).hexdigest()[:32],
+            digest=digest_in_health(certificate, facts.bundle),
             faults_left=faults_left,
             members=members,
             unconfirmed=facts.unconfirmed,

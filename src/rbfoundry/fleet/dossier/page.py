@@ -26,6 +26,7 @@ from rbfoundry.controller.certificates.files import FORMAT, check_format, read_b
 from rbfoundry.controller.group import GROUP_FILE
 from rbfoundry.controller.group import Group as Certified
 from rbfoundry.controller.keys import public_key
+from rbfoundry.controller.streams.health import digest_in_health
 from rbfoundry.core.adversary import Faults
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
@@ -333,6 +334,7 @@ def _page(dossier: Dossier, findings: list[Finding], key: bytes) -> bytes:
             Found=api.Found,
             DOUBTED=DOUBTED,
             charges_of=charges_of,
+            digest_in_health=digest_in_health,
             brief_of=brief_of,
             appendix=appendix(
                 [(one.entry.group, one.bundle) for one in findings if one.bundle and one.bundle.origins]

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from rbfoundry.controller.bundle import Bundle, Proof
 from rbfoundry.controller.certificates.certificate import Certificate
-from rbfoundry.controller.certificates.changes import UnsafeChange, check_change, check_pair
+from rbfoundry.controller.certificates.changes import UnsafeChange, check_pair
 from rbfoundry.controller.certificates.locked_keys import StoredKeys
 from rbfoundry.controller.group import Group as Certified
 from rbfoundry.controller.group import Keys, make_group
@@ -18,7 +18,6 @@ from rbfoundry.controller.upgrade.groups import is_current, key_sets
 from rbfoundry.controller.upgrade.sealing import digest_to_sign
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
-from rbfoundry.core.protocol import mask
 from rbfoundry.explain.answers import question_in_words
 from rbfoundry.explain.words import counted
 from rbfoundry.fleet.answers.results import Result
@@ -33,6 +32,7 @@ from rbfoundry.fleet.rollout.present import has_retired, how_to_copy_back, requi
 from rbfoundry.fleet.rollout.records import EpochRecord, Provenance, record_of
 from rbfoundry.fleet.rollout.trust import Provers, Trust
 from rbfoundry.fleet.status.credential import EARLIER_FILES
+from rbfoundry.fleet.status.exposed import check_changes_since, may_be_away
 
 _LIVE_RUNS = {
     "not run": "it has had no live run",
@@ -61,10 +61,12 @@ class NextEpoch(NamedTuple):
     before: Roster | None = None
     needs_all_up: bool = False  # in the epoch before it
     options: Options = ()
+    older_files: tuple[tuple[str, int], ...] = ()
 
     def record(self, proposal: str | None) -> EpochRecord:
+        choice = self.choice
         return EpochRecord(
-            "", proposal, self.choice.is_pinned, self.keys_due, self.choice.provenance, self.options
+            "", proposal, choice.is_pinned, self.keys_due, choice.provenance, self.options, self.older_files
         )
 
 
@@ -281,7 +283,10 @@ class Decider:
         if why := next(over_limits(group, bundle), None):
             raise InputError(why)
         if network := group.network:
-            return installed.as_members(self._provers.plans(installed.as_nodes(bundle, network), network))
+            proven = self._provers.plans(installed.as_nodes(bundle, network), network)
+            if {proof.key for proof in proven.proofs} != {proof.key for proof in bundle.proofs}:
+                raise InputError(f"those plans have had no live run under {group.fault} on today's sites")
+            return installed.as_members(proven)
         if set(_models(group)) != {Model.parse(bundle.n, proof.fault) for proof in bundle.proofs}:
             raise InputError(f"its fault model is now {group.fault}")
         return self._provers.protocol(bundle.source, _models(group))
@@ -415,12 +420,7 @@ def _may_restart(certificate: Certificate, away: list[str], names: list[str]) ->
     """The first of `names` that can be restarted with new keys while a quorum runs on."""
     batch: list[str] = []
     for name in names:
-        absent = {*away, *batch, name}
-        if len(absent) == 1 or (
-            certificate.adversary.is_quorum(~mask(map(certificate.names.index, absent)))
-            if certificate.layout
-            else len(absent) <= min(model.f for model in certificate.models)
-        ):
+        if may_be_away(certificate, {*away, *batch, name}):
             batch.append(name)
     return batch
 
@@ -461,7 +461,7 @@ def _require_continuity(running: list[Path], before: Certified, roster: Certifie
     numbers = [epochs.number_of(epoch) for epoch in running[:-1]]
     try:
         for certificate in filter(None, map(before.chain.get, numbers)):
-            check_change(certificate, roster.certificate)
+            check_changes_since(certificate, roster.chain)
     except UnsafeChange:
         raise MustFollow(
             f"a run that was cut short wrote {running[-1]}, which the controllers need before "

@@ -85,7 +85,7 @@ def over_limits(group: Group, bundle: Bundle) -> Iterator[str]:
         yield "it has a network now" if group.network else "it has no network any more"
         return
     if relies_on_signatures(bundle) and not group.signed:
-        yield "its protocol relies on the origin's signature, which it no longer asks for"
+        yield "the protocol that it has had relies on the origin's signature, which it no longer asks for"
     if group.budget is not None and any(proof.messages > group.budget for proof in bundle.proofs):
         yield f"its budget is now {group.budget}"
     if group.max_steps is not None and any((p.steps or 0) > group.max_steps for p in bundle.proofs):

@@ -34,7 +34,7 @@ from rbfoundry.controller.upgrade.archive_file import ArchiveFile
 from rbfoundry.controller.upgrade.groups import EarlierGroup, load_any_group
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet.inventory.node_options import Options, arguments
-from rbfoundry.fleet.rollout.records import read_log, record_of
+from rbfoundry.fleet.rollout.records import EpochRecord, find_record, read_log, record_of
 from rbfoundry.system.durable import locked, make_folder, new_folder
 
 Roster = Group | EarlierGroup
@@ -176,24 +176,26 @@ def in_service(folder: Path, name: str) -> list[Path]:
 
 
 def device_steps(folder: Path, name: str) -> dict[str, str]:
-    """What each controller must be told to do for the epochs that no run has reported yet."""
+    """What each controller must be told to do for the epochs that it has not been seen to take."""
     first, *_ = running = in_service(folder, name)
     if not isinstance(now := roster_of(running[-1]), Group) or news_of(running[-1]) is None:
         return {}
     if news_of(first) is not None or not isinstance(before := roster_of(first), Group):
         return dict.fromkeys(now.names, "start")
-    old, new = (
-        {
-            one.name: (one.key, one.address, its.certificate.archive, arguments(options, one.name))
-            for one in its.certificate.members
-        }
-        for its in (before, now)
-        for options in [record_of(folder, its).options]
-    )
-    steps = {
-        one: "start" if one not in old else "reload" if old[one] == new[one] else "restart" for one in new
-    }
-    return dict.fromkeys(old, "let it stop") | steps
+
+    def setup(certificate: Certificate, name: str) -> tuple[object, ...] | None:
+        options = (find_record(folder, certificate) or EpochRecord()).options
+        entry = next((one for one in certificate.members if one.name == name), None)
+        return (entry.key, entry.address, certificate.archive, arguments(options, name)) if entry else None
+
+    steps, older = {}, dict(record_of(folder, now).older_files)
+    for member in dict.fromkeys([*before.names, *now.names, *older]):
+        old = setup(now.chain.get(older.get(member, 0)) or before.certificate, member)
+        if new := setup(now.certificate, member):
+            steps[member] = "start" if old is None else "reload" if old == new else "restart"
+        elif old:
+            steps[member] = "let it stop"
+    return steps
 
 
 def news_of(epoch: Path) -> str | None:

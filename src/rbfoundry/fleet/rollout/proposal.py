@@ -5,6 +5,7 @@ are now and from the saved orders and answers, and goes on only if that gives th
 the file can make an apply do what its steps do not show, or sign a protocol that is not proven.
 """
 
+import dataclasses
 import os
 from collections.abc import Iterator, Sequence
 from hashlib import sha256
@@ -17,6 +18,7 @@ from msgspec import Struct
 from rbfoundry import api
 from rbfoundry.controller.certificates.files import FORMAT, check_format, pretty, read_json
 from rbfoundry.core.errors import InputError
+from rbfoundry.core.network import Network
 from rbfoundry.fleet.answers.results import Result
 from rbfoundry.fleet.inventory.addresses import file_name
 from rbfoundry.fleet.inventory.reader import Group, ReadOptions
@@ -160,9 +162,17 @@ def _edits(old: Group, new: Group) -> Iterator[str]:
     for field, words in _REQUIREMENTS.items():
         if getattr(old, field) != (value := getattr(new, field)):
             yield f"its {words} is now {'blank' if value is None else value}"
-    was, now = (one.network and one.network.network for one in (old, new))  # as read, and not as spelled
+    was, now = (one.network and _in_one_order(one.network.network) for one in (old, new))
     if was != now and old.network_file == new.network_file and old.faults == new.faults:
         yield f"{new.network_file} was edited"
+
+
+def _in_one_order(network: Network) -> Network:
+    """As it was read, whatever the order of the rows that it was read from."""
+    ranked = network.ranked(sorted(network.nodes))
+    domains = {domain: tuple(sorted(units)) for domain, units in ranked.domains.items()}
+    regions = {domain: tuple(sorted(units)) for domain, units in ranked.regions.items()}
+    return dataclasses.replace(ranked, domains=domains, spans=tuple(sorted(ranked.spans)), regions=regions)
 
 
 def decide_again(proposal: Proposal, results: Sequence[Result], rollout: Rollout) -> Decision:

@@ -278,11 +278,19 @@ class Rollout:
     ) -> dict[Group, str]:
         """Asks about each group for which the run would name a folder to copy out.
 
-        The coming epochs get the closing that their controllers show. A group that is upgraded has stopped.
+        The coming epochs get the closing that their controllers show. A group that is to be upgraded should
+        be silent. If it answers, it was upgraded before the folder was restored.
         """
         rosters = {g: self._roster_of(one.folder) for g, one in others.items() if one.folder in self._told}
-        rosters |= {group: one.before or one.roster for group, one in coming.items()}
-        asked = {group: roster for group, roster in rosters.items() if is_current(roster)}
+        rosters |= {
+            group: one.before if isinstance(one.before, Certified) else one.roster
+            for group, one in coming.items()
+        }
+        asked = {
+            group: roster
+            for group, roster in rosters.items()
+            if isinstance(roster, Certified) and (group in coming or is_current(roster))
+        }
         heard = defaultdict(Heard, self._ask(list(asked.values()), self._status_key) if asked else {})
         # An epoch that the folder lacks may have moved them to where the inventory has them.
         elsewhere = [
@@ -297,12 +305,14 @@ class Rollout:
         against = {}
         for group, roster in asked.items():
             said, epoch = heard[roster.name], coming.get(group)
-            if epoch is None:
+            if epoch is None or not is_current(roster):
                 against[group] = staleness(said)
             elif roster is epoch.before:
                 against[group] = against_next(said, epoch.roster, epoch.keys, roster, epoch.needs_all_up)
                 drained = *(roster.drained or ()), *said.drained
-                coming[group] = epoch._replace(roster=epoch.roster.with_drained(drained))
+                coming[group] = epoch._replace(
+                    roster=epoch.roster.with_drained(drained), older_files=_older_files(said, roster)
+                )
             else:
                 against[group] = against_first(
                     [at for at in said.taken if users.get(at, set()) <= {roster.name}]
@@ -318,6 +328,14 @@ class Rollout:
                     own = {member.address for member in self._roster_of(epoch).members}
         for address in (member.address for member in roster.members if member.address not in own):
             yield from ((address, name) for name in sorted(users.get(address, set()) - {roster.name}))
+
+
+def _older_files(heard: Heard, before: Certified) -> tuple[tuple[str, int], ...]:
+    """A silent controller is taken to have the files of the epoch that its group runs."""
+    usual = min(heard.epochs, default=before.epoch)
+    names = {name for certificate in before.chain.after(usual - 1) for name in certificate.names}
+    files = ((name, heard.files.get(name, usual)) for name in sorted(names))
+    return tuple((name, epoch) for name, epoch in files if epoch < before.epoch)
 
 
 def _as_listed(roster: Certified, group: Group) -> Certified:

@@ -87,6 +87,14 @@ def _assess_in(survey: Survey, certificate: Certificate) -> GroupStatus:
     cut = _cut_links(reports, certificate)
     proof, up = _with_liars(Margin(certificate, cut=cut), well, disputes, charges)
     margin = proof.faults_left(up) if reports else None
+    unclosed: dict[str, None] = {}
+    for earlier, gone in _open_with_gone_keys(survey, certificate) if reports else ():
+        unclosed |= dict.fromkeys(gone)
+        away = {*gone, *(name for at, name in enumerate(names) if not up >> at & 1)}
+        left = Margin(earlier).faults_left(
+            mask(at for at, name in enumerate(earlier.names) if name not in away)
+        )
+        margin = min(margin or 0, left)
     uncovered = proof.uncovered(up)
     members = list(_members(survey, certificate, up & ~uncovered, uncovered, disputes))
     exposed = _exposed_sites(certificate, up, cut)
@@ -102,7 +110,7 @@ def _assess_in(survey: Survey, certificate: Certificate) -> GroupStatus:
         "no answer": margin is None,
         "no margin": margin == 0 and (up != quorums.everyone or cut),
         "degraded": up != quorums.everyone or cut,
-        "drift": drifts or outdated,
+        "drift": drifts or outdated or unclosed,
         "warning": any(member.warnings for member in members),
         "ok": True,
     }
@@ -112,6 +120,7 @@ def _assess_in(survey: Survey, certificate: Certificate) -> GroupStatus:
         *_together((member.name, member.problem) for member in members if member.problem),
         *(f"the link between {names[one]} and {names[other]} is down" for one, other in listed(cut)),
         *_together(outdated),
+        *_together((name, "counts as a fault until the earlier epochs close") for name in unclosed),
         f"it cannot now lose the site {' or '.join(exposed)}" if exposed else "",
         *_together((member.name, f"warns that {text}") for member in members for text in member.warnings),
     ]
@@ -127,6 +136,15 @@ def _assess_in(survey: Survey, certificate: Certificate) -> GroupStatus:
         problems=list(filter(None, problems)),
         members=members,
     )
+
+
+def _open_with_gone_keys(survey: Survey, running: Certificate) -> Iterator[tuple[Certificate, list[str]]]:
+    """Each earlier epoch that is not shown to be closed, with its members whose keys are gone."""
+    group, gone = survey.group, survey.chain.gone(running.number)
+    if not survey.why_stale and gone - survey.chain.gone(group.closed_before):
+        for earlier in survey.chain.after(group.with_drained(survey.drained).closed_before - 1):
+            if names := [member.name for member in earlier.members if member.key in gone]:
+                yield earlier, names
 
 
 def _reports(survey: Survey, certificate: Certificate) -> dict[int, Report]:

@@ -1,15 +1,16 @@
 """Asks a group's controllers, before it gets a further epoch, whether anything speaks against that."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
-from rbfoundry.controller.certificates.changes import UnsafeChange, check_change, exposure
+from rbfoundry.controller.certificates.changes import UnsafeChange, exposure
 from rbfoundry.controller.certificates.closing import Drained
 from rbfoundry.controller.certificates.locked_keys import StoredKeys
 from rbfoundry.controller.certificates.quorums import Quorums
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.core.protocol import mask
 from rbfoundry.fleet.status.assessment import assess, possible_epochs
+from rbfoundry.fleet.status.exposed import check_changes_since, faults_in, may_be_away
 from rbfoundry.fleet.status.survey import Survey, survey_all
 
 _OR_OFFLINE = "or go on regardless with --offline"
@@ -27,6 +28,8 @@ class Heard(NamedTuple):
     outdated: tuple[str, ...] = ()  # those that answer with a key that has been replaced
     drained: tuple[Drained, ...] = ()  # unchecked
     silent: tuple[str, ...] = ()  # the controllers that have shown no key
+    unwell: tuple[str, ...] = ()  # those that are not up by their own word, since a liar may accuse any
+    files: Mapping[str, int] = {}  # the epoch of the files that each has last read, if it says
 
 
 Ask = Callable[[Sequence[Group], Keys], dict[str, Heard]]
@@ -50,9 +53,19 @@ def _heard(survey: Survey) -> Heard:
     taken = [one.address for one in group.members if one.name in answers and answers[one.name].is_stranger]
     outdated = [name for name, one in answers.items() if one.key and one.key not in group.certificate.index]
     texts = survey.why_stale, problems * (not is_heard), problems * (not are_up)
-    drained = {one for answer in answers.values() if answer.report for one in answer.report.drained}
     silent = [name for name, one in answers.items() if not one.key]
-    return Heard(*texts, tuple(epochs), tuple(taken), tuple(outdated), tuple(drained), tuple(silent))
+    reports = {name: answer.report for name, answer in answers.items() if answer.report}
+    unwell = [name for name, report in reports.items() if report.members.get(name) != "up"]
+    return Heard(
+        *texts,
+        tuple(epochs),
+        tuple(taken),
+        tuple(outdated),
+        tuple(survey.drained),
+        tuple(silent),
+        tuple(unwell),
+        {name: report.files_epoch for name, report in reports.items()},
+    )
 
 
 def staleness(heard: Heard) -> str:
@@ -111,10 +124,26 @@ def against_next(
         )
     for running in before.chain.after(min(heard.epochs) - 1):
         try:
-            check_change(running, coming.certificate)
+            check_changes_since(running, coming.chain)
         except UnsafeChange:
             return (
                 f"its controllers may still run epoch {running.number}, from which this change could lose "
                 f"confirmed broadcasts. Wait until all are up in epoch {before.epoch}"
+            )
+    return _against_stopping(heard, coming, before, min(closed, *heard.epochs))
+
+
+def _against_stopping(heard: Heard, coming: Group, before: Group, first_open: int) -> str:
+    """A running controller stops once its key is written off, so its group must have a fault left."""
+    down = {*heard.silent, *heard.unwell, *heard.outdated}
+    gone = coming.certificate.gone
+    stopped = [one.name for one in before.certificate.members if one.key in gone and one.name not in down]
+    for epoch in reversed(before.chain.after(first_open - 1)) if stopped else ():
+        faults = faults_in(epoch, coming.chain, down)
+        if (others := [name for name in faults if name not in stopped]) and not may_be_away(epoch, faults):
+            return (
+                f"{', '.join(stopped)} would stop while epoch {epoch.number} also lacks {', '.join(others)}, "
+                "which is more than it survives. Replace a dead controller first, or wait until all are up "
+                f"and the earlier epochs have closed, {_OR_OFFLINE}"
             )
     return ""

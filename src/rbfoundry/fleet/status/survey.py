@@ -8,6 +8,7 @@ from contextlib import suppress
 import uvloop
 
 from rbfoundry.controller.certificates.certificate import Certificate, Conflict, Entry
+from rbfoundry.controller.certificates.closing import Drained
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet.status.query import Answer, ask
@@ -38,6 +39,11 @@ class Survey:
         if self.rivals:
             return f"{min(self.rivals)} has an epoch that differs from the rollout's of the same number"
         return ""
+
+    @property
+    def drained(self) -> set[Drained]:
+        """Unchecked."""
+        return {one for answer in self.answers.values() if answer.report for one in answer.report.drained}
 
     @property
     def is_silent(self) -> bool:

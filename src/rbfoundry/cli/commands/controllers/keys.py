@@ -153,6 +153,10 @@ def command(
         if discard:
             signed = reduce(lambda chain, record: record.extending(chain), records, last.chain)
             discarded = signed.after(last.epoch)
+        if new_operator and all(
+            one.folder.resolve() != Record(new_operator).folder.resolve() for one in records
+        ):
+            records.append(Record(new_operator))  # Only that key can take this epoch back.
     group, keys = make_group(
         name,
         roster,

@@ -1,0 +1,27 @@
+# The guard on a rollout's changes
+
+## The problem
+
+Each apply was judged alone, against a group with no faults. On real processes, a renewal beside a dead controller stopped its group, and so did two replacements of keys with no copy-out between them.
+
+## The design
+
+`fleet/status/exposed.py` has two rules, and `objections.py` applies them to what the controllers have just said.
+
+1. From each epoch that the group may be running, all later certificates together must be one safe change.
+2. A change that writes off a running controller's key must leave each open epoch within its faults. Its faults are its members that are down, and those whose keys are gone.
+
+A controller is down if it is silent, or not up by its own word. `fleet status` counts such a gone key in its margin and shows `drift` at best, so that its `ok` means that the next change may come.
+
+## Options that lost
+
+They were compared by reasoning, and none was built.
+
+- **Demand that all are up for any new key.** A dead controller could then never be replaced, and a group that survives two faults could not replace a stolen key beside one.
+- **Count whom the peers call down.** A liar could then block the replacement of its own key, by accusing another.
+- **Apply rule 1 to every open epoch.** It refuses the manual's repair, in which a dead controller is replaced and a removed one is written off in one certificate. Rule 2 lets that pass, since nobody who runs is stopped.
+- **Let a renewal take the silent controllers' keys first.** The keys would then depend on who answered, and a proposal would be void whenever a controller came or went.
+
+## What it costs
+
+A stolen key cannot be replaced beside a dead controller of a group with no fault left, unless the operator passes `--offline` and accepts the stop. `keys` asks no controller, so by hand the operator must still wait for each change.

@@ -1,0 +1,164 @@
+"""No sequence of changes takes a group past its faults, signs plans that have not run, or destroys a key."""
+# ruff: noqa: F811
+
+import re
+import shutil
+import tarfile
+from pathlib import Path
+
+import pytest
+
+from rbfoundry.controller.certificates.closing import Drained
+from rbfoundry.controller.keys import Keys
+from rbfoundry.controller.queries import Report
+from rbfoundry.fleet.rollout import epochs
+from rbfoundry.fleet.rollout.proposal import load_proposal
+from rbfoundry.fleet.status import objections
+from rbfoundry.fleet.status.assessment import assess
+from rbfoundry.fleet.status.objections import Heard
+from rbfoundry.fleet.status.query import Answer
+from rbfoundry.fleet.status.survey import Survey
+from rbfoundry.study import review
+from testbed.record_controllers import FIXTURES
+from tests.controller.certificates.commands import run
+from tests.fleet.desk import certificate, desk, edit, write  # noqa: F401
+from tests.fleet.devices import devices, install, ports, rolled, shows, stack  # noqa: F401
+from tests.fleet.rollouts import NORTH, roll, rows  # noqa: F401
+
+FIVE = rows("North", 1, size=5, kind="1 liar", budget=100)
+
+
+class Controllers:
+    """They answer from the files of one epoch of North."""
+
+    def __init__(self, folder):
+        self.folder, self.epoch, self.dead, self.has_closed = folder, 1, (), True
+
+    def survey(self, group):
+        survey, home = Survey(group), self.folder / f"north/epoch-{self.epoch}"
+        running = epochs.roster_of(home)
+        keys = [Keys.load(home / name / epochs.KEYS) for name in running.names]
+        drained = [Drained.of(own, running.certificate) for own in keys] * self.has_closed
+        states = {name: "unreachable" if name in self.dead else "up" for name in running.names}
+        report = Report(self.epoch, self.epoch, states, [], drained=drained)
+        for own in keys:
+            answer = Answer(key=own.public, newest=self.epoch, certificates=running.signed, report=report)
+            survey.take(own.member, Answer("is silent") if own.member in self.dead else answer)
+        return survey
+
+    def ask(self, groups, _):
+        return {group.name: objections._heard(self.survey(group)) for group in groups}
+
+
+@pytest.fixture
+def north(roll, tmp_path):
+    roll(FIVE, "bracha")
+    roll.ask = (controllers := Controllers(tmp_path / "out")).ask
+    return controllers
+
+
+def new_key(roll, name, **options):
+    return roll(FIVE, "bracha", new_keys=[("North", name)], **options)["North"]
+
+
+@pytest.mark.parametrize("order", [{"renew_keys": ["all"]}, {"new_keys": [("North", "n1")]}])
+def test_no_running_controller_loses_its_key_beside_a_dead_one(roll, north, order):
+    north.dead = ["n5"]
+    state, _, why = roll(FIVE, "bracha", **order)["North"]
+    assert (state, "n1 would stop while epoch 1 also lacks n5" in why) == ("blocked", True)
+    assert new_key(roll, "n5")[0] == "changed"
+
+
+@pytest.mark.parametrize("is_reported", [True, False])
+def test_two_applies_write_off_no_more_keys_than_one_may(roll, north, is_reported):
+    new_key(roll, "n4", is_reported=is_reported)
+    if not is_reported:
+        roll.ask = lambda *_: {}
+    assert new_key(roll, "n5")[:2] == ("blocked", "epoch-2")
+    north.epoch, roll.ask = 2, north.ask
+    assert new_key(roll, "n5")[:2] == ("changed", "epoch-3")
+
+
+def test_a_replaced_key_counts_as_a_fault_until_the_closing(roll, north):
+    new_key(roll, "n4")
+    group = epochs.roster_of(north.folder / "north/epoch-2")
+    north.epoch, north.has_closed = 2, False
+    assert "epoch 1 also lacks n4" in new_key(roll, "n5")[2]
+    status = assess(north.survey(group))
+    assert (status.verdict, status.margin) == ("drift", 0)
+    assert status.problems == ["n4 counts as a fault until the earlier epochs close"]
+    north.has_closed = True
+    assert assess(north.survey(group)).verdict == "ok"
+
+
+def test_a_second_apply_repeats_the_steps_that_the_controllers_have_not_taken(roll, north):
+    new_key(roll, "n4")
+    for north.epoch, step in (1, "restart"), (2, "reload"):
+        roll(FIVE, "bracha", renew=["North"], is_reported=False)
+        steps = epochs.device_steps(north.folder, "north")
+        assert steps == dict.fromkeys(["n1", "n2", "n3", "n5"], "reload") | {"n4": step}
+
+
+@pytest.mark.parametrize(
+    ("release", "heard", "why"),
+    [
+        ("0.7.0", Heard(stale="a has epoch 5"), "a has epoch 5"),
+        ("0.5.0", Heard(taken=("127.9.1.1:7600",)), "in a group that the rollout lacks"),
+    ],
+)
+def test_a_restored_folder_does_not_upgrade_a_group_a_second_time(roll, tmp_path, release, heard, why):
+    with tarfile.open(FIXTURES / f"{release}.tar.xz") as recording:
+        recording.extractall(tmp_path / "old", filter="data")
+    old = epochs.roster_of(tmp_path / "old")
+    (home := tmp_path / f"out/group/epoch-{old.epoch}/a").mkdir(parents=True)
+    shutil.copy(tmp_path / "old/now/group.json", home)
+    shutil.copy(tmp_path / "old/bracha.bundle", home / epochs.BUNDLE)
+    if release == "0.7.0":
+        shutil.copy(tmp_path / "old/now/operator.key", home.parents[1])
+    run("archive", home.parents[1] / epochs.ARCHIVE, home / "group.json", "--empty")
+    lines = [f"group,{name},1 liar,99,127.9.1.{host}" for host, name in enumerate(old.names, 1)]
+    for said, state in (heard, "blocked"), (Heard(unheard="all are silent"), "changed"):
+        roll.ask = lambda *_, said=said: {"group": said}
+        done = roll(lines, "bracha", upgrade=True, renew=["all"], key="another.key")["group"]
+        assert (done[0], why in done[2]) == (state, state == "blocked"), done
+
+
+def test_plans_are_not_put_back_under_faults_that_they_have_not_run_under(desk):
+    desk.roll()
+    desk.is_improved = True
+    edit("fleet.csv", "1 liar", "1 crash")
+    desk.roll()
+    assert "no live run under crash:1" in desk.roll("--roll-back", "Moor", "1", code=20)["Moor"]["why"]
+    edit("fleet.csv", ",1 crash,,", ",1 liar,,")
+    assert desk.roll("--roll-back", "Moor", "1")["Moor"]["state"] == "changed"
+
+
+def test_sorting_the_controllers_voids_no_proposal(desk):
+    desk.propose()
+    header, *lines = Path("fleet.csv").read_text().splitlines()
+    Path("fleet.csv").write_text("\n".join([header, *reversed(lines)]))
+    edit("net.toml", '"a", "b", "c", "d"', '"d", "c", "b", "a"')
+    assert desk.apply().startswith("APPLIED")
+
+
+def test_the_dossier_has_the_digest_that_a_controller_gives_after_a_change(rolled, devices):
+    rolled.change("--renew-protocol", "West")
+    install(devices, 2)
+    shows("ok")
+    write(rolled)
+    page = Path("dossier.html").read_text()
+    assert devices[0].client.health().digest in page
+    assert "  group.json" not in page
+
+
+def test_the_approvers_page_says_which_plan_a_reason_is_about_and_begins_with_blocked_groups(desk):
+    desk.roll()
+    edit("fleet.csv", "1 liar", "1 crash")
+    edit("fleet.csv", "127.9.1.2", "127.9.1.1")
+    desk.propose()
+    proposal = load_proposal(Path("change.json"))
+    coming = list(review.coming_in(proposal, Path("out")))
+    page = review.page(proposal, coming, {"Moor": []}).decode()
+    assert page.index("is blocked") < page.index("<h1><bdi>Moor")
+    (paragraph,) = re.findall(r"<p[^>]*>([^<]*its fault model is now[^<]*)</p>", page)
+    assert paragraph.startswith("Why the installed epoch is replaced")
