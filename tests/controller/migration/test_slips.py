@@ -244,3 +244,20 @@ async def test_a_folder_refuses_an_archive_of_0_8_0_that_was_damaged_before_it_w
     group.group = group.before
     group.sign(archive=ArchiveFile(OLD).digest)
     await assert_refused(group.node("b", archive=OLD), "different payloads")
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_a_removed_member_that_was_still_handing_over_brings_its_own_broadcasts(is_closed):
+    group = Recorded("0.7.0", "uneven")
+    last = group.group.certificate
+    members, number = tuple(each for each in last.members if each.name != "b"), last.number + 1
+    changes = {"members": members, "faults": ("crash:1",), "closed_before": number * is_closed}
+    removal = replace(last, number=number, previous=last.digest, **changes)
+    group.group = Group.of([*group.group.chain, removal.signed(group.group.keyring.operator())])
+    if is_closed:
+        with pytest.raises(InputError, match="some of a, c, e"):
+            group.make(ARCHIVE, "b")
+    else:
+        group.make(ARCHIVE, "b")
+        assert {each.origin for each in ArchiveFile(ARCHIVE)} == {"b"}
+        assert b"unconfirmed" in {each.payload for each in ArchiveFile(ARCHIVE)}

@@ -44,7 +44,14 @@ def test_an_edited_log_is_a_gap_though_it_has_lost_every_signature(desk, goes_on
         desk.roll("--renew", "North")
     assert "run 1 of the log has lost its signature" in write(desk, code=20)
     check(desk, code=20)
-    shutil.rmtree("out/foundry.key.signed/logged")  # As release 0.6.0 left it.
+    shutil.rmtree("out/foundry.key.signed")
+    assert "run 1 of the log has lost its signature" in write(desk, code=20)
+
+
+def test_a_log_of_0_6_0_needs_no_signatures(desk, monkeypatch):
+    monkeypatch.setattr("rbfoundry.controller.group.GENERATION", 0)
+    desk.roll()
+    edit("out/applied.log/000001.json", '"signature"', '"other"')
     write(desk)
 
 

@@ -162,3 +162,26 @@ def test_the_approvers_page_says_which_plan_a_reason_is_about_and_begins_with_bl
     assert page.index("is blocked") < page.index("<h1><bdi>Moor")
     (paragraph,) = re.findall(r"<p[^>]*>([^<]*its fault model is now[^<]*)</p>", page)
     assert paragraph.startswith("Why the installed epoch is replaced")
+
+
+@pytest.mark.parametrize(("size", "state"), [(2, "blocked"), (3, "changed")])
+def test_a_controller_is_renamed_at_its_address_only_if_the_closing_can_do_without_it(roll, size, state):
+    first, *others = rows("North", 1, size)
+    roll([first, *others])
+    renamed = [first.replace("N1", "N9"), *others]
+    got, _, why = roll(renamed)["North"]
+    assert (got, "n9 cannot start at the address of n1" in why) == (state, state == "blocked"), why
+    assert roll(renamed, gone=[("North", "n1")])["North"][0] == "changed"
+
+
+@pytest.mark.parametrize(
+    ("damage", "gap"),
+    [
+        (lambda home: (home / "start").unlink(), "n3/start is missing"),
+        (lambda home: shutil.copy(home / "../n2" / epochs.KEYS, home), "does not have the key of n3"),
+    ],
+)
+def test_a_dossier_is_incomplete_if_a_controller_could_not_start_from_its_folder(desk, damage, gap):
+    desk.roll()
+    damage(Path("out/north/epoch-1/n3"))
+    assert gap in write(desk, code=20)

@@ -149,7 +149,10 @@ def test_an_earlier_releases_rollout_opens_whole_and_is_upgraded_on_request(tmp_
     assert [each.number for each in group_at(tmp_path, "north/epoch-4/n1").chain] == [3, 4]
     assert before.items() <= files(tmp_path / "out").items()
     home = tmp_path / "out/north/epoch-4/n1"
-    assert (home / epochs.ARCHIVE).samefile(tmp_path / "out/north" / epochs.ARCHIVE)
+    assert (home / epochs.ARCHIVE).samefile(tmp_path / "out/north/epoch-3/n2" / epochs.ARCHIVE)
+    signed = (tmp_path / "out/north" / epochs.ARCHIVE).read_bytes()
+    (tmp_path / "out/north" / epochs.ARCHIVE).write_bytes(b"as `cp` would write the next")
+    assert (home / epochs.ARCHIVE).read_bytes() == signed
     assert "--archive" in (home / "start").read_text()
     (tmp_path / "out/north" / epochs.ARCHIVE).unlink()
     assert "history.archive is not here" in roll(NORTH + SOUTH[:3])["North"][2]

@@ -6,11 +6,12 @@ than may be Byzantine. Any other is only named. The same folders give the same f
 
 import sqlite3
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from itertools import chain, groupby
 from pathlib import Path
 from typing import NamedTuple
 
+from rbfoundry.controller.certificates.certificate import Entry as Member
 from rbfoundry.controller.certificates.quorums import Quorums
 from rbfoundry.controller.events import Missed
 from rbfoundry.controller.group import Group
@@ -55,15 +56,16 @@ def make_archive(
     named = group.certificate.archive if isinstance(group, Group) else None
     if path.exists():
         raise InputError(f"{path} exists: expected the name of a new file")
-    if not folders.keys() <= set(group.names):
-        raise InputError(f"expected the data folders of some of {', '.join(group.names)}")
+    entries = _entries_of(group)
+    if not folders.keys() <= set(names := list(entries or group.names)):
+        raise InputError(f"expected the data folders of some of {', '.join(names)}")
     if named and not earlier:
         raise InputError(
             f"group {group.name} names an archive already: give it too, so that none of it is lost"
         )
     try:
         with scratch_table(_COLUMNS) as table:
-            witnesses = _Witnesses(table, group)
+            witnesses = _Witnesses(table, group, [*group.names, *folders])
             if earlier:
                 witnesses.add_archive(ArchiveFile(earlier).check(named))
             for member, folder in folders.items():
@@ -76,19 +78,29 @@ def make_archive(
     return Made(ArchiveFile(path).digest, kinds[Record], kinds[LeftOut])
 
 
-class _Witnesses:
-    """Which members hold each record, as a mask over the roster."""
+def _entries_of(group: Group | EarlierGroup) -> dict[str, Member]:
+    """Also of the members that the earlier release had removed, unless it had closed their epochs."""
+    if not isinstance(group, Group):
+        return {}
+    closed = max(each.closed_before for each in group.chain)
+    return {member.name: member for each in group.chain.after(closed - 1) for member in each.members}
 
-    def __init__(self, table: sqlite3.Connection, group: Group | EarlierGroup) -> None:
-        self._table, self._group = table, group
-        self._bits = {name: 1 << at for at, name in enumerate(group.names)}
+
+class _Witnesses:
+    """Which members hold each record, as a mask over the roster and any removed members after it."""
+
+    def __init__(self, table: sqlite3.Connection, group: Group | EarlierGroup, names: list[str]) -> None:
+        self._table, self._group, self._entries = table, group, _entries_of(group)
+        self._bits = {name: 1 << at for at, name in enumerate(dict.fromkeys(names))}
         self.is_partial, self.unordered = False, set[str]()
         if isinstance(group, Group):
-            self._is_honest = Quorums(group.certificate).is_honest
-            self._entries = {member.name: member for member in group.certificate.members}
+            quorums = Quorums(group.certificate)
+            self._is_honest: Callable[[int], bool] = lambda members: quorums.is_honest(
+                members & quorums.everyone
+            )
         else:
             liars = max(model.liars for model in group.models) if len(group.names) > 2 else 0
-            self._is_honest, self._entries = lambda members: members.bit_count() > liars, {}
+            self._is_honest = lambda members: members.bit_count() > liars
 
     def _add(self, entry: Entry, holders: int) -> None:
         if entry.version >= _FIRST_NEW_VERSION:

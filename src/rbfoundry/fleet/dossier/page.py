@@ -23,6 +23,7 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.certificates.files import FORMAT, check_format, read_bytes
+from rbfoundry.controller.certificates.locked_keys import load_stored
 from rbfoundry.controller.group import GROUP_FILE
 from rbfoundry.controller.group import Group as Certified
 from rbfoundry.controller.keys import public_key
@@ -145,6 +146,7 @@ def _with_epoch(
                 doubts.append(f"{file} is missing")
             elif read_bytes(file, "a file") != data:
                 doubts.append(f"{file} is unlike the others")
+    doubts += _unfit_files(epoch, roster)
     if (signed := epochs.continued(roster, signer).epoch) > roster.epoch:
         doubts.append(f"the key has signed its epoch {signed}, which the rollout's folder lacks")
     doubts += _unsigned_runs(roster, signer, dossier.log)
@@ -172,10 +174,22 @@ def _with_epoch(
     return Entry(entry.group, entry.rows, digests[0], digests[1], request, name, tuple(doubts))
 
 
+def _unfit_files(epoch: Path, roster: Roster) -> Iterator[str]:
+    """A key file may have been deleted once its controller had it."""
+    for member in roster.certificate.members if isinstance(roster, Certified) else ():
+        if not (script := epoch / member.name / "start").exists():
+            yield f"{script} is missing"
+        if (file := epoch / member.name / epochs.KEYS).exists() and load_stored(file).public != member.key:
+            yield f"{file} does not have the key of {member.name}"
+
+
 def _unsigned_runs(roster: Roster, signer: Signer, log: dict[int, Applied]) -> Iterator[str]:
-    """A run that was cut short may name an epoch that a later one wrote, so the last to name it counts."""
+    """A run that was cut short may name an epoch that a later one wrote, so the last to name it counts.
+
+    Every release that signs certificates with a generation signs its runs too.
+    """
     if isinstance(roster, Certified) and not all(run.signature for run in log.values()):
-        for one in (one for one in roster.chain if signer.log_mark(one).exists()):
+        for one in (one for one in roster.chain if one.generation or signer.log_mark(one).exists()):
             number = next((at for at in reversed(log) if is_logged_in({at: log[at]})(one)), None)
             if number is not None and not log[number].signature:
                 yield f"run {number} of the log has lost its signature"

@@ -12,12 +12,14 @@ from rbfoundry.controller.bundle import Bundle, Proof
 from rbfoundry.controller.certificates.certificate import Certificate
 from rbfoundry.controller.certificates.changes import UnsafeChange, check_pair
 from rbfoundry.controller.certificates.locked_keys import StoredKeys
+from rbfoundry.controller.certificates.quorums import Quorums
 from rbfoundry.controller.group import Group as Certified
 from rbfoundry.controller.group import Keys, make_group
 from rbfoundry.controller.upgrade.groups import is_current, key_sets
 from rbfoundry.controller.upgrade.sealing import digest_to_sign
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
+from rbfoundry.core.protocol import mask
 from rbfoundry.explain.answers import question_in_words
 from rbfoundry.explain.words import counted
 from rbfoundry.fleet.answers.results import Result
@@ -176,6 +178,8 @@ class Decider:
             epoch = self._next(group, before, choice, orders, reasons)
         if is_current(before) and not is_behind:
             _require_continuity(running, before, epoch.roster)
+        if is_current(before):
+            _require_own_addresses(before.certificate, epoch.roster.certificate)
         if isinstance(before, Certified):
             reported = None if is_behind else before.chain.get(epochs.number_of(running[0]))
             notes = cautions(reported or before.certificate, before.certificate, epoch.roster.certificate)
@@ -467,6 +471,20 @@ def _require_continuity(running: list[Path], before: Certified, roster: Certifie
             f"a run that was cut short wrote {running[-1]}, which the controllers need before "
             "their next change. Copy it out, and then run again"
         ) from None
+
+
+def _require_own_addresses(before: Certificate, coming: Certificate) -> None:
+    """A controller that leaves listens until its epoch closes, which must not wait for its successor."""
+    leaving = [one for one in before.members if one.name not in coming.names and one.key not in coming.gone]
+    held = {one.address: one.name for one in leaving}
+    waiting = [one for one in coming.members if one.address in held]
+    others = mask(at for at, one in enumerate(coming.members) if one not in waiting)
+    if waiting and not Quorums(coming).is_lasting(others):
+        new, old = waiting[0].name, held[waiting[0].address]
+        raise InputError(
+            f"{new} cannot start at the address of {old}, which stops only once {new} is up. Give {new} "
+            f"another port, or if {old} is dead, pass --gone {coming.name} {old}"
+        )
 
 
 def joined(reasons: Iterable[str]) -> str:

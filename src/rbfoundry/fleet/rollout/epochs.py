@@ -6,6 +6,7 @@ It carries the reason for it until a run has reported it, so such a run loses no
 
 import os
 import shlex
+import shutil
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -35,7 +36,7 @@ from rbfoundry.controller.upgrade.groups import EarlierGroup, load_any_group
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet.inventory.node_options import Options, arguments
 from rbfoundry.fleet.rollout.records import EpochRecord, find_record, read_log, record_of
-from rbfoundry.system.durable import locked, make_folder, new_folder
+from rbfoundry.system.durable import locked, make_folder, move, new_folder, sync_path
 
 Roster = Group | EarlierGroup
 
@@ -62,7 +63,7 @@ class Signer(NamedTuple):
         return self.stands_for or public_key(self.key).hex()
 
     def log_mark(self, certificate: Certificate) -> Path:
-        """It exists if the epoch's run was signed. A log without signatures looks like one of 0.6.0."""
+        """Release 0.7.0 left it for each epoch whose run it signed, to tell its log from one of 0.6.0."""
         return self.record.folder / "logged" / certificate.digest.hex()
 
 
@@ -285,6 +286,16 @@ def archive_in(folder: Path, name: str) -> ArchiveFile | None:
     return ArchiveFile(path) if path.exists() else None
 
 
+def _kept_copy(archive: ArchiveFile) -> Path:
+    """The operator may write the next archive over this one, which must change no epoch."""
+    kept = archive.path.with_name(f"{archive.digest.hex()[:16]}.archive")
+    if not kept.exists():
+        draft = Path(shutil.copy(archive.path, kept.with_suffix(".tmp")))
+        sync_path(draft)
+        move(draft, kept)
+    return kept
+
+
 def write_epoch(
     folder: Path,
     group: Group,
@@ -296,10 +307,11 @@ def write_epoch(
 ) -> Path:
     """A controller whose key is not in `keys` gets no key file, and so keeps the one that it has.
 
-    Each folder gets a hard link to the group's archive, which may be large.
+    Each folder gets a hard link to one copy of the group's archive, which may be large.
     """
     epoch, named = path_of(folder, group), group.certificate.archive
-    has_archive = bool(named and (archive := archive_in(folder, group.name)) and archive.digest == named)
+    archive = archive_in(folder, group.name) if named else None
+    kept = _kept_copy(archive) if archive and archive.digest == named else None
     # The new folder is synced at the end, which is quicker than file by file.
     with signer.record.adding(group.chain), new_folder(epoch) as draft:
         save_bundle(draft / BUNDLE, bundle, signer.key)
@@ -312,14 +324,14 @@ def write_epoch(
             for path, data in shared.items():
                 (home / path.name).write_bytes(data)
                 path.unlink(missing_ok=True)
-            if has_archive:
-                (home / ARCHIVE).hardlink_to((epoch.parent / ARCHIVE).resolve())
+            if kept:
+                (home / ARCHIVE).hardlink_to(kept)
             (home / "start").touch(0o755)
             for template, file in (("start", "start"), ("unit", f"rbfoundry-node-{group.name}.service")):
                 fields = {
                     "group": group.name,
                     "member": member,
-                    "archive": ARCHIVE * has_archive,
+                    "archive": ARCHIVE if kept else "",
                     "options": shlex.join(arguments(options, member)),
                 }
                 (home / file).write_text(_templates.get_template(f"{template}.j2").render(fields))

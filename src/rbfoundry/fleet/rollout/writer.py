@@ -31,7 +31,6 @@ from rbfoundry.fleet.rollout.records import Applied, State, Step, logged, write_
 from rbfoundry.fleet.rollout.trust import Provers, Trust
 from rbfoundry.fleet.status.credential import STATUS_KEY, key_for, write_credential
 from rbfoundry.fleet.status.objections import Heard, against_first, against_next, staleness
-from rbfoundry.system.durable import write_file
 
 
 class Change(NamedTuple):
@@ -149,7 +148,6 @@ class Rollout:
                         self.folder, epoch.roster, epoch.keys, bundle, self.signer, epoch.why, epoch.options
                     )
                 )
-                write_file(self.signer.log_mark(epoch.roster.certificate), b"")
         write_credential(self.folder, status_key)
 
     def mark_reported(self) -> None:
