@@ -1,15 +1,11 @@
-# A deleted table file, or a rotten log or meta file, went unnoticed
+# A running replica did not miss the files that only a start reads
 
-Status: fixed
+**Found by** an independent test of the ledger's storage, with `storage/reread_misses_files`.
 
-Rank 2. Found by trying a lead from the testing of the ledger under restores and moves on real processes.
+**How it showed.** Three replicas in turn lost `meta`, lost a manifest, or had a bit of `CURRENT` flipped. `status` called all five current, and the next restart set three disks aside at once.
 
-**How it showed.** The replica went on as current, though its next start would set its disk aside.
+**Cause.** The rereading covered the files that existed, and read the log through descriptors that were already open.
 
-**Cause.** Only the table files and manifests that existed were read again.
+**Fix.** `Volume.require_files` runs every second. It needs `meta`, `floor` and every log segment to exist, the first two to pass their checksums, and `CURRENT` to name a manifest that exists.
 
-**Fix.** Each second a replica also reads its meta file and 128 KiB more of its log, and looks for every file of its table.
-
-**What remains.** These two reads go through the kernel's cache, so they do not see rot beneath a page that is still cached.
-
-**Tests.** `test_a_lost_table_file_and_a_rotten_meta_or_log_are_met_too` in `tests/ledger/storage/test_scrubber.py`.
+**Test.** `test_damage_to_any_file_that_the_next_start_needs_is_met_too` in `tests/ledger/storage/test_scrubber.py`. Six of its cases failed without the fix.

@@ -184,6 +184,8 @@ class Incarnation:
             raise Refused(
                 f"replica {self.machine.index + 1} has yet to recover, so its state may be a copy's"
             )
+        if self.machine.diverged:
+            raise Refused(f"replica {self.machine.index + 1} has yet to copy the state that was upgraded")
         if self._table.error is not None:
             raise Refused(f"the disk of replica {self.machine.index + 1} is too full to make a snapshot")
         until = time.monotonic() + INSPECT_SECONDS

@@ -2,6 +2,7 @@
 
 A copy that is interrupted goes on from the files that it has. If one lasts longer than the leader can keep
 its log, the next fetches only what has changed meanwhile, so each is shorter until the log suffices.
+A copy replaces nothing until every row of it has been read, so one disk's damage never reaches another.
 """
 
 import asyncio
@@ -15,13 +16,16 @@ from rbfoundry.ledger.disk import REPLICAS, DiskUnusable
 from rbfoundry.ledger.machine import Machine
 from rbfoundry.ledger.storage.folder import dispensable
 from rbfoundry.ledger.storage.table import RocksTable
-from rbfoundry.ledger.storage.volume import COPY_BYTES, VERIFIED_AT_OPEN, Volume, require_at
+from rbfoundry.ledger.storage.volume import COPY_BYTES, SCRUB_BYTES, Volume, require_at
 from rbfoundry.ledger.timing import HOLD_SECONDS, REPLACED_SECONDS, STALE_LOAN_SECONDS
 from rbfoundry.net.ledger_wire import Loan
 from rbfoundry.net.transport import Channel, Refused, Unreachable
 from rbfoundry.replica.drafts import Draft
 from rbfoundry.replica.snapshots import Borrower
 from rbfoundry.replica.threads import off_the_loop
+
+_VERIFIED_AT_ONCE = 8 * SCRUB_BYTES
+"""Nobody waits for a replica that is being filled, so its steps may be longer than a scrub's."""
 
 _log = logging.getLogger(__name__)
 
@@ -43,6 +47,7 @@ class Refill:
         self._connect, self._install = connect, install
         self._draft = Draft(volume.incoming)
         self._failures = 0
+        self._shares_own_files = True
         self.is_downloading = False
         self.short_of_room: str | None = None
         """What an operator must do before it can go on."""
@@ -62,10 +67,12 @@ class Refill:
             loan = await borrower.borrow(applied + (not diverged), or_rows=diverged)
             if loan.identity != self._volume.meta.identity:
                 raise Refused("its disk is not one of this ledger's")
-            await borrower.make_ready(loan, self._draft, lender, self._volume.table.folder)
+            own_state = self._volume.table.folder if self._shares_own_files else None
+            await borrower.make_ready(loan, self._draft, lender, own_state)
             await self._wait_for_room(loan)
             self.is_downloading = True
             await borrower.download(loan, self._draft)
+            await self._verify(loan)
             self._open(loan)
         except (Unreachable, Refused, DiskUnusable) as error:
             self.is_downloading = False
@@ -81,13 +88,26 @@ class Refill:
 
     def _choose(self, source: int) -> int:
         """Any applied state is saved, so the others take turns with a lender that fails."""
-        if self._machine.diverged:
-            return source
         others = [index for index in range(REPLICAS) if index != self._machine.index]
         if (earlier := self._draft.lender) in others:
             return earlier
         others.sort(key=lambda index: (index != source, index == self._machine.leader))
         return others[self._failures % len(others)]
+
+    async def _verify(self, loan: Loan) -> None:
+        """The files stay in the draft meanwhile, so a restart need not fetch them again."""
+        try:
+            with contextlib.closing(RocksTable(self._draft.folder, read_only=True)) as copy:
+                require_at(copy, loan.position)
+                key: bytes | None = b""
+                while key is not None:
+                    key = copy.verify(key, _VERIFIED_AT_ONCE)
+                    await asyncio.sleep(0)
+        except DiskUnusable:
+            # The damage may be in a file that it took from its own state, and would take again.
+            self._shares_own_files &= not self._draft.shared_bytes
+            await off_the_loop(self._draft.discard)
+            raise
 
     def _open(self, loan: Loan) -> None:
         self._draft.finish()
@@ -96,11 +116,9 @@ class Refill:
             unused.callback(self._draft.discard)
             unused.callback(shutil.rmtree, folder, ignore_errors=True)
             unused.callback((table := RocksTable(folder)).close)
-            require_at(table, loan.position)
-            table.verify(b"", VERIFIED_AT_OPEN)
             if self._install(loan, table):
                 unused.pop_all()
-                self._failures = 0
+                self._failures, self._shares_own_files = 0, True
 
     async def _wait_for_room(self, loan: Loan) -> None:
         """A copy that filled the disk would end this incarnation, and the next would only begin it again."""

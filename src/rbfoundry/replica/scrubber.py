@@ -2,7 +2,7 @@
 
 RocksDB never changes a byte that it has written to a table file or a manifest. So each must have the checksum
 that it had at the last pass. Damage from before a file's first pass is left to `Volume.begin_scrub`.
-The log and the meta file have checksums of their own, and are read beside that.
+The other files that a start needs have checksums of their own, and are read beside that.
 """
 
 import asyncio
@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from rbfoundry.ledger.disk import DiskUnusable
-from rbfoundry.ledger.storage.folder import files_named, read_label
+from rbfoundry.ledger.storage.folder import files_named
 from rbfoundry.ledger.storage.volume import SCRUB_BYTES, Volume
 from rbfoundry.replica.threads import off_the_loop
 
@@ -66,12 +66,12 @@ class Scrubber:
 
 
 async def reread_the_rest(volume: Volume) -> None:
-    """The meta file, the list of table files, and a little more of the log each time."""
+    """The small files, the list of table files, and a little more of the log each time."""
     log, op = volume.log, 0
     for turn in itertools.count():
         await asyncio.sleep(REST_SECONDS)
         with contextlib.suppress(OSError):  # The replica's own writes tell whether the disk works.
-            read_label(volume.folder)
+            volume.require_files()
             if turn % (1 + volume.table.file_count // FILES_LISTED_A_SECOND) == 0:
                 volume.table.require_files()
         op = op if log.base.op < op < log.synced else log.base.op

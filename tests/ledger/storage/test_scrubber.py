@@ -3,6 +3,7 @@
 import asyncio
 import os
 from functools import partial
+from itertools import product
 
 import pytest
 
@@ -75,9 +76,11 @@ async def test_a_leader_and_a_follower_whose_tables_rot_unread_are_filled_again(
 
 
 @pytest.mark.parametrize(
-    ("files", "damage"), [("state-*/*.sst", os.unlink), ("meta", flip_a_bit), ("log-*", flip_a_bit)]
+    ("files", "damage"),
+    [("state-*/*.sst", os.unlink), ("state-*/MANIFEST-*", os.unlink)]
+    + [*product(["meta", "log-*", "state-*/CURRENT"], [flip_a_bit, os.unlink]), ("floor", os.unlink)],
 )
-def test_a_lost_table_file_and_a_rotten_meta_or_log_are_met_too(rig, files, damage):
+def test_damage_to_any_file_that_the_next_start_needs_is_met_too(rig, files, damage):
     async def body(rig, client):
         await start_settled(rig, client, *ALL, prepare=mark_what_is_read)
         saved = await fill(client, "saved", 1, size=100_000)

@@ -58,7 +58,7 @@ class Replicating(Member):
         following.beat = max(following.beat, append.beat)
         lender = leader.sender if append.lender is None else append.lender
         if self.diverged:
-            self.snapshot_source = leader.sender
+            self.snapshot_source = lender
             self._acknowledge(append.beat)
         elif (missing := following.missing_before(append, self.commit)) is not None:
             self.snapshot_source = lender if append.trimmed else None

@@ -191,6 +191,10 @@ class SegmentLog:
         if paths:
             sync_path(self._folder)
 
+    @property
+    def file_names(self) -> list[str]:
+        return [segment.path.name for segment in self._segments]
+
     def view_at(self, op: int) -> int | None:
         if op == self.base.op:
             return self.base.view

@@ -215,6 +215,19 @@ class RocksTable:
         finally:
             cursor = None
 
+    def require_manifest(self) -> None:
+        """CURRENT must name one that exists. RocksDB may move to a new one while this looks."""
+
+        def named() -> str:
+            try:
+                return (self.folder / "CURRENT").read_bytes().decode("latin-1")
+            except FileNotFoundError:
+                return ""
+
+        before, present = named(), {f"{name}\n" for name in os.listdir(self.folder)}
+        if not (before.startswith("MANIFEST-") and before in present) and named() == before:
+            raise DiskUnusable("its state is damaged: CURRENT does not name a manifest that exists")
+
     def require_files(self) -> None:
         """An open table does not miss a deleted file until it is opened again."""
 

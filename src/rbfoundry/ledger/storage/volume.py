@@ -172,6 +172,15 @@ class Volume:
         unflushed = self.log.bytes_after(max(self._durable, self.log.base.op))
         return shutil.disk_usage(self.folder).free >= COPY_BYTES + 2 * unflushed
 
+    def require_files(self) -> None:
+        """An open folder does not miss what it reads only at a start. The table's own files cost more."""
+        present = set(os.listdir(self.folder))
+        for name in layout.META_FILE, *self.log.file_names:
+            if name not in present:
+                raise DiskUnusable(f"its {name} file is missing")
+        layout.read_floor(self.folder, layout.read_label(self.folder) or self._label)
+        self.table.require_manifest()
+
     def begin_scrub(self, *, in_place: bool = False) -> None:
         """Open a copy of the table as a restart or a borrower would, and let `scrub` read that.
 

@@ -1,0 +1,25 @@
+# A refill copied a lender's rotten block over sound disks
+
+**Found by** an independent test of the ledger's storage, on real processes, with two scripts: `storage/refill_spreads_damage` and `storage/upgrade_spreads_damage`.
+
+**How it showed.** One byte rotted past the first 96 MiB of one replica's state. Replicas that were behind copied that state, deleted their own, and were set aside when their scrubs met the byte. Two bad disks then lost a saved record.
+At an upgrade every follower copies the leader's state, so one byte destroyed all five.
+
+**Cause.** A copy was tested as a replica's own state is at a start: the first 96 MiB, with the rest left to the scrub. That is enough for a disk that already counts as one of five, but not for one that is about to be multiplied.
+
+**Fix.** `Refill._verify` reads every row of the copy while it is still a draft. If that fails, the draft is discarded and the next try goes to another replica. If the draft shared files with the replica's own state, the next tries share none,
+since the damage may be its own. A replica of another basis now also takes turns among the current followers, and one that is itself of another basis lends nothing. Backups and restores already read every row.
+
+**Options.**
+
+| Design | Result |
+|---|---|
+| Read every row of the draft, in steps on the replica's loop | Chosen. 150,000 rows in 28 MB took 0.07 s, which is about 400 MB a second, against 150 for the transfer |
+| Verify each file as it arrives, by having RocksDB "repair" a folder with that file alone | It took 0.05 to 0.07 s for the same file, and saw the same damage. It rests on repair moving a bad file away, which is not documented, and misses files that are reused |
+| A checksum on the transfer, or one that the lender remembers | It cannot see damage from before the lender's first pass |
+
+Neither way of reading visits the Bloom filters. RocksDB does without a filter that fails its checksum, and a test flips bits throughout a file to show that each is either refused or changes no row.
+
+**Cost.** A refill takes about a third longer. A second, shorter copy after one that outlasted the log is read whole again, so the log must last as long as that reading: 4 GiB is kept.
+
+**Tests.** `tests/ledger/storage/test_rotten_lenders.py`. All four cases on real replicas failed without the fix.
