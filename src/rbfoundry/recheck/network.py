@@ -30,7 +30,7 @@ class Link(NamedTuple):
 
 
 class Unit(NamedTuple):
-    """Nodes that fail together. A site also has the pairs whose routes pass through it."""
+    """Nodes that fail together, and the pairs whose routes pass through a site that the unit names."""
 
     nodes: int
     routes: int = 0
@@ -164,17 +164,16 @@ def read_network(text: str, order: Sequence[str]) -> Network:
     links = {(node, node): Link(0, 0) for node in range(n)}
     for entry, node in product(entries, range(n)):
         links |= {(node, other): entry.link for other in ranks(paired_with(entry.pairs, node)) if entry.link}
-    domains = {
-        "node": [Unit(sets[node]) for node in order],
-        "site": [Unit(sets[site], sum(e.pairs for e in entries if site in e.way[1:-1])) for site in sites],
-    }
+
+    def unit_of(names: list[Any]) -> Unit:
+        _require(all(_of_type(name, str) in sets for name in names), "nodes or sites in a unit")
+        routes = (entry.pairs for entry in entries if not set(names).isdisjoint(entry.way[1:-1]))
+        return Unit(reduce(or_, (sets[name] for name in names), 0), sum(routes))
+
+    domains = {"node": [unit_of([node]) for node in order], "site": [unit_of([site]) for site in sites]}
     for domain, units in _of_type(file.get("domains", {}), dict).items():
         _require(_NAME.fullmatch(domain) and domain not in domains, "a new, plain name for a domain")
-        domains[domain] = []
-        for unit in _of_type(units, list):
-            members = [sets.get(_of_type(name, str), 0) for name in _of_type(unit, list)]
-            _require(all(members), "a node, or a site with nodes")
-            domains[domain].append(Unit(reduce(or_, members, 0)))
+        domains[domain] = [unit_of(_of_type(unit, list)) for unit in _of_type(units, list)]
     return Network(n, links, domains, _spans(entries))
 
 
