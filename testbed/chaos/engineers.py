@@ -1,8 +1,10 @@
 """Engineers who use the HTTP API through the ordinary client, each on a thread. They judge nothing."""
 
 import threading
-from collections.abc import Callable
+import time
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
 from itertools import count, cycle
@@ -11,6 +13,9 @@ from random import Random
 from msgspec.structs import replace
 
 from rbfoundry import api
+from rbfoundry.catalog.commands import SubmitAll, Submitted
+from rbfoundry.catalog.requests.origins import submission
+from rbfoundry.catalog.requests.views import completed
 from rbfoundry.client import Client
 from testbed.chaos import samples
 from testbed.chaos.history import (
@@ -23,8 +28,10 @@ from testbed.chaos.history import (
     RequestCall,
     ShowCall,
     StatusCall,
+    Stuck,
     WithdrawCall,
 )
+from testbed.chaos.judge.facts import threshold_twins
 from testbed.chaos.writers import WITHDRAWN_BUILD
 
 PAUSE_SECONDS, SURVEY_SECONDS = 0.2, 1.0
@@ -47,13 +54,23 @@ class _Job:
 class Engineer:
     """Follows one of its routines until `stop` is set. `follow` then takes all its open work to its end.
 
+    A routine that has yet to make its case goes on until `give_up`, since a slow machine may need that long.
     With `wait`, the call that submits a request waits for its answer, and so may go to both coordinators.
     """
 
     def __init__(
-        self, name: str, client: Client, history: Recorder, seed: int, stop: threading.Event, wait: float
+        self,
+        name: str,
+        client: Client,
+        history: Recorder,
+        seed: int,
+        stop: threading.Event,
+        give_up: threading.Event,
+        wait: float,
     ) -> None:
-        self.name, self.client, self._history, self._stop, self._wait = name, client, history, stop, wait
+        self.name, self.client, self._history, self._wait = name, client, history, wait
+        self._stop, self._give_up = stop, give_up
+        self._until = stop
         self._random = Random(f"{seed}/{name}")
         self._jobs: list[_Job] = []
         self._open: list[_Job] = []
@@ -93,15 +110,20 @@ class Engineer:
 
     def sign(self) -> None:
         """Ask for sizes and for plans with and without the origin's signature, in either order."""
-        random = self._random
-        while not self._stop.wait(PAUSE_SECONDS):
-            size = replace(samples.default_question(random, growing=True), signed=True)
-            for winner in self._answer(size)[:1]:
-                self._answer(samples.larger_question(random, size, winner))
-            self._answer(replace(size, signed=False, seconds=0))
-            design = samples.network_question(random, plain=False, fault="byzantine:1")
-            for signed in random.sample([True, False], 2):
-                self._answer(replace(design, signed=signed))
+        random, has_protocol, has_plan = self._random, False, False
+        with self._making_a_case("given both a signed protocol and a signed plan") as made:
+            while not self._until.wait(PAUSE_SECONDS):
+                size = replace(samples.default_question(random, growing=True), signed=True)
+                for winner in self._answer(size)[:1]:
+                    has_protocol |= winner.signed
+                    self._answer(samples.larger_question(random, size, winner))
+                self._answer(replace(size, signed=False, seconds=0))
+                design = samples.network_question(random, plain=False, fault="byzantine:1")
+                for signed in random.sample([True, False], 2):
+                    answered = self._request(replace(design, signed=signed))
+                    has_plan |= bool(answered and answered.relies_on)
+                if has_protocol and has_plan:
+                    made()
 
     def connect(self) -> None:
         """Ask for plans on networks."""
@@ -112,32 +134,52 @@ class Engineer:
             self.follow()
             self._look_back()
 
-    def maintain(self, give_up: threading.Event) -> None:
-        """Get a group's plans, and ask again as its tariff changes. Also ask what must be refused.
+    def maintain(self) -> None:
+        """Get a group's plans, and ask again as its tariff changes. Also ask what must be refused."""
+        with self._making_a_case("answered under new tariffs") as made:
+            answered = self._request(samples.network_question(self._random, plain=True))
+            for turn in count():
+                if turn == samples.FOLLOW_UPS:
+                    made()
+                if not (answered and answered.plans):
+                    return
+                self._call(_Job(f"{self.name}-refused", samples.REFUSED, doomed=False), "submit")
+                if not self._request(samples.follow_up(self._random, answered, turn)):
+                    return
+                self._stop.wait(min(turn, TARIFF_SECONDS))
 
-        On a slow machine the first answer may take the whole load, so each kind of question outlasts `stop`.
-        """
-        answered = self._request(samples.network_question(self._random, plain=True), give_up)
-        for turn in count() if answered and answered.plans else ():
-            self._call(_Job(f"{self.name}-refused", samples.REFUSED, doomed=False), "submit")
-            until = give_up if turn < samples.FOLLOW_UPS else self._stop
-            if not (answered and self._request(samples.follow_up(self._random, answered, turn), until)):
-                return
-            self._stop.wait(min(turn, TARIFF_SECONDS))
-
-    def steer(self) -> None:
+    def steer(self, save: Callable[[SubmitAll], Submitted]) -> None:
         """Offer protocols, prefer the simplest, the fastest and the cheapest in turn, and repeat it all.
 
-        The repeats go at once, so that a coordinator saves them in one batch.
+        The repeats go to a coordinator at once. Chance decides which of those share a command, so the two
+        that differ only in their offers are also given to `save`, as a coordinator would send them.
         """
         preferences = cycle(reversed(api.PREFERENCES))
-        while not self._stop.wait(SURVEY_SECONDS):
-            question, first = samples.steered_question(self._random, next(preferences)), len(self._jobs)
-            for one in question, *samples.with_other_files(question):
-                self._answer(one)
-            if repeats := [job for job in self._jobs[first:] if job not in self._open] * REPEATS:
-                with ThreadPoolExecutor(len(repeats)) as threads:
-                    list(threads.map(partial(self._call, action="submit"), repeats))
+        with self._making_a_case("given one answer for two sets of offers, in one command") as made:
+            while not self._until.wait(SURVEY_SECONDS):
+                question, first = samples.steered_question(self._random, next(preferences)), len(self._jobs)
+                self._request(question)
+                twins = [
+                    request for request in map(self._request, samples.with_other_files(question)) if request
+                ]
+                if repeats := [job for job in self._jobs[first:] if job not in self._open] * REPEATS:
+                    with ThreadPoolExecutor(len(repeats)) as threads:
+                        list(threads.map(partial(self._call, action="submit"), repeats))
+                if len(twins) == 2 and twins[0].front and twins[0].answer == twins[1].answer:
+                    with suppress(api.Unavailable):
+                        self._repeat_together(twins, save)
+                        made()
+
+    def _repeat_together(self, requests: list[api.Request], save: Callable[[SubmitAll], Submitted]) -> None:
+        started = time.monotonic()
+        saved = save(SubmitAll(tuple(submission(old.id, self.name, old.question) for old in requests)))
+        for old, result in zip(requests, saved.results, strict=True):
+            call = RequestCall(self.name, "submit", old.id, started=started, ended=time.monotonic())
+            if isinstance(result, str):
+                call.error = f"Conflict: {result}"
+            else:
+                call.got = completed(result[0], saved.views[result[1]])
+            self._history.add(call)
 
     def survey(self) -> None:
         """Read the atlas, and ask at the edges of the theorems."""
@@ -147,18 +189,22 @@ class Engineer:
             self._answer(samples.borderline_question(self._random))
 
     def doubt(self, dispute: Callable[[api.Found], None]) -> None:
-        """Have a real winner disputed, once it is a plan too. Then keep reading both, and asking again."""
+        """Have a real protocol disputed, once it is a plan too. Then keep reading both, and asking again."""
         doubted: list[_Job] = []
-        while not self._stop.wait(SURVEY_SECONDS):
-            if doubted:
-                read, *_ = (self._call(job, "read").got for job in doubted)
+        with self._making_a_case("shown the retraction of a protocol that was a plan too") as made:
+            while not self._until.wait(SURVEY_SECONDS):
+                if not doubted:
+                    protocols, planned = self._answer(samples.DOUBTED), self._request(samples.DOUBTED_PLAN)
+                    twins = {twin for _, twin in threshold_twins(planned)} if planned else set()
+                    for found in [found for found in protocols if found.key in twins][:1]:
+                        doubted = self._jobs[-2:]
+                        dispute(found)
+                    continue
+                read, plans = (self._call(job, "read").got for job in doubted)
                 self._answer(replace(samples.DOUBTED, seconds=self._random.choice([None, 0])))
-                if isinstance(read, api.Request) and read.answer and read.answer.retracted:
-                    self._answer(samples.DOUBTED_PLAN)
-            elif protocols := self._answer(samples.DOUBTED):
-                self._answer(samples.DOUBTED_PLAN)
-                doubted = self._jobs[-2:]
-                dispute(protocols[0])
+                is_retracted = isinstance(read, api.Request) and read.answer and read.answer.retracted
+                if is_retracted and plans and self._request(samples.DOUBTED_PLAN):
+                    made()
 
     def operate(self, show: Callable[[api.Status], None]) -> None:
         """Watch the status, and withdraw one of the writers' builds once it has saved something."""
@@ -206,17 +252,29 @@ class Engineer:
             call.got = self.client.show(key)
         return call
 
+    @contextmanager
+    def _making_a_case(self, case: str) -> Iterator[Callable[[], None]]:
+        """The block outlasts `stop` until it calls what this yields. If it never does, the run fails."""
+
+        def made() -> None:
+            self._until = self._stop
+
+        self._until = self._give_up
+        yield made
+        if self._until is not self._stop:
+            self._history.add(Stuck(f"the {self.name} was never {case}"))
+
     def _answer(self, question: api.Question) -> tuple[api.Found, ...]:
-        """Its protocols, unless `stop` comes first."""
-        request = self._request(question, self._stop)
+        """Its protocols, unless the routine ends first."""
+        request = self._request(question)
         return request.answer.protocols if request and request.answer else ()
 
-    def _request(self, question: api.Question, until: threading.Event) -> api.Request | None:
-        """As it has ended, unless that event comes first."""
-        job = None if until.is_set() else self.begin(question)
+    def _request(self, question: api.Question) -> api.Request | None:
+        """As it has ended, unless the routine ends first."""
+        job = None if self._until.is_set() else self.begin(question)
         while job:
             got = self._call(job, "read").got if self.follow() else None
-            if isinstance(got, api.Request) or until.wait(PAUSE_SECONDS):
+            if isinstance(got, api.Request) or self._until.wait(PAUSE_SECONDS):
                 return got if isinstance(got, api.Request) else None
         return None
 

@@ -18,13 +18,22 @@ from random import Random
 from typing import TypeVar
 
 from rbfoundry import api
-from rbfoundry.catalog.commands import GetTotals, Join, ListAlarms, ListRequests, ReadVerdicts, SaveVerdicts
+from rbfoundry.catalog.commands import (
+    GetTotals,
+    Join,
+    ListAlarms,
+    ListRequests,
+    ReadVerdicts,
+    SaveVerdicts,
+    SubmitAll,
+    Submitted,
+)
 from rbfoundry.catalog.records import VerdictRecord
 from rbfoundry.client import Client
 from rbfoundry.cluster.clients import CatalogClient
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.disk import REPLICAS
-from rbfoundry.net.credentials import AUTHORITY_FILE
+from rbfoundry.net.credentials import AUTHORITY_FILE, Role
 from rbfoundry.net.layout import Layout
 from rbfoundry.net.tokens import Tokens
 from testbed.chaos import samples, writers
@@ -112,17 +121,27 @@ class _Recording:
             token = Tokens(layout.credentials).issue(api.Engineer(name, operator=name == "operator"))
             turn = len(self._engineers) % len(sites)
             client = Client([*sites[turn:], *sites[:turn]], token, authority, patience=CALL_SECONDS)
-            self._engineers.append(Engineer(name, client, history, load.seed, self._stop, wait))
+            self._engineers.append(
+                Engineer(name, client, history, load.seed, self._stop, self._give_up, wait)
+            )
             return self._engineers[-1]
+
+        loop, coordinator = asyncio.get_running_loop(), writers.connect(layout, Role.COORDINATOR)
+
+        def save_as_coordinator(command: SubmitAll) -> Submitted:
+            saving = coordinator.submit(command, timeout=CALL_SECONDS)
+            return asyncio.run_coroutine_threadsafe(saving, loop).result()
 
         notes = Notes(load.seed)
         verdicts, self._catalog = samples.Verdicts(Random(load.seed), notes=notes), writers.connect(layout)
-        self._writers = [
-            writers.Writer(
-                f"writer{n + 1}", writers.connect(layout), self._catalog, history, verdicts, load.seed
-            )
-            for n in range(WRITERS)
-        ]
+        self._disputer, *self._writers = (
+            writers.Writer(name, writers.connect(layout), self._catalog, history, verdicts, load.seed)
+            for name in ("disputer", *(f"writer{n + 1}" for n in range(WRITERS)))
+        )
+
+        def dispute(found: api.Found) -> None:
+            asyncio.run_coroutine_threadsafe(self._disputer.dispute(found), loop)
+
         self._outsider = Outsider(layout, sites, authority, history, verdicts, load.seed)
         self._operator = engineer("operator")
         self._crowd = [engineer(f"crowd{n + 1}", CROWD_WAIT_SECONDS) for n in range(CROWD)]
@@ -134,10 +153,10 @@ class _Recording:
             engineer("planner2", CROWD_WAIT_SECONDS).plan,
             engineer("signer", CROWD_WAIT_SECONDS).sign,
             engineer("surveyor", CROWD_WAIT_SECONDS).survey,
-            partial(engineer("doubter").doubt, self._writers[0].to_dispute.append),
+            partial(engineer("doubter").doubt, dispute),
             engineer("networker", CROWD_WAIT_SECONDS).connect,
-            partial(engineer("maintainer", CROWD_WAIT_SECONDS).maintain, self._give_up),
-            engineer("steerer", CROWD_WAIT_SECONDS).steer,
+            engineer("maintainer", CROWD_WAIT_SECONDS).maintain,
+            partial(engineer("steerer", CROWD_WAIT_SECONDS).steer, save_as_coordinator),
             partial(self._operator.operate, notes.follow),
             partial(self._outsider.try_coordinators, self._stop),
         ]
@@ -215,7 +234,7 @@ class _Recording:
     async def _read_back(self, learner: api.LearnerStatus | None) -> None:
         """The clients read side by side. Across a network, one after another would take minutes."""
         since, catalog, history = time.monotonic(), self._catalog, self._history
-        doubtful = [key for writer in self._writers for key in writer.doubtful]
+        doubtful = [key for writer in (self._disputer, *self._writers) for key in writer.doubtful]
         await asyncio.gather(
             self._each_until(Engineer.read_everything, self._engineers),
             *(writers.look_up(doubtful[first::_READERS], catalog, history) for first in range(_READERS)),

@@ -6,15 +6,18 @@ import itertools
 import math
 import time
 from collections.abc import Sequence
+from hashlib import sha256
 
 from rbfoundry import api
-from rbfoundry.catalog.commands import GetTotals
+from rbfoundry.catalog.commands import GetTotals, ReadVerdicts
+from rbfoundry.catalog.records import decode
 from rbfoundry.core.errors import InputError
+from rbfoundry.learner.student import Checkpoint
 from testbed.chaos.judge.learner import LEAST_ROUNDS
 from testbed.chaos.record import EXAMINER
 from testbed.chaos.rig import LEARNER
 from testbed.chaos.steps import OUTAGE_SECONDS, Steps
-from testbed.chaos.writers import DOUBTING_BUILD
+from testbed.chaos.writers import BUILD, DOUBTING_BUILD, WITHDRAWN_BUILD
 
 RIVAL_SECONDS = (4.5, 7.0)
 """A silent worker's job has gone to another by then, but its own lease still runs."""
@@ -22,6 +25,8 @@ LEASE_SECONDS = (10.5, 13.0)
 LINK_SECONDS = (16.0, 18.0)
 """A worker that other shards cannot reach is fenced by then, though its director may hear it."""
 AIM_SECONDS = 8.0
+RECENT_POSITIONS = 50
+"""A learner that read so many again as it resumed must count a lesson twice."""
 FAULTS = ("kill", "pause", "cut off", "power loss, torn writes")
 LATER_FAULTS = ("cut off one way", "cut off from its kind", "full disk", "clock jump")
 """These join in once each of the others has come."""
@@ -58,18 +63,32 @@ class RoleStriker(Steps):
 
     async def restart_learner(self) -> None:
         """Last of all it resumes from a checkpoint, with no dispute or lost file to make it read again."""
-        async with self._owed("no real answer had been disputed"):
-            while DOUBTING_BUILD.encode() not in await asyncio.to_thread(self._calls.read_bytes):
+        catalog = self._rig.catalog
+        async with self._owed("no real answer had been disputed, or no build withdrawn"):
+            while not await self._are_doubts_over():
                 await asyncio.sleep(0.5)
-        async with self._owed("the learner had written no checkpoint"):
-            checkpoint = self._rig.disks[LEARNER].folder / "checkpoint"
-            for _ in range(2):  # The first may be of an empty learner.
-                since = time.time()
-                while not checkpoint.exists() or checkpoint.stat().st_mtime <= since:
-                    await asyncio.sleep(0.1)
-        self._rig.start(await self._stop("kill", [LEARNER]))
+        async with self._owed("the learner had never resumed just after a lesson"):
+            follows_a_lesson, file = False, self._rig.disks[LEARNER].folder / "checkpoint"
+            while not follows_a_lesson:
+                for _ in range(2):  # The first may be of an empty learner.
+                    since = time.time()
+                    while not file.exists() or file.stat().st_mtime <= since:
+                        await asyncio.sleep(0.1)
+                await self._stop("kill", [LEARNER])
+                saved = decode(file.read_bytes()[: -sha256().digest_size], Checkpoint)
+                self._rig.start([LEARNER])
+                start = max(saved.position - RECENT_POSITIONS, 0)
+                page = await catalog.query(ReadVerdicts(start, max(saved.position - start, 1), "feed"))
+                follows_a_lesson = page.lineage == saved.lineage and any(
+                    record.build == BUILD and record.outcome == "failed" and record.note
+                    for _, record in page.verdicts
+                )
         with contextlib.suppress(TimeoutError):  # The judge will say that the run did too little.
             await asyncio.wait_for(self._more_rounds(), self._patience)
+
+    async def _are_doubts_over(self) -> bool:
+        builds = {build.id: build for build in (await self._rig.catalog.query(GetTotals())).builds}
+        return DOUBTING_BUILD in builds and WITHDRAWN_BUILD in builds and builds[WITHDRAWN_BUILD].withdrawn
 
     async def _more_rounds(self) -> None:
         """Enough for the judge must close on verdicts that are yet to be saved."""

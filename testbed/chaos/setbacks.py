@@ -46,7 +46,7 @@ def _question(price: int) -> api.Question:
 class _Setbacks(Steps):
     async def run(self) -> None:
         rig, text = self._rig, render(parse(RIGHT, Model(len(_NODES), liars=1)))
-        first, second, third, fourth = map(_question, self._random.sample(range(1, 100), 4))
+        first, second, third, *others = map(_question, self._random.sample(range(1, 100), 5))
         installed = tuple(api.InstalledPlan(text, _NODES[at:] + _NODES[:at]) for at in range(len(_NODES)))
         await self.recovered()
         early = await self._ask("start", [replace(first, installed=installed)])
@@ -65,14 +65,20 @@ class _Setbacks(Steps):
         await self._read("withdrawal", early)
 
         await self._restore()  # The backup has the faulty build's costs, and not its withdrawal.
-        await self._ask("restore", [first, second])
+        await self._ask("restore", [first, second], "held proofs")
+        await self._ask("restore", [])  # The workers return without that defect.
         await self._read("restore", early)
 
         await self._ask("failing pricing", [third], "failing pricing")
         await self._ask("repaired pricing", [third])
-        await self._ask("dying liar", [replace(fourth, seconds=0.001)], "dying liar")
-        if not death_note(rig.disks[rig.workers[0]].conditions).exists():
-            raise NotRecovering("no live run had a liar that was told to lie")
+        await self._lose_a_liar(others[0], "dying liar")
+        await self._lose_a_liar(others[1], "dying forked liar")
+
+    async def _lose_a_liar(self, question: api.Question, defect: Defect) -> None:
+        await self._ask("dying liar", [replace(question, seconds=0.001)], defect)
+        if not (note := death_note(self._rig.disks[self._rig.workers[0]].conditions)).exists():
+            raise NotRecovering(f"no live run had a {defect} that was told to lie")
+        note.unlink()
 
     async def _ask(
         self, after: Setback, questions: list[api.Question], defect: Defect | None = None, spared: int = 0

@@ -21,7 +21,8 @@ from testbed.chaos.setbacks import run_setbacks
 from testbed.chaos.withdrawal import Withdrawer
 from testbed.chaos.writers import connect
 
-FAULTS = (*LEDGER_FAULTS, *PARTIAL_CUTS)
+SETBACKS = "setbacks"
+FAULTS = (SETBACKS, *LEDGER_FAULTS, *PARTIAL_CUTS)
 
 
 class RecorderFailed(Exception):
@@ -34,7 +35,10 @@ async def run_trial(
     """Returns the files of the history: the clients' calls, and the faults."""
     calls, strikes = folder / "history.jsonl", folder / "faults.jsonl"
     with contextlib.closing(Recorder(strikes, load.seed)) as log:
-        await run_setbacks(folder / "setbacks", log, load.seed, load.patience)
+        if SETBACKS in faults:
+            await run_setbacks(folder / SETBACKS, log, load.seed, load.patience)
+        if set(faults) == {SETBACKS}:
+            return [strikes]
         async with rigs.running(folder, workers, images) as rig:
             options = f"--seed={load.seed}", f"--rate={load.rate}", f"--patience={load.patience}"
             recorder = rig.start_recorder(str(calls), *options)

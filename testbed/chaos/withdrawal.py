@@ -25,7 +25,7 @@ class Withdrawer(Steps):
         last = samples.by_another_build(one.record, f"{BUILD_PREFIX}last")
         async with self._owed("the learner had not read the ledger again after a dispute"):
             while True:
-                stamp = await catalog.submit(c.Join("disputer", "life"))
+                stamp = await catalog.submit(c.Join("auditor", "life"))
                 await catalog.submit(
                     c.SaveAudit(stamp, BACKGROUND_AUDIT, one.position, one.position + 1, (finding,))
                 )

@@ -70,8 +70,6 @@ class Writer:
         self._stamps: list[Stamp] = []
         self._sent: list[VerdictRecord] = []
         self.doubtful: list[str] = []
-        self.to_dispute: list[api.Found] = []
-        """Answers to `samples.DOUBTED`, which any thread may add."""
 
     async def write(self, stop: threading.Event, rate: float) -> None:
         began = time.monotonic()
@@ -86,8 +84,6 @@ class Writer:
         while not stop.is_set():
             due = time.monotonic() + BATCH / rate
             await self._save_new()
-            if self.to_dispute:
-                await self._dispute(self.to_dispute.pop())
             if self._random.random() < 0.04 * len(turns):
                 await self._random.choice(turns)()
             if self._random.random() < 0.005 and time.monotonic() - began < DISPUTING_SECONDS:
@@ -99,6 +95,16 @@ class Writer:
         record = self._verdicts.new(BUILD)
         await self._join(new_incarnation=True)
         return lambda: self._save([record])
+
+    async def dispute(self, found: api.Found) -> None:
+        """It is an answer to `samples.DOUBTED`."""
+        await self._join(new_incarnation=True)
+        self.doubtful.append(found.key)
+        failed = self._verdicts.contradicting(
+            found.key, samples.DOUBTED.models()[0], found.source, DOUBTING_BUILD
+        )
+        while not await self._save([failed]):
+            pass
 
     async def _join(self, *, new_incarnation: bool) -> None:
         incarnation = f"life-{len(self._stamps)}" if new_incarnation else self._stamps[-1].incarnation
@@ -175,14 +181,6 @@ class Writer:
             await self._save(
                 [self._verdicts.contradicting(passed.key, passed.result().model, passed.source, FAULTY_BUILD)]
             )
-
-    async def _dispute(self, found: api.Found) -> None:
-        self.doubtful.append(found.key)
-        failed = self._verdicts.contradicting(
-            found.key, samples.DOUBTED.models()[0], found.source, DOUBTING_BUILD
-        )
-        while not await self._save([failed]):
-            pass
 
     async def _contradict_at_once(self) -> None:
         passed = self._verdicts.new(BUILD, "verified")

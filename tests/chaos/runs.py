@@ -16,6 +16,9 @@ from rbfoundry.core.errors import InputError
 from testbed.chaos.history import History, Struck
 from testbed.chaos.judge.findings import Report
 
+Edit = tuple[str, str, str]
+"""A file of the package, a text that it holds once, and what takes that text's place."""
+PACKAGE = Path(rbfoundry.__file__).parent
 LOOK_SECONDS = 10
 _FILES = ("history.jsonl", "faults.jsonl")
 
@@ -83,17 +86,13 @@ def _kill_with_descendants(process: psutil.Process) -> None:
         process.kill()
 
 
-def planted(folder: Path, file: str, right: str, wrong: str) -> Path:
-    """A copy of the package in which `file` says `wrong` instead of `right`."""
-    shutil.copytree(Path(rbfoundry.__file__).parent, folder / "rbfoundry")
-    return edited(folder, file, right, wrong)
-
-
-def edited(folder: Path, file: str, right: str, wrong: str) -> Path:
-    path = folder / "rbfoundry" / file
-    text = path.read_text()
-    assert text.count(right) == 1, f"{file} has changed: plant this bug again"
-    path.write_text(text.replace(right, wrong))
+def planted(folder: Path, *edits: Edit) -> Path:
+    """A folder with a copy of the package that has these edits."""
+    copy = shutil.copytree(PACKAGE, folder / "rbfoundry")
+    for file, right, wrong in edits:
+        text = (copy / file).read_text()
+        assert text.count(right) == 1, f"{file} has changed: plant this bug again"
+        (copy / file).write_text(text.replace(right, wrong))
     return folder
 
 

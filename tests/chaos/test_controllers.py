@@ -18,6 +18,7 @@ from testbed.chaos.judge import judge
 from testbed.chaos.judge.findings import Finding
 from testbed.chaos.processes import NotRecovering
 from testbed.ports import reserved_ports
+from tests.chaos.plants import REFUSED_STREAMS
 from tests.chaos.runs import breaches, planted, rbfoundry_command
 
 pytestmark = pytest.mark.slow
@@ -191,9 +192,7 @@ def has(event: h.Event, other: h.NodeOutput) -> bool:
 
 
 def test_a_bug_of_a_first_epoch_with_liars_is_caught(tmp_path: Path) -> None:
-    right = "key.sign(STREAM, "
-    wrong = "key.sign(STREAM if stream.epoch > 1 else BATCH, "  # a stream that peers must refuse
-    source = planted(tmp_path / "source", "controller/streams/batches.py", right, wrong)
+    source = planted(tmp_path / "source", REFUSED_STREAMS)
     options = "--n=4", "--fault=byzantine:1", "--patience=20", f"--folder={tmp_path / 'run'}"
     done = rbfoundry_command("chaos", "controllers", BRACHA, *options, source=source)
     assert done.returncode == 10, done.stdout + done.stderr

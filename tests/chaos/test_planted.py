@@ -1,229 +1,39 @@
 """Each bug is planted in a copy of the product, and must show in what the clients saw."""
 
 from pathlib import Path
-from typing import NamedTuple
 
 import pytest
 
-from testbed.chaos.history import History
-from testbed.chaos.judge import PROMISES
-from testbed.chaos.judge.facts import Facts
-from testbed.chaos.judge.findings import Finding
-from tests.chaos.runs import breaches, edited, planted, run_chaos, run_until
-
-pytestmark = [pytest.mark.slow, pytest.mark.longest(8)]
+from tests.chaos.plants import BUGS, IN_THE_LEDGER, REFUSED_STREAMS
+from tests.chaos.runs import PACKAGE, Edit, breaches, planted, run_chaos, run_until
 
 
-class Bug(NamedTuple):
-    file: str
-    right: str
-    wrong: str
-    fault: str
-    promise: int
-    symptom: str
-    rounds: int = 1
-    """More for a bug that shows only after several requests in a row. The run ends once it has shown."""
-    guard: tuple[str, str, str] | None = None
-    """A second edit, which removes a check of the product's own that would stop the bug."""
-
-    def shows_in(self, history: History) -> bool:
-        list(PROMISES.values())[self.promise - 1](Facts(history), finding := Finding(""))
-        return any(self.symptom in breach for breach in finding.breaches)
+@pytest.mark.parametrize("edit", [*(edit for bug in BUGS.values() for edit in bug.edits), REFUSED_STREAMS])
+def test_a_plant_still_matches_the_source(edit: Edit) -> None:
+    file, right, wrong = edit
+    text = (PACKAGE / file).read_text()
+    assert text.count(right) == 1, f"{file} has changed: plant this bug again"
+    compile(text.replace(right, wrong), file, "exec")
 
 
-BUGS = {
-    "acknowledging at 2": Bug(
-        "ledger/leadership.py",
-        "sorted([self._log.synced if self.is_seated else 0, *held])[-QUORUM]",
-        "sorted([self._log.synced if self.is_seated else 0, *held])[-2]",
-        "cut-minority",
-        2,
-        "was acknowledged",
-    ),
-    "skipping fsync": Bug(
-        "ledger/storage/segments.py",
-        "            for descriptor in self._descriptors:\n                os.fsync(descriptor)\n",
-        "            pass\n",
-        "power-loss",
-        2,
-        "was acknowledged",
-    ),
-    "trusting a second sync": Bug(
-        "ledger/storage/segments.py",
-        "            segment.rewrite(floor)\n",
-        "",
-        "failed-syncs",
-        2,
-        "was acknowledged",
-    ),
-    "voting before recovery": Bug(
-        "ledger/machine/member.py",
-        "\n        self.status = Status.DOUBTFUL",
-        "\n        self.status = Status.RECOVERED",
-        "forgetful-voter",
-        2,
-        "was acknowledged",
-    ),
-    "counting a verdict twice": Bug(
-        "learner/student.py",
-        "    def _begin(self, state: _State, weights: bytes | None) -> None:\n",
-        "    def _begin(self, state: _State, weights: bytes | None) -> None:\n"
-        "        state.taught = max(state.taught - 50, 0)\n",
-        "kill",
-        7,
-        "a clean reading gives",
-    ),
-}
-ON_NETWORKS = {
-    "answering before the run": Bug(
-        "catalog/requests/lifecycle.py",
-        "if record.question.awaits_live_run else",
-        "if record.question.awaits_live_run and not record.question.is_on_network else",
-        "kill",
-        17,
-        "that no run had confirmed",
-    ),
-    "running one origin": Bug(
-        "catalog/requests/plan_answers.py",
-        "key, problem, texts,",
-        "key, problem, texts[:1],",
-        "kill",
-        17,
-        "counted other origins",
-    ),
-    "taking uniform with liars alone": Bug(
-        "api/questions.py",
-        "if self.is_on_network and (refusal",
-        "if False and (refusal",
-        "kill",
-        17,
-        "it was taken",
-    ),
-    "forgetting the other tariffs": Bug(
-        "catalog/atlas/starts.py",
-        "yield from _plans(tables, query, first, known)",
-        "pass",
-        "kill",
-        17,
-        "has lost a plan",
-    ),
-    "keeping the plan of a disputed protocol": Bug(
-        "catalog/verdicts/disputes.py",
-        "    if earlier := tables.ties.get(plan):",
-        "    twins = Ties()\n    if earlier := tables.ties.get(plan):",
-        "kill",
-        16,
-        "and shown at",
-        4,
-    ),
-    "sharing the results of offers in a batch": Bug(
-        "catalog/requests/views.py",
-        "encode((replace(record, number=0, **dict.fromkeys(_OWN + _OWN_IF_CLOSED)), question, fitting))",
-        "encode((record.texts, record.searched, replace(question, offered=()), fitting))",
-        "kill",
-        18,
-        "has changed what came of its offers",
-        4,
-    ),
-}
-
-AFTER_SETBACKS = {
-    "going on without a dead liar": Bug(
-        "live/stage.py",
-        "        else:\n            self.statuses[node] =",
-        """        elif node in self.liars:
-            try:
-                self.statuses[node] = _decode_status(await self._call(request))
-            except NodeLost:
-                self.alive.discard(node)
-        else:\n            self.statuses[node] =""",
-        "kill",
-        17,
-        "a liar's log shows no lie",
-        guard=("live/script.py", "if placement.liars and not self._met_a_lie:", "if False:"),
-    ),
-    "reviving a withdrawn build's costs": Bug(
-        "catalog/atlas/fronts.py",
-        " and set(entry.builds).isdisjoint(meta.withdrawn)",
-        "",
-        "kill",
-        17,
-        "after the withdrawal: the plan from a is said to be",
-    ),
-    "reviving them by a restore": Bug(
-        "catalog/atlas/fronts.py",
-        "entry.era == meta.restored_at and ",
-        "",
-        "kill",
-        17,
-        "after the restore: the plan from a is said to be",
-    ),
-    "passing over plans that await a new proof": Bug(
-        "catalog/atlas/starts.py",
-        "key := text.proofs[0].key):",
-        "key := text.proofs[0].key) and proofs.proof_of(tables, digest):",
-        "kill",
-        17,
-        "lost their plans",
-    ),
-    "hiding a failed pricing": Bug(
-        "coordinator/networks/groups.py",
-        "self.searches[part.problem_id].progress.note_unfinished(job, why)",
-        "pass",
-        "kill",
-        17,
-        "does not say that their pricing failed",
-    ),
-}
-
-IN_TRAINING = {
-    "losing the open round at a restart": Bug(
-        "learner/learner.py",
-        "Trainer.restore(trainer, HEADS)",
-        "Trainer(Trainer.restore(trainer, HEADS).policy(), HEADS)",
-        "kill",
-        7,
-        "a clean reading gives",
-    ),
-    "learning from a stale note": Bug(
-        "search/policy/training.py", "table.rounds - 1", "table.rounds - 2", "kill", 7, "fresh notes give"
-    ),
-    "learning a second build's note": Bug(
-        "catalog/verdicts/sequence.py",
-        "position not in row.later",
-        "True",
-        "kill",
-        7,
-        "a clean reading gives",
-    ),
-    "keeping what was disputed": Bug(
-        "learner/student.py",
-        "in doubts.verdicts:",
-        "in doubts.verdicts[:0]:",
-        "kill",
-        7,
-        "a clean reading gives",
-    ),
-}
-
-
-@pytest.mark.parametrize("name", BUGS | ON_NETWORKS | AFTER_SETBACKS | IN_TRAINING)
+@pytest.mark.slow
+@pytest.mark.longest(8)
+@pytest.mark.parametrize("name", BUGS)
 def test_a_planted_bug_is_caught(name: str, tmp_path: Path) -> None:
-    bug = (BUGS | ON_NETWORKS | AFTER_SETBACKS | IN_TRAINING)[name]
-    source = planted(tmp_path / "source", bug.file, bug.right, bug.wrong)
-    if bug.guard:
-        edited(source, *bug.guard)
-    code, report = run_until(
-        bug.shows_in, tmp_path / "run", "--only", bug.fault, f"--rounds={bug.rounds}", source=source
-    )
+    bug = BUGS[name]
+    source = planted(tmp_path / "source", *bug.edits)
+    code, report = run_until(bug.shows_in, tmp_path / "run", "--only", bug.fault, source=source)
     assert code == 10, report
     assert bug.symptom in breaches(report, bug.promise), report
 
 
-@pytest.mark.parametrize("name", BUGS)
+@pytest.mark.slow
+@pytest.mark.longest(8)
+@pytest.mark.parametrize("name", IN_THE_LEDGER)
 def test_chaos_ends_by_itself_on_a_broken_cluster(name: str, tmp_path: Path) -> None:
-    """It may wait out its patience several times, so that is short. Running out of it is a breach too."""
+    """It may wait out its patience several times, so that is short."""
     bug = BUGS[name]
-    source = planted(tmp_path / "source", bug.file, bug.right, bug.wrong)
-    code, report = run_chaos(tmp_path / "run", "--only", bug.fault, "--patience", "20", source=source)
+    source = planted(tmp_path / "source", *bug.edits)
+    code, report = run_chaos(tmp_path / "run", "--only", bug.fault, "--patience", "45", source=source)
     assert code == 10, report
+    assert bug.symptom in breaches(report, bug.promise), report

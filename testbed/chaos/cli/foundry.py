@@ -22,7 +22,7 @@ from testbed.chaos.trial import FAULTS, RecorderFailed, run_trial
     "--only",
     metavar="FAULT",
     multiple=True,
-    help="Of the ledger's faults and the partial cuts, this one. May be repeated.",
+    help="Of the setbacks, the ledger's faults and the partial cuts, this one. May be repeated.",
 )
 @click.option("--workers", type=click.IntRange(2, 64), default=3, show_default=True)
 def command(

@@ -36,7 +36,7 @@ def claims_are_true(facts: Facts, finding: Finding) -> None:
     finding.rests_on(sum(answer.outcome == "impossible" for answer in answers), "answers of impossible")
     finding.rests_on(sum(any(f.optimal for f in answer.protocols) for answer in answers), "optimal answers")
     finding.rests_on(len(protocols), "protocols shown")
-    finding.rests_on(sum(found.signed for found in protocols.values()), "that are signed", 0)
+    finding.rests_on(sum(found.signed for found in protocols.values()), "that are signed")
     finding.rests_on(len({(cell.n, cell.faults) for cell in cells}), "cells of the atlas")
 
 

@@ -63,7 +63,8 @@ def as_written(request: api.Request) -> tuple[object, ...]:
     return request.question, request.state, request.finished, request.effort, request.failures, keys
 
 
-def _twins(request: api.Request) -> Iterable[tuple[str, str]]:
+def threshold_twins(request: api.Request) -> Iterable[tuple[str, str]]:
+    """Each plan's key, with that of the same rules without a network, if its model names no domain."""
     n, (fault, *others) = request.question.n, request.question.faults
     return (
         () if others or "@" in fault else ((plan.key, _key(plan.source, n, fault)) for plan in request.plans)
@@ -120,7 +121,9 @@ class Facts:
             outcomes[found.key].add("verified")
         self.contradicted = {key for key, said in outcomes.items() if said >= {"verified", "failed"}}
         self.plan_calls = history.of(PlansCall)
-        self.made_from = {key: twin for call in self.plan_calls if call.got for key, twin in _twins(call.got)}
+        self.made_from = {
+            key: twin for call in self.plan_calls if call.got for key, twin in threshold_twins(call.got)
+        }
         """For a plan under a model that names no domain, the key of the same rules without a network."""
         self.contradicted |= {key for key, twin in self.made_from.items() if twin in self.contradicted}
         self.passes = {mark.key for mark in self.positions if mark.outcome == "verified"} | self.contradicted

@@ -57,7 +57,7 @@ def plans_are_right(facts: Facts, finding: Finding) -> None:
         finding.breaches += (f"after the {one.after}: {wrong}" for wrong in _after_a_setback(one))
     finding.rests_on(len(facts.history.of(Answered)), "answers after setbacks", 0)
     finding.rests_on(len(keys), "plans shown")
-    finding.rests_on(sum(bool(request.relies_on) for request in answered.values()), "signed answers", 0)
+    finding.rests_on(sum(bool(request.relies_on) for request in answered.values()), "signed answers")
     finding.rests_on(sum(map(_waits_for_run, answered.values())), "answers that waited for a live run")
     finding.rests_on(facts.faults("coordinator"), "faults of coordinators")
     finding.rests_on(facts.faults("worker"), "faults of workers")
