@@ -24,6 +24,10 @@ class AddressBook:
     def route(self, index: int) -> str:
         return self.seats[index].address or self.listed[index]
 
+    def has_left(self, index: int) -> bool:
+        """Whether the listed address is one that this replica has moved away from."""
+        return self.route(index) != self.listed[index]
+
     def announcement(self, index: int, address: str, former: Sequence[str] = (), version: int = 0) -> Seats:
         """The seats after a move, which outranks that version and all that is known here."""
         last = self.seats[index]

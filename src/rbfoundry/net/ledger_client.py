@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.application import Rejected
 from rbfoundry.ledger.disk import REPLICAS
-from rbfoundry.ledger.health import Health, ReplicaStatus, Restarts, assess
+from rbfoundry.ledger.health import Health, ReplicaStatus, Restarts, assess, named
 from rbfoundry.ledger.state import Outcome
 from rbfoundry.ledger.timing import (
     ATTEMPT_SECONDS,
@@ -133,6 +133,13 @@ class LedgerClient:
         options = "--replicas", ",".join(map(str, asked)), "--credentials", str(self.credentials.folder)
         health = assess(statuses, shlex.join(options), self.directory.ledger)
         health.warnings.extend(filter(None, [self.credentials.expiry_warning()]))
+        if left := [
+            r for r in statuses if r.state == "unreachable" and self.directory.has_left(r.number - 1)
+        ]:
+            health.warnings.append(
+                f"this list has an address that was left for {named(left)}. A replica that is meant to run "
+                "there again needs `rbfoundry ledger move`"
+            )
         health.warnings.extend([] if is_told else [self.credentials.untold])
         return health
 

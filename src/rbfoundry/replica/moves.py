@@ -54,7 +54,9 @@ async def move(client: LedgerClient, number: int, address: Address, *, is_vouche
     await share()
     replicas, is_in_reach = (await client.health()).replicas, await share()
     others = [replica for replica in replicas if replica.number != number]
-    if not (present := [replica for replica in others if is_in_reach[replica.number - 1]]):
+    present = [replica for replica in others if is_in_reach[replica.number - 1]]
+    # If all five go back to addresses that they have left, the first to move finds none of the others.
+    if not present and not all(directory.has_left(replica.number - 1) for replica in others):
         raise LedgerUnavailable("no other replica answers, so nothing was moved: check --replicas")
     require_reachable(address, [Address.parse(replica.address) for replica in others])
     for old in replicas[index], *await asyncio.gather(*map(found_by, present)):
@@ -66,8 +68,9 @@ async def move(client: LedgerClient, number: int, address: Address, *, is_vouche
             raise InputError(f"replica {number} still runs at its old address: stop it there first")
 
     # The operator's own list may have the new address already, and so may the replicas'.
-    former = [one for r in present for one in (*r.peers[index:][:1], r.roster.seats[index].address) if one]
-    latest = max(replica.roster.seats[index].version for replica in present)
+    knowing = present or [new]
+    former = [one for r in knowing for one in (*r.peers[index:][:1], r.roster.seats[index].address) if one]
+    latest = max(replica.roster.seats[index].version for replica in knowing)
     announced = directory.announcement(index, str(address), former, latest)
     if new.tenant.address not in ("", str(address), *announced[index].left):
         raise InputError(

@@ -1,5 +1,6 @@
 """Folders that were left behind, and lists that are mistyped or write an address in another way."""
 
+import asyncio
 import json
 from contextlib import closing
 
@@ -7,8 +8,15 @@ import pytest
 
 from rbfoundry.ledger.storage.folder import with_checksum
 from testbed.ledger.rig import ALL, read
-from tests.ledger.moving import assert_no_start, copy_elsewhere, move, run_and_stop
-from tests.ledger.replicas import PATIENCE, rig, start_settled, trial, until
+from tests.ledger.moving import (
+    assert_no_start,
+    copy_elsewhere,
+    move,
+    run_and_stop,
+    start_elsewhere,
+    until_listening,
+)
+from tests.ledger.replicas import PATIENCE, command, fill, rig, start_settled, trial, until
 
 __all__ = ["rig"]
 
@@ -141,3 +149,25 @@ def test_the_moves_that_an_earlier_release_saved_still_lead_an_old_list(rig, nam
             assert (await with_the_old_list.health()).replicas[4].address == str(moved)
 
     trial(body)(rig)
+
+
+@trial
+async def test_all_five_go_back_to_the_addresses_that_they_left(rig, client):
+    await start_settled(rig, client, *ALL)
+    saved, first = await fill(client, "saved", 5), list(rig.addresses)
+    for number in ALL:
+        rig.kill(number)
+        assert (await move(rig, number, address := start_elsewhere(rig, number))).exit_code == 0
+        rig.addresses[number - 1] = address
+        assert await client.settle(PATIENCE)
+    rig.kill(*ALL)
+    rig.addresses = first
+    rig.start(*ALL)
+    await asyncio.gather(*(until_listening(rig, address) for address in first))
+    assert "`rbfoundry ledger move`" in (await command("status", *rig.options)).output
+    for number in ALL:
+        result = await move(rig, number, first[number - 1])
+        assert result.exit_code == 0, result.output
+    with closing(rig.client()) as told:
+        assert await told.settle(PATIENCE)
+        assert await read(told, saved) == saved
