@@ -28,7 +28,7 @@ def plan(draw, shelf=None, races=None):
         replace(shape, slowness=15),
         b"",
         (lesson,),
-        races or (draw.uniform(-2, 2),),
+        races=races or (draw.uniform(-2, 2),),
     )
     return replace(altered(a_plan(), key=draw.randbytes(32).hex()), note=own.to_bytes())
 

@@ -55,7 +55,7 @@ class ShapesPoint(Struct, frozen=True):
 
     plans: int
     from_shapes: float
-    races: int
+    races: int = 0
     times: float | None = None
     low: float | None = None
     high: float | None = None

@@ -75,7 +75,7 @@ class Catalog:
 
     def apply(self, store: Store, command: bytes, context: Context) -> bytes:
         with rejecting():
-            tables = Tables(store, context.time, context.memory)
+            tables = Tables(store, context.time, context.memory, context.format)
             message = decode(context.findings, Vetted) if context.findings else decode(command, _COMMANDS)
             if context.role not in (("worker",) if isinstance(message, _FromWorker) else _SUPERVISORS):
                 kind = c.SaveVerdicts if isinstance(message, Vetted) else type(message)

@@ -30,7 +30,7 @@ from rbfoundry.catalog.records import (
     encode,
 )
 from rbfoundry.core.problem import FamilyId, ProblemId
-from rbfoundry.ledger.application import Reader, Store
+from rbfoundry.ledger.application import FORMAT_VERSION, Reader, Store
 
 META_KEY = b"meta"
 VERSION_KEY = b"version"
@@ -175,8 +175,16 @@ class Tables:
     builds = Declared[api.Build]("build")
     changes = Declared[list[tuple[Subject, str]]]("change")
 
-    def __init__(self, reader: Reader, now: float = 0.0, memory: dict[type, Any] | None = None) -> None:
+    def __init__(
+        self,
+        reader: Reader,
+        now: float = 0.0,
+        memory: dict[type, Any] | None = None,
+        format: int = FORMAT_VERSION,
+    ) -> None:
         self.reader = reader
+        self.format = format
+        """That of the command being applied, which must do now what it did when it was acknowledged."""
         self.memory = {} if memory is None else memory
         self.now = now
         stored = reader.get(META_KEY)

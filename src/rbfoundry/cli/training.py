@@ -8,7 +8,8 @@ import click
 from rbfoundry.api import PolicyStart
 from rbfoundry.cluster.training import Training
 from rbfoundry.core.errors import InputError
-from rbfoundry.search.policy.weights import HEADS, Policy
+from rbfoundry.search.policy.training import Trainer
+from rbfoundry.search.policy.weights import Policy
 
 _NAMED = ("shipped", "tuned", "none")
 _MOST_BYTES = 4 << 20
@@ -42,7 +43,6 @@ def read_training(policy: str, library: bool = True) -> Training:
         raise InputError(f"{expected} ({error.strerror})") from error
     except InputError as error:
         raise InputError(f"{expected} ({error})") from error
-    sizes = {head.name: head.contexts * head.features for head in HEADS}
-    if any(len(table.weights) != sizes.get(name) for name, table in start.tables.items()):
-        raise InputError(f"{expected} (its tables are those of another release)")
+    if start.tables and not Trainer(start).policy().tables:
+        raise InputError(f"{expected} (all its tables are those of another release)")
     return Training("file", start.to_bytes(), library)

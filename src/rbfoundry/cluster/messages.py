@@ -165,25 +165,13 @@ class Work(Struct, array_like=True, frozen=True):
     finds: tuple[Find, ...] = ()
 
 
-class OldPoll(Message, frozen=True, tag="Poll"):
-    """The start of a poll of an earlier release. Such a worker gets no work, and `status` names it."""
+class OldPoll(Message, frozen=True, tag="Poll5"):
+    """The start of a poll of the last release. Such a worker gets no work, and `status` names it."""
 
     stamp: Stamp
 
 
-class OldPoll2(OldPoll, frozen=True, tag="Poll2"):
-    """Of 0.5.0."""
-
-
-class OldPoll3(OldPoll, frozen=True, tag="Poll3"):
-    """Of 0.6.0."""
-
-
-class OldPoll4(OldPoll, frozen=True, tag="Poll4"):
-    """Of 0.7.0."""
-
-
-class Poll(Message, frozen=True, tag="Poll5"):
+class Poll(Message, frozen=True, tag="Poll6"):
     """A worker's heartbeat. It is answered when the worker's orders differ from those numbered `seen`.
 
     `holding` are the searches that it has in memory, `work` is by problem and `jobs` by id. `policy` is
@@ -345,9 +333,6 @@ ToCoordinator = (
     | AwaitLead
     | Poll
     | OldPoll
-    | OldPoll2
-    | OldPoll3
-    | OldPoll4
     | BorrowHosts
     | CountHosts
     | Publish

@@ -41,9 +41,6 @@ LISTED_A_SECOND = 4000
 _SENDERS = {
     m.Poll: Role.WORKER,
     m.OldPoll: Role.WORKER,
-    m.OldPoll2: Role.WORKER,
-    m.OldPoll3: Role.WORKER,
-    m.OldPoll4: Role.WORKER,
     m.AwaitLead: Role.WORKER,
     m.BorrowHosts: Role.WORKER,
     m.CountHosts: Role.WORKER,

@@ -16,7 +16,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from rbfoundry.core.errors import InputError
-from rbfoundry.ledger.application import Rejected
+from rbfoundry.ledger.application import FORMAT_VERSION, Rejected
 from rbfoundry.ledger.disk import REPLICAS
 from rbfoundry.ledger.health import Health, ReplicaStatus, Restarts, assess, named
 from rbfoundry.ledger.state import Outcome
@@ -101,7 +101,14 @@ class LedgerClient:
         def request() -> wire.Submit:
             oldest_open = next(iter(self._open))
             return wire.Submit(
-                self._name, number, oldest_open, command, bulk, yields, ledger=self.directory.ledger
+                self._name,
+                number,
+                oldest_open,
+                command,
+                bulk,
+                yields,
+                ledger=self.directory.ledger,
+                format=FORMAT_VERSION,
             )
 
         try:
@@ -119,7 +126,12 @@ class LedgerClient:
         until = clock() + wait
 
         def request() -> wire.Query:
-            return wire.Query(query, min(max(until - clock(), 0.0), wait), ledger=self.directory.ledger)
+            return wire.Query(
+                query,
+                min(max(until - clock(), 0.0), wait),
+                ledger=self.directory.ledger,
+                format=FORMAT_VERSION,
+            )
 
         return await self._call(request, self._room, timeout, wait)
 

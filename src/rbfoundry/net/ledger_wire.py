@@ -24,6 +24,8 @@ class Addressed(_Wire, frozen=True, kw_only=True):
 
     ledger: str | None = None
     """Its origin. None leaves that open."""
+    format: int = 8
+    """That of the caller's release. Those up to format 8 did not say."""
 
 
 class Submit(Addressed, frozen=True):

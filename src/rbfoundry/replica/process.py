@@ -289,7 +289,9 @@ class _Replica:
                 raise Refused(f"{len(request.payload)} bytes: expected at most {MAX_COMMAND_BYTES}")
             case wire.Addressed(ledger=str(ledger)) if ledger != self._directory.ledger:
                 return wire.Redirect(None)
-            case wire.Submit(ledger=None) | wire.Query(ledger=None) if peer.role is Role.COORDINATOR:
+            case wire.Submit() | wire.Query() if (
+                peer.role is Role.COORDINATOR and request.format < FORMAT_VERSION
+            ):
                 raise Refused("the ledger runs a later release than this process: upgrade it")
             case wire.Submit():
                 return (

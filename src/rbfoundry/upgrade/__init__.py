@@ -1,8 +1,9 @@
-"""Opens a ledger or backup of any earlier format. Nothing else in a replica knows that there were any.
+"""Opens a ledger or backup of any earlier format.
 
-An earlier release's entries are applied by its own rules (earlier/). The first command of this format then
+Entries of formats 1 to 7 are applied by their releases' own rules (earlier/). The first later command then
 converts all the rows in one write (rows.py). That is part of the log, so every replica does the same, and one
-that is stopped meanwhile simply does it again.
+that is stopped meanwhile simply does it again. Format 8 has today's rows, and the catalog itself applies its
+entries: the few rules that have changed since ask `Tables.format`.
 """
 
 from collections.abc import Hashable
@@ -11,18 +12,20 @@ from typing import Any, cast
 
 from rbfoundry.catalog.application import Catalog, rejecting
 from rbfoundry.catalog.tables import META_KEY
-from rbfoundry.ledger.application import FORMAT_VERSION, Context, Reader, Store, Wait
+from rbfoundry.ledger.application import Context, Reader, Store, Wait
 from rbfoundry.ledger.disk import Position
 from rbfoundry.ledger.state import Transaction, applied_position
 
-_FORMAT_KEY, _FORMAT = b"format", b"%d" % FORMAT_VERSION
+ROWS_SINCE = 8
+"""The first format that had today's rows."""
+_FORMAT_KEY, _FORMAT = b"format", b"%d" % ROWS_SINCE
 
 
 class UpgradingCatalog(Catalog):
     """The application that replicas run."""
 
     def apply(self, store: Store, command: bytes, context: Context) -> bytes:
-        if context.format < FORMAT_VERSION:
+        if context.format < ROWS_SINCE:
             from rbfoundry.upgrade.earlier import entries  # Only the first start needs it.
 
             with rejecting():

@@ -61,8 +61,7 @@ def test_a_new_coordinator_fences_a_worker_whose_lease_the_last_one_ended(early)
     assert world.scheduler.workers.keys() == {"w0"}
 
 
-@pytest.mark.parametrize("tag", ["Poll", "Poll2", "Poll3", "Poll4"])
-async def test_a_worker_of_an_earlier_release_is_named_until_it_has_gone(monkeypatch, tag):
+async def test_a_worker_of_the_last_release_is_named_until_it_has_gone(monkeypatch):
     for name in ("Credentials", "CatalogClient"):
         monkeypatch.setattr(process, name, lambda *_: None)
     monkeypatch.setattr(process, "time", SimpleNamespace(monotonic=lambda: world.now, thread_time=float))
@@ -70,7 +69,7 @@ async def test_a_worker_of_an_earlier_release_is_named_until_it_has_gone(monkeyp
     coordinator = process.Coordinator(1, SimpleNamespace(credentials=None, coordinators=()))
     coordinator.scheduler = world.scheduler
     coordinator._informed.set()
-    sent = [tag, Stamp("old", "life", 9), ["build"], "m:1", 0, "", [], {}, {}, False, {}, False]
+    sent = ["Poll5", Stamp("old", "life", 9), ["build"], "m:1", 0, "", [], {}, {}, False, {}, False]
     poll = msgspec.msgpack.decode(msgspec.msgpack.encode(sent), type=m.ToCoordinator)
     with pytest.raises(Refused, match="upgrade"):
         await coordinator._handle(poll, SimpleNamespace(role=Role.WORKER))

@@ -223,12 +223,13 @@ async def test_an_earlier_folder_does_not_stop_a_cold_start_after_two_moves(rig,
 
 
 @trial
-async def test_a_coordinator_of_a_release_that_names_no_ledger_is_told_to_upgrade(rig, client):
+async def test_a_coordinator_of_an_earlier_release_is_told_to_upgrade(rig, client):
     await start_settled(rig, client, *ALL)
     with closing(rig.client(Role.COORDINATOR)) as old:
-        for call in wire.Submit(bytes(16), 0, 0, b""), wire.Query(b"", 0):
-            with pytest.raises(Refused, match="upgrade"):
-                await old.channels[0].call(call, wire.Answer, PATIENCE)
+        for ledger in None, old.directory.ledger:
+            for call in wire.Submit(bytes(16), 0, 0, b"", ledger=ledger), wire.Query(b"", 0, ledger=ledger):
+                with pytest.raises(Refused, match="upgrade"):
+                    await old.channels[0].call(call, wire.Answer, PATIENCE)
 
 
 @trial

@@ -77,8 +77,10 @@ async def test_a_leader_and_a_follower_whose_tables_rot_unread_are_filled_again(
 
 @pytest.mark.parametrize(
     ("files", "damage"),
-    [("state-*/*.sst", os.unlink), ("state-*/MANIFEST-*", os.unlink)]
-    + [*product(["meta", "log-*", "state-*/CURRENT"], [flip_a_bit, os.unlink]), ("floor", os.unlink)],
+    [
+        *product(["state-*/*.sst", "state-*/MANIFEST-*", "floor"], [os.unlink]),
+        *product(["meta", "log-*", "state-*/CURRENT"], [flip_a_bit, os.unlink]),
+    ],
 )
 def test_damage_to_any_file_that_the_next_start_needs_is_met_too(rig, files, damage):
     async def body(rig, client):

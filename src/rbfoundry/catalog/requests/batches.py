@@ -81,7 +81,7 @@ def submit(tables: Tables, command: SubmitBatch) -> api.Batch:
     unprepared = [(index, question) for index, question, prepared in new if prepared is None]
     jobs.take_slot(tables, record.engineer, len(unprepared))
     total, workers = part.first + len(part.questions) + part.more, (tables.staff.get("") or Staff()).fit
-    each = min(1 + total // workers, QUESTIONS_A_JOB) if workers else QUESTIONS_A_JOB
+    each = min(1 + total // workers, QUESTIONS_A_JOB) if workers and tables.format >= 9 else QUESTIONS_A_JOB
     _order_preparing(tables, name, record.engineer, unprepared, each)
     _admit(tables, name, (item for item in new if item[2] is not None))
     return _summary(tables, name)
@@ -94,7 +94,8 @@ def _digest(question: api.Question) -> str:
 def _preparing(tables: Tables, build: str, question: api.Question) -> str:
     """Names what its preparation depends on. Once anything has been doubted, it is made again."""
     bare = replace(question, label="", seconds=None, seed=None, first=False, offered=UNSET, live=UNSET)
-    return f"{build}/{tables.meta.generation}/{_digest(bare)}"
+    name = f"{tables.meta.generation}/{_digest(bare)}"
+    return f"{build}/{name}" if tables.format >= 9 else name
 
 
 def _order_preparing(

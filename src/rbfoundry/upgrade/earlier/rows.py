@@ -269,8 +269,8 @@ class Tables(tables.Tables):
     recounted = Declared[int]("recounted")  # problem: its requests, as far as the conversion has got
 
     def __init__(self, reader: Reader, now: float, format: int) -> None:
-        super().__init__(reader, now)
-        stored, self.format = reader.get(META_KEY), format
+        super().__init__(reader, now, format=format)
+        stored = reader.get(META_KEY)
         self.old_meta: Meta = Meta(born=now) if stored is None else decode(stored, Meta)
         self.meta, self.counts = self.old_meta, self.old_meta.counts
 

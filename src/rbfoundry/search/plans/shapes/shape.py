@@ -80,6 +80,7 @@ class Note(Struct, frozen=True, array_like=True):
     shape: Shape | None
     parent: bytes
     lessons: tuple[Lesson, ...]
+    steps: int = 0  # unused, but the notes that release 0.8.0 saved have it in this place
     races: tuple[Annotated[float, Meta(ge=-20, le=20)], ...] = ()  # that its worker has run: worker/races.py
 
     def __post_init__(self) -> None:
