@@ -69,7 +69,7 @@ class Tenant(NamedTuple):
     """An operator has moved the replica here. A folder that was left here then counts as a lost disk."""
 
     def holds(self, seat: Seat) -> bool:
-        is_there = self.is_vouched or self.address == seat.address or not (self.address and seat.address)
+        is_there = self.is_vouched or seat.address in ("", self.address)
         return is_there and self.ticket is not None and self.ticket.disk == seat.disk
 
 

@@ -2,11 +2,13 @@
 
 import asyncio
 import json
+import signal
 from contextlib import closing
 
 import pytest
 
 from rbfoundry.ledger.storage.folder import with_checksum
+from rbfoundry.net.directory import Directory
 from testbed.ledger.rig import ALL, read
 from tests.ledger.moving import (
     assert_no_start,
@@ -16,7 +18,7 @@ from tests.ledger.moving import (
     start_elsewhere,
     until_listening,
 )
-from tests.ledger.replicas import PATIENCE, command, fill, rig, start_settled, trial, until
+from tests.ledger.replicas import PATIENCE, assert_silent, command, fill, rig, start_settled, trial, until
 
 __all__ = ["rig"]
 
@@ -157,7 +159,8 @@ async def test_all_five_go_back_to_the_addresses_that_they_left(rig, client):
     saved, first = await fill(client, "saved", 5), list(rig.addresses)
     for number in ALL:
         rig.kill(number)
-        assert (await move(rig, number, address := start_elsewhere(rig, number))).exit_code == 0
+        address = start_elsewhere(rig, number)
+        assert (await move(rig, number, address)).exit_code == 0
         rig.addresses[number - 1] = address
         assert await client.settle(PATIENCE)
     rig.kill(*ALL)
@@ -171,3 +174,34 @@ async def test_all_five_go_back_to_the_addresses_that_they_left(rig, client):
     with closing(rig.client()) as told:
         assert await told.settle(PATIENCE)
         assert await read(told, saved) == saved
+
+
+def on_any_free_port() -> None:
+    """As the replicas that `up` runs."""
+    start = Directory.__init__
+    Directory.__init__ = lambda own, listed, credentials, **_: start(own, listed, credentials, is_local=True)
+
+
+@trial
+async def test_the_folders_that_replicas_left_in_a_local_cluster_start_no_second_ledger(rig, client):
+    await start_settled(rig, client, *ALL, prepare=on_any_free_port)
+    await fill(client, "before", 5)
+    head = list(rig.folders)
+    for number in 1, 2, 3:
+        rig.kill(number, signal_number=signal.SIGTERM)
+        listed = rig.addresses
+        copy_elsewhere(rig, number)
+        rig.start(number)
+        moved, rig.addresses = rig.addresses, listed
+        assert (await move(rig, number, moved[number - 1])).exit_code == 0
+        rig.addresses = moved
+        assert await client.settle(PATIENCE)
+    rig.kill(4, 5)
+    await fill(client, "at the moved replicas", 5)
+    rig.kill(1, 2, 3)
+    rig.addresses, rig.folders = [rig.new_address() for _ in ALL], head
+    rig.start(*ALL, prepare=on_any_free_port)
+    with closing(rig.client()) as local:
+        await asyncio.gather(*(until_listening(rig, address) for address in rig.addresses))
+        await assert_silent(local)
+        assert "replicas 1, 2, 3 has no seat" in (await local.health()).summary

@@ -1,0 +1,11 @@
+# Replicas that were moved out of a local cluster forked the ledger
+
+**Found by** an independent test of the operator's tools, from a lead of an earlier one.
+
+**How it showed.** Three replicas of a cluster that `up` runs were moved to other addresses, with copies of their folders. The next `up` started the five old folders, and two ledgers acknowledged different writes.
+
+**Cause.** The replicas of `up` give no address, since they take any free port. A disk without an address held its seat wherever that seat was, so a folder that had been left behind still counted.
+
+**Fix.** A seat that has an address is held only from there. The old folders of the moved replicas then have no seat, and fewer than three cannot start. Five folders that move into `up` together keep their seats, as any five do.
+
+**Test.** `test_the_folders_that_replicas_left_in_a_local_cluster_start_no_second_ledger` in `tests/ledger/membership/test_left_addresses.py`.
