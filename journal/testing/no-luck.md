@@ -9,7 +9,7 @@ A run of CI failed because a planted bug, "passing over plans that await a new p
 | The plan of a disputed protocol | Three steps had to end before the load did, and the first protocol had to be the plan's | The client disputes the protocol whose key the plan has, and outlasts the load |
 | A verdict counted twice | The 50 positions before the last checkpoint had to hold a lesson | The learner is killed until they do, after the last dispute and the withdrawal |
 | Signed answers | A short run could have none, and hold | The client outlasts the load, and the judge needs one of each kind |
-| 74 tampers | All rested on one live history, and an exception in one hid the rest | Each is a test of its own on a saved history, and must add a breach that the saved history lacks |
+| 70 tampers | All rested on one live history, and an exception in one hid the rest | Each is a test of its own on a saved history, and must add a breach that the saved history lacks |
 
 A client that never makes its case records that by name, which breaks promise 12.
 
@@ -19,4 +19,4 @@ The controllers' mutants and the checker's plants already had quick tests.
 Two tests became stricter on the way. The dying liar now dies among the kept node processes too, and not only in the fallback that forks them. The test that `chaos` ends by itself on a broken cluster now demands the plant's own breach,
 where any breach would do. For that its patience rose from 20 to 45 s, so that a slow start does not end the run before the fault. It no longer has the learner's plant, whose own test runs as far as the final reading.
 
-A saved history goes out of date when the API's types lose or rename a field. The other choice was to make the live run contain the precondition of every tamper, which would have put 74 more demands on each run.
+A saved history goes out of date when the API's types lose or rename a field. The other choice was to make the live run contain the precondition of every tamper, which would have put 70 more demands on each run.

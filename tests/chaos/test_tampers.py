@@ -2,7 +2,8 @@
 
 When the history's format changes, record it again:
 
-    python -m testbed chaos --only setbacks --only kill --rate 60 --workers 2 --folder /tmp/chaos
+    python -m testbed chaos --only setbacks --only kill --only backup \\
+        --rate 60 --workers 2 --folder /tmp/chaos
     tar -C /tmp/chaos -c history.jsonl faults.jsonl | xz -9 > tests/data/chaos-history.tar.xz
 """
 
