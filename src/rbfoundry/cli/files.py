@@ -146,12 +146,13 @@ def fit_plan(path: Path, plan: Plan, problem: Problem, has_ranks: bool) -> Fitti
         return Fitting(ranked, parse(plan.source, ranked.adversary))
 
 
-def read_fitting_plans(path: Path, problem: Problem, has_ranks: bool) -> Iterator[tuple[str, Problem]]:
+def fitting_plans(
+    path: Path, file: PlanFile, problem: Problem, has_ranks: bool
+) -> Iterator[tuple[str, Problem]]:
     """Each text, with the problem in its ranks. A plan that does not fit is bad input."""
-    plans, unserved = read_plan_file(path)
-    if unserved:
-        click.echo(f"warning: {lack_in_words(path, unserved)}", err=True)
-    for plan in plans:
+    if file.unserved:
+        click.echo(f"warning: {lack_in_words(path, file.unserved)}", err=True)
+    for plan in file.plans:
         if isinstance(fit := fit_plan(path, plan, problem, has_ranks), Misfit):
             with naming(f"{path}: from {(plan.ranks or problem.ranks)[0][:64]}"):
                 raise InputError(fit.detail)

@@ -12,10 +12,11 @@ import uvloop
 
 from rbfoundry.cli.files import (
     PlanFailure,
+    fitting_plans,
     naming,
     read_any_failure,
     read_failure,
-    read_fitting_plans,
+    read_plan_file,
     read_plans,
     read_protocol,
 )
@@ -155,7 +156,7 @@ def _of_protocol(file: Path, model: Model, trace_file: Path | None) -> _Start:
 
 
 def _of_plans(file: Path, problem: Problem, has_ranks: bool, trace_file: Path | None) -> _Start:
-    fitting = read_fitting_plans(file, problem, has_ranks)
+    fitting = fitting_plans(file, read_plan_file(file), problem, has_ranks)
     plans = [OriginPlan(ranked.ranks, text) for text, ranked in fitting]
     if trace_file is None:
         return partial(run_plans_async, plans, problem)

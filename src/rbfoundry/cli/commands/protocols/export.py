@@ -11,7 +11,7 @@ import msgspec
 
 from rbfoundry.api import Answer, Found, KeyReport, Request, SavedVerdict
 from rbfoundry.cli.connect import cluster_options, consulted
-from rbfoundry.cli.files import naming, read_fitting_plans, read_protocol
+from rbfoundry.cli.files import PlanFile, fitting_plans, naming, read_plan_file, read_protocol
 from rbfoundry.cli.options import (
     folder_option,
     json_option,
@@ -99,7 +99,10 @@ def command(
         if problem.is_threshold:
             results = _prove_file(what, problem.n, faults, seconds)
         else:
-            results = _prove_plans(what, problem, seconds, has_ranks=ranks is not None)
+            file = read_plan_file(Path(what))
+            results = _prove_plans(what, file, problem, seconds, has_ranks=ranks is not None)
+            if file.unserved and all(verdict.outcome != "failed" for verdict, _ in results):
+                _refuse("inconclusive", "the answer lacks a plan from some of its origins", as_json)
     elif n is None and not (faults or network or ranks) and names_a_key:
         with consulted(cluster, data, small=True) as client:
             request, key = client.request(request_id) if request_id else None, (what or "").lower()
@@ -189,8 +192,10 @@ def _prove_file(path: str, n: int, faults: tuple[str, ...], seconds: float) -> l
     return [_evidence(text, prove(text, model, seconds=seconds)) for model in models]
 
 
-def _prove_plans(path: str, problem: Problem, seconds: float, *, has_ranks: bool) -> list[_Result]:
-    plans = list(read_fitting_plans(Path(path), problem, has_ranks))
+def _prove_plans(
+    path: str, file: PlanFile, problem: Problem, seconds: float, *, has_ranks: bool
+) -> list[_Result]:
+    plans = list(fitting_plans(Path(path), file, problem, has_ranks))
     with naming(path):
         if len({ranked.ranks[0] for _, ranked in plans}) < len(plans):
             raise InputError("two plans have the same origin")
