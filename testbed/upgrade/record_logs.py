@@ -15,7 +15,6 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from rbfoundry.catalog.application import Catalog
 from rbfoundry.ledger.disk import Entry
 from rbfoundry.ledger.state import State
 from testbed.ledger.memory import MemoryTable
@@ -45,7 +44,7 @@ def record(request, monkeypatch):
         whole = len(bodies) == state.applied.op  # Some begin as copies.
         natural = not any("application failed" in (outcome.rejection or "") for outcome in results)
         if whole and natural and len(rows) <= MOST_ROWS and sum(map(len, bodies)) <= MOST_BYTES:
-            again = State(table := MemoryTable(), Catalog())
+            again = State(table := MemoryTable(), type(state._application)())
             for body in bodies:
                 apply(again, Entry(1, body))
             if dict(table.scan(b"")) == rows:  # Some tests write rows themselves.
