@@ -4,37 +4,15 @@ import re
 import zipfile
 from codecs import BOM_UTF16_BE
 
-import openpyxl
 import pytest
 from openpyxl.styles import PatternFill
 from xlsxwriter import Workbook
 
 from rbfoundry.core.errors import InputError
-from rbfoundry.fleet.inventory.questions import load_answers, mapping_path
-from rbfoundry.fleet.inventory.reader import ReadOptions, read_inventory
-from rbfoundry.study.accepting import accept
-from rbfoundry.study.designs import Design, variant_of
+from rbfoundry.fleet.inventory.reader import read_inventory
 from rbfoundry.study.what_ifs import read_what_if
+from tests.study.accepts import accepting, edit, files, read, rows, shared
 from tests.study.workbooks import copied, designs, write_csv
-
-
-def read(path):
-    return read_inventory(path, ReadOptions(answers=load_answers(mapping_path(path))))
-
-
-def accepting(path, meanwhile=lambda: None, **changes):
-    asked = {Design.of(one, True): changes[one.name] for one in read(path).groups if one.name in changes}
-    variants = {design: variant_of(design, *read_what_if(design, text)) for design, text in asked.items()}
-    meanwhile()
-    return accept(path, mapping_path(path), ReadOptions(), variants)
-
-
-def rows(path, sheet):
-    return list(openpyxl.load_workbook(path)[sheet].values)
-
-
-def files(folder):
-    return {path.name: path.read_bytes() for path in folder.iterdir()}
 
 
 def test_each_kind_of_change_in_a_workbook(tmp_path):
@@ -57,7 +35,10 @@ def test_each_kind_of_change_in_a_workbook(tmp_path):
     assert (after["Ridge"].max_delay, after["Harbour"].max_delay, after["Harbour"].budget) == (22, None, 50)
     assert not inventory.questions and (tmp_path / "region.before-1.xlsx").read_bytes() == original
     old, new = zipfile.ZipFile(tmp_path / "region.before-1.xlsx"), zipfile.ZipFile(path)
-    assert all(old.read(name) == new.read(name) for name in old.namelist() if "worksheets" not in name)
+    changed = {
+        name for name in old.namelist() if old.read(name) != new.read(name) and "worksheets" not in name
+    }
+    assert changed == {"xl/workbook.xml"}  # It names the filters' ranges.
 
 
 def test_csv_files_keep_their_encoding_and_separator(tmp_path):
@@ -100,21 +81,6 @@ def test_a_group_gets_a_network_file_of_its_own(tmp_path):
     assert (tmp_path / "triangle.toml").read_text() == design.network
 
 
-def shared(tmp_path, status):
-    with Workbook(path := tmp_path / "shared.xlsx") as book:
-        sheet = book.add_worksheet("Controllers")
-        sheet.write_row(0, 0, ("Group", "Controller", "Substation", "Must survive"))
-        for at, (group, site) in enumerate(zip(["Dale"] * 4 + ["Fell"] * 4, "AABBAACC", strict=True), 1):
-            sheet.write_row(at, 0, (group, f"RTU-{at}", f"Site {site}", "1 crash"))
-        sheet = book.add_worksheet("Links")
-        sheet.write_row(0, 0, ("From", "To", "Price", "Delay (ms)", "Via", "Status"))
-        sheet.write_row(1, 0, ("Site A", "Site B", 10, 5, "direct", "exists"))
-        sheet.write_row(2, 0, ("Site B", "Site C", 10, 5, "direct", "exists"))
-        sheet.write_row(3, 0, ("Site A", "Site C", 20, 10, "Site B"))
-        sheet.write_formula(3, 5, '="exists"', None, "exists") if status else sheet.write(3, 5, "exists")
-    return path
-
-
 @pytest.mark.parametrize(
     ("formula", "changes", "cause"),
     [
@@ -134,13 +100,6 @@ def test_harm_to_another_group_or_a_formula_leaves_every_file_as_it_was(tmp_path
 def test_a_new_controller_takes_no_name_from_another_group(tmp_path):
     accepting(path := shared(tmp_path, False), Dale="add a controller at Site B")
     assert designs(path)["Dale"].sites["Site-B"] == ["RTU-3", "RTU-4", "RTU-9"]
-
-
-def edit(path, change):
-    book = openpyxl.load_workbook(path)
-    change(*book.worksheets)
-    book.save(path)
-    return path
 
 
 @pytest.mark.parametrize("text", ["buy Linton to Marsh", "buy Marsh to Linton at price 3, 3 ms, rent 50"])
@@ -225,11 +184,9 @@ def test_a_cell_that_another_groups_formula_may_read_is_not_changed(tmp_path):
         sheet.write_row(2, 0, ("Fell", 8, "pair.toml"))
         sheet.write_formula(2, 3, "=D2", None, "2 crash")
     copied(tmp_path, "pair.toml")
-    with pytest.raises(InputError, match="row 3, column D holds a formula"):
-        accepting(path, Dale="survive 1 crash")
-    accepting(path, Dale="within 50 ms")
-    assert b'<sheetCalcPr fullCalcOnLoad="1"/>' in zipfile.ZipFile(path).read("xl/worksheets/sheet1.xml")
-    assert [question.key[0] for question in read(path).questions] == ["formulas"]
+    for change in ("survive 1 crash", "within 50 ms"):
+        with pytest.raises(InputError, match="row 3, column D holds a formula"):
+            accepting(path, Dale=change)
 
 
 def test_rows_that_do_not_state_their_places_are_not_doubled(tmp_path):

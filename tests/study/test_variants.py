@@ -14,13 +14,20 @@ from rbfoundry.fleet.inventory.networks.link_tables import Link
 from rbfoundry.fleet.inventory.networks.links import network_text
 from rbfoundry.language.milder import covers
 from rbfoundry.language.refusal import impossible_plans
-from rbfoundry.study import pruning
+from rbfoundry.study import pruning, purchases
 from rbfoundry.study.designs import Add, Design, changed, variant_of
 from rbfoundry.study.sent import StudyQuestion, designs_of
 from rbfoundry.study.what_ifs import USUAL, read_what_if, variants_of
-from tests.study.workbooks import designs, ring
+from tests.study.accepts import accepting
+from tests.study.workbooks import designs, north, ring
 
 REGION = designs()
+
+
+def cheapest(*arguments):
+    purchase, is_sure = purchases.cheapest(*arguments)
+    assert is_sure
+    return purchase
 
 
 def one(group, text):
@@ -34,16 +41,16 @@ def link(variant, node, other):
     return network.links[network.nodes.index(node)][network.nodes.index(other)]
 
 
-def test_a_bought_link_replaces_the_route_and_adds_its_rent():
+def test_a_bought_link_replaces_the_route_and_its_rent():
     bought = one("Weir", "BUY fenwick  to elton")
-    assert (bought.name, bought.rent) == ("buy Elton to Fenwick", 390 + 405 + 1250)
+    assert (bought.name, bought.rent) == ("buy Elton to Fenwick", 1250)  # Its spans via Colne are idle.
     assert link(bought, "RTU-301", "RTU-304") == (12, 5)
     assert not parse_network(bought.design.network).transits
 
 
 def test_a_dropped_span_takes_its_routes_with_it():
     dropped = one("Weir", "drop Elton to Colne")
-    assert (dropped.rent, link(dropped, "RTU-301", "RTU-304")) == (405, None)
+    assert (dropped.rent, link(dropped, "RTU-301", "RTU-304")) == (0, None)
 
 
 def test_a_link_with_no_quote_shows_what_is_assumed_and_has_no_rent():
@@ -58,7 +65,7 @@ def test_changes_combine_and_every_name_reads_back():
     assert (both.design.faults, both.design.max_delay) == (("byzantine:1", "crash:3"), 9)
     for name, design in REGION.items():
         asked = [*USUAL, "add a controller at each site; survive a cut fibre; within any time"]
-        goods = [variant_of(design, [item]) for item in pruning.links_to_buy(design)]
+        goods = [variant_of(design, [item]) for item in purchases.links_to_buy(design)]
         for variant in (*variants_of(design, asked)[0], *goods):
             assert one(name, variant.name) == variant
 
@@ -71,8 +78,14 @@ def test_a_network_file_keeps_its_exceptions_and_domains():
     dropped = one(design, "drop s1 to s2")
     assert [bool(link(dropped, node, "s1n0")) for node in ("s0n0", "s0n1", "s2n0")] == [False, True, False]
     assert parse_network(dropped.design.network).domains == parse_network(design.network).domains
-    with pytest.raises(InputError, match="never lets s2n2 fail"):
-        pruning.ruled_out(one(design, "add a controller at s2").design)
+    for site, unit, proviso in (
+        ("s0", ["s0n0", "s0n1", "s0n2"], ""),
+        ("s2", ["s2n2"], "same vendor as s2n2"),
+    ):
+        added = one(design, f"add a controller at {site}")
+        network = parse_network(added.design.network)
+        assert unit in map(network.names, network.domains["vendor"])
+        assert added.proviso.endswith(proviso) and bool(added.proviso) == bool(proviso)
 
 
 @pytest.mark.parametrize(
@@ -85,6 +98,9 @@ def test_a_network_file_keeps_its_exceptions_and_domains():
         "x" * 1001,
         "add a controller at Elton with address =A1",
         "buy Elton to Colne at price 1, 1 ms, rent lots",
+        "buy Elton to Colne at price 1, 1 ms, rent $400",
+        "buy Elton to Colne at price 0, 1 ms",
+        "buy Elton to Colne at price 1, 1 ms, 0 circuits",
     ],
 )
 def test_a_bad_question_is_refused(text):
@@ -101,7 +117,7 @@ def test_a_shape_ignores_names_and_nothing_else():
     base = ring([3, 2, 1], "crash:1 or cut:1")
     assert variant_of(base, ()).shape == variant_of(ring([1, 3, 2], "cut:1 or crash:1", prefix="t"), ()).shape
     texts = "", "within 9 ms", "survive 2 crash", "drop s0 to s1", "drop s1 to s2", "add a controller at s0"
-    texts += "buy s0 to s1 at price 10, 5 ms, 2 circuits", "buy s0 to s1 via s2 at price 10, 5 ms"
+    texts += "buy s0 to s1 at price 10, 5 ms, 2 circuits", "buy s0 to s1 via s2 at price 10, 10 ms"
     texts += "buy s0 to s1 at price 11, 5 ms", "buy s0 to s1 at price 10, 6 ms"
     shapes = [one(base, text).shape for text in texts] + [variant_of(replace(base, signed=True), ()).shape]
     assert all(shapes) and len(set(shapes)) == len(shapes)
@@ -125,21 +141,21 @@ def test_no_cheaper_set_of_links_passes_the_theorems(design):
     def cost(items):
         return sum(item.link.rent is None for item in items), sum(item.link.rent or 0 for item in items)
 
-    goods = pruning.links_to_buy(design)
-    chosen = pruning.cheapest(design, goods, [()])
+    goods = purchases.links_to_buy(design)
+    chosen = cheapest(design, goods, [()])
     assert chosen and not is_ruled_out(changed(design, chosen))
     subsets = (some for size in range(len(goods) + 1) for some in combinations(goods, size))
     assert all(is_ruled_out(changed(design, some)) for some in subsets if cost(some) < cost(chosen))
-    assert pruning.cheapest(design, goods, [(), chosen]) != chosen
+    assert cheapest(design, goods, [(), chosen]) != chosen
 
 
 def test_the_fewest_controllers():
     design = ring([2, 2], "byzantine:2", closed=False)
-    chosen = pruning.cheapest(design, pruning.controllers_to_add(design), [()])
+    chosen = cheapest(design, purchases.controllers_to_add(design), [()])
     assert len(chosen) == 3 and not is_ruled_out(changed(design, chosen))
     apart = ring([1, 1, 1], "outage:1@site", closed=False)
-    assert pruning.cheapest(apart, pruning.controllers_to_add(apart), [()]) is None
-    assert pruning.controllers_to_add(ring([8, 7], "crash:1")) == [Add("s0"), Add("s1")]
+    assert cheapest(apart, purchases.controllers_to_add(apart), [()]) is None
+    assert purchases.controllers_to_add(ring([8, 7], "crash:1")) == [Add("s0"), Add("s1")]
 
 
 @pytest.mark.parametrize("sizes", [[4, 4], [4, 3], [2, 2, 2], [3, 2, 2, 1]])
@@ -191,7 +207,18 @@ def test_the_cheapest_link_counts_the_rent_that_it_saves():
     detour = Link(("s0", "s2"), (), 10, 5, 1, Decimal(500))
     design = one(ring([1, 1, 1], "crash:0,cut:1", False), "buy s1 to s2 at price 10, 5 ms, 2 circuits").design
     design = replace(design, links=(present, second_fibre, detour))
-    assert variant_of(design, pruning.cheapest(design, pruning.links_to_buy(design), [()])).rent == 700
+    assert variant_of(design, cheapest(design, purchases.links_to_buy(design), [()])).rent == 700
+
+
+def test_a_site_may_have_a_controllers_name_or_the_word_to(tmp_path):
+    path = north(tmp_path, "1 crash", *(f"Alton,{end},10,5,direct,1,1,exists" for end in ("Barry", "Colne")))
+    for file in (path, tmp_path / "links.csv"):
+        file.write_text(file.read_text().replace("Barry", "Road to Ruin").replace("Colne", "RTU-1"))
+    design = designs(path)["North"]
+    assert one(design, "drop Road to Ruin to Alton").name == "drop Alton to Road-to-Ruin"
+    assert one(design, "drop RTU-1 to Alton").name == "drop Alton to RTU-1.site"
+    accepting(path, North="buy RTU-1.site to Road to Ruin")
+    assert "RTU-1,Road to Ruin,10,5" in (tmp_path / "links.csv").read_text()
 
 
 def test_a_link_may_be_named_in_full():
@@ -223,11 +250,11 @@ def test_rents_that_differ_little_do_not_stall_the_solver():
         {"A": ["a1"], "B": ["b1"], "C": ["c1", "c2"], "D": ["d1", "d2"]}, [one.entry for one in links]
     )
     links += [Link(tuple(ends), (), 5, *figures, Decimal(rent)) for ends, *figures, rent in offers]
-    links += [Link(("C", "D"), (), 5, 6, 2, Decimal(1207))]
+    links += [Link(("C", "D"), (), 5, 9, 2, Decimal(1207))]
     links += [Link((one, other), (via,), 9, 9, 1, Decimal(50)) for one, via, other in ("ABC", "BCD")]
     design = Design("g", text, ("crash:1,uniform",), 10, links=tuple(links))
-    goods = pruning.links_to_buy(design)
-    chosen = pruning.cheapest(design, goods, [()])
+    goods = purchases.links_to_buy(design)
+    chosen = cheapest(design, goods, [()])
     variants = (variant_of(design, some) for size in range(7) for some in combinations(goods, size))
     rents = [one.rent for one in variants if not one.refused and pruning.is_possible(one.design)]
     assert (chosen and variant_of(design, chosen).rent) == min(rents, default=None)

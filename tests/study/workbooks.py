@@ -46,3 +46,15 @@ def ring(sizes, faults, closed=True, prefix="s"):
     nodes = (f"{site} = {[f'{site}n{at}' for at in range(n)]}" for site, n in zip(sites, sizes, strict=True))
     text = f"lan = {{ price = 1, delay = 1 }}\nlinks = [{links}]\n[sites]\n" + "\n".join(nodes)
     return Design("ring", text, tuple(faults.split(" or ")))
+
+
+def north(folder, faults, *links, **others):
+    """CSV files in which North, and any other groups, have two controllers at each of their sites."""
+    groups = {"North": (faults, "Alton Barry Colne"), **others}
+    rows = [(name, site, its) for name, (its, sites) in groups.items() for site in sorted(sites.split() * 2)]
+    header = "From,To,Price,Delay (ms),Via,Circuits,Monthly rent (EUR),Status"
+    (folder / "links.csv").write_text("\n".join([header, *links, ""]))
+    lines = [(name, f"RTU-{at}", site, its, "links.csv") for at, (name, site, its) in enumerate(rows, 1)]
+    return write_csv(
+        folder / "grid.csv", [("Group", "Controller", "Substation", "Must survive", "Network file"), *lines]
+    )

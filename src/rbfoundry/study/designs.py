@@ -3,25 +3,24 @@
 import re
 import tomllib
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from decimal import Decimal
 from hashlib import sha256
-from itertools import count, pairwise
+from itertools import count
 from typing import Any
 
 from msgspec import UNSET, Struct, structs
 
 from rbfoundry import api
 from rbfoundry.core.errors import InputError
-from rbfoundry.core.network_file import parse_network
+from rbfoundry.core.network_file import parse_network, require_unambiguous
 from rbfoundry.core.problem import Problem
 from rbfoundry.fleet.inventory.addresses import file_name
 from rbfoundry.fleet.inventory.networks.link_tables import Link
-from rbfoundry.fleet.inventory.networks.links import network_text
+from rbfoundry.fleet.inventory.networks.links import in_use, is_own, network_text
 from rbfoundry.fleet.inventory.reader import Group
+from rbfoundry.study.relinking import Buy, Drop, Entry, Line, lines_of, relinked
 
-Entry = dict[str, Any]
-"""One of a network file's `links`."""
 AS_IT_IS = "as it is"
 
 
@@ -38,6 +37,8 @@ class Design(Struct, frozen=True, forbid_unknown_fields=True):
     budget: int | None = None
     signed: bool = False
     links: tuple[Link, ...] = ()
+    shared: tuple[tuple[tuple[str, str], tuple[str, ...]], ...] = ()
+    """The ends of each link that other groups have too, with their names."""
 
     @classmethod
     def of(cls, group: Group, signed: bool) -> "Design":
@@ -65,28 +66,13 @@ class Design(Struct, frozen=True, forbid_unknown_fields=True):
     def entries(self) -> list[Entry]:
         return list(_file(self).get("links", []))
 
+    @property
+    def lan(self) -> Entry:
+        return dict(_file(self)["lan"])
+
     def origins(self) -> list[Problem]:
         """Raises InputError if it cannot be asked for."""
         return self.question.askable_problem().origins()
-
-
-@dataclass(frozen=True)
-class Buy:
-    """The link takes the place of any between the same two sites."""
-
-    link: Link
-    words: str
-
-
-@dataclass(frozen=True)
-class Drop:
-    """The routes over the link go with it."""
-
-    ends: tuple[str, str]
-
-    @property
-    def words(self) -> str:
-        return f"drop {' to '.join(self.ends)}"
 
 
 @dataclass(frozen=True)
@@ -133,6 +119,7 @@ class Variant:
     shape: str = ""
     nodes: tuple[str, ...] = ()
     refused: str = ""
+    proviso: str = ""
 
     @property
     def name(self) -> str:
@@ -142,6 +129,7 @@ class Variant:
 def variant_of(design: Design, changes: Sequence[Change]) -> Variant:
     try:
         after = changed(design, changes)
+        require_unambiguous(after.network)
         network = parse_network(after.network)
     except InputError as error:
         return Variant(tuple(changes), design, refused=str(error))
@@ -153,61 +141,72 @@ def variant_of(design: Design, changes: Sequence[Change]) -> Variant:
         ranked.links,
         sorted((domain, sorted(units)) for domain, units in ranked.domains.items()),
         sorted((span.circuits, span.pairs) for span in ranked.spans),
-        sorted((ranked.sites.get(site, 0), pairs) for site, pairs in ranked.transits.items()),
+        sorted((domain, sorted(ranked.routed_units(domain))) for domain in ranked.domains),
         (bool(ranked.doubt_about_spans), sorted(after.faults), after.max_delay, after.signed),
     )
-    rents = [one.rent for one in after.links if one.exists and one.rent]
     is_known = any(one.rent is not None for one in (*design.links, *after.links)) and not any(
         isinstance(change, Buy) and change.link.rent is None for change in changes
     )
-    rent = sum(rents, Decimal()) if is_known else None
-    return Variant(tuple(changes), after, rent, sha256(repr(facts).encode()).hexdigest(), ranked.nodes)
+    rent, shape = rent_of(after) if is_known else None, sha256(repr(facts).encode()).hexdigest()
+    return Variant(tuple(changes), after, rent, shape, ranked.nodes, proviso=_proviso(design, after))
 
 
-def changed(design: Design, changes: Iterable[Change]) -> Design:
-    """The result may be no valid network, which `parse_network` tells."""
-    file, links = _file(design), list(design.links)
-    sites = {site: list(nodes) for site, nodes in file["sites"].items() if nodes}
-    home = {node: site for site, nodes in file["sites"].items() for node in nodes}
-
-    def joins(entry: Entry) -> set[str]:
-        return {home.get(end, end) for end in entry["between"]}
-
-    def hops(entry: Entry) -> list[set[str]]:
-        one, other = (home.get(end, end) for end in entry["between"])
-        return [{*hop} for hop in pairwise((one, *entry["via"], other))] if entry.get("via") else []
-
-    def is_own(entry: Entry) -> bool:
-        return joins(entry) <= sites.keys() and sum(len(sites[site]) for site in joins(entry)) > 1
-
-    listed = file.get("links", [])
-    idle = (one.entry for one in links if one.exists and set(one.ends) not in map(joins, listed))
-    entries = [*listed, *(entry for entry in idle if not is_own(entry))]
-    is_redrawn = False
-    for change in changes:
-        is_redrawn |= not isinstance(change, Require)
-        match change:
-            case Buy(link):
-                entries = [*(one for one in entries if joins(one) != set(link.ends)), link.entry]
-                links = [one for one in links if not (one.exists and set(one.ends) == set(link.ends))]
-                links.append(replace(link, exists=True))
-            case Drop(ends):
-                entries = [one for one in entries if set(ends) not in (joins(one), *hops(one))]
-                links = [one for one in links if not (one.exists and is_dropped(one, ends))]
-            case Add(site, name):
-                sites[site].append(name or next_name(sites[site][-1], [*home, *file["sites"]]))
-                home[sites[site][-1]] = site
-            case Require(field, value):
-                design = structs.replace(design, **{field: value})
-    if not is_redrawn:
+def changed(design: Design, changes: Sequence[Change]) -> Design:
+    """The result may be no valid network, which `variant_of` tells."""
+    design = structs.replace(design, **{one.field: one.value for one in changes if isinstance(one, Require)})
+    if all(isinstance(change, Require) for change in changes):
         return design
-    carrying = [hop for entry in entries if is_own(entry) for hop in hops(entry)]
-    entries = [entry for entry in entries if is_own(entry) or joins(entry) in carrying]
-    return structs.replace(design, network=network_text(sites, entries, file), links=tuple(links))
+    file, sites, lines = _file(design), design.sites, lines_after(design, changes)
+    taken = [*file["sites"], *(node for nodes in sites.values() for node in nodes)]
+    domains: dict[str, list[list[str]]] = file.get("domains", {})
+    for change in (one for one in changes if isinstance(one, Add)):
+        taken.append(name := change.name or next_name(sites[change.site][-1], taken))
+        sites[change.site].append(name)
+        # Outside every unit it could never fail.
+        for units in (its for its in domains.values() if not any(change.site in unit for unit in its)):
+            units.append([name])
+    links = [line.now for line in lines if line.now]
+    used = in_use(sites, links)
+    gone = file["sites"].keys() - sites.keys() - {site for link in used for site in link.via}
+    for units in domains.values():
+        units[:] = filter(None, ([member for member in unit if member not in gone] for unit in units))
+    text = network_text(sites, [one.entry_for(one.now) for one in lines if one.now and one.now in used], file)
+    return structs.replace(
+        design, network=text, links=tuple(one for one in links if one.price or not one.exists)
+    )
 
 
-def is_dropped(link: Link, ends: tuple[str, str]) -> bool:
-    return set(ends) in map(set, (link.ends, *pairwise(link.way)))
+def lines_after(design: Design, changes: Iterable[Change]) -> list[Line]:
+    sites = design.sites
+    homes = {node: site for site, nodes in sites.items() for node in nodes}
+    lines = lines_of(design.entries, homes, design.links)
+    # The network says which links join the group's controllers. `links` only gives their rents.
+    lines = [
+        one for one in lines if one.written or not (one.was and one.was.exists and is_own(sites, one.was))
+    ]
+    return relinked(lines, (one for one in changes if isinstance(one, Buy | Drop)))
+
+
+def rent_of(design: Design) -> Decimal:
+    """Of the links in its network. A span that carries none of its routes is not among them."""
+    rented = (line.now for line in lines_after(design, ()) if line.written)
+    return sum((link.rent for link in rented if link and link.rent), Decimal())
+
+
+def _proviso(design: Design, after: Design) -> str:
+    """What the proof takes for granted about new controllers."""
+    if not (domains := _file(after).get("domains")):
+        return ""
+    old, named = parse_network(design.network).nodes, re.findall(r"@([\w.-]+)", " ".join(after.faults))
+    new = [[node] for node in parse_network(after.network).nodes if node not in old]
+    own = {
+        name: [unit[0] for unit in units if unit in new] for name, units in domains.items() if name in named
+    }
+    return "; ".join(
+        f"it holds only if no other controller has the same {name} as {' or '.join(nodes)}"
+        for name, nodes in own.items()
+        if nodes
+    )
 
 
 def next_name(sibling: str, taken: Iterable[str]) -> str:

@@ -1,8 +1,12 @@
 """A study's table and plots, and the folder that holds them."""
 
+import re
+from collections import defaultdict
 from collections.abc import Sequence
 from itertools import groupby
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from rbfoundry.explain.pages import environment, stylesheet
 from rbfoundry.explain.plot import Plot, Series, scatter
@@ -30,7 +34,21 @@ def cells(row: Row) -> dict[str, Cell]:
         "Most delay (ms)": row.design.max_delay,
         "Relies on": "the origin's signature" if any(plan.signed for plan in row.plans) else None,
         "Request": row.request,
+        "Warnings": " ".join(row.warnings) or None,
     }
+
+
+def lines_of(rows: Sequence[Row], notes: Sequence[str]) -> list[dict[str, Cell]]:
+    """The whole table. A note on a group stands in each of its lines, or else in a line of its own."""
+    about = defaultdict[str, list[str]](list)
+    for note in notes:
+        about[re.split(" is (?:provisional: |left out, )", note)[0]].append(f"{note}.")
+    lines = [cells(replace(row, warnings=(*about.get(row.group, ()), *row.warnings))) for row in rows]
+    studied, blank = {row.group for row in rows}, dict.fromkeys(lines[0])
+    left_out = ((group, " ".join(said)) for group, said in about.items() if group not in studied)
+    return lines + [
+        blank | {"Group": group, "Verdict": "left out", "Warnings": why} for group, why in left_out
+    ]
 
 
 def note_on(row: Row) -> str:
@@ -73,8 +91,8 @@ def tables(rows: Sequence[Row], with_links: bool) -> str:
     return template.render(groups=by_group(rows), plot_of=plot_of, note_on=note_on, with_links=with_links)
 
 
-def spreadsheet(rows: Sequence[Row]) -> bytes:
-    return as_xlsx(list(map(cells, rows)))
+def spreadsheet(rows: Sequence[Row], notes: Sequence[str]) -> bytes:
+    return as_xlsx(lines_of(rows, notes))
 
 
 def write_study(folder: Path, source: str, rows: Sequence[Row], notes: Sequence[str]) -> None:
@@ -82,6 +100,6 @@ def write_study(folder: Path, source: str, rows: Sequence[Row], notes: Sequence[
     html = page.render(
         source=source, stylesheet=stylesheet(), summary=summary(rows), notes=notes, tables=tables(rows, False)
     )
-    contents = html.encode(errors="replace"), spreadsheet(rows), as_csv(list(map(cells, rows)))
+    contents = html.encode(errors="replace"), spreadsheet(rows, notes), as_csv(lines_of(rows, notes))
     for name, content in zip(FILES, contents, strict=True):
         write_file(folder / name, content)

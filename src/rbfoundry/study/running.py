@@ -1,6 +1,7 @@
 """Runs a study: every group's variants and its advice at once, and then the table."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Awaitable, Sequence
 from functools import partial
 from typing import Literal, cast
@@ -15,9 +16,10 @@ from rbfoundry.fleet.inventory.reader import Inventory
 from rbfoundry.fleet.sheets.grid import fold
 from rbfoundry.study import pruning
 from rbfoundry.study.advice import Adviser, Changes
-from rbfoundry.study.asking import Asker, all_of
+from rbfoundry.study.asking import Asker, Outcome, all_of
 from rbfoundry.study.batch import Cluster
 from rbfoundry.study.designs import Design, Require, Variant, variant_of
+from rbfoundry.study.sharing import Sharing, effects_on_others
 from rbfoundry.study.what_ifs import USUAL, variants_of
 
 Verdict = Literal["found", "impossible", "none-found", "over-budget", "cancelled", "refused"]
@@ -41,6 +43,7 @@ class Row(Struct, frozen=True):
     request: str | None
     design: Design
     plans: tuple[api.Plan, ...]
+    warnings: tuple[str, ...] = ()
 
 
 class Progress(Struct):
@@ -64,13 +67,14 @@ def designs_in(
 ) -> tuple[list[Design], list[str]]:
     """Its groups on networks, or those named, and a note on each that is left out or in question."""
     designs, notes, wanted = [], [], set(map(fold, names))
+    sharing = Sharing(inventory)
     for name in wanted - {fold(group.name) for group in inventory.groups}:
         raise InputError(f"the inventory has no group {name[:80]!r}")
     for group in (group for group in inventory.groups if not wanted or fold(group.name) in wanted):
         if group.problem and not group.provisional:
             notes.append(f"{group.name} is left out, since it is unreadable: {group.problem}")
         elif group.network:
-            designs.append(Design.of(group, signed))
+            designs.append(sharing.design_of(group, signed))
             notes += [f"{group.name} is provisional: {group.problem}"] * group.provisional
         else:
             notes.append(f"{group.name} is left out, since it has no sheet of links and no network file")
@@ -85,6 +89,7 @@ class Study:
     def __init__(self, cluster: Cluster, seconds: float | None) -> None:
         api.require_within("seconds", seconds, 0, api.MAX_SECONDS)
         self._cluster, self._asker, self._progress = cluster, Asker(cluster, seconds), Progress()
+        self._designs, self._doubts = dict[str, Design](), defaultdict[str, dict[Changes, str]](dict)
 
     @property
     def progress(self) -> Progress:
@@ -92,6 +97,7 @@ class Study:
 
     async def run(self, designs: Sequence[Design], what_ifs: Sequence[str] = ()) -> list[Row]:
         """Without `what_ifs` it buys and drops each link. Bad input raises InputError before any request."""
+        self._designs = {design.name: design for design in designs}
         read = (partial(variants_of, design, what_ifs or USUAL) for design in designs)
         groups = await all_of(map(self._cluster.compute, read))
         for text in (text for text in what_ifs if not any(text in used for _, used in groups)):
@@ -150,7 +156,8 @@ class Study:
             "over-budget",
         ):
             return []
-        return [()] if verdict == "over-budget" else await Adviser(self._asker, variant.design).suggestions()
+        adviser = Adviser(self._asker, variant.design, self._doubts[variant.design.name])
+        return [()] if verdict == "over-budget" else await adviser.suggestions()
 
     async def _within_budget(self, design: Design, changes: Changes) -> Changes:
         """With a larger budget, if their plans need one."""
@@ -203,6 +210,9 @@ class Study:
             note = "a cheaper plan of another variant was offered, but its proof here did not finish"
         else:
             note = outcome.refused
+        doubts = self._doubts[design.name].items() if is_suggested else ()
+        doubt = next((why for bought, why in doubts if _buys_from(variant.changes, bought)), "")
+        note = "; ".join(filter(None, (note, variant.proviso if is_whole else "", doubt)))
         return Row(
             design.name,
             variant.name,
@@ -216,7 +226,26 @@ class Study:
             request.id if request else None,
             design,
             plans,
+            (
+                *await self._warnings(variant, outcome),
+                *await effects_on_others(self._asker, variant, self._designs),
+            ),
         )
+
+    async def _warnings(self, variant: Variant, outcome: Outcome) -> list[str]:
+        """Those of its request, in its own names."""
+        if not (outcome.request and outcome.request.warnings):
+            return []
+        warnings, asked = list(outcome.request.warnings), outcome.variant.design
+        if asked.network == variant.design.network:
+            return warnings
+        theirs, own = await self._cluster.compute(partial(pruning.warnings_on, asked, variant.design))
+        return [*own, *(one for one in warnings if one not in theirs)]
+
+
+def _buys_from(changes: Changes, purchase: Changes) -> bool:
+    bought = {one for one in changes if not isinstance(one, Require)}
+    return bool(bought) and bought <= set(purchase)
 
 
 def _is_part(some: Changes, more: Changes) -> bool:

@@ -5,14 +5,16 @@ from collections.abc import Callable, Sequence
 from dataclasses import replace
 from itertools import islice, product
 
+from rbfoundry import api
 from rbfoundry.core.errors import InputError
-from rbfoundry.core.network_file import parse_network
+from rbfoundry.core.network_file import MAX_CIRCUITS, MAX_FIGURE, parse_network
 from rbfoundry.fleet.inventory.cells import Unreadable
 from rbfoundry.fleet.inventory.kinds import MAY_MEAN_A_SITE, failure_kind, fault_models
 from rbfoundry.fleet.inventory.networks.files import site_key
 from rbfoundry.fleet.inventory.networks.link_tables import Link, read_delay, read_rent
 from rbfoundry.fleet.inventory.networks.links import site_name
-from rbfoundry.study.designs import AS_IT_IS, Add, Buy, Change, Design, Drop, Require, Variant, variant_of
+from rbfoundry.study.designs import AS_IT_IS, Add, Change, Design, Require, Variant, lines_after, variant_of
+from rbfoundry.study.relinking import Buy, Drop, spans_in
 
 USUAL = ("buy each link", "drop each link")
 MOST_VARIANTS, LONGEST = 200, 1000
@@ -42,16 +44,26 @@ def read_what_if(design: Design, text: str) -> list[tuple[Change, ...]]:
 
 
 def for_sale(design: Design) -> list[Link]:
-    """The links that could be bought between the group's sites, with any figures that they lack assumed."""
-    own = design.sites.keys()
-    return [assumed(design, link) for link in design.links if not link.exists and set(link.ends) <= own]
+    """The offers between the group's sites or under its routes, with any figures that they lack assumed."""
+    own, links = design.sites.keys(), [line.now for line in lines_after(design, ()) if line.now]
+    hops = {hop for link in links if link.pair <= own for hop in link.hops}
+    offers = (link for link in links if not link.exists and (link.pair <= own or link.pair in hops))
+    return [assumed(design, link) for link in offers]
 
 
 def assumed(design: Design, link: Link) -> Link:
-    """A figure that nobody has quoted is that of the link to be replaced, or else the group's worst."""
-    present = [entry for entry in design.entries if "price" in entry]
-    like = [entry for entry in present if set(entry["between"]) == set(link.ends)] or present
-    price, delay = (max((entry[figure] for entry in like), default=1) for figure in ("price", "delay"))
+    """A figure that nobody has quoted is that of the link to be replaced, or else the group's worst.
+
+    A route's is no better than those of its spans together.
+    """
+    if link.price and link.delay:
+        return link
+    lines = lines_after(design, ())
+    present = [line.now for line in lines if line.written and line.now and line.now.price]
+    like = [one for one in present if one.pair == link.pair] or present
+    spans = [span for hop in link.hops if (span := spans_in(line.now for line in lines).get(hop))]
+    price = max(1, sum(span.price or 0 for span in spans), *(one.price or 0 for one in like))
+    delay = max(1, sum(span.delay or 0 for span in spans), *(one.delay or 0 for one in like))
     return replace(link, price=link.price or price, delay=link.delay or delay)
 
 
@@ -79,20 +91,37 @@ def _choices(design: Design, text: str) -> Sequence[Change]:
 def _sites(design: Design, *names: str) -> tuple[str, ...]:
     """As the network spells them, or nothing unless it knows all."""
     known = [*(end for link in design.links for end in link.ends), *parse_network(design.network).transits]
-    spelled = {site_key(site): site for site in (*known, *design.sites)}
+    sites = (*known, *design.sites)  # One that has a controller's name ends in ".site".
+    spelled = {site_key(site.removesuffix(end)): site for end in (".site", "") for site in sites}
     found = tuple(spelled.get(site_key(site_name(name.strip())), "") for name in names)
     return found if all(found) else ()
 
 
+def _way(design: Design, ends: str, via: str | None = None) -> tuple[str, ...]:
+    """The sites of "A to B", in which a name may have the word "to" as well."""
+    halves = ((ends[: to.start()], ends[to.end() :]) for to in re.finditer("(?i) to ", ends))
+    ways = (_sites(design, one, *(via.split(",") if via else ()), other) for one, other in halves)
+    return next(filter(None, ways), ())
+
+
 def _buy(
-    design: Design, one: str, other: str, via: str | None, price: str, delay: str, circuits: str, rent: str
+    design: Design, ends: str, via: str | None, price: str, delay: str, circuits: str, rent: str
 ) -> list[Buy]:
-    if not (way := _sites(design, one, *(via.split(",") if via else ()), other)):
+    if not (way := _way(design, ends, via)):
         return []
     link = Link((way[0], way[-1]), way[1:-1])
     offers = [assumed(design, one) for one in design.links if not one.exists and one.way == link.way]
     if price:
-        figures = int(price), read_delay(delay), int(circuits or 1), read_rent(rent) if rent else None
+        api.require_within("a link's price", int(price), 1, MAX_FIGURE)
+        api.require_within("a link's number of circuits", int(circuits or 1), 1, MAX_CIRCUITS)
+        if rent and not re.fullmatch(r"[\d.,' ]+", rent):
+            raise Unreadable("is not a plain amount, in the currency of the other rents")
+        figures = (
+            int(price),
+            read_delay(delay, "."),
+            int(circuits or 1),
+            read_rent(rent, ".") if rent else None,
+        )
         link = Link(link.ends, link.via, *figures)
         offers = [one for one in offers if replace(one, ends=link.ends, via=link.via) == link]
     if offers:
@@ -126,10 +155,10 @@ _FORMS: dict[str, Callable[..., Sequence[Change]]] = {
     "buy each(?: link)?": lambda design: [buying(design, link) for link in for_sale(design)],
     "drop each(?: link)?": _links,
     "add (?:a )?controller at each(?: site)?": lambda design: list(map(Add, design.sites)),
-    r"buy (?:(?:a|the) link from )?([^,]+?) to ([^,]+?)(?: via (.+?))?"
+    r"buy (?:(?:a|the) link from )?([^,]+? to [^,]+?)(?: via (.+?))?"
     r"(?: at price (\d{1,5}), ([\d.]+) ?ms(?:, (\d{1,3}) circuits?)?(?:, rent (.+))?)?": _buy,
-    "drop (?:the link from )?(.+?) to (.+)": lambda design, *ends: [
-        one for one in _links(design) if set(one.ends) == set(_sites(design, *ends))
+    "drop (?:the link from )?(.+? to .+)": lambda design, ends: [
+        one for one in _links(design) if set(one.ends) == set(_way(design, ends))
     ],
     r"add (?:a )?controller(?: (\S+))? at (.+?)(?: with address (\S+))?": _add,
     "survive (.+)": _survive,

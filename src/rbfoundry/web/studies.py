@@ -157,7 +157,7 @@ def _page(shown: Shown) -> str:
 
     rows, parts = shown.rows, {}
     if rows:
-        sheet = b64encode(report.spreadsheet(rows)).decode()
+        sheet = b64encode(report.spreadsheet(rows, shown.notes)).decode()
         parts = {"summary": report.summary(rows), "tables": report.tables(rows, True), "spreadsheet": sheet}
     return pages.render("study", study=shown, parts=parts)
 

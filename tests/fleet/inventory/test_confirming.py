@@ -6,10 +6,11 @@ import pytest
 
 from rbfoundry.cli.fleet import inventories
 from rbfoundry.core.errors import InputError
+from rbfoundry.fleet.inventory.reader import ReadOptions
 from tests.fleet.desk import HEADER, NORTH, desk, edit  # noqa: F401
 from tests.fleet.inventories import keys, lines, read, rewritten, sizes, workbook
 
-GROUPS = "Group,Size,Kind,Budget", "Harbour,5,1 crash,30", "Scrapyard,4,1 crash,30", "Quarry,5,1 crash,30"
+GROUPS = "Group,Size,Kind,Budget", "Harbour,5,1 crash,30", "Meadow,4,1 crash,30", "Quarry,5,1 crash,30"
 
 
 @pytest.fixture
@@ -46,6 +47,27 @@ def test_a_confirmed_column_is_still_watched_for_unusual_text(tmp_path):
     assert keys(read(tmp_path, text, answers={("codes", "Rack"): "harmless"})) == [("column", "Rack")]
 
 
+@pytest.mark.parametrize("is_answered_first", [False, True])
+def test_a_code_that_a_later_file_adds_is_asked_about(tmp_path, is_answered_first):
+    """The answer may have been written before the question was, as by release 0.8.0."""
+
+    def reading(*cells):
+        (file := tmp_path / "fleet.csv").write_text(register("Rack", ["R1", "R2", "R1", "R2", *cells]))
+        return inventories.read(file, mapping, ReadOptions(), may_ask=False)
+
+    mapping = tmp_path / "fleet.mapping.toml"
+    if is_answered_first:
+        mapping.write_text('codes."Rack" = "harmless"\n')
+    else:
+        assert keys(reading()) == [("codes", "Rack")]
+        edit(mapping, 'codes."Rack" = ""', 'codes."Rack" = "harmless"')
+    assert sizes(reading("r2")) == {"A": 5}
+    for _ in range(2):
+        assert keys(reading("R9")) == [("value", "Rack", "R9")]
+    edit(mapping, '"R9" = ""', '"R9" = "skip"')
+    assert sizes(reading("R9")) == {"A": 4}
+
+
 @pytest.mark.parametrize("cells", [["R1"] * 5, ["R1", "", "", "", ""]])
 def test_a_column_that_sets_no_row_apart_is_no_question(tmp_path, cells):
     assert sizes(read(tmp_path, register("Rack", cells))) == {"A": 5}
@@ -69,15 +91,15 @@ def test_the_groups_are_confirmed_once_and_a_later_one_is_asked_about(desk, monk
 
     Path("list.csv").write_text(lines(*GROUPS))
     monkeypatch.setattr(inventories, "_is_interactive", lambda: True)
-    said = desk.run("fleet", "list.csv", input="Yard\nscrapyard\nyes\n")
-    assert "Scrapyard 4 crash:1" in said and 'no group "Yard"' in said and "2 of 2 groups" in said
+    said = desk.run("fleet", "list.csv", input="Yard\nmeadow\nyes\n")
+    assert "Meadow 4 crash:1" in said and 'no group "Yard"' in said and "2 of 2 groups" in said
     assert "in service?" not in desk.run("fleet", "list.csv")
     assert groups() == {"Harbour": "found", "Quarry": "found"}
     Path("list.csv").write_text(lines(*GROUPS, "Stores,4,1 crash,30"))
     assert groups(code=20) == {"Harbour": "found", "Quarry": "found", "Stores": "provisional"}
 
 
-SCRAPYARD = [row.replace("North,n", "Scrapyard,s").replace("127.9.1", "127.9.3") for row in NORTH]
+MEADOW = [row.replace("North,n", "Meadow,m").replace("127.9.1", "127.9.3") for row in NORTH]
 
 
 def states(steps):
@@ -85,7 +107,7 @@ def states(steps):
 
 
 def test_an_unattended_run_answers_unconfirmed_groups_and_signs_for_none(desk):  # noqa: F811
-    Path("fleet.csv").write_text(lines(HEADER, *NORTH, *SCRAPYARD))
+    Path("fleet.csv").write_text(lines(HEADER, *NORTH, *MEADOW))
     said = desk.run("fleet", "fleet.csv", "--json")
     assert not said["groups_confirmed"] and [one["outcome"] for one in said["groups"]] == ["found"] * 2
     assert "nobody has confirmed" in Path(said["report"]).read_text()
@@ -93,10 +115,10 @@ def test_an_unattended_run_answers_unconfirmed_groups_and_signs_for_none(desk): 
     assert set(states(desk.roll(code=20)).values()) == {"blocked"} and not list(Path("out").glob("*/epoch-*"))
 
     mapping = Path("fleet.mapping.toml")
-    assert "North | Scrapyard" in mapping.read_text()
+    assert "North | Meadow" in mapping.read_text()
     edit(mapping, '"confirmed" = ""', '"confirmed" = "North"')
-    assert states(desk.roll(code=20)) == {"North": "new", "Scrapyard": "blocked"}
-    edit(mapping, '"Scrapyard" = ""', '"Scrapyard" = "skip"')
+    assert states(desk.roll(code=20)) == {"North": "new", "Meadow": "blocked"}
+    edit(mapping, '"Meadow" = ""', '"Meadow" = "skip"')
     assert states(desk.roll()) == {"North": "unchanged"}
 
 
@@ -104,8 +126,30 @@ def test_groups_that_were_approved_in_a_proposal_need_no_confirming_and_a_later_
     Path("fleet.csv").write_text(lines(HEADER, *NORTH))
     assert states(desk.change()) == {"North": "new"}
     assert states(desk.roll("--renew", "North")) == {"North": "changed"}
-    Path("fleet.csv").write_text(lines(HEADER, *NORTH, *SCRAPYARD))
-    assert states(desk.roll(code=20)) == {"North": "unchanged", "Scrapyard": "blocked"}
+    Path("fleet.csv").write_text(lines(HEADER, *NORTH, *MEADOW))
+    assert states(desk.roll(code=20)) == {"North": "unchanged", "Meadow": "blocked"}
+
+
+@pytest.mark.parametrize(
+    "pool",
+    [
+        "Scrapyard",
+        "Warehouse",
+        pytest.param(
+            "Meadow",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="only the list of groups can tell"
+            ),
+        ),
+    ],
+)
+def test_a_script_that_applies_its_own_proposal_signs_for_no_pool(desk, pool):  # noqa: F811
+    Path("fleet.csv").write_text(
+        lines(HEADER, *NORTH, *(row.replace("Meadow,m", f"{pool},{pool[0].lower()}") for row in MEADOW))
+    )
+    assert states(desk.propose()) == {"North": "new", pool: "blocked"}
+    desk.apply(code=20)
+    assert [path.parent.name for path in Path("out").glob("*/epoch-*")] == ["north"]
 
 
 @pytest.mark.parametrize(

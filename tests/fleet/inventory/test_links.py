@@ -6,7 +6,6 @@ from decimal import Decimal
 from pathlib import Path
 
 import pytest
-import xlsxwriter
 from click.testing import CliRunner
 
 from rbfoundry.cli.main import cli
@@ -15,12 +14,10 @@ from rbfoundry.fleet.inventory.cells import reads
 from rbfoundry.fleet.inventory.kinds import failure_kind
 from rbfoundry.fleet.inventory.networks.link_tables import Link
 from tests.fleet.inventories import keys, lines, read
+from tests.fleet.links import HEADER, SITES, SPANS, book, files
 
 EXAMPLES = Path(__file__).parents[3] / "examples/substations"
-HEADER = "From,To,Price,Delay (ms),Via,Monthly rent,Status"
-SPANS = ("West,Hub,10,5,-,400,exists", "Hub,East,10,5,-,450,exists")
 ROUTE = "West,East,20,10,Hub,,exists"
-SITES = {"Moor": ["West", "West", "Hub", "Hub", "East", "East"]}
 FILE = """lan = { price = 1, delay = 1 }
 links = [
   { between = ["East", "Hub"], price = 10, delay = 5 },
@@ -32,30 +29,6 @@ West = ["RTU-1", "RTU-2"]
 Hub = ["RTU-3", "RTU-4"]
 East = ["RTU-5", "RTU-6"]
 """
-
-
-def controllers(sites=SITES, kind="1 crash", **more):
-    places = [(group, site) for group, its in sites.items() for site in its]
-    rows = [[group, f"RTU-{at}", site, kind, *more.values()] for at, (group, site) in enumerate(places, 1)]
-    return [["Group", "Controller", "Substation", "Must survive", *more], *rows]
-
-
-def book(folder, *links, header=HEADER, name="Links", decorate=None, answers=(), **fleet):
-    with xlsxwriter.Workbook(folder / "fleet.xlsx") as workbook:
-        cells = [row.split(",") for row in (header, *links)]
-        for title, rows in {"Controllers": controllers(**fleet), name: cells}.items():
-            sheet = workbook.add_worksheet(title)
-            for number, row in enumerate(rows):
-                sheet.write_row(number, 0, row)
-        if decorate:
-            decorate(workbook, sheet)
-    return read(folder, folder / "fleet.xlsx", answers=dict(answers))
-
-
-def files(folder, links, name="links.csv", answers=(), **fleet):
-    (folder / name).write_text(links)
-    rows = controllers(**fleet, **{"Network file": name})
-    return read(folder, lines(*map(",".join, rows)), answers=dict(answers))
 
 
 def test_a_workbook_csv_files_and_a_network_file_give_one_problem(tmp_path):
@@ -107,7 +80,7 @@ def test_a_route_may_pass_through_another_groups_site(tmp_path):
         ),
         ("West,East,20,2 s,,,exists", '"2 s" under "Delay (ms)"'),
         ("West,East,20,1.500,,,exists", '"1.500" under'),
-        ("West,East,20,0,,,exists", "from 1 to 10,000"),
+        ("West,East,20,10001,,,exists", "from 1 to 10,000"),
         ("West,East,0.5,10,,,exists", '"0.5" under "Price"'),
         ("West,East,,10,,,exists", "row 4: the link has no price"),
         ("West,East,20,10,,9000 a year,exists", "is not an amount for a month"),
@@ -115,7 +88,7 @@ def test_a_route_may_pass_through_another_groups_site(tmp_path):
         ("West,East,20,10,,,yes", '"yes" under "Status"'),
         ("West,East,20,10,,,", "column G is blank"),
         (",East,20,10,,,exists", "has only one end"),
-        ("West,East,20,10,,1 234.567,exists", "is not an amount"),
+        ("West,East,20,10,,1.234.56,exists", "is not an amount"),
         ("West,East,20,10,,,exists,until March", '"until March"'),
     ],
 )

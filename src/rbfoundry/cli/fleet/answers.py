@@ -4,6 +4,7 @@ import json
 import sys
 import tempfile
 from collections.abc import Callable, Sequence
+from os.path import realpath
 from pathlib import Path
 
 import click
@@ -18,10 +19,9 @@ from rbfoundry.core.caveats import RELIES_ON_SIGNATURES
 from rbfoundry.core.errors import InputError
 from rbfoundry.explain.words import counted, tally
 from rbfoundry.fleet.answers.plan_report import Cell
-from rbfoundry.fleet.answers.report import LINKS
 from rbfoundry.fleet.answers.results import Result
 from rbfoundry.fleet.answers.solve import solve
-from rbfoundry.fleet.inventory.reader import Group
+from rbfoundry.fleet.inventory.reader import Group, Inventory
 from rbfoundry.fleet.rollout.writer import Change
 
 _ONLY_IN_THE_REPORT = (
@@ -61,11 +61,18 @@ def answer(
 
 
 def require_writable(
-    folder: Path, file: Path, names: Sequence[str] = ("answers.csv", "answers.xlsx", LINKS)
+    folder: Path,
+    file: Path,
+    inventory: Inventory | None,
+    names: Sequence[str] = ("answers.csv", "answers.xlsx", "plans"),
 ) -> None:
     """Refuse now what would otherwise fail, or do harm, after the whole search."""
-    if file.resolve() in ((folder / name).resolve() for name in names):
-        raise InputError(f"the report would overwrite {file}: choose another folder with --out")
+    outputs = [(folder / name).resolve() for name in names]
+    for given in (file, *(inventory.named_files(file.parent) if inventory else ())):
+        if any(map(Path(realpath(given)).is_relative_to, outputs)):
+            raise InputError(
+                f"the report would overwrite {given}: move it, or choose another folder with --out"
+            )
     try:
         folder.mkdir(parents=True, exist_ok=True)
         tempfile.TemporaryFile(dir=folder).close()

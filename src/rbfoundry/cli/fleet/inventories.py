@@ -143,9 +143,11 @@ def read(file: Path, mapping: Path, options: ReadOptions, may_ask: bool) -> Inve
 
 
 def _save_open_questions(inventory: Inventory, mapping: Path) -> bool:
+    text = "The column held these texts when it was asked about. Any other is asked about by itself."
+    seen = {key: texts for key, texts in inventory.remembered.items() if texts}
     try:
-        if inventory.questions:
-            save_questions(mapping, inventory.questions, {})
+        if kept := [*inventory.questions, *(Question(key, quoted(key[1]), text, {}) for key in seen)]:
+            save_questions(mapping, kept, seen)
     except InputError as error:
         click.echo(f"note: {printable(str(error))}", err=True)
         return False
@@ -201,7 +203,7 @@ def _prompt(question: Question) -> str:
 
 
 def write_table(inventory: Inventory, path: Path, inputs: tuple[Path, ...]) -> None:
-    if path.resolve() in map(Path.resolve, inputs):
+    if path.resolve() in map(Path.resolve, (*inputs, *inventory.named_files(inputs[0].parent))):
         raise InputError(f"--table would overwrite {path}: choose another file")
     apply_theorems(inventory.groups)
     try:

@@ -16,6 +16,7 @@ from rbfoundry.controller.traffic import ALARM_BYTES, idle_days_with_cuts, link_
 from rbfoundry.explain.claims import review_plan
 from rbfoundry.explain.pages import environment
 from rbfoundry.explain.plans import mean_price, plans_json, worst_delay
+from rbfoundry.fleet.answers.own_files import write_own
 from rbfoundry.fleet.answers.results import Result
 from rbfoundry.system.durable import write_file
 from rbfoundry.system.pools import Background
@@ -43,7 +44,7 @@ class PlanFiles:
     """Writes each group's plans into a report's folder. That takes 20 ms, so it can begin as answers come."""
 
     def __init__(self, folder: Path, background: Background) -> None:
-        self._folder, self._background = folder / "plans", background
+        self._folder, self._background = folder, background
         self._begun: dict[str, tuple[api.Request, Callable[[], Written]]] = {}
 
     def begin(self, result: Result) -> None:
@@ -52,7 +53,7 @@ class PlanFiles:
             self._begun[result.plans_id] = request, self._background.start(write)
 
     def finish(self, results: Sequence[Result]) -> dict[str, PlanSet]:
-        """The files of answers that have since been replaced are left for the caller to remove."""
+        """Removes the files of answers that have since been replaced."""
         for result in results:
             self.begin(result)
         written, sets = {name: wait() for name, (_, wait) in self._begun.items()}, dict[str, PlanSet]()
@@ -65,13 +66,21 @@ class PlanFiles:
                 )
             if name:
                 sets[name].groups.append(result.group.name)
+        for file in (file for name in written.keys() - sets.keys() for file in files_of(name)):
+            (self._folder / file).unlink(missing_ok=True)
         return sets
+
+
+def files_of(name: str) -> tuple[str, str]:
+    """Those of some plans and of their network, in a report's folder."""
+    return f"plans/{name}.json", f"plans/{name}.toml"
 
 
 def _write(folder: Path, name: str, request: api.Request) -> Written:
     problem = request.question.problem()
-    write_file(folder / f"{name}.json", pretty(plans_json(request)))
-    write_file(folder / f"{name}.toml", problem.network_text.encode())
+    plans_file, network_file = files_of(name)
+    write_file(folder / plans_file, pretty(plans_json(request)))
+    write_own(folder, network_file, problem.network_text.encode())
     links = link_bytes(problem, [OriginPlan(plan.ranks, plan.source) for plan in request.plans])
     review = review_plan(problem.adversary, request.relies_on != "")
     html = _template().render(

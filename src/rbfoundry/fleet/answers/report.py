@@ -2,7 +2,6 @@
 
 import csv
 import io
-import re
 import time
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
@@ -15,7 +14,8 @@ from xlsxwriter import Workbook
 from rbfoundry.api import MAX_BUDGET, Found, Plan, Question
 from rbfoundry.explain.pages import environment, stylesheet
 from rbfoundry.explain.textbook import Textbook, textbook
-from rbfoundry.fleet.answers.plan_report import Cell, PlanFiles, link_rows, network_cells
+from rbfoundry.fleet.answers.own_files import keep_only, write_own
+from rbfoundry.fleet.answers.plan_report import Cell, PlanFiles, files_of, link_rows, network_cells
 from rbfoundry.fleet.answers.results import Result
 from rbfoundry.fleet.inventory.claims import in_words
 from rbfoundry.fleet.inventory.reader import Inventory
@@ -27,7 +27,6 @@ LINKS = "plans/links.csv"
 
 _FORMULA_STARTS = ("=", "+", "-", "@")
 _WIDEST_COLUMN = 60
-_PROTOCOL_ID = re.compile("[0-9a-f]{12}(-[0-9a-f]{12})*")
 
 
 @dataclass
@@ -98,12 +97,10 @@ def write_report(
         cells["Relies on"] = "the origin's signature" if result.relies_on else None
     deployments = _deployments(results)
     for name, deployment in deployments.items():
-        write_file(folder / "protocols" / f"{name}.rbp", deployment.protocol.source.encode())
+        write_own(folder, f"protocols/{name}.rbp", deployment.protocol.source.encode())
     sets = (plans or PlanFiles(folder, Background(0))).finish(results)
     if sets:
-        write_file(folder / LINKS, as_csv(link_rows(sets)))
-    else:
-        (folder / LINKS).unlink(missing_ok=True)
+        write_own(folder, LINKS, as_csv(link_rows(sets)))
     write_file(folder / "answers.csv", as_csv(rows))
     write_file(folder / "answers.xlsx", as_xlsx(rows))
     html = (
@@ -125,9 +122,11 @@ def write_report(
         )
     )
     write_file(folder / "report.html", html.encode(errors="replace"))
-    for path in (*folder.glob("protocols/*.rbp"), *folder.glob("plans/*.json"), *folder.glob("plans/*.toml")):
-        if _PROTOCOL_ID.fullmatch(path.stem) and path.stem not in deployments and path.stem not in sets:
-            path.unlink()
+    own = {
+        *(f"protocols/{name}.rbp" for name in deployments),
+        *(one for name in sets for one in files_of(name)),
+    }
+    keep_only(folder, own | ({LINKS} if sets else set()))
     return rows
 
 

@@ -17,7 +17,7 @@ from rbfoundry.fleet.sheets.grid import Look, fold, quoted
 _IGNORE = "whatever it holds, now or in a later file, changes no group"
 _CHOICES = {"values": "ask about each such text by itself, now and in later files", "ignore": _IGNORE}
 _CODES = {
-    "harmless": "none does, and only text of an unusual shape is asked about",
+    "harmless": "none does, and each text that a later file adds is asked about",
     "values": "ask about each",
 }
 _GRADES = {  # by the last word of the title
@@ -128,7 +128,7 @@ def _unconfirmed_codes(table: Table, column: int, sort: str, reading: Reading) -
         is_ditto = not value and entry.group in cells  # as under a merged cell
         if entry.fate == "controller" and entry.group not in settled and not is_ditto:
             cells[entry.group].setdefault(fold(value), entry)
-    answer = (reading.interview.known("codes", title) or "").lower()
+    answer, is_asked = (reading.interview.known("codes", title) or "").lower(), False
     for group, rows in cells.items():
         if len(rows) > 1 and not set(map(site_key, rows)) <= reading.sites.get(group, set()):
             first, *_ = rows.values()
@@ -138,7 +138,27 @@ def _unconfirmed_codes(table: Table, column: int, sort: str, reading: Reading) -
                 "One of its texts may mark a row that is retired, or is no controller."
             )
             reading.ask(("codes", title), first.place(column), text, _CODES, [group])
-    return set(filter(None, table.columns[column])) if answer == "values" else set()
+            is_asked = True
+    if answer == "values":
+        return set(filter(None, table.columns[column]))
+    held_now = {entry.row.cell(column) for rows in cells.values() for entry in rows.values()} - {""}
+    return _new_codes(title, held_now, reading) if answer or is_asked else set()
+
+
+def _new_codes(title: str, held: set[str], reading: Reading) -> set[str]:
+    """An answer speaks only for the texts that the column held when it was asked about."""
+
+    def listed(text: str) -> str:
+        return fold(text.replace("|", "/"))
+
+    if seen := reading.interview.known("seen", title):
+        known = {listed(one.strip()) for one in seen.split("|")}
+        is_answered = bool(reading.interview.known("codes", title))
+        return {one for one in held if listed(one) not in known} if is_answered else set()
+    earlier = reading.interview.remembered.get(("seen", title), "").split(" | ")  # from another table
+    texts = {*earlier, *(one.replace("|", "/") for one in held)} - {""}
+    reading.interview.remembered["seen", title] = " | ".join(sorted(texts))
+    return set()
 
 
 def _without_sites(odd: list[str], table: Table, column: int, reading: Reading) -> list[str]:

@@ -23,6 +23,10 @@ _MOST_ALIKE = 4  # More names that are alike are a scheme.
 _SMALLEST = 4  # Fewer rows beside others of the same name are no group of their own.
 CONFIRMED, BETWEEN_NAMES = ("groups", "confirmed"), " | "
 """The answer that lists the groups which the engineer has seen and called in service."""
+_POOL = re.compile(
+    r"\b(scrap|junk|salvage|surplus|disposal|recycl|quarantin|unassigned|unallocated|warehouse|workshop)"
+    r"|\b((grave|bone) ?yard|stores?|store ?room|stock ?(room)?|spares?|pool)\b"
+)
 _ONE_GROUP = {"one": "all rows with this name are one group"}
 
 
@@ -214,13 +218,21 @@ def _could_be_one(one: list[Entry], other: list[Entry]) -> bool:
 
 
 def check_confirmed(groups: Groups, reading: Reading) -> None:
-    """No name tells a pool of retired units from a group, so one that was not confirmed is asked about."""
+    """Any name may be that of a pool of retired units, so a group that was not confirmed is asked about.
+
+    Until there is a list, that is done only where the name speaks of such a pool.
+    """
     if listed := reading.interview.known(*CONFIRMED):
         confirmed = set(map(fold, listed.split(BETWEEN_NAMES)))
         for key, entries in groups.items():
             if key not in confirmed and (live := [entry for entry in entries if entry.fate != OUT]):
                 text = f"The group {quoted(name := live[0].name)} is not among those that were confirmed."
                 reading.count_or_skip(("value", "group", name), live, None, text, name)
+        return
+    for entries in groups.values():
+        if _POOL.search(entries[0].group) and (live := [entry for entry in entries if entry.fate != OUT]):
+            text = f"The group {quoted(name := live[0].name)} may be a pool of units that are not in service."
+            reading.count_or_skip(("value", "group", name), live, None, text, name)
 
 
 def check_names(groups: Groups, reading: Reading) -> None:

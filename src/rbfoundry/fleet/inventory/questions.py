@@ -64,6 +64,8 @@ class Interview:
         self._answers = {_folded(key): answer.strip() for key, answer in answers.items() if answer.strip()}
         self.open: dict[Key, Question] = {}
         self.used: dict[Key, str] = {}
+        self.remembered: dict[Key, str] = {}
+        """What the file held when a question was first asked, for the mapping file to keep beside it."""
         self._renames = {
             fold(key[1]): (key, answer.strip())
             for key, answer in answers.items()

@@ -49,7 +49,7 @@ from rbfoundry.fleet.inventory.shapes import DOCUMENT, is_footer, is_label, is_n
 from rbfoundry.fleet.inventory.statuses import read_statuses
 from rbfoundry.fleet.inventory.titles import ROLES
 from rbfoundry.fleet.sheets.grid import Sheet, fold, quoted
-from rbfoundry.fleet.sheets.opening import read_sheets
+from rbfoundry.fleet.sheets.opening import Contents, read_sheets
 from rbfoundry.language.plan_bounds import floors
 from rbfoundry.language.tariff import Limits
 from rbfoundry.language.theorems import impossible_together
@@ -144,9 +144,18 @@ class Inventory:
     is_confirmed: bool = False  # Someone has said which groups are in service.
     entries: Mapping[str, list[Entry]] = field(default_factory=dict)  # each group's rows, by its folded name
     drawn: Mapping[str, Drawn] = field(default_factory=dict)  # the same for its links
+    remembered: Mapping[Key, str] = field(default_factory=dict)  # what the mapping file should gain
+    link_rows: Mapping[str, list[Entry]] = field(default_factory=dict)  # even where they cannot be read
 
     def touched_by(self, question: Question) -> list[str]:
         return [one.name for one in self.groups if question.touches_all or fold(one.name) in question.groups]
+
+    def named_files(self, folder: Path) -> list[Path]:
+        """The network files and files of links that its rows name, if it is in `folder`."""
+        named = {entry["network"] for rows in self.entries.values() for entry in rows} - {""}
+        return [
+            folder / cells.network_file(one) for one in sorted(named) if cells.reads(cells.network_file, one)
+        ]
 
     def awaiting_confirmation(self, new: list[Group]) -> "Inventory":
         """The same, with these groups provisional. Any of them could be a pool of retired units."""
@@ -181,16 +190,18 @@ def _without_collection() -> Iterator[None]:
 
 @_without_collection()
 @keeping_networks()
-def read_inventory(path: Path, options: ReadOptions | None = None, *, alone: bool = False) -> Inventory:
+def read_inventory(
+    path: Path, options: ReadOptions | None = None, *, alone: bool = False, contents: Contents | None = None
+) -> Inventory:
     """Raises InputError only if the file as a whole cannot be used. If read `alone`, it opens no other."""
-    options = options or ReadOptions()
+    options, contents = options or ReadOptions(), {} if contents is None else contents
     if unknown := set(options.columns) - set(ROLES):
         raise InputError(f'--column: "{min(unknown)}" is not one of {", ".join(ROLES)}')
     interview = Interview(options.answers)
     headers = Headers(options.columns, interview)
-    sheets = read_sheets(path, headers.score)
+    sheets = read_sheets(path, headers.score, contents)
     reading = Reading(options, interview, Claims(sheets))
-    links = Links(reading)
+    links = Links(reading, contents)
     others = links.take(sheets)
     headers.has_links = bool(links.tables)
     tables = _read_tables(path, others, headers, reading)
@@ -239,6 +250,8 @@ def read_inventory(path: Path, options: ReadOptions | None = None, *, alone: boo
         is_confirmed,
         entries,
         links.drawn,
+        interview.remembered,
+        links.rows,
     )
 
 

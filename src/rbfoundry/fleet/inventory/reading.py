@@ -53,6 +53,7 @@ class Table:
     breaks: list[int] = field(default_factory=list)  # the rows of the headings and totals between its parts
     repeats: list[int] = field(default_factory=list)  # the rows in which its header stands again
     site_column: int | None = None  # the one that puts its controllers at the ends of links
+    decimal_signs: dict[int, str | None] = field(default_factory=dict)  # as each column's cells show them
     _filled: dict[int, list["Entry"]] = field(default_factory=dict)
 
     def title(self, column: int) -> str:

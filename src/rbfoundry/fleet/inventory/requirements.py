@@ -89,7 +89,8 @@ class Values:
     def _read(self, cell: str, entry: Entry, column: int, role: str, read: Callable[[str], T]) -> T:
         title = entry.table.title(column)
         try:
-            if entry.table.sheet.separator == ";" and re.fullmatch(r"\d{2,3},000", cell):
+            is_whole = role != "rent" and (role != "delay" or "from" not in entry.table.roles)
+            if is_whole and entry.table.sheet.separator == ";" and re.fullmatch(r"\d{2,3},000", cell):
                 raise Unreadable("could have a decimal comma or a thousands comma")
             if role == "kind" and self._reading.interview.known("value", title, cell):
                 raise Unreadable("has an answer")  # It may be older than a reading of these words.

@@ -6,6 +6,7 @@ import re
 from codecs import BOM_UTF16_BE, BOM_UTF16_LE, BOM_UTF32_LE
 from collections.abc import Callable
 from itertools import islice
+from os.path import realpath
 from pathlib import Path
 
 from rbfoundry.core.errors import InputError
@@ -20,11 +21,16 @@ _ZIP_MAGIC = b"PK\x03\x04"
 _OLD_EXCEL_MAGIC = b"\xd0\xcf\x11\xe0"
 
 
-def read_sheets(path: Path, score: Callable[[Sheet], int]) -> list[Sheet]:
+Contents = dict[Path, bytes]
+"""Files' bytes, by their resolved paths. A file in it is not opened, and one that is opened joins it."""
+
+
+def read_sheets(path: Path, score: Callable[[Sheet], int], contents: Contents) -> list[Sheet]:
     """A CSV file is split by the separator whose first rows get the best `score`."""
     try:
-        with path.open("rb") as file:
-            data = file.read(MAX_FILE_BYTES + 1)
+        if (data := contents.get(resolved := Path(realpath(path)))) is None:
+            with path.open("rb") as file:
+                data = contents[resolved] = file.read(MAX_FILE_BYTES + 1)
     except OSError as error:
         raise InputError(f"cannot read {path}: {error.strerror}") from error
     if len(data) > MAX_FILE_BYTES:

@@ -51,6 +51,7 @@ _CELLS = re.compile(rb"<(\w+:)?sheetData>.*</(\w+:)?sheetData>", re.DOTALL)
 _VALUE = rb"<v>[^<]*</v>|<is><t>[^<]*</t></is>"
 _BARE_CELL = rb'<c r="\w+"(?: s="(?!(?:%b)")\d+")?(?: t="\w+")?><v>[^<]+</v></c>(?=<c r=|</row>)'
 _FILLED_CELL = re.compile(rb' r="([A-Z]{1,3})(\d{1,9})"[^>/]*>(?!\s*</)')
+_UNCALCULATED_SHEET = re.compile(rb"""sheetCalcPr\s+fullCalcOnLoad=["'](1|true)""")
 _PRINT_CODE = re.compile(r'(Page )?&P( of &N)?|&"[^"]*"|&K\w{6}|&\d+|&[A-Z]')
 
 
@@ -68,10 +69,9 @@ def read_workbook(path: Path, data: bytes) -> list[Sheet]:
         raise InputError(f"{path} cannot be read as an .xlsx workbook: {error}") from error
 
 
-def sheet_parts(archive: ZipFile) -> dict[str, str]:
-    """Each worksheet's name in the archive, by its own name."""
-    book = _Workbook(archive)
-    return {one.attrib["name"]: book.names[path] for one, path in book.worksheets()}
+def parts_of(archive: ZipFile) -> tuple[str, dict[str, tuple[str, list[str]]]]:
+    """The names in the archive of the main part, and by each worksheet's own name, of it and its tables."""
+    return _Workbook(archive).parts()
 
 
 class _Workbook:
@@ -101,10 +101,18 @@ class _Workbook:
             if path := paths.get(next((value for key, value in one.items() if key.endswith("}id")), "")):
                 yield one, path
 
+    def parts(self) -> tuple[str, dict[str, tuple[str, list[str]]]]:
+        return self.names[self._main], {
+            one.attrib["name"]: (self.names[path], [self.names[its] for its in self._related(path, "table")])
+            for one, path in self.worksheets()
+        }
+
     def sheets(self) -> list[Sheet]:
         """Notes on the workbook as a whole are those of a last sheet, which has no name."""
         values = CalamineWorkbook.from_filelike(self._without_styles())
         sheets = []
+        # A program that edits cells, but keeps the formulas' results, asks for a calculation on that sheet.
+        self._is_stale |= any(_UNCALCULATED_SHEET.search(self._read(path)) for _, path in self.worksheets())
         for one, path in self.worksheets():
             sheet = Sheet(one.attrib["name"], is_hidden=one.get("state", "visible") != "visible")
             around = fromstring(_CELLS.sub(b"", self._read(path)))
@@ -176,7 +184,7 @@ class _Workbook:
             elif tag == "f":
                 formulas.append((range(number, number + 1), range(column, column + 1)))
                 if attributes.get("t") in ("array", "dataTable") and "ref" in attributes:
-                    formulas.append(_area(attributes["ref"]))
+                    formulas.append(area(attributes["ref"]))
 
         def end(tag: str) -> None:
             tag, runs = tag.rpartition(":")[2], None
@@ -382,7 +390,7 @@ def _hidden_columns(around: Element) -> set[int]:
     return {column for column, width in widths.items() if width < _NARROWEST_COLUMN}
 
 
-def _area(reference: str) -> tuple[range, range]:
+def area(reference: str) -> tuple[range, range]:
     """The row numbers and the columns of "E2:F4"."""
     corners = re.findall(r"([A-Z]+)\$?(\d*)", reference.upper())
     (left, top), (right, bottom) = corners[0], corners[-1]

@@ -231,7 +231,7 @@ def _carry_out(given: _Given, inventory: Inventory, orders: dict[str, Orders], a
     file, rollout, groups = given.file, given.rollout, inventory.groups
     said = inventories.reading_to_json(inventory, given.mapping_file)
     folder = given.out or Path(f"{file.stem}-report")
-    fleet_answers.require_writable(folder, file)
+    fleet_answers.require_writable(folder, file, inventory)
     with ExitStack() as stack:
         signer = stack.enter_context(epochs.opened(rollout, given.key_file)) if rollout else None
         networks = sum(bool(group.network) for group in groups)

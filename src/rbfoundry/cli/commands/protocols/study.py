@@ -104,7 +104,7 @@ def command(
             inventories.print_reading(inventory, mapping)
     variants, folder = _variants(designs, accepted), out or Path(f"{file.stem}-study")
     if not accepted:
-        require_writable(folder, file, report.FILES)
+        require_writable(folder, file, inventory, report.FILES)
     with connected(cluster, data, workers) as client:
         rows = run(
             client,
@@ -124,6 +124,7 @@ def command(
         print_json({"rows": rows, "notes": notes, "report": None if accepted else str(folder / "study.html")})
     elif accepted:
         _print_table(rows)
+        _print_remarks(rows)
         click.echo("\n".join(map(printable, notes)))
         click.echo(f"\nNext: {inventories.command_line('fleet')}")
     else:
@@ -198,6 +199,12 @@ def _print_table(rows: Sequence[Row]) -> None:
     click.echo()
 
 
+def _print_remarks(rows: Sequence[Row]) -> None:
+    for row in (row for row in rows if row.note or row.warnings):
+        remarks = [f"{row.note}."] * bool(row.note) + list(row.warnings)
+        paragraph(f'{row.group}, "{row.variant}": {" ".join(remarks)}', "- ")
+
+
 def _print_study(rows: Sequence[Row], notes: Sequence[str], folder: Path, can_accept: bool) -> None:
     click.secho(report.summary(rows), bold=True)
     click.echo(
@@ -212,6 +219,7 @@ def _print_study(rows: Sequence[Row], notes: Sequence[str], folder: Path, can_ac
         paragraph(f"{first.group} is {first.verdict} as it is: {report.note_on(first)}.{lack}", "- ")
     for row in [row for its in groups for row in its[1:] if row.verdict == "refused"][:_MOST_PRINTED]:
         paragraph(f'{row.group}, "{row.variant}": {row.note}.', "- ")
+    _print_remarks([row for row in rows if row.suggested][:_MOST_PRINTED])
     for note in notes[:_MOST_PRINTED]:
         paragraph(note, "note: ")
     if advised and can_accept:

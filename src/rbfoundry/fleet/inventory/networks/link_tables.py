@@ -2,11 +2,12 @@
 
 import math
 import re
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from decimal import Decimal
 from functools import partial
-from typing import Any
+from itertools import pairwise
+from typing import Any, TypeVar
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.network_file import MAX_CIRCUITS, MAX_FIGURE
@@ -15,6 +16,7 @@ from rbfoundry.fleet.inventory.cells import Unreadable, Unsettled
 from rbfoundry.fleet.inventory.columns import check_read, check_unread
 from rbfoundry.fleet.inventory.headers import HEADER_SEARCH_ROWS, joined
 from rbfoundry.fleet.inventory.looks import check_looks
+from rbfoundry.fleet.inventory.networks.decimals import DOUBTFUL, OTHER_SIGN, decimal_sign
 from rbfoundry.fleet.inventory.networks.files import site_key
 from rbfoundry.fleet.inventory.outside import Outside
 from rbfoundry.fleet.inventory.questions import Interview, Key
@@ -25,13 +27,15 @@ from rbfoundry.fleet.inventory.shapes import IN_SERVICE, NO_NAME, NOT_IN_SERVICE
 from rbfoundry.fleet.inventory.titles import LINK_TITLES, sort_of, title_words
 from rbfoundry.fleet.sheets.grid import Row, Sheet, fold, quoted
 
-_END = "(end|site|substation|station)"
+T = TypeVar("T")
+
+_END = "(end|side|site|substation|station)"
 _CURRENCY = "[$€£]|eur|gbp|usd"
 _EXISTS = r"(is )?(exists?|existing|built|installed|in service|active)( \?)?"
 _UNITS = {"delay": ("ms", "ms|msec|milliseconds"), "rent": ("monthly", "monthly|month|mo|pcm")}
 _TITLES = {
     "from": rf"(from|source)( {_END})?|{_END} ?[a1]|a {_END}",
-    "to": rf"(to|destination)( {_END})?|{_END} ?[bz2]|[bz] {_END}",
+    "to": rf"(to|destination|target)( {_END})?|{_END} ?[bz2]|[bz] {_END}",
     "price": rf"((message|msg) (price|cost)|price|cost per (message|msg))( ({_CURRENCY}|per (message|msg)))*",
     "delay": rf"(one way )?(delay|latency)( (in )?({_UNITS['delay'][1]}))*",
     "rent": rf"(monthly (rent(al)?|cost|price|fee)|rent(al)?)( ({_CURRENCY}|per month|per mo|monthly|pcm))*",
@@ -39,7 +43,8 @@ _TITLES = {
     "circuits": "(number of |no of )?circuits",
     "status": rf"(link )?(status|state)|{_EXISTS}|(exists or )?(could|can) be bought( \?)?",
 }
-_AMOUNT = re.compile(r"(\d{1,12}|[1-9]\d{0,2}([,.' \u2019])\d{3}(?:\2\d{3}){0,2})(?:[.,](\d\d?|\d{4,20}))?")
+_AMOUNT = re.compile(r"(\d{1,12}|[1-9]\d{0,2}([,.' \u2019])\d{3}(?:\2\d{3}){0,2})(?:(?!\2)[.,](\d{1,20}))?")
+_SIGNS = {"point": "a point marks a fraction, as in 1,200.5", "comma": "a comma does, as in 1.200,5"}
 _PLAIN_SORTS = ("numbering", "id", "owner", "person", "grade")
 _STATES = {
     "link": rf"{IN_SERVICE.pattern}|exists?|existing|built|owned|leased|rented",
@@ -65,6 +70,15 @@ class Link:
     def way(self) -> tuple[str, ...]:
         """Its sites in order, from the end that comes first by name."""
         return min(sites := (self.ends[0], *self.via, self.ends[1]), sites[::-1])
+
+    @property
+    def pair(self) -> frozenset[str]:
+        return frozenset(self.ends)
+
+    @property
+    def hops(self) -> list[frozenset[str]]:
+        """The pairs of sites whose spans carry it, if it is a route."""
+        return list(map(frozenset, pairwise(self.way))) if self.via else []
 
     @property
     def entry(self) -> dict[str, Any]:
@@ -94,7 +108,11 @@ class AboutLinks(Interview):
         if key[0] == "column" and "values" in choices:
             choices = {one: choices[one] for one in ("values", "ignore")}
             choices |= dict.fromkeys(("group", *_TITLES), "the column gives that")
-        is_own = key[0] in ("link", "names")  # Only these know their groups. Elsewhere a row has none yet.
+        is_own = key[0] in (
+            "link",
+            "names",
+            "differ",
+        )  # Only these know their groups. Elsewhere a row has none yet.
         return self._whole.ask(("links", *key), place, text, choices, groups if is_own else self.touching)
 
 
@@ -214,10 +232,14 @@ def read_link(entry: Entry, reading: Reading) -> Link:
     def is_given(role: str) -> bool:
         return any(map(entry.row.cell, entry.table.roles.get(role, ())))
 
+    def figure(role: str, read: Callable[[str, str], T]) -> T | None:
+        sign = _decimal_sign(entry, role, reading)
+        return values.agreed(role, lambda cell: read(cell, sign))
+
     price = values.agreed("price", _price) if exists or is_given("price") else None
-    delay = values.agreed("delay", read_delay) if exists or is_given("delay") else None
+    delay = figure("delay", read_delay) if exists or is_given("delay") else None
     circuits = values.agreed("circuits", _circuits) if is_given("circuits") else None
-    rent = values.agreed("rent", read_rent) if is_given("rent") else None
+    rent = figure("rent", read_rent) if is_given("rent") else None
     via = read_via(entry, reading)
     if exists and not (price and delay):
         raise Unsettled(
@@ -226,6 +248,23 @@ def read_link(entry: Entry, reading: Reading) -> Link:
     for role in ("delay", "rent"):
         _require_unit(entry, role, reading)
     return Link((entry["from"], entry["to"]), via, price, delay, circuits or 1, rent, exists)
+
+
+def _decimal_sign(entry: Entry, role: str, reading: Reading) -> str:
+    """The sign that marks a fraction, where that decides what the row's figure is. Raises Asked."""
+    for column in entry.table.roles.get(role, ()):
+        title, cell, signs = entry.table.title(column), entry.row.cell(column), entry.table.decimal_signs
+        if not DOUBTFUL.search(cell) or reading.interview.known("value", title, cell):
+            continue
+        if column not in signs:
+            signs[column] = decimal_sign(entry.table.columns[column], role == "delay")
+        if sign := signs[column]:
+            return sign
+        text = f"{quoted(cell)} under {quoted(title)} may have a fraction or thousands."
+        if not (answer := reading.ask(("decimals", title), entry.place(column), text, _SIGNS)):
+            raise Asked
+        return "." if answer == "point" else ","
+    return ""
 
 
 def _require_unit(entry: Entry, role: str, reading: Reading) -> None:
@@ -280,20 +319,30 @@ def _circuits(cell: str) -> int:
     return _whole(fold(cell).removeprefix("'"), MAX_CIRCUITS)
 
 
-def read_delay(cell: str) -> int:
-    """A fraction is rounded up, which promises no more than the link gives."""
-    text = re.sub(rf"^'| ?({_UNITS['delay'][1]})$", "", fold(cell))
+def _plain(text: str, sign: str) -> str:
+    """A figure such as 416.625 in a form that leaves no doubt, given the `sign` that marks a fraction."""
+    if not DOUBTFUL.fullmatch(text):
+        return text
+    if not sign:
+        raise Unreadable("may have a fraction or thousands")
+    return text.replace(OTHER_SIGN[sign], "") + "0" * (sign in text)
+
+
+def read_delay(cell: str, sign: str) -> int:
+    """It is rounded up to at least 1 ms, which promises no more than the link gives."""
+    text = _plain(re.sub(rf"^'|^< ?| ?({_UNITS['delay'][1]})$", "", fold(cell)), sign)
     cells.require_result(text)
-    if not re.fullmatch(r"\d{1,5}([.,](\d\d?|\d{4,20}))?|0[.,]\d{3}", text):
+    if not re.fullmatch(r"\d{1,5}([.,]\d{1,20})?(e-\d\d?)?", text):
         raise Unreadable("is not plain digits for a number of milliseconds")
-    return _whole(str(math.ceil(Decimal(text.replace(",", ".")))), MAX_FIGURE)
+    return _whole(str(max(1, math.ceil(Decimal(text.replace(",", "."))))), MAX_FIGURE)
 
 
-def read_rent(cell: str) -> Decimal:
-    text = _bare(cell, " ?(/|per) ?(month|mo)| pcm")
+def read_rent(cell: str, sign: str) -> Decimal:
+    text = _plain(_bare(cell, " ?(/|per) ?(month|mo)| pcm"), sign)
     if not (amount := _AMOUNT.fullmatch(text)):
         raise Unreadable("is not an amount for a month, such as 1200 or 1,200.50")
-    return Decimal(re.sub(r"\D", "", amount[1])) + Decimal(f"0.{amount[3]}" if amount[3] else 0)
+    fraction = (amount[3] or "").rstrip("0") if len(amount[3] or "") > 2 else amount[3]
+    return Decimal(re.sub(r"\D", "", amount[1])) + Decimal(f"0.{fraction}" if fraction else 0)
 
 
 def _via(cell: str) -> tuple[str, ...]:

@@ -21,6 +21,7 @@ from rbfoundry.fleet.inventory.cells import Unsettled
 from rbfoundry.fleet.inventory.columns import check_read
 from rbfoundry.fleet.inventory.members import names_in
 from rbfoundry.fleet.inventory.networks import link_tables
+from rbfoundry.fleet.inventory.networks.circuits import Listed, conflicts, merged
 from rbfoundry.fleet.inventory.networks.files import site_key
 from rbfoundry.fleet.inventory.networks.link_tables import (
     AboutLinks,
@@ -30,12 +31,13 @@ from rbfoundry.fleet.inventory.networks.link_tables import (
     read_state,
     read_via,
 )
+from rbfoundry.fleet.inventory.questions import Key
 from rbfoundry.fleet.inventory.reading import OUT, Doubt, Entry, Reading, ReadOptions, Table
 from rbfoundry.fleet.inventory.requirements import Asked, Values
 from rbfoundry.fleet.inventory.shapes import NO_NAME, PLACEHOLDER
 from rbfoundry.fleet.inventory.titles import LINK_TITLES, sort_of, title_words
 from rbfoundry.fleet.sheets.grid import Sheet, fold, quoted
-from rbfoundry.fleet.sheets.opening import read_sheets
+from rbfoundry.fleet.sheets.opening import Contents, read_sheets
 
 _PLAIN_SHEET = re.compile(r"((wan|network|comms?) )?(links|circuits|connections)( list)?|network|sheet\d+")
 _SHEET = {"read": "its links are read", "ignore": "whatever the sheet holds, now or later, changes no group"}
@@ -50,13 +52,14 @@ class Drawn(NamedTuple):
 
     source: str
     text: str
-    links: Mapping[Link, Entry]
+    links: Listed
 
 
 class Links:
     """The tables of links that an inventory has or names. Call `assign`, then `draw`, then `finish`."""
 
-    def __init__(self, reading: Reading) -> None:
+    def __init__(self, reading: Reading, contents: Contents) -> None:
+        self._contents = contents
         self._whole, self._asking = reading, AboutLinks(reading.interview)
         self._reading = Reading(ReadOptions(answers=reading.options.answers), self._asking, reading.claims)
         self._tables: dict[str, list[Table]] = defaultdict(list)  # by source
@@ -104,7 +107,7 @@ class Links:
                 self._at[source, end].append(entry)
 
     def _open(self, path: Path, source: str) -> None:
-        sheets = read_sheets(path, lambda one: bool(find_table(one, self._asking)))
+        sheets = read_sheets(path, lambda one: bool(find_table(one, self._asking)), self._contents)
         found = find_table(sheets[0], self._asking) if sheets and sheets[0].separator else None
         if not found:
             raise InputError(f"{path}: expected a CSV file with columns such as {LINK_TITLES}")
@@ -179,7 +182,7 @@ class Links:
         for site, entry in {site: entry for entry, site in reversed(homes.items())}.items():
             if len(written) > 1 and site_key(site) not in linked:
                 raise Unsettled(f"{entry.place()}: no link in {name} joins {quoted(site)} to the group")
-        self.drawn[first.group] = _drawn(name, homes, links)
+        self.drawn[first.group] = _drawn(name, homes, links, self._reading)
         return self.drawn[first.group]
 
     def _homes(self, source: str, listed: list[Entry]) -> dict[Entry, str]:
@@ -211,18 +214,19 @@ class Links:
 
     def _read(self, source: str, group: str, rows: list[Entry]) -> dict[Entry, Link]:
         """Adds to `rows` the spans that their routes take outside the group."""
-        links, waits = {}, False
+        links, problems = {}, list[Asked | Unsettled]()
         for entry in rows:
             try:
+                via = () if link_tables.is_retired(entry) else read_via(entry, self._reading)
+                for hop in pairwise(map(site_key, (entry["from"], *via, entry["to"]))) if via else ():
+                    found = self._rows_within(source, group, frozenset(hop))
+                    rows += [one for one in found if one not in rows and _ends(one) == set(hop)]
                 if read_state(entry, self._reading) != OUT:
                     links[entry] = read_link(entry, self._reading)
-                    for hop in pairwise(_way(links[entry])) if links[entry].via else ():
-                        found = self._rows_within(source, group, frozenset(hop))
-                        rows += [one for one in found if one not in rows and _ends(one) == set(hop)]
-            except Asked:  # The other rows' questions are asked in the same run.
-                waits = True
-        if waits:
-            raise Asked
+            except (Asked, Unsettled) as problem:  # The other rows are the group's all the same.
+                problems.append(problem)
+        if problems:
+            raise min(problems, key=lambda one: isinstance(one, Asked))
         for old in (one for one in rows if one.fate == OUT):
             for entry in (one for one, link in links.items() if link.exists and _ends(one) == _ends(old)):
                 way = tuple(map(site_key, (old["from"], *read_via(old, self._reading), old["to"])))
@@ -254,6 +258,9 @@ class Links:
         self._reading.confirm(
             ("names", "unused"), summary, "a link between two groups serves neither", doubts
         )
+        summary = "Some groups' rows give the link between the same two sites other figures"
+        differing = conflicts({group: one.links for group, one in self.drawn.items()})
+        self._reading.confirm(("names", "differ"), summary, "each group's rows are its own links", differing)
         return [
             f"sites come from the column {quoted(title)}, and delays are rounded up. Within a site, a "
             "message has price 1 and takes 1 ms, unless a link joins the site to itself"
@@ -265,7 +272,7 @@ class Links:
         known = [self._groups_at.get((source, site_key(end)), {}) for end in ends]
         groups, named = list(known[0] | known[1]), entry["group"]
         said = f"The link from {quoted(ends[0])} to {quoted(ends[1])}"
-        key = ("link", f"{ends[0]} to {ends[1]}" + f" in {named}" * bool(named))
+        key = unused_key(entry)
         if all(known) and known[0].keys().isdisjoint(known[1]):
             one, other = (quoted(min(its.values())) for its in known)
             text = f"{said} joins the groups {one} and {other}, so neither uses it."
@@ -276,6 +283,11 @@ class Links:
             text += "that these links serve, and is on no route."
         self._reading.ask(key, entry.place(), text, _UNUSED, groups or None)
         return []
+
+
+def unused_key(entry: Entry) -> Key:
+    """That of the question about a link which no group uses."""
+    return "link", f"{entry['from']} to {entry['to']}" + f" in {entry['group']}" * bool(entry["group"])
 
 
 def is_a_table(file: str) -> bool:
@@ -312,7 +324,7 @@ def site_name(written: str) -> str:
     return _as_name(written.replace(" ", "-"))
 
 
-def _drawn(source: str, homes: Mapping[Entry, str], read: Mapping[Entry, Link]) -> Drawn:
+def _drawn(source: str, homes: Mapping[Entry, str], read: Mapping[Entry, Link], reading: Reading) -> Drawn:
     """The links are sorted, so that the order and direction of their rows make no difference."""
     nodes = {one: list(map(_as_name, names_in(one["controller"], len(homes) == 1))) for one in homes}
     taken, names = {node for some in nodes.values() for node in some}, dict[str, str]()
@@ -324,30 +336,34 @@ def _drawn(source: str, homes: Mapping[Entry, str], read: Mapping[Entry, Link]) 
     sites = defaultdict[str, list[str]](list)
     for entry, site in homes.items():
         sites[names[site_key(site)]] += nodes[entry]
-    rows: dict[Link, Entry] = {}
+    named = []
     for entry, link in sorted(read.items(), key=lambda pair: min(_way(pair[1]), _way(pair[1])[::-1])):
         one, *via, other = (names[site] for site in min(_way(link), _way(link)[::-1]))
-        if rows.setdefault(link := replace(link, ends=(one, other), via=tuple(via)), entry) is not entry:
-            entry.fate = "repeat" if link.exists else entry.fate
-    used = _in_use(sites, [link for link in rows if link.exists])
+        named.append((entry, replace(link, ends=(one, other), via=tuple(via))))
+    rows = merged(named, reading)
+    used = in_use(sites, list(rows))
     try:
         require_unambiguous(text := network_text(sites, [link.entry for link in used]))
     except InputError as error:
-        places = [rows[link].place() for link in used]
+        places = [rows[link][0].place() for link in used]
         said = re.sub(r"(?:links, )?entry (\d+)", lambda entry: places[int(entry[1]) - 1], str(error))
         raise Unsettled(said.replace("[sites]", next(iter(homes)).place())) from None
     for link, other_link in pairwise(used):
         if link.ends == other_link.ends:
-            raise Unsettled(f"{rows[link].place()} and {rows[other_link].place()} give one link two rents")
+            both = " and ".join(rows[one][0].place() for one in (link, other_link))
+            raise Unsettled(f"{both} give one link two rents")
     return Drawn(source, text, rows)
 
 
-def _in_use(sites: Mapping[str, Sequence[str]], links: Sequence[Link]) -> list[Link]:
-    """Those that join two of the group's controllers, and the spans that they take."""
-    own = [one for one in links if sum(len(sites.get(end, ())) for end in set(one.ends)) > 1]
-    own = [one for one in own if all(end in sites for end in one.ends)]
-    hops = {frozenset(hop) for one in own for hop in pairwise(one.way)}
-    return [one for one in links if one in own or frozenset(one.ends) in hops]
+def is_own(sites: Mapping[str, Sequence[str]], link: Link) -> bool:
+    """Whether it joins two of the group's controllers."""
+    return link.pair <= sites.keys() and sum(len(sites[end]) for end in link.pair) > 1
+
+
+def in_use(sites: Mapping[str, Sequence[str]], links: Sequence[Link]) -> list[Link]:
+    """Of those that exist, the group's own and the spans that they take."""
+    hops = {hop for one in links if one.exists and is_own(sites, one) for hop in one.hops}
+    return [one for one in links if one.exists and (is_own(sites, one) or one.pair in hops)]
 
 
 def network_text(

@@ -1,0 +1,69 @@
+"""Lets a workbook's tables, filters, rules and names take in a sheet's new rows and columns."""
+
+import re
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from rbfoundry.core.errors import InputError
+from rbfoundry.fleet.sheets.grid import letter
+from rbfoundry.fleet.sheets.workbook import area
+from rbfoundry.study.writing.cells import SheetEdit
+
+_RANGE = re.compile(r"(?:('(?:[^']|'')+'|[\w.]+)!)?(\$?[A-Z]{1,3}\$?\d+:\$?)([A-Z]{1,3})(\$?)(\d+)")
+
+
+class _Range(NamedTuple):
+    rows: range
+    columns: range
+    found: re.Match[str]
+
+    def up_to(self, row: int, column: int) -> str:
+        start = self.found[0][: self.found.start(3) - self.found.start()]
+        return f"{start}{letter(column)}{self.found[4]}{row}"
+
+
+def _ranges(text: str, edit: SheetEdit, is_own: bool) -> Iterator[_Range]:
+    """Those on the edited sheet. If the text `is_own`, a range without a sheet's name is among them."""
+    for found in _RANGE.finditer(text):
+        name = found[1] and re.sub("^'|'$", "", found[1]).replace("''", "'")
+        if name.casefold() == edit.sheet.name.casefold() if name else is_own:
+            rows, columns = area("".join(found.groups()[1:]))
+            if rows and columns:
+                yield _Range(rows, columns, found)
+
+
+def grown(text: str, edit: SheetEdit, *, widens: bool, is_own: bool = True) -> str:
+    """Each range that ends just above the new rows takes them in, and if it `widens`, new columns too."""
+    for one in reversed(list(_ranges(text, edit, is_own))):
+        row, column = one.rows[-1], one.columns[-1]
+        while len(one.rows) > 1 and edit.models.get(row + 1) in one.rows:
+            row += 1
+        while widens and edit.headers.get(column + 1) in one.rows:
+            column += 1
+        text = text[: one.found.start()] + one.up_to(row, column) + text[one.found.end() :]
+    return text
+
+
+def grown_for_sorting(reference: str, edit: SheetEdit, what: str, has_total: bool = False) -> str:
+    """A sort moves only the cells of a table or a filter, so it must take in all that belongs to its rows."""
+    rows, columns = area(wider := grown(reference, edit, widens=True))
+    for number, model in edit.models.items():
+        if model in rows and (number not in rows or has_total):
+            raise InputError(f"{edit.sheet.place(number)} would stand outside the sheet's {what}")
+    for column, header in edit.headers.items():
+        if header in rows and column not in columns:
+            raise InputError(f"{edit.sheet.place(header, column)} would stand outside the sheet's {what}")
+    return wider
+
+
+def require_covered(formula: str, edit: SheetEdit, place: str, is_own: bool) -> None:
+    """A formula over all of a table's rows would give a wrong figure without the new ones."""
+    for one in _ranges(formula, edit, is_own):
+        for number, table in edit.tables.items():
+            if (
+                table[0] in one.rows
+                and table[-1] in one.rows
+                and len(one.rows) > 1
+                and number not in one.rows
+            ):
+                raise InputError(f"the formula of {place} would leave out the new row {number}")

@@ -1,0 +1,106 @@
+"""Several rows for one pair of sites, and figures whose sign may mark a fraction or thousands."""
+
+from decimal import Decimal
+
+import pytest
+
+from tests.fleet.inventories import keys, lines
+from tests.fleet.links import HEADER, SPANS, book, files
+
+PAIR = {"Moor": ["West", "West", "Hub", "Hub"]}
+CHAIN = "West;Hub", "Hub;East", "West;East"
+
+
+def figures(inventory):
+    (link,) = inventory.groups[0].links
+    return link.price, link.delay, link.circuits, link.rent
+
+
+def test_circuits_with_their_own_ids_add_up_and_have_the_worse_figures(tmp_path):
+    rows = f"{SPANS[0]},C1", "West,Hub,8,9,-,300,exists,C2", f"{SPANS[0]},C1"
+    found = book(tmp_path, *rows, header=f"{HEADER},Circuit ID", sites=PAIR, kind="a cut fibre")
+    assert figures(found) == (10, 9, 2, 700) and not (found.questions or found.groups[0].impossible)
+
+
+@pytest.mark.parametrize(
+    ("title", "second"), [("Link ID", SPANS[0]), ("Circuit ID", SPANS[0].replace("West,Hub", "Hub,West"))]
+)
+def test_rows_that_may_be_one_link_or_two_are_asked_about(tmp_path, title, second):
+    def found(**more):
+        return book(
+            tmp_path, f"{SPANS[0]},C1", f"{second},C2", header=f"{HEADER},{title}", sites=PAIR, **more
+        )
+
+    key = "links", "parallel", "Hub to West"
+    assert keys(found()) == [key] and not found().groups[0].network
+    assert figures(found(answers={key: "several"})) == (10, 5, 2, 800)
+    assert figures(found(answers={key: "one"})) == (10, 5, 1, 400)
+
+
+def column(folder, title, cells, **more):
+    rows = (
+        f"{ends};10;{cell}" + ";5" * (title != "Delay (ms)") for ends, cell in zip(CHAIN, cells, strict=True)
+    )
+    header = f"From;To;Price;{title}" + ";Delay (ms)" * (title != "Delay (ms)")
+    return files(folder, lines(header, *rows), **more)
+
+
+def read_as(inventory, figure):
+    assert not inventory.questions
+    return sorted(getattr(link, figure) for link in inventory.groups[0].links)
+
+
+@pytest.mark.parametrize(
+    ("cells", "rents"),
+    [
+        (("416.625", "100.5", "9"), "9 100.5 416.625"),
+        (("416,625", "100,5", "9"), "9 100.5 416.625"),
+        (("1.234", "100,5", "9"), "9 100.5 1234"),
+        (("€1,200", "€400", "€1,255"), "400 1200 1255"),
+        (("1,200.125", "1,255", "0.125"), "0.125 1200.125 1255"),
+    ],
+)
+def test_a_rent_is_read_as_its_column_shows(tmp_path, cells, rents):
+    assert read_as(column(tmp_path, "Monthly rent", cells), "rent") == list(map(Decimal, rents.split()))
+
+
+@pytest.mark.parametrize(
+    ("cells", "delays"),
+    [
+        (("5.397", "1.234 ms", "2.000"), [2, 2, 6]),
+        (("5.397", "12.345", "7"), [6, 7, 13]),
+        (("5,397", "12,000", "0,5"), [1, 6, 12]),
+        (("0", "<1", "0.00004"), [1, 1, 1]),
+        (("1.500", "2,5", "7"), [3, 7, 1500]),
+    ],
+)
+def test_delays_are_read_as_ping_prints_them(tmp_path, cells, delays):
+    assert read_as(column(tmp_path, "Delay (ms)", cells), "delay") == delays
+
+
+@pytest.mark.parametrize(
+    ("title", "cells", "point", "comma"),
+    [
+        ("Monthly rent", ("416.625", "1", "1"), Decimal("416.625"), 416625),
+        ("Monthly rent", ("416.625", "1.5", "1,5"), Decimal("416.625"), 416625),
+        ("Delay (ms)", ("1.500", "1", "1"), 2, 1500),
+    ],
+)
+def test_a_column_that_does_not_show_it_is_asked_about_once(tmp_path, title, cells, point, comma):
+    key = "links", "decimals", title
+    assert keys(column(tmp_path, title, cells)) == [key]
+    for answer, most in (("point", point), ("comma", comma)):
+        found = column(tmp_path, title, cells, answers={key: answer})
+        assert read_as(found, "rent" if "rent" in title else "delay")[-1] == most
+
+
+def test_two_groups_rows_for_one_link_are_compared(tmp_path):
+    def found(delay, **more):
+        rows = f"Moor,{SPANS[0]}", f"Weir,Hub,West,10,{delay},-,0,exists"
+        return book(tmp_path, *rows, header=f"Group,{HEADER}", sites=PAIR | {"Weir": PAIR["Moor"]}, **more)
+
+    assert not found(5).questions
+    key = "links", "differ", "Hub to West"
+    assert keys(found(50)) == [key]
+    assert all(group.provisional for group in found(50).groups)
+    assert not found(50, answers={key: "separate"}).questions
