@@ -6,8 +6,19 @@ import msgspec
 
 from rbfoundry import api
 from rbfoundry.language.theorems import impossible_together
+from rbfoundry.ledger.state import State, Transaction
+from rbfoundry.upgrade import UpgradingCatalog
+from testbed.ledger.memory import MemoryTable
 
 DATA = Path(__file__).parents[1] / "data"
+
+
+def as_converted(table: MemoryTable) -> State:
+    """The state that a replica would serve, with the table itself left as it is."""
+    rows, catalog = Transaction(table), UpgradingCatalog()
+    if catalog.has_old_rows(table):
+        rows.write(catalog.new_rows(table))
+    return State(rows, catalog)
 
 
 def is_settled_by_the_upgrade(then: api.Request) -> bool:

@@ -18,7 +18,7 @@ from rbfoundry.ledger.disk import Entry
 from rbfoundry.ledger.state import Command, State
 from rbfoundry.upgrade import UpgradingCatalog
 from testbed.upgrade.record_answers import DATA, answer, ledgers
-from tests.upgrade.recorded import is_settled_by_the_upgrade
+from tests.upgrade.recorded import as_converted, is_settled_by_the_upgrade
 
 NEVER_REWRITTEN = b"v/", b"k/", b"recheck/", b"text/", b"live/", b"alarm/", b"dispute/", b"check/"
 
@@ -54,7 +54,8 @@ def test_it_answers_as_before_both_before_and_after_its_first_command(format):
         kept = {key: row for key, row in table.pairs.items() if key.startswith(NEVER_REWRITTEN)}
         asked = [(decode(query, c.AnyQuery), said) for query, said in recorded()[name]]
         then = [decode(said, c.result_type(query)) for query, said in asked]
-        before = [answer(state, encode(query)) for query, _ in asked]
+        converted = as_converted(table)
+        before = [answer(converted, encode(query)) for query, _ in asked]
         are_settled = any(map(is_settled_by_the_upgrade, then[0].requests))
         for (query, _), now, old in zip(asked, before, then, strict=True):
             compare(name, query, decode(now, c.result_type(query)), old, are_settled)

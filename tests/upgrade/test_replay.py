@@ -16,7 +16,7 @@ from rbfoundry.ledger.state import Outcome, State
 from rbfoundry.upgrade import UpgradingCatalog
 from testbed.ledger.memory import MemoryTable
 from testbed.upgrade import record_answers
-from tests.upgrade.recorded import is_settled_by_the_upgrade, unpacked, without_new_fields
+from tests.upgrade.recorded import as_converted, is_settled_by_the_upgrade, unpacked, without_new_fields
 
 """A `reason` is not stored, but put into words at each read."""
 
@@ -64,7 +64,7 @@ def test_the_logs_of_an_earlier_format_replay_to_the_same_answers_and_rows(versi
             (now,), _ = state.apply(Entry(1, body))
             assert (now.rejection is None) == (then.rejection is None), (name, op)
             for said in acknowledged(then):
-                compared += reads_as_acknowledged(state, said)
+                compared += reads_as_acknowledged(as_converted(table), said)
         assert {key for key in table.pairs if table_of(key) in old_tables} == rows.keys(), name
         for key, stored in rows.items():
             if not key.startswith(b"\0"):

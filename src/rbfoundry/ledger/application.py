@@ -3,7 +3,7 @@
 Owns the contract only. The log never looks inside a command, a query or an answer.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, NamedTuple, Protocol, runtime_checkable
 
 FORMAT_VERSION = 9
@@ -71,6 +71,19 @@ class Application(Protocol):
 
     def query(self, store: Reader, query: bytes, role: str) -> bytes | Wait:
         """Answer from a state that holds every command acknowledged before the query was sent."""
+
+
+@runtime_checkable
+class Converting(Protocol):
+    """An application that must rewrite an earlier release's rows. It is pickled for another process."""
+
+    def has_old_rows(self, store: Reader) -> bool:
+        """If so, the store serves no query, and the next command of this format must find the `new_rows`."""
+        ...
+
+    def new_rows(self, store: Reader) -> Mapping[bytes, bytes | None]:
+        """They depend on the store's rows alone, so it does not matter when a replica writes them."""
+        ...
 
 
 @runtime_checkable

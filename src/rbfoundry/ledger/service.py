@@ -8,15 +8,16 @@ that it is given to share out its turns.
 
 from collections import deque
 from collections.abc import Callable
+from itertools import takewhile
 
 import msgspec
 
-from rbfoundry.ledger.application import Wait
-from rbfoundry.ledger.disk import Identity, Position
+from rbfoundry.ledger.application import Converting, Wait
+from rbfoundry.ledger.disk import Entry, Identity, Position
 from rbfoundry.ledger.leadership import Leadership
 from rbfoundry.ledger.machine import Machine
 from rbfoundry.ledger.messages import Status
-from rbfoundry.ledger.state import Command, Outcome, State
+from rbfoundry.ledger.state import Command, Outcome, State, is_of_earlier_format
 from rbfoundry.ledger.timing import READ_SECONDS
 
 APPLY_BYTES = 24 << 10
@@ -79,6 +80,7 @@ class Service:
             machine.status is Status.RECOVERED
             and machine.disk.meta.identity == index.identity
             and self.state.applied >= index.position
+            and not self.state.has_old_rows
         )
 
     def stop_waiting(self, read: Read) -> None:
@@ -92,9 +94,9 @@ class Service:
         """Apply some committed entries and answer whoever can be. Returns whether more are waiting."""
         leadership = self._current_leadership()
         machine, state = self.machine, self.state
-        if state.applied.op < machine.commit:
+        if entries := self._next_entries():
             first = state.applied.op + 1
-            outcomes, changed = state.apply(*machine.log.read(first, machine.commit, APPLY_BYTES))
+            outcomes, changed = state.apply(*entries)
             for op, outcome in enumerate(outcomes, first):
                 if (respond := self._commands.pop(op, None)) is not None:
                     respond(outcome)
@@ -102,6 +104,8 @@ class Service:
             for read in reversed(woken):  # They have been confirmed, so they go ahead of the others.
                 self._unwatch(read)
                 self._reads.appendleft(read)
+        if state.has_old_rows:
+            return bool(entries)
         # Whatever a client has been told, a leader had committed: this one, or one before its opening.
         if self._reads and leadership is not None and state.applied.op >= leadership.opening:
             beat, last_turn = leadership.confirmed_beat(), len(self._reads) - READS_AT_ONCE
@@ -112,6 +116,21 @@ class Service:
                 self._run(self._reads[0])
                 self._reads.popleft()
         return state.applied.op < machine.commit
+
+    def _next_entries(self) -> list[Entry]:
+        first, commit = self.state.applied.op + 1, self.machine.commit
+        entries = self.machine.log.read(first, commit, APPLY_BYTES) if first <= commit else []
+        if entries and self.state.has_old_rows:
+            return list(takewhile(lambda entry: not entry.is_command or is_of_earlier_format(entry), entries))
+        return entries
+
+    def due_conversion(self) -> Converting | None:
+        """The application, once its old rows are all there, since no earlier release's entry is left."""
+        machine, applied = self.machine, self.state.applied
+        if not self.state.has_old_rows or machine.leader is None or machine.diverged:
+            return None
+        is_due = not self._next_entries() if applied.op < machine.commit else applied.view == machine.view
+        return self.state.converter if is_due else None
 
     @property
     def backlog(self) -> int:

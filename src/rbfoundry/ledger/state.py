@@ -18,6 +18,7 @@ from rbfoundry.ledger.application import (
     RESERVED_PREFIX,
     Application,
     Context,
+    Converting,
     Reader,
     Rejected,
     Vetting,
@@ -184,6 +185,11 @@ class State:
         self._application = application
         self._memory: dict[type, Any] = {}
         self.applied = applied_position(table)
+        self.converter = application if isinstance(application, Converting) else None
+
+    @property
+    def has_old_rows(self) -> bool:
+        return self.converter is not None and self.converter.has_old_rows(self._table)
 
     def apply(self, *entries: Entry) -> tuple[list[Outcome], Collection[bytes]]:
         """Apply the entries after `applied` in one write. Returns their outcomes and the changed keys."""
@@ -196,6 +202,8 @@ class State:
         batch.put(_POSITION_KEY, _encode(position))
         self._table.write(batch.changes)
         self.applied = position
+        if self.converter and any(entry.body[:1] == _MARK for entry in entries) and not self.has_old_rows:
+            self.converter = None  # No earlier release's entry can follow.
         return outcomes, batch.changes.keys()
 
     def query(self, query: bytes, role: str) -> Outcome | Wait:

@@ -16,7 +16,7 @@ from typing import Any
 
 import msgspec
 
-from rbfoundry.ledger.application import FORMAT_VERSION, Application
+from rbfoundry.ledger.application import FORMAT_VERSION, Application, Converting
 from rbfoundry.ledger.disk import REPLICAS, DiskUnusable
 from rbfoundry.ledger.health import ReplicaStatus
 from rbfoundry.ledger.machine import Lag, Machine
@@ -42,9 +42,11 @@ from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.directory import Directory
 from rbfoundry.net.transport import Channel, Refused
+from rbfoundry.replica.conversion import converted_copy
 from rbfoundry.replica.refill import Refill
 from rbfoundry.replica.scrubber import Scrubber, reread_the_rest
 from rbfoundry.replica.snapshots import Lender
+from rbfoundry.system.pools import PoolFailed
 from rbfoundry.system.syncer import Syncer
 
 CHECKPOINT_TICKS = 40
@@ -88,7 +90,7 @@ class Incarnation:
         self._ended = False
         self.failure: asyncio.Future[Exception] = self._loop.create_future()
         self._tasks: set[asyncio.Task[None]] = set()
-        self._turn_due = self._syncing = self._fetching = False
+        self._turn_due = self._syncing = self._fetching = self._converting = False
         self._refill = Refill(self.machine, volume, self._connect, self._install)
         self._scrub_at = time.monotonic() + SCRUB_SECONDS
         self._settle_due = True
@@ -230,7 +232,7 @@ class Incarnation:
             free_bytes=self._free_bytes,
             bulk_reserve=self._bulk_reserve,
             quorum_room=machine.quorum_room,
-            problem=self._refill.short_of_room if machine.snapshot_source is not None else None,
+            problem=self._problem(),
             format=FORMAT_VERSION,
             follows=None if machine.leader is None else machine.leader + 1,
             serving=leading is not None
@@ -248,6 +250,11 @@ class Incarnation:
             disputed_by=tuple(index + 1 for index in machine.disputed_by),
             hears=tuple(index + 1 for index in leading.in_touch(IN_TOUCH_TICKS)) if leading else (),
         )
+
+    def _problem(self) -> str | None:
+        if self._converting:
+            return "it is converting an earlier release's rows, and calls wait for that. Leave it running"
+        return self._refill.short_of_room if self.machine.snapshot_source is not None else None
 
     async def close(self) -> None:
         self._ended = True
@@ -325,6 +332,8 @@ class Incarnation:
     def _apply(self) -> None:
         """The leader waits for a follower's acknowledgement, and nobody for its state, which comes second."""
         machine = self.machine
+        if self._converting:
+            return
         if machine.leader not in (None, machine.index):
             if self._syncing and machine.commit - self._service.state.applied.op < MAX_DEFERRED:
                 return
@@ -333,6 +342,9 @@ class Incarnation:
         try:
             if not self._ended and self._service.advance():
                 self._ask_for_turn()
+            elif not (self._ended or self._table.error) and (converter := self._service.due_conversion()):
+                self._converting = True
+                self._spawn(self._convert(converter))
         except Exception as error:
             self.fail(error)
 
@@ -448,12 +460,31 @@ class Incarnation:
             return False
         with self._step():
             machine.restoring(loan.position)
-            position = self.volume.install(table)
-            self._table = Overflow(table)
-            self._service.state = State(self._table, self._application)
+            self._switch_to(table)
             machine.load(table)
-            _log.info("replica %d installed a snapshot at entry %d", machine.index + 1, position.op)
+            _log.info("replica %d installed a snapshot at entry %d", machine.index + 1, loan.position.op)
         return True
+
+    async def _convert(self, converter: Converting) -> None:
+        """It applies nothing meanwhile. A snapshot may still take the place of the state."""
+        state = self._service.state
+        try:
+            await self._flush()
+            if not self._ended:
+                copy = await converted_copy(self.volume, converter)
+                if not self._ended and self._service.state is state:
+                    self._switch_to(RocksTable(self.volume.take(copy)))
+                shutil.rmtree(copy, ignore_errors=True)
+        except PoolFailed as error:
+            _log.warning("replica %d starts its conversion again: %s", self.machine.index + 1, error)
+            await asyncio.sleep(HOLD_SECONDS)
+        self._converting = False
+        self._ask_for_turn()
+
+    def _switch_to(self, table: RocksTable) -> None:
+        self.volume.install(table)
+        self._table = Overflow(table)
+        self._service.state = State(self._table, self._application)
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
         def finished(task: asyncio.Task[None]) -> None:

@@ -111,7 +111,7 @@ class Refill:
 
     def _open(self, loan: Loan) -> None:
         self._draft.finish()
-        folder = self._volume.take_incoming()
+        folder = self._volume.take(self._volume.incoming)
         with contextlib.ExitStack() as unused:
             unused.callback(self._draft.discard)
             unused.callback(shutil.rmtree, folder, ignore_errors=True)

@@ -1,20 +1,16 @@
 """Opens a ledger or backup of any earlier format.
 
-Entries of formats 1 to 7 are applied by their releases' own rules (earlier/). The first later command then
-converts all the rows in one write (rows.py). That is part of the log, so every replica does the same, and one
-that is stopped meanwhile simply does it again. Format 8 has today's rows, and the catalog itself applies its
-entries: the few rules that have changed since ask `Tables.format`.
+Entries of formats 1 to 7 are applied by their releases' own rules (earlier/). All the rows are then converted
+in one write (rows.py), before any later command. A replica has that done by another process beforehand, and
+gets the same rows as if that command had done it. Format 8 has today's rows, and the catalog itself applies
+its entries: the few rules that have changed since ask `Tables.format`.
 """
 
-from collections.abc import Hashable
-from functools import lru_cache
-from typing import Any, cast
+from collections.abc import Mapping
 
 from rbfoundry.catalog.application import Catalog, rejecting
 from rbfoundry.catalog.tables import META_KEY
-from rbfoundry.ledger.application import Context, Reader, Store, Wait
-from rbfoundry.ledger.disk import Position
-from rbfoundry.ledger.state import Transaction, applied_position
+from rbfoundry.ledger.application import Context, Reader, Store
 
 ROWS_SINCE = 8
 """The first format that had today's rows."""
@@ -31,31 +27,20 @@ class UpgradingCatalog(Catalog):
             with rejecting():
                 entries.apply(store, command, context)
             return b""
-        if store.get(_FORMAT_KEY) != _FORMAT:
-            for key, value in _converted(store).changes.items():
+        if store.get(_FORMAT_KEY) is None:
+            for key, value in self.new_rows(store).items():
                 if value is None:
                     store.delete(key)
                 else:
                     store.put(key, value)
-            store.put(_FORMAT_KEY, _FORMAT)
-            _converted_at.cache_clear()
         return super().apply(store, command, context)
 
-    def query(self, store: Reader, query: bytes, role: str) -> bytes | Wait:
-        """A query that comes before that first command sees the rows as it will leave them."""
-        if store.get(_FORMAT_KEY) != _FORMAT:
-            store = _converted_at(cast(Hashable, store), applied_position(store))
-        return super().query(store, query, role)
+    def has_old_rows(self, store: Reader) -> bool:
+        return store.get(_FORMAT_KEY) is None and store.get(META_KEY) is not None
 
+    def new_rows(self, store: Reader) -> Mapping[bytes, bytes | None]:
+        if not self.has_old_rows(store):  # The ledger is new.
+            return {_FORMAT_KEY: _FORMAT}
+        from rbfoundry.upgrade.rows import converted
 
-def _converted(store: Reader) -> Transaction:
-    if store.get(META_KEY) is None:
-        return Transaction(store)
-    from rbfoundry.upgrade.rows import converted
-
-    return converted(store)
-
-
-@lru_cache(maxsize=1)
-def _converted_at(store: Any, position: Position) -> Transaction:
-    return _converted(store)
+        return converted(store).changes | {_FORMAT_KEY: _FORMAT}

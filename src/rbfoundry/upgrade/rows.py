@@ -1,7 +1,7 @@
 """Converts the rows of formats 1 to 7 to those of format 8.
 
-It reads no clock, so a query before the first command sees what that command will write. Verdicts, re-checks,
-proofs, live runs and alarms are left byte for byte.
+It reads no clock, so every replica gets the same rows. Verdicts, re-checks, proofs, live runs and alarms are
+left byte for byte.
 """
 
 from collections import defaultdict

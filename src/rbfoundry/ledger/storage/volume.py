@@ -30,8 +30,8 @@ COPY_BYTES = 2 << 20
 MIN_LOG_BYTES = 16 << 20
 MAX_LOG_BYTES = 1 << 30
 MAX_PINNED_LOG_BYTES = 4 << 30
-_SCRUBBED_COPY = "lent-to-scrub"
-_COPIES = rf"(lent-[0-9a-f]{{16}}|{_SCRUBBED_COPY})(\.tmp)?"
+_SCRUBBED_COPY, CONVERTED_COPY = "lent-to-scrub", "lent-to-convert"
+_COPIES = rf"(lent-[0-9a-f]{{16}}|{_SCRUBBED_COPY}|{CONVERTED_COPY})(\.tmp)?"
 """RocksDB builds a copy under the longer name."""
 
 
@@ -207,13 +207,13 @@ class Volume:
         shutil.rmtree(state, ignore_errors=True)
         return state
 
-    def take_incoming(self) -> Path:
-        """Move a snapshot that is whole to where the next state belongs."""
-        move(self.incoming, state := self._vacate_next_state())
+    def take(self, copy: Path) -> Path:
+        """Move a copy that is whole to where the next state belongs."""
+        move(copy, state := self._vacate_next_state())
         return state
 
-    def install(self, table: RocksTable) -> Position:
-        """Switch to a table that `take_incoming` gave. The old one stays good until the label is synced."""
+    def install(self, table: RocksTable) -> None:
+        """Switch to a table that `take` gave. The old one stays good until the label is synced."""
         try:
             sync_path(table.folder)
             applied = applied_position(table)
@@ -229,7 +229,6 @@ class Volume:
         self.log.fit(applied)
         self._durable = self._flushing = applied.op
         self._scrub_from = b""
-        return applied
 
     def bytes_held(self) -> int:
         """What `discard` would free."""
