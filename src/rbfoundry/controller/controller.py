@@ -132,20 +132,12 @@ class Controller(Driver):
                 if confirm and name and self._named_readers.get(name) is opened:
                     self.handled(event.position, reader=name)
 
-    def pages(
-        self,
-        after: int | None,
-        *,
-        reader: str | None = None,
-        on_open: Callable[[int], None] = lambda _: None,
-    ) -> AsyncGenerator[list[Event], None]:
+    def pages(self, after: int | None, *, reader: str | None = None) -> AsyncGenerator[list[Event], None]:
         """The log, many events at a time. With neither `after` nor `reader` it begins at the oldest.
 
-        `on_open` is told the position before the first. Only `handled` moves a reader's saved position.
+        Only `handled` moves a reader's saved position.
         """
-        opened = self._open_reader(after, reader)
-        on_open(opened.position)
-        return self._pages_of(opened, reader, _EVENTS_AT_ONCE, self._outcome)
+        return self._pages_of(self._open_reader(after, reader), reader, _EVENTS_AT_ONCE, self._outcome)
 
     def _open_reader(self, after: int | None, name: str | None) -> Reader:
         if name is not None:
@@ -169,9 +161,7 @@ class Controller(Driver):
             if not self._readable or outcome is not self._outcome:
                 break
             if name is not None and self._named_readers.get(name) is not reader:
-                raise Superseded(
-                    f"another reader has taken the name {name!r}: give each concurrent reader its own"
-                )
+                raise Superseded.of(name)
             try:
                 events = reader.read(size)
             except Exception as error:

@@ -19,6 +19,10 @@ class NotConfirmed(InputError):
 class Superseded(InputError):
     """A newer reader has taken this reader's name."""
 
+    @classmethod
+    def of(cls, name: str) -> "Superseded":
+        return cls(f"another reader has taken the name {name!r}: give each concurrent reader its own")
+
 
 class Delivery(msgspec.Struct, frozen=True, tag="delivery", tag_field="event"):
     """One broadcast. `id` is what `broadcast` returned at the origin, and names one payload.

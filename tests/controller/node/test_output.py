@@ -58,14 +58,15 @@ async def test_a_missed_that_a_dead_reader_read_last_comes_again_with_its_whole_
         assert counts(data)[0] > 1
 
 
-async def test_what_a_reader_has_read_before_a_clean_stop_does_not_come_again(tmp_path):
+async def test_only_a_readers_last_read_comes_again_after_a_clean_stop(tmp_path):
     async with Pair(tmp_path) as pair:
         node, data = await pair.start("--first-start", stdout=subprocess.PIPE), bytearray()
-        await pair.send(numbered(50))
-        await read_until(node.stdout.fileno(), data, lambda: len(texts(data)) == 50)
+        for payloads in numbered(50), [b"next"], [b"in its buffer"]:
+            await pair.send(payloads)
+            await read_until(node.stdout.fileno(), data, lambda: texts(data) >= set(payloads))  # noqa: B023
         node.terminate()
         assert await ended(node) == 0
-        assert await pair.restart_into_file() == {b"last"}
+        assert await pair.restart_into_file() - {b"next"} == {b"in its buffer", b"last"}
 
 
 @pytest.mark.parametrize("with_position", [False, True])

@@ -10,21 +10,12 @@ from contextlib import contextmanager, suppress
 
 from msgspec.structs import replace
 
-from rbfoundry.controller.certificates.addresses import short_name
 from rbfoundry.controller.config import check_payload, check_reader_name
-from rbfoundry.controller.events import Event, Health, NotConfirmed, Superseded, as_of
+from rbfoundry.controller.events import Event, Health, NotConfirmed
 from rbfoundry.controller.node import messages
-from rbfoundry.controller.node.input import LOOK_SECONDS, PIECE, READ_BYTES, Input, whole_lines
-from rbfoundry.controller.node.messages import (
-    Accepted,
-    Answer,
-    Confirmed,
-    Error,
-    Refused,
-    Reply,
-    Request,
-    Send,
-)
+from rbfoundry.controller.node.connection import Subscription, dial, receive, replies, write
+from rbfoundry.controller.node.input import LOOK_SECONDS, PIECE, Input, whole_lines
+from rbfoundry.controller.node.messages import Accepted, Answer, Confirmed, Refused, Request, Send
 from rbfoundry.core.errors import InputError
 
 _AHEAD_BYTES = 256 << 10  # of requests that are encoded and not yet written
@@ -48,9 +39,9 @@ class NodeClient:
         Raises `InputError` if the node refuses it, and its subclass `NotConfirmed` if it cannot confirm it.
         """
         request = _send(payload, urgent, expires_in, confirm, time.time())
-        with self._connect() as (connection, replies):
-            _write(connection, request)
-            for reply in replies:
+        with self._connect() as connection:
+            write(connection, request)
+            for reply in replies(connection):
                 if isinstance(reply, Refused):
                     raise InputError(reply.error)
                 if isinstance(reply, messages.Unconfirmed):
@@ -84,7 +75,7 @@ class NodeClient:
             exchange = _Exchange(urgent, expires_in, confirm, self._timeout, lines)
             exchange.waiting += ((payload, made) for payload in some)
             lines += len(some)
-            with exchange.telling_the_rest(), self._connect() as (connection, _):
+            with exchange.telling_the_rest(), self._connect() as connection:
                 while exchange.is_busy:
                     yield from exchange.step(connection)
 
@@ -101,7 +92,7 @@ class NodeClient:
         source, exchange = Input(descriptor), _Exchange(urgent, expires_in, confirm, self._timeout)
         is_piece = exchange.begins_inside_a_line = source.open(time.time())
         arrivals, reads, failure = source.arrivals, whole_lines(descriptor, source.read), None
-        with self._connect() as (connection, _):
+        with self._connect() as connection:
             while True:
                 yield from exchange.step(connection, descriptor)
                 arrivals.look()
@@ -126,17 +117,18 @@ class NodeClient:
         Asking for the next event finishes the one before. A new reader of a name makes the old one raise
         `Superseded`. With neither argument, the whole history comes first, as `Replayed`.
         """
+        with self.subscribe(after, reader=reader) as subscription:
+            while True:
+                yield (event := subscription.take())
+                subscription.finish(event.position)
+
+    @contextmanager
+    def subscribe(self, after: int | None, *, reader: str | None) -> Iterator[Subscription]:
+        """Like `follow`, for a caller that finishes the events itself."""
         if reader is not None:
             check_reader_name(reader)
-        with self._connect() as (connection, replies):
-            _write(connection, messages.Follow(after, reader))
-            connection.settimeout(None)
-            for reply in replies:
-                if isinstance(reply, Event):
-                    yield as_of(reply, time.time())  # it may have waited in the socket
-                    if reader is not None:
-                        _write(connection, messages.Handled(reply.position))
-        raise self._lost()
+        with self._connect() as connection:
+            yield Subscription(connection, self._path, after, reader)
 
     def health(self) -> Health:
         return self._ask_health(messages.AskHealth())
@@ -146,25 +138,24 @@ class NodeClient:
         return self._ask_health(messages.Attest())
 
     def _ask_health(self, request: Request) -> Health:
-        with self._connect() as (connection, replies):
-            _write(connection, request)
-            if isinstance(reply := next(replies, None), Health):
+        with self._connect() as connection:
+            write(connection, request)
+            if isinstance(reply := next(replies(connection), None), Health):
                 return reply
         raise self._lost()
 
     @contextmanager
-    def _connect(self) -> Iterator[tuple[socket.socket, Iterator[Reply]]]:
+    def _connect(self) -> Iterator[socket.socket]:
         with socket.socket(socket.AF_UNIX) as connection:
             connection.settimeout(self._timeout)
             try:
-                with short_name(self._path) as name:
-                    connection.connect(name)
+                dial(connection, self._path)
             except OSError as error:
                 raise ConnectionError(
                     f"{self._path}: cannot reach a node: {error.strerror or error}"
                 ) from None
             try:
-                yield connection, _replies(connection)
+                yield connection
             except TimeoutError:
                 raise TimeoutError(f"{self._path}: no answer came for {self._timeout:g} seconds") from None
             except EOFError:
@@ -225,7 +216,7 @@ class _Exchange:
             with suppress(BrokenPipeError, ConnectionResetError, BlockingIOError):  # Reading shows why.
                 del self._unwritten[: connection.send(self._unwritten, socket.MSG_DONTWAIT)]
         if ready & ~select.POLLOUT:
-            for reply in _receive(connection, self._unread):
+            for reply in receive(connection, self._unread):
                 if isinstance(reply, Answer):
                     yield self._count(reply)
 
@@ -254,43 +245,7 @@ class _Exchange:
         return replace(answer, line=self._unanswered.pop(answer.line)[0])
 
 
-def _replies(connection: socket.socket) -> Iterator[Reply]:
-    unread = bytearray()
-    while True:
-        yield from _receive(connection, unread)
-
-
-def _receive(connection: socket.socket, unread: bytearray) -> Iterator[Reply]:
-    """The replies that one read completes. Raises EOFError at the end, so a torn message is dropped."""
-    data = b""
-    with suppress(ConnectionResetError):
-        data = connection.recv(READ_BYTES)
-    if not data:
-        raise EOFError
-    unread += data
-    while len(unread) >= messages.LENGTH_BYTES:
-        if (length := int.from_bytes(unread[: messages.LENGTH_BYTES])) > messages.MAX_MESSAGE_BYTES:
-            raise InputError(f"{connection.getpeername()}: expected the socket of a node")
-        if len(unread) < (end := messages.LENGTH_BYTES + length):
-            return
-        reply = messages.decode_reply(bytes(unread[messages.LENGTH_BYTES : end]))
-        del unread[:end]
-        if isinstance(reply, Error):
-            raise (ConnectionError if reply.busy else Superseded if reply.superseded else InputError)(
-                reply.error
-            )
-        yield reply
-
-
 def _send(payload: bytes, urgent: bool, expires_in: float | None, confirm: bool, made: float | None) -> Send:
     check_payload(payload)
     seconds = None if expires_in is None else messages.checked_expiry(expires_in)  # JSON makes null of nan
     return Send(None, bytes(memoryview(payload)), bool(urgent), seconds, bool(confirm), made, made is None)
-
-
-def _write(connection: socket.socket, request: Request) -> bool:
-    """Returns whether it could. If not, the reader finds out why."""
-    with suppress(BrokenPipeError, ConnectionResetError):
-        connection.sendall(messages.prefixed(messages.encode(request)))
-        return True
-    return False

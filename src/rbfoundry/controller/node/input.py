@@ -14,7 +14,6 @@ import fcntl
 import os
 import re
 import select
-import signal
 import stat
 import termios
 import threading
@@ -27,7 +26,15 @@ from contextlib import suppress
 from pathlib import Path
 
 from rbfoundry.controller.config import MAX_PAYLOAD
-from rbfoundry.controller.node.output import MARK_BYTES, WIDE_PIPE_BYTES, name_of_pipe
+from rbfoundry.controller.node.output import (
+    BETWEEN,
+    DEFAULT_CAPACITY,
+    INSIDE,
+    MARK_BYTES,
+    WIDE_PIPE_BYTES,
+    is_named_pipe,
+    name_of_pipe,
+)
 from rbfoundry.core.errors import InputError
 from rbfoundry.system.birth import born_ns
 
@@ -36,9 +43,7 @@ LOOK_SECONDS = 0.05  # between two looks at an idle input. A line may count as t
 READ_BYTES = 64 << 10
 PIECE = "this may be only the end of a line that an earlier run was reading when it stopped"
 
-_DEFAULT_CAPACITY = 16 * os.sysconf("SC_PAGESIZE")
-_INSIDE_CAPACITY = 2 * _DEFAULT_CAPACITY
-_INSIDE, _BETWEEN = signal.SIGURG, signal.SIGIO
+_INSIDE_CAPACITY = 2 * DEFAULT_CAPACITY
 _WIDENED = b"widened"
 _CLOSE_SECONDS = 1.0  # A read blocks only if another process shares the input.
 
@@ -98,11 +103,6 @@ class Arrivals:
         return self._since
 
 
-def is_named_pipe(descriptor: int) -> bool:
-    is_pipe = stat.S_ISFIFO(os.fstat(descriptor).st_mode)
-    return is_pipe and not os.readlink(f"/proc/self/fd/{descriptor}").startswith("pipe:")
-
-
 def may_hold_lines(descriptor: int) -> bool:
     """Whether it is a pipe, a socket or a file, unlike a terminal or /dev/null."""
     return not stat.S_ISCHR(os.fstat(descriptor).st_mode)
@@ -134,7 +134,7 @@ class Input:
             self._pipe, self._is_named = name_of_pipe(self._descriptor), is_named_pipe(self._descriptor)
             tag = fcntl.fcntl(self._descriptor, fcntl.F_GETSIG)
             is_new, is_inside = self._open_mark()
-            is_inside |= tag == _INSIDE
+            is_inside |= tag == INSIDE
             if tag or self._is_named or not is_new:
                 began = None
             elif stat.S_ISFIFO(status.st_mode):
@@ -208,21 +208,21 @@ class Input:
         return fcntl.fcntl(self._descriptor, fcntl.F_GETPIPE_SZ)
 
     def _is_wide(self) -> bool:
-        return self._capacity() != _DEFAULT_CAPACITY
+        return self._capacity() != DEFAULT_CAPACITY
 
     def _widen(self) -> bool:
         """Returns whether the input is a FIFO that can be told from one that was opened anew."""
         with suppress(OSError):  # The user may have no more room for pipes.
-            if self._is_named and self._capacity() in (_DEFAULT_CAPACITY, _INSIDE_CAPACITY):
+            if self._is_named and self._capacity() in (DEFAULT_CAPACITY, _INSIDE_CAPACITY):
                 fcntl.fcntl(self._descriptor, fcntl.F_SETPIPE_SZ, WIDE_PIPE_BYTES)
         return self._is_named and self._is_wide()
 
     def _note(self, is_inside_a_line: bool) -> None:
         if self._pipe:
-            fcntl.fcntl(self._descriptor, fcntl.F_SETSIG, _INSIDE if is_inside_a_line else _BETWEEN)
+            fcntl.fcntl(self._descriptor, fcntl.F_SETSIG, INSIDE if is_inside_a_line else BETWEEN)
         if self._is_named and self._path is None:
             with suppress(OSError):  # It holds too much, so the next reader refuses a line needlessly.
-                capacity = _INSIDE_CAPACITY if is_inside_a_line else _DEFAULT_CAPACITY
+                capacity = _INSIDE_CAPACITY if is_inside_a_line else DEFAULT_CAPACITY
                 fcntl.fcntl(self._descriptor, fcntl.F_SETPIPE_SZ, capacity)
         try:
             if self._pipe and self._path:

@@ -6,12 +6,15 @@ log is on disk, so a client that reads slowly costs little memory and holds up o
 
 import asyncio
 import os
+import resource
 import select
 import socket
 import stat
 from collections.abc import AsyncIterator, Collection, Iterator
 from contextlib import aclosing, asynccontextmanager, contextmanager, suppress
+from dataclasses import dataclass, field
 from pathlib import Path
+from weakref import WeakValueDictionary
 
 import msgspec
 
@@ -27,6 +30,7 @@ from rbfoundry.core.errors import InputError
 MAX_CLIENTS = 512
 
 _MODE = 0o660
+_SPARED_FILES = 128  # for the store and the peers. A client may hold two: its socket, and its spool
 _AHEAD_BYTES = 4 << 20  # of one connection's broadcasts that wait for room
 _LEFT_BYTES = 32 << 20  # of the same, for all that have lost their places
 _REQUESTS_AT_ONCE, _ACCEPTED_AT_ONCE = 256, 128
@@ -69,28 +73,47 @@ class _Stream(asyncio.StreamReaderProtocol):
     """A client that leaves without reading its replies breaks the connection. Its requests still count."""
 
     def __init__(self, connection: socket.socket) -> None:
-        self._connection, self._requests = connection, asyncio.StreamReader()
-        super().__init__(self._requests)
+        self._connection, self.requests = connection, asyncio.StreamReader()
+        super().__init__(self.requests)
 
-    async def open(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+    async def open(self) -> tuple["_Stream", asyncio.StreamWriter]:
         loop = asyncio.get_running_loop()
         transport, _ = await loop.create_unix_connection(lambda: self, sock=self._connection)
-        return self._requests, asyncio.StreamWriter(transport, self, self._requests, loop)
+        return self, asyncio.StreamWriter(transport, self, self.requests, loop)
+
+    def refuse_requests(self) -> None:
+        """The client's writes fail from now on. That wakes one that is blocked, and tells one that asks."""
+        with suppress(OSError):
+            self._connection.shutdown(socket.SHUT_RD)
 
     def connection_lost(self, error: Exception | None) -> None:
         if error:
+            self.refuse_requests()
             with suppress(OSError):
-                self._connection.shutdown(socket.SHUT_RD)
                 while data := self._connection.recv(messages.MAX_MESSAGE_BYTES):
-                    self._requests.feed_data(data)
+                    self.requests.feed_data(data)
         super().connection_lost(None)
+
+
+@dataclass
+class _Shared:
+    """What all of a listener's clients use."""
+
+    controller: Controller
+    marks: Marks
+    spool: Spool
+    reserved_readers: Collection[str]
+    readers: "WeakValueDictionary[str, _Client]" = field(default_factory=WeakValueDictionary)  # by name
 
 
 class Listener:
     def __init__(self, controller: Controller, marks: Marks, reserved_readers: Collection[str] = ()) -> None:
-        self._controller, self._marks, self._reserved_readers = controller, marks, reserved_readers
+        self._controller = controller
+        self._shared = _Shared(controller, marks, Spool(controller.folder), reserved_readers)
         self._clients: dict[_Client, asyncio.Task[None]] = {}
-        self._spool, self._left = Spool(controller.folder), list[Feed]()
+        self._left: list[Feed] = []
+        files = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+        self._places = min(MAX_CLIENTS, max((files - _SPARED_FILES) // 2, 1))
 
     @asynccontextmanager
     async def serving(self, listening: socket.socket) -> AsyncIterator[None]:
@@ -140,7 +163,7 @@ class Listener:
         While too many of those wait, nobody is let in. Later clients then wait in the kernel's queue.
         """
         has_warned = False
-        while len(self._clients) >= MAX_CLIENTS:
+        while len(self._clients) >= self._places:
             gone = {client: task for client, task in self._clients.items() if client.has_hung_up()}
             await _read_to_the_end(gone)
             feeds = [feed for feed in (*self._left, *(client.feed for client in gone)) if not feed.is_empty]
@@ -156,13 +179,11 @@ class Listener:
                 self._controller.alarm(_PAUSED)
             await asyncio.sleep(_HANG_UP_SECONDS)
 
-    def _admit(
-        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, left: list["_Client"]
-    ) -> None:
+    def _admit(self, stream: _Stream, writer: asyncio.StreamWriter, left: list["_Client"]) -> None:
         """`left` has the earlier clients that have hung up with requests unread. This one may join them."""
-        client = _Client(self._controller, self._marks, self._spool, self._reserved_readers, reader, writer)
-        if len(self._clients) >= MAX_CLIENTS and not client.has_hung_up():  # or it would never know
-            client.reply(Error(f"the node has {MAX_CLIENTS} clients already", busy=True))
+        client = _Client(self._shared, stream, writer)
+        if len(self._clients) >= self._places and not client.has_hung_up():  # or it would never know
+            client.reply(Error(f"the node has {self._places} clients already", busy=True))
             client.flush()
             writer.close()
         else:
@@ -187,24 +208,16 @@ async def _read_to_the_end(clients: Collection["_Client"]) -> None:
 
 
 class _Client:
-    def __init__(
-        self,
-        controller: Controller,
-        marks: Marks,
-        spool: Spool,
-        reserved_readers: Collection[str],
-        reader: asyncio.StreamReader,
-        writer: asyncio.StreamWriter,
-    ) -> None:
-        self._controller, self._reader, self._writer = controller, reader, writer
-        self.feed = Feed(controller, marks, self._on_answer, _AHEAD_BYTES)
+    def __init__(self, shared: _Shared, stream: _Stream, writer: asyncio.StreamWriter) -> None:
+        self._shared, self._controller = shared, shared.controller
+        self._stream, self._reader, self._writer = stream, stream.requests, writer
+        self.feed = Feed(shared.controller, shared.marks, self._on_answer, _AHEAD_BYTES)
         self._unwritten: list[bytes] = []
-        self._spool, self._is_spooling = spool, False
+        self._is_spooling = False
         self._owed = 0  # answers and confirmations
         self._settled, self.is_read = asyncio.Event(), asyncio.Event()
         self.following: asyncio.Task[None] | None = None
         self._reader_name: str | None = None
-        self._reserved_readers = reserved_readers
 
     async def serve(self) -> None:
         """Until the client has finished writing and has all that it asked for, or is gone."""
@@ -267,7 +280,7 @@ class _Client:
                 with suppress(ControllerStopped):
                     self._controller.attest()
             self.reply(self._controller.health())
-        elif request.reader in self._reserved_readers:
+        elif request.reader in self._shared.reserved_readers:
             raise InputError(f"the node's standard output is the reader {request.reader!r}: use another name")
         elif self.following is None:
             self._reader_name = request.reader
@@ -282,6 +295,7 @@ class _Client:
     async def _follow(self, after: int | None) -> None:
         try:
             async with aclosing(self._controller.pages(after, reader=self._reader_name)) as pages:
+                self._take_name()
                 async for events in pages:
                     await self._write_events(events)
         except InputError as error:
@@ -291,6 +305,13 @@ class _Client:
         except OSError as error:
             self._give_up(ConnectionError(f"the node has no room for a slow reader's events: {error}"))
 
+    def _take_name(self) -> None:
+        """The earlier reader is ended now, since its own task may be waiting for it to read."""
+        if (name := self._reader_name) is not None:
+            if (earlier := self._shared.readers.get(name)) and earlier.following:
+                earlier._give_up(Superseded.of(name))
+            self._shared.readers[name] = self
+
     async def _write_events(self, events: list[Event]) -> None:
         """Empties the list, so that a client that stalls keeps none of them in memory."""
         encoded = [messages.prefixed(messages.encode_event(each)) for each in events]
@@ -298,13 +319,14 @@ class _Client:
         self.flush()
         self._is_spooling = True
         try:
-            await self._spool.write(self._writer, encoded)
+            await self._shared.spool.write(self._writer, encoded)
         finally:
             self._is_spooling = False
             self.flush()
 
     def _give_up(self, error: InputError | ConnectionError) -> None:
         self.reply(Error(str(error), isinstance(error, ConnectionError), isinstance(error, Superseded)))
+        self._stream.refuse_requests()
         self._reader.set_exception(ConnectionAbortedError())
         if self.following:
             self.following.cancel()
@@ -352,6 +374,9 @@ class _Client:
         self._writer.transport.abort()
 
     async def close(self) -> None:
+        self._stream.refuse_requests()
+        while self._is_spooling:  # Its task has been cancelled, and is about to write the rest.
+            await asyncio.sleep(0)
         self.flush()
         self._writer.close()
         with suppress(OSError):

@@ -7,6 +7,7 @@ import asyncio
 import fcntl
 import os
 import select
+import signal
 import stat
 import sys
 import termios
@@ -22,6 +23,8 @@ _LONGEST_LINE_BYTES = 8 << 20  # a payload of 1 MiB with every byte escaped
 WIDE_PIPE_BYTES = 1 << 20  # the most that Linux gives any user by default
 _DRAIN_SECONDS = 2.0
 MARK_BYTES = 96
+DEFAULT_CAPACITY = 16 * os.sysconf("SC_PAGESIZE")
+INSIDE, BETWEEN = signal.SIGURG, signal.SIGIO  # tags for an open pipe, which nobody asks to send a signal
 
 
 def name_of_pipe(descriptor: int) -> bytes:
@@ -30,6 +33,11 @@ def name_of_pipe(descriptor: int) -> bytes:
     if not (stat.S_ISFIFO(status.st_mode) or stat.S_ISSOCK(status.st_mode)):
         return b""
     return b"%d %d %s" % (status.st_dev, status.st_ino, Path("/proc/sys/kernel/random/boot_id").read_bytes())
+
+
+def is_named_pipe(descriptor: int) -> bool:
+    is_pipe = stat.S_ISFIFO(os.fstat(descriptor).st_mode)
+    return is_pipe and not os.readlink(f"/proc/self/fd/{descriptor}").startswith("pipe:")
 
 
 class Output:
@@ -54,7 +62,7 @@ class Output:
         self._synced = 0
         self._failed = self._is_marked = False
         self._lines: list[bytes] = []
-        self._handed = 0  # bytes
+        self._handed = self._begun = 0  # bytes, to the thread and by it
         self._mark: Path | None = None
         self._pipe = b""
         self._batches: SimpleQueue[tuple[int, bytes]] = SimpleQueue()  # each with where it ends
@@ -64,6 +72,11 @@ class Output:
     @property
     def is_file(self) -> bool:
         return stat.S_ISREG(self._mode)
+
+    @property
+    def is_pipe(self) -> bool:
+        """Or a socket."""
+        return stat.S_ISFIFO(self._mode) or stat.S_ISSOCK(self._mode)
 
     @property
     def was_renamed(self) -> bool:
@@ -85,17 +98,18 @@ class Output:
     async def drain(self) -> None:
         """Wait for the last lines, as long as the reader takes some. A pipe is widened to hold them."""
         await asyncio.sleep(0)
-        with suppress(OSError):  # it is no pipe, or may be no wider
-            if (
-                self.written < self.given
-                and fcntl.fcntl(self._descriptor, fcntl.F_GETPIPE_SZ) < WIDE_PIPE_BYTES
-            ):
-                fcntl.fcntl(self._descriptor, fcntl.F_SETPIPE_SZ, WIDE_PIPE_BYTES)
+        if self.written < self.given:
+            self._widen()
         before = None
         while before != self.written:
             before = self.written
             with suppress(TimeoutError):
                 await asyncio.wait_for(self.wait_until_written(self.given), _DRAIN_SECONDS)
+
+    def _widen(self) -> None:
+        with suppress(OSError):  # it is no pipe, or may be no wider
+            if fcntl.fcntl(self._descriptor, fcntl.F_GETPIPE_SZ) < WIDE_PIPE_BYTES:
+                fcntl.fcntl(self._descriptor, fcntl.F_SETPIPE_SZ, WIDE_PIPE_BYTES)
 
     async def wait_until_written(self, count: int) -> None:
         """Also returns if they never will be."""
@@ -103,8 +117,11 @@ class Output:
             self._progress.clear()
             await self._progress.wait()
 
-    async def taken(self) -> int:
-        """How many bytes are on the disk, or have been read. Raises OSError if the disk or reader is lost."""
+    async def taken(self) -> tuple[int, int]:
+        """How many bytes are on the disk, or have been read: at least and at most, as a write may be running.
+
+        Raises OSError if the disk or reader is lost.
+        """
         written = self.written
         if self.is_file:
             if written > self._synced:
@@ -112,9 +129,9 @@ class Output:
                 self._synced = written
             if self._had_a_name and not os.fstat(self._descriptor).st_nlink:
                 raise OSError(ENOENT, "its file has been deleted")
-            return written
+            return written, written
         unread = 0
-        if stat.S_ISFIFO(self._mode) or stat.S_ISSOCK(self._mode):
+        if self.is_pipe:
             request = termios.FIONREAD if stat.S_ISFIFO(self._mode) else termios.TIOCOUTQ
             unread = int.from_bytes(fcntl.ioctl(self._descriptor, request, bytes(4)), sys.byteorder)
         # Only now, since a socket that loses its reader drops what was unread.
@@ -122,16 +139,26 @@ class Output:
         poll.register(self._descriptor, 0)
         if poll.poll(0):
             raise OSError(EPIPE, os.strerror(EPIPE))
-        return max(written - unread, 0)
+        return written - unread, self._begun - unread
 
-    def end_torn_line(self, mark: Path) -> None:
-        """A pipe may outlive a killed writer. The file `mark` names it while a line may be half written."""
-        if pipe := name_of_pipe(self._descriptor):
+    def end_torn_line(self, mark: Path | None = None) -> None:
+        """A pipe may outlive a killed writer. The file `mark` names it while a line may be half written.
+
+        A writer without a folder tags the open pipe instead. A FIFO that is opened anew has no tag, so that
+        writer also widens a FIFO before its first long line, and doubts one that is wide.
+        """
+        if not (pipe := name_of_pipe(self._descriptor)):
+            return
+        self._mark, self._pipe = mark, pipe
+        if mark:
             mark.touch(0o600)
-            self._mark, self._pipe = mark, pipe
-            if mark.read_bytes().rstrip(b" ") == pipe:
-                self._is_marked = True
-                self.write(b"\n")
+            self._is_marked = mark.read_bytes().rstrip(b" ") == pipe
+        elif tag := fcntl.fcntl(self._descriptor, fcntl.F_GETSIG):
+            self._is_marked = tag == INSIDE
+        elif is_named_pipe(self._descriptor):
+            self._is_marked = fcntl.fcntl(self._descriptor, fcntl.F_GETPIPE_SZ) != DEFAULT_CAPACITY
+        if self._is_marked:
+            self.write(b"\n")
 
     def blank_torn_event(self) -> None:
         """Overwrite half an event at a file's end with spaces, so that the next one makes a line of JSON.
@@ -159,7 +186,7 @@ class Output:
             try:
                 while True:
                     end, batch = self._batches.get()
-                    rest = memoryview(batch)
+                    rest, self._begun = memoryview(batch), end
                     self._note(self._is_marked or len(batch) > select.PIPE_BUF)
                     while rest:
                         rest = rest[self._write_some(rest) :]
@@ -169,10 +196,16 @@ class Output:
                 self._loop.call_soon_threadsafe(self._on_failed, error)
 
     def _note(self, may_be_torn: bool) -> None:
-        if self._mark and may_be_torn != self._is_marked:
-            self._is_marked = may_be_torn
+        if not self._pipe or may_be_torn == self._is_marked:
+            return
+        self._is_marked = may_be_torn
+        if self._mark:
             with self._mark.open("r+b") as file:
                 file.write((self._pipe * may_be_torn).ljust(MARK_BYTES))
+        else:
+            fcntl.fcntl(self._descriptor, fcntl.F_SETSIG, INSIDE if may_be_torn else BETWEEN)
+            if may_be_torn and is_named_pipe(self._descriptor):
+                self._widen()
 
     def _write_some(self, data: memoryview) -> int:
         try:

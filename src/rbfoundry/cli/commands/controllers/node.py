@@ -22,6 +22,7 @@ from rbfoundry.controller.node.feed import Marks
 from rbfoundry.controller.node.input import may_hold_lines
 from rbfoundry.controller.node.messages import checked_expiry
 from rbfoundry.core.errors import InputError
+from rbfoundry.system.processes import allow_many_files
 
 FAILED, REMOVED = 1, 3
 
@@ -112,6 +113,11 @@ def command(
     """
     if no_pipes and (after is not None or binary or confirm):
         raise InputError("--after, --base64 and --confirm apply to the pipes: expected none with --no-pipes")
+    if no_pipes and one_writer and sys.stdin and may_hold_lines(0):
+        raise InputError(
+            "--no-pipes reads no input, so --one-writer would broadcast nothing: "
+            "leave --no-pipes out, and send the output to /dev/null if you want no events"
+        )
     if not (no_pipes or one_writer) and (confirm or (sys.stdin and may_hold_lines(0))):
         raise InputError(
             "standard input is not read, since the lines of two writers can mix there: use the socket with "
@@ -132,6 +138,7 @@ def command(
         metrics=metrics,
         metrics_token=token,
     )
+    allow_many_files()  # A stalled reader may hold two.
     load = partial(load_member, protocol, group_file, keys_file)
     files = load()
     gc.freeze()

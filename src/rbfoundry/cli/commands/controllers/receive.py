@@ -1,9 +1,11 @@
 """`rbfoundry receive`: print a running controller's events."""
 
+import asyncio
+
 import click
 
 from rbfoundry.controller.node.client import NodeClient
-from rbfoundry.controller.node.messages import encode_event
+from rbfoundry.controller.node.receiving import print_events
 
 
 @click.command()
@@ -19,5 +21,5 @@ def command(socket: str, after: int | None, reader: str | None, binary: bool) ->
     They come as JSON, one object a line, until it stops. Without --after or --reader, its whole
     history comes first, as `replayed`.
     """
-    for event in NodeClient(socket).follow(after, reader=reader):
-        click.echo(encode_event(event, binary=binary))
+    with NodeClient(socket).subscribe(after, reader=reader) as subscription:
+        asyncio.run(print_events(subscription, binary=binary))
