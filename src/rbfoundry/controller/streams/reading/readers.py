@@ -44,8 +44,7 @@ class Readers:
         self._covered = 0  # every open reader has positions for more than so many events
         self.positions.close_spans(log.last)
         if self.positions.is_empty:  # the series of a program that has had nothing, from position 0
-            is_first = log.began_at_first_start
-            self.positions.add(0, RESERVE if is_first else 0, Doubt(start=int(is_first)))
+            self.positions.add(0, 0, Doubt(start=int(log.began_at_first_start)))
         self.positions.jump(surroundings.random_bytes(8))
 
     def open(self, after: int | None, from_oldest: bool = False, name: str = DEFAULT_READER) -> "Reader":
@@ -53,7 +52,7 @@ class Readers:
 
         Raises `InputError` for a position that this folder cannot have given out.
         """
-        log, positions = self.log, self.positions
+        log, positions, unowed = self.log, self.positions, 0
         if after is not None:
             span = positions.find(after)
             if span is None or (done := after - span.offset) > min(span.last, log.last):
@@ -62,12 +61,12 @@ class Readers:
                     "If the disk is new or an old copy, start without a position"
                 )
         else:
-            done = 0 if from_oldest else self._handled_by(name)
+            done, unowed = (0, 0) if from_oldest else (self._handled_by(name), self._first_use(name))
             through = log.last if from_oldest else self.offered.get(name, self._logged_at_start)
             doubt, span = Doubt(max(through, self._logged_at_start), log.start), positions.find(0)
             if span is None or span.doubt != doubt:
                 span = positions.add(done, log.last + RESERVE, doubt)
-        reader = Reader(self, span, done, None if from_oldest else name)
+        reader = Reader(self, span, done, None if from_oldest else name, unowed)
         self._open[reader], self._covered = None, 0
         return reader
 
@@ -81,13 +80,20 @@ class Readers:
         saved = read_note(self._store, f"handled by {name}", int, 0)
         return self._unsaved.get(name, saved)
 
+    def _first_use(self, name: str) -> int:
+        """The last event from before the name was first used. To lack those is no loss."""
+        if (number := read_note(self._store, f"first use of {name}", int, -1)) < 0:
+            number = 0 if self._handled_by(name) else self.log.last
+            write_note(self._store, f"first use of {name}", number)
+        return number
+
     def slowest(self) -> int:
         """The last event that all have read who are reading now. One that has stalled does not count."""
         since = self.surroundings.monotonic() - self._timing.stall
         return min((reader.done for reader in self._open if reader.read_at >= since), default=self.log.last)
 
     def deny_first_start(self) -> None:
-        """A peer has shown an earlier run, whose folder may have given out the positions from 1 too."""
+        """A peer has shown an earlier run. Folders of release 0.8.0 all gave out the positions from 1."""
         if self.log.began_at_first_start and (first := self.positions.find(0)):
             self.log.trust_first_start(False)
             first.last = min(first.last, self.log.last)
@@ -131,8 +137,8 @@ class _OpenBatch(NamedTuple):
 
 
 class Reader:
-    def __init__(self, readers: Readers, span: Span, done: int, name: str | None) -> None:
-        self._readers, self._log, self._name = readers, readers.log, name
+    def __init__(self, readers: Readers, span: Span, done: int, name: str | None, unowed: int) -> None:
+        self._readers, self._log, self._name, self._unowed = readers, readers.log, name, unowed
         self._span, self.tail = span, readers.positions.cover(span, readers.log.last)
         self._opened = readers.positions.writes  # it gives out nothing until its positions are on disk
         self.done, self.read_at = done, -math.inf  # the number of the last event that it has read, and when
@@ -196,6 +202,6 @@ class Reader:
 
     def _pruned(self, last: int) -> Missed:
         count, self.done = last - self.done, last
-        if self._name is not None:
+        if self._name is not None and last > self._unowed:
             self._log.note_loss()
         return Missed(self.position, None, count)

@@ -1,0 +1,34 @@
+"""Folders and readers' names that are new."""
+
+import pytest
+
+from rbfoundry.controller.events import Missed
+from rbfoundry.core.errors import InputError
+from tests.controller.log.bench import Bench
+
+
+def test_one_first_start_refuses_the_positions_of_another():
+    lost, new = Bench(first_start=True), Bench(first_start=True, seed=1)
+    for bench in new, lost:
+        bench.deliver(0, count=10)
+        position = bench.read(bench.readers.open(0))[4].position
+    with pytest.raises(InputError, match="start without a position"):
+        new.readers.open(position)
+
+
+def test_a_name_has_lost_only_what_was_logged_after_its_first_use():
+    bench = Bench(first_start=True)
+    bench.deliver(0, 1)
+    bench.log.drop(1)
+    for _ in range(2):
+        bench.sync()
+        bench.restart()
+        assert isinstance(bench.read(bench.readers.open(None, name="new"))[0], Missed)
+        assert not bench.log.losses
+    bench.deliver(2, 3)
+    bench.log.drop(2)
+    bench.log.drop(3)
+    bench.sync()
+    bench.restart()
+    bench.read(bench.readers.open(None, name="new"))
+    assert bench.log.losses
