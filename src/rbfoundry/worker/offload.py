@@ -101,7 +101,10 @@ class Offload:
         async with self._turn:
             if self._threads:
                 await asyncio.wait(list(self._threads))
-            pid, reading = _start(name, compute, nice, cpu_seconds)
+            try:
+                pid, reading = _start(name, compute, nice, cpu_seconds)
+            except OSError as error:
+                raise Unable(f"the {name} could not start: {error}") from error
         try:
             with pace.current().watching(pid):
                 output = await _read_all(reading)
@@ -152,9 +155,9 @@ def _start(name: str, compute: Callable[[], object], nice: int, cpu_seconds: flo
 
     try:
         return fork(Child(name, run, keep=[writing])), reading
-    except OSError as error:
+    except OSError:
         os.close(reading)
-        raise Unable(f"the {name} could not start: {error}") from error
+        raise
     finally:
         os.close(writing)
 

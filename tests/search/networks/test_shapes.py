@@ -18,6 +18,7 @@ from rbfoundry.core.problem import Problem
 from rbfoundry.search.plans._native import ffi
 from rbfoundry.search.plans.ground import Ground
 from rbfoundry.search.plans.lines.repairs import Repairs
+from rbfoundry.search.plans.referee import PlanReferee
 from rbfoundry.search.plans.shapes import library as shelves
 from rbfoundry.search.plans.shapes.faults import distance, shelf_name
 from rbfoundry.search.plans.shapes.library import Library, file_name, shipped
@@ -39,7 +40,7 @@ from rbfoundry.search.plans.solving import Budget
 from rbfoundry.search.plans.tactics import PlanTactics
 from testbed.networks.known import problem_of
 from testbed.networks.topologies import ring
-from tests.search.on_networks import ANY, assert_proven, finished, searching, until
+from tests.search.on_networks import ANY, assert_proven, finished, patient_check, searching, until
 
 BRIEF = Budget(math.inf, 1, math.inf)
 SHELF = "byzantine:1,crash:1"
@@ -234,13 +235,21 @@ def garbled(shelf, shape, random):
 def test_a_garbled_shape_costs_only_time(seed):
     random, name = Random(seed), ["byzantine:2", "byzantine:2 crash:3"][seed % 2]
     problem = Problem.on_network(problem_of("mesh-12").network_text, name.split())
-    for entry in random.sample(shipped().shelf(name).entries, 5):
+    placed, entries = 0, shipped().shelf(name).entries
+    for tried, entry in enumerate(random.sample(entries, len(entries))):
+        if tried >= 5 and placed:
+            break
         note = garbled(name, unpacked_shape(entry.shape), random)
         library = Library().learned("key", note.to_bytes())
         assert library.shelf(name).entries
         repairs = Repairs(Ground(problem, ANY, seed, PlanTactics()), library)
         if line := finished(repairs.next_line()):
+            placed += 1
             finished(line.run(1, 0, math.inf))
+            referee = PlanReferee(problem, ANY, patient_check)
+            if line.charges and (net := finished(line.net())) and referee.judge(net):
+                assert_proven(problem, *referee.harvest.found)
+    assert placed, "no garbled shape was ever placed"
 
 
 def test_a_plan_that_is_too_large_for_the_sweep_is_handed_over_only_once_and_last(monkeypatch):
