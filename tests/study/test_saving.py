@@ -155,6 +155,11 @@ def narrow_filter(_, controllers, __):
         (totalled, ADD, "row 7 would stand outside the sheet's table"),
         (narrow_filter, "within 30 ms", "column E would stand outside the sheet's filter"),
         (lambda _, __, links: links.protect(), BUY, "is protected"),
+        (
+            lambda _, __, links: links.merge_range("A2:A3", "Alton"),
+            BUY,
+            "is merged over rows that would differ",
+        ),
     ],
 )
 def test_an_edit_that_is_not_safe_is_left_to_the_user(tmp_path, decorate, change, cause):

@@ -16,7 +16,7 @@ _WIDEST = 110
 def printable(text: str) -> str:
     if text.isprintable():
         return text
-    return "".join(c if c.isprintable() or c == "\u200d" else " " for c in text)
+    return "".join(c if c.isprintable() or c in "\u200c\u200d" else " " for c in text)
 
 
 def print_json(value: object) -> None:

@@ -84,6 +84,8 @@ def test_delays_are_read_as_ping_prints_them(tmp_path, cells, delays):
         ("Monthly rent", ("416.625", "1", "1"), Decimal("416.625"), 416625),
         ("Monthly rent", ("416.625", "1.5", "1,5"), Decimal("416.625"), 416625),
         ("Delay (ms)", ("1.500", "1", "1"), 2, 1500),
+        ("Delay (ms)", ("1,200", "1,500", "1,200"), 1500, 2),
+        ("Delay (ms)", ("10,000", "1", "1"), 10000, 10),
     ],
 )
 def test_a_column_that_does_not_show_it_is_asked_about_once(tmp_path, title, cells, point, comma):
@@ -104,3 +106,22 @@ def test_two_groups_rows_for_one_link_are_compared(tmp_path):
     assert keys(found(50)) == [key]
     assert all(group.provisional for group in found(50).groups)
     assert not found(50, answers={key: "separate"}).questions
+
+
+def test_a_workbooks_numbers_do_not_show_how_a_text_is_written(tmp_path):
+    def figures_and_text(_, sheet):
+        sheet.write_number("F2", 100.5)
+        sheet.write_string("F3", "1.200")
+
+    assert keys(book(tmp_path, *SPANS, decorate=figures_and_text)) == [("links", "decimals", "Monthly rent")]
+
+
+@pytest.mark.parametrize("site", ["NA", "Salem, OR"])
+def test_a_route_passes_through_any_site_at_which_links_end(tmp_path, site):
+    rows = f"West;{site};10;5;-", f"{site};Hub;10;5;-", f"West;Hub;20;10;{site}"
+    found = files(tmp_path, lines("Side A;Side Z;Price;Delay (ms);Via", *rows), sites=PAIR)
+    assert not found.questions and len(found.groups[0].network.network.transits) == 1
+
+
+def test_a_site_may_be_called_na(tmp_path):
+    assert book(tmp_path, "West,NA,10,5,-,400,exists", sites={"Moor": ["West", "NA"] * 2}).groups[0].network

@@ -103,6 +103,11 @@ class Table:
         return {number for number, gap in gaps.items() if gap > usual}
 
     @cached_property
+    def ends(self) -> frozenset[str]:
+        """The folded names at which the rows of a table of links end."""
+        return frozenset(fold(entry[end]) for entry in self.entries for end in ("from", "to"))
+
+    @cached_property
     def places(self) -> list[int]:
         return [column for column, sort in self.sorts.items() if sort in PLACES]
 

@@ -84,8 +84,7 @@ class Edits:
     def _set(self, table: Table, number: int, column: int, value: Value) -> None:
         if isinstance(value, Decimal) and table.sheet.separator:
             text = f"{value:f}" + "0" * bool(DOUBTFUL.fullmatch(f"{value:f}"))
-            cells = table.columns[column] if column < len(table.columns) else ()
-            value = text.replace(".", decimal_sign(cells, False) or ".")
+            value = text.replace(".", decimal_sign(table, column) or ".")
         self._edit(table).cells[number, column] = value
 
     def _column(self, table: Table, role: str) -> list[int]:
@@ -209,9 +208,12 @@ class Edits:
             "price": link.price or "",
             "delay": link.delay or "",
         }
+        between = " > " if "," in "".join(via) else ", "
         values |= {"group": group, "status": _in_service(table), "via": "direct", "circuits": 1, "rent": "-"}
         values = {role: value for role, value in values.items() if role in table.roles}
-        values |= {"via": ", ".join(via)} if via else {"circuits": link.circuits} if link.circuits > 1 else {}
+        values |= (
+            {"via": between.join(via)} if via else {"circuits": link.circuits} if link.circuits > 1 else {}
+        )
         values |= {} if link.rent is None else {"rent": link.rent}
         cells = {at: value for role, value in values.items() for at in self._column(table, role)}
         self._append(_last_link(table) or table.entries[-1], cells)

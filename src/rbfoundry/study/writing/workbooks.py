@@ -115,6 +115,9 @@ def _set_cells(document: Document, edit: SheetEdit) -> None:
             place = _place_of(like).removesuffix(str(model)) + str(number)
             _at(rows[str(number)], "c", place).setAttribute("s", like.getAttribute("s") or "0")
     merges = [area(one.getAttribute("ref")) for one in _all(worksheet, "mergeCell")]
+    for numbers, (left, *_) in merges:
+        if len({edit.cells.get((number, left)) for number in numbers}) > 1:
+            raise InputError(f"{edit.sheet.place(numbers[0], left)} is merged over rows that would differ")
     for (number, column), value in sorted(edit.cells.items()):
         cell = _at(
             row := rows.get(str(number)) or _at(data, "row", str(number)), "c", f"{letter(column)}{number}"

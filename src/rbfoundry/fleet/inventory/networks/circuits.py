@@ -48,7 +48,8 @@ def _marks(entry: Entry) -> tuple[str, ...]:
 def _are_several(first: Entry, others: Sequence[Entry], reading: Reading) -> bool:
     """Any id but a circuit's may only name a row, and a link may have a row for each direction."""
     table, rows = first.table, (first, *others)
-    if all(one.table is table and fold(one["from"]) == fold(first["from"]) for one in others):
+    are_single = all(one["circuits"] in ("", "-", "1") for one in rows)  # Or each row may count them all.
+    if are_single and all(one.table is table and fold(one["from"]) == fold(first["from"]) for one in others):
         for column in (at for at, sort in table.sorts.items() if sort == "id"):
             ids = {fold(one.row.cell(column)) for one in rows}
             is_circuits = "circuit" in title_words(table.title(column)).split()

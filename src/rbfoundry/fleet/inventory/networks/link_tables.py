@@ -191,7 +191,7 @@ def _check_ids(table: Table, column: int, reading: Reading) -> None:
     title, holders = table.title(column), dict[tuple[str, str], set[str]]()
     for entry in table.entries:
         name, ends = entry.row.cell(column), {site_key(entry["from"]), site_key(entry["to"])}
-        is_route = cells.reads(_via, entry["via"]) and _via(entry["via"])
+        is_route = cells.reads(via := partial(_via, table.ends), entry["via"]) and via(entry["via"])
         if is_route or is_retired(entry) or NO_NAME.fullmatch(fold(name)):
             continue
         is_shared = holders.setdefault((fold(entry["group"]), fold(name)), ends) != ends
@@ -223,7 +223,7 @@ def is_retired(entry: Entry) -> bool:
 
 
 def read_via(entry: Entry, reading: Reading) -> tuple[str, ...]:
-    return Values([entry], reading).agreed("via", _via) or ()
+    return Values([entry], reading).agreed("via", partial(_via, entry.table.ends)) or ()
 
 
 def read_link(entry: Entry, reading: Reading) -> Link:
@@ -257,7 +257,7 @@ def _decimal_sign(entry: Entry, role: str, reading: Reading) -> str:
         if not DOUBTFUL.search(cell) or reading.interview.known("value", title, cell):
             continue
         if column not in signs:
-            signs[column] = decimal_sign(entry.table.columns[column], role == "delay")
+            signs[column] = decimal_sign(entry.table, column, role == "delay")
         if sign := signs[column]:
             return sign
         text = f"{quoted(cell)} under {quoted(title)} may have a fraction or thousands."
@@ -345,10 +345,16 @@ def read_rent(cell: str, sign: str) -> Decimal:
     return Decimal(re.sub(r"\D", "", amount[1])) + Decimal(f"0.{fraction}" if fraction else 0)
 
 
-def _via(cell: str) -> tuple[str, ...]:
-    cells.require_result(fold(cell))
-    if PLACEHOLDER.fullmatch(fold(cell)) or fold(cell) == "direct":
+def _via(ends: frozenset[str], cell: str) -> tuple[str, ...]:
+    """The name of a link's end is a site, even if it is NA or has a comma."""
+    cells.require_result(text := fold(cell))
+    if text == "direct" or (PLACEHOLDER.fullmatch(text) and not (text == "na" and text in ends)):
         return ()
-    if not all(sites := re.split(r" ?(?:[,;|\n\u2192]|-?>) ?", cell)):
+    parts = re.split(r" ?(?:[;|\n\u2192]|-?>) ?", cell)
+    if not all(
+        sites := [
+            one for part in parts for one in ([part] if fold(part) in ends else re.split(" ?, ?", part))
+        ]
+    ):
         raise Unreadable("is not a list of sites, such as Hub, Mill Lane")
     return tuple(sites)

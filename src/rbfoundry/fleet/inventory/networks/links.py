@@ -197,7 +197,7 @@ class Links:
                 if not self._whole.ask(("blank", title), entry.place(column), text, choices, [entry.group]):
                     raise Asked
                 site = homes[above]
-            if NO_NAME.fullmatch(fold(site)):
+            if NO_NAME.fullmatch(fold(site)) and not (fold(site) == "na" and (source, "na") in self._at):
                 raise Unsettled(f"{entry.place(column)}: {quoted(entry['controller'])} has no site")
             homes[entry] = site
         return homes
