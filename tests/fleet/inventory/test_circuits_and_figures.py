@@ -37,6 +37,12 @@ def test_rows_that_may_be_one_link_or_two_are_asked_about(tmp_path, title, secon
     assert figures(found(answers={key: "one"})) == (10, 5, 1, 400)
 
 
+def test_rows_that_may_each_count_all_the_circuits_are_asked_about(tmp_path):
+    rows = f"{SPANS[0]},C1,2", f"{SPANS[0]},C2,2"
+    found = book(tmp_path, *rows, header=f"{HEADER},Circuit ID,Circuits", sites=PAIR)
+    assert keys(found) == [("links", "parallel", "Hub to West")]
+
+
 def column(folder, title, cells, **more):
     rows = (
         f"{ends};10;{cell}" + ";5" * (title != "Delay (ms)") for ends, cell in zip(CHAIN, cells, strict=True)
@@ -70,6 +76,7 @@ def test_a_rent_is_read_as_its_column_shows(tmp_path, cells, rents):
         (("5.397", "1.234 ms", "2.000"), [2, 2, 6]),
         (("5.397", "12.345", "7"), [6, 7, 13]),
         (("5,397", "12,000", "0,5"), [1, 6, 12]),
+        (("5.397E+00", "1.2E+01", "4E-05"), [1, 6, 12]),
         (("0", "<1", "0.00004"), [1, 1, 1]),
         (("1.500", "2,5", "7"), [3, 7, 1500]),
     ],

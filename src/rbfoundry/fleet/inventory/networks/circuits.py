@@ -31,7 +31,8 @@ def merged(read: Iterable[tuple[Entry, Link]], reading: Reading) -> Listed:
         distinct = {(_marks(entry), link): entry for entry, link in rows[::-1]}
         first, *others = entries = list(distinct.values())[::-1]
         is_marked = len({marks for marks, _ in distinct}) == len(distinct)
-        if others and rows[0][1].exists and is_marked and _are_several(first, others, reading):
+        circuits = max(link.circuits for _, link in rows)
+        if others and rows[0][1].exists and is_marked and _are_several(first, others, circuits, reading):
             listed[_together([link for _, link in distinct], entries)] = tuple(entry for entry, _ in rows)
             continue
         for entry, link in rows:
@@ -45,11 +46,15 @@ def _marks(entry: Entry) -> tuple[str, ...]:
     return tuple(fold(entry.row.cell(at)) for at, sort in entry.table.sorts.items() if sort != "numbering")
 
 
-def _are_several(first: Entry, others: Sequence[Entry], reading: Reading) -> bool:
-    """Any id but a circuit's may only name a row, and a link may have a row for each direction."""
+def _are_several(first: Entry, others: Sequence[Entry], circuits: int, reading: Reading) -> bool:
+    """Any id but a circuit's may only name a row, and a link may have a row for each direction.
+
+    A row with several `circuits` may count those of the others.
+    """
     table, rows = first.table, (first, *others)
-    are_single = all(one["circuits"] in ("", "-", "1") for one in rows)  # Or each row may count them all.
-    if are_single and all(one.table is table and fold(one["from"]) == fold(first["from"]) for one in others):
+    if circuits == 1 and all(
+        one.table is table and fold(one["from"]) == fold(first["from"]) for one in others
+    ):
         for column in (at for at, sort in table.sorts.items() if sort == "id"):
             ids = {fold(one.row.cell(column)) for one in rows}
             is_circuits = "circuit" in title_words(table.title(column)).split()

@@ -3,8 +3,9 @@
 import re
 
 from rbfoundry.fleet.inventory.reading import Table
+from rbfoundry.fleet.sheets.grid import fold
 
-DOUBTFUL = re.compile(r"(?<![\d.,])(?<!\d[' \u2019])[1-9]\d{0,2}[.,]\d{3}(?![\d.,])")
+DOUBTFUL = re.compile(r"(?<![\d.,])(?<!\d[' \u2019])[1-9]\d{0,2}[.,]\d{3}(?![\d.,]|e[+-])")
 """One sign before exactly three digits."""
 OTHER_SIGN = {".": ",", ",": "."}
 
@@ -14,7 +15,7 @@ _FIGURE = re.compile(r"\d[\d.,' \u2019]*\d|\d")
 def decimal_sign(table: Table, column: int, is_delay: bool = False) -> str | None:
     """The sign that marks fractions in a column of rents or delays, if its cells show just one."""
     cells = table.columns[column] if column < len(table.columns) else ()
-    figures = [found[0] for cell in cells if (found := _FIGURE.search(cell))]
+    figures = [found[0] for cell in cells if (found := _FIGURE.search(fold(cell)))]
     doubtful = [one for one in figures if DOUBTFUL.fullmatch(one)]
     # A workbook's numbers are given with a point, however its user writes them.
     numbers = set() if table.sheet.separator else {one for one in cells if re.fullmatch(r"\d+\.\d+", one)}

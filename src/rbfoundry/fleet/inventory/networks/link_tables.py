@@ -254,7 +254,7 @@ def _decimal_sign(entry: Entry, role: str, reading: Reading) -> str:
     """The sign that marks a fraction, where that decides what the row's figure is. Raises Asked."""
     for column in entry.table.roles.get(role, ()):
         title, cell, signs = entry.table.title(column), entry.row.cell(column), entry.table.decimal_signs
-        if not DOUBTFUL.search(cell) or reading.interview.known("value", title, cell):
+        if not DOUBTFUL.search(fold(cell)) or reading.interview.known("value", title, cell):
             continue
         if column not in signs:
             signs[column] = decimal_sign(entry.table, column, role == "delay")
@@ -332,7 +332,7 @@ def read_delay(cell: str, sign: str) -> int:
     """It is rounded up to at least 1 ms, which promises no more than the link gives."""
     text = _plain(re.sub(rf"^'|^< ?| ?({_UNITS['delay'][1]})$", "", fold(cell)), sign)
     cells.require_result(text)
-    if not re.fullmatch(r"\d{1,5}([.,]\d{1,20})?(e-\d\d?)?", text):
+    if not re.fullmatch(r"\d{1,5}([.,]\d{1,20})?(e[+-]\d\d?)?", text):
         raise Unreadable("is not plain digits for a number of milliseconds")
     return _whole(str(max(1, math.ceil(Decimal(text.replace(",", "."))))), MAX_FIGURE)
 
