@@ -126,6 +126,11 @@ def _parsed(text: str) -> tuple[Network, list[Standing]]:
 def _toml(text: str) -> dict[str, Any]:
     if len(text.encode(errors="replace")) > MAX_BYTES:
         raise InputError(_TOO_LONG)
+    return parse_toml(text)
+
+
+def parse_toml(text: str) -> dict[str, Any]:
+    """For any file that a user gives. Raises InputError."""
     if "\0" in text:
         raise InputError("it holds NUL characters, as UTF-16 does; save it as UTF-8")
     if long_key := _LONG_KEY.search(text):

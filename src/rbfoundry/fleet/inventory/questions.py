@@ -6,7 +6,6 @@ next export too.
 
 import json
 import re
-import tomllib
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -14,6 +13,7 @@ from pathlib import Path
 from textwrap import wrap
 
 from rbfoundry.core.errors import InputError
+from rbfoundry.core.network_file import parse_toml
 from rbfoundry.fleet.sheets.grid import fold
 from rbfoundry.system.durable import write_file
 
@@ -21,6 +21,7 @@ Key = tuple[str, ...]
 """A kind of question, and then the texts that it is about."""
 
 MOST_QUESTIONS = 1000
+_MOST_PARTS = 100
 _STRING = r""""(?:[^"\\]|\\.)*+"|'[^']*+'"""
 _LINE = re.compile(rf"((?:{_STRING}|[^=])*+=\s*)(?:{_STRING}|[^\s#])*+(\s*(?:#.*)?)")  # around the value
 _OLD_PAIR = re.compile(r'The group "(.{1,120}?)" may be the same as "(.{1,120}?)"\. NAME: .*\nname\.')
@@ -188,15 +189,17 @@ def _read(path: Path) -> str:
 
 def _parse(path: Path, text: str) -> dict[Key, str]:
     def flat(key: Key, value: object) -> Iterator[tuple[Key, str]]:
+        if len(key) > _MOST_PARTS:
+            raise InputError(f"a key has over {_MOST_PARTS} parts")
         if isinstance(value, dict):
             yield from (pair for name, inner in value.items() for pair in flat((*key, name), inner))
         else:
             yield key, str(value)
 
     try:
-        return dict(flat((), tomllib.loads(text)))
-    except tomllib.TOMLDecodeError as error:
-        raise InputError(f"{path} is not valid TOML: {error}") from error
+        return dict(flat((), parse_toml(text)))
+    except InputError as error:
+        raise InputError(f"{path}: {error}") from None
 
 
 def _folded(key: Key) -> Key:
