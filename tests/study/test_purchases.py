@@ -66,6 +66,12 @@ CASES = {
         ["Alton,Colne,10,5,direct,1,900", "Alton,Colne,11,5,direct,1,100"],
         300,
     ),
+    "the larger saving, if it is listed first": (
+        "loss of one substation",
+        [*CHAIN, "Alton,Colne,20,10,Barry,1,1000,exists"],
+        ["Alton,Colne,10,5,direct,1,100", "Alton,Colne,11,5,direct,1,900"],
+        300,
+    ),
     "a fibre that is weaker than the route which it replaces": (
         "a cut fibre",
         [
