@@ -31,7 +31,3 @@ route that is taken for a fibre gives a true proof about a network that does not
 The example's links were saved in 67 other ways, with other separators, line ends, number formats, titles and spoilt cells. None was misread and none crashed
 the reader. Three kinds got a message that did not name the cause, and were mended: a row of units under titles that have units, a row with one
 end, and a misspelt end, which was first reported as a doubt about the Substation column. An unknown column or title is still a question, as on any sheet.
-
-## Not done
-
-With a column Group, two groups' rows for the same pair of sites are not compared, since the names may mean different places.

@@ -65,6 +65,9 @@ A further sheet of links, a hidden one, one with a name such as "Old links", and
 | `links."sites"."shared"` | Several groups have both ends of a link, and there is no column Group | `same`, if those are the same places |
 | `links."group"."NAME"` | No link joins two of the group's sites, unless it is one site of at most 16 controllers | `none`, if it has no network and every controller reaches every other |
 | `links."ids"."TITLE"` | In a column such as Circuit ID, two links with no `via` share an id, or one's id names a third site | `ignore`, if each is a fibre of its own |
+| `links."parallel"."A to B"` | Rows join the same two sites and differ in a cell that gives no figure, unless each is one circuit with its own id | `several`, if they are independent circuits; `one` |
+| `links."differ"."A to B"`, `links."names"."differ"` | Two groups' own rows give the same two sites other figures or another way | `separate`; for several such, `values` or `any` |
+| `links."decimals"."TITLE"` | A delay or a rent has one sign before three digits, and its column does not show what that means | `point` or `comma`, for the sign of a fraction |
 | `links."unit"."TITLE"` | Neither the title nor the cell gives the unit of a delay or a rent | `ms`; `monthly` |
 | `links."blank"."TITLE"` | In a CSV file, a cell such as a `via` is blank below one that may have been merged over it | `none`, `above` |
 | `blank."TITLE"` | A controller's site is blank | `above` |

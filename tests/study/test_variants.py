@@ -43,7 +43,8 @@ def link(variant, node, other):
 
 def test_a_bought_link_replaces_the_route_and_its_rent():
     bought = one("Weir", "BUY fenwick  to elton")
-    assert (bought.name, bought.rent) == ("buy Elton to Fenwick", 1250)  # Its spans via Colne are idle.
+    assert (bought.name, bought.rent) == ("buy Elton to Fenwick", 1250)
+    assert bought.proviso.startswith("its rent leaves out Colne to Elton and Colne to Fenwick")
     assert link(bought, "RTU-301", "RTU-304") == (12, 5)
     assert not parse_network(bought.design.network).transits
 

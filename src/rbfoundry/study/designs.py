@@ -15,6 +15,7 @@ from rbfoundry import api
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.network_file import parse_network, require_unambiguous
 from rbfoundry.core.problem import Problem
+from rbfoundry.explain.words import listed
 from rbfoundry.fleet.inventory.addresses import file_name
 from rbfoundry.fleet.inventory.networks.link_tables import Link
 from rbfoundry.fleet.inventory.networks.links import in_use, is_own, network_text
@@ -148,7 +149,8 @@ def variant_of(design: Design, changes: Sequence[Change]) -> Variant:
         isinstance(change, Buy) and change.link.rent is None for change in changes
     )
     rent, shape = rent_of(after) if is_known else None, sha256(repr(facts).encode()).hexdigest()
-    return Variant(tuple(changes), after, rent, shape, ranked.nodes, proviso=_proviso(design, after))
+    proviso = "; ".join(filter(None, (_own_units(design, after), _idle_spans(design, changes))))
+    return Variant(tuple(changes), after, rent, shape, ranked.nodes, proviso=proviso)
 
 
 def changed(design: Design, changes: Sequence[Change]) -> Design:
@@ -193,7 +195,16 @@ def rent_of(design: Design) -> Decimal:
     return sum((link.rent for link in rented if link and link.rent), Decimal())
 
 
-def _proviso(design: Design, after: Design) -> str:
+def _idle_spans(design: Design, changes: Sequence[Change]) -> str:
+    """Their rent is saved only if they are given up as well."""
+    lines = lines_after(design, changes)
+    used = in_use(design.sites, [line.now for line in lines if line.now])
+    idle = [one.now for one in lines if one.written and one.now and one.now.rent and one.now not in used]
+    spans = listed([" to ".join(link.ends) for link in idle])
+    return f"its rent leaves out {spans}, which no route takes any more" if idle else ""
+
+
+def _own_units(design: Design, after: Design) -> str:
     """What the proof takes for granted about new controllers."""
     if not (domains := _file(after).get("domains")):
         return ""
