@@ -47,6 +47,10 @@ class HeldStatuses(Statuses):
         if not self._voting.protocol_alone:
             super().fill_counts(link, frame)
 
+    def fill_complete(self, link: Link, frame: Frame) -> None:
+        if not self._voting.protocol_alone:
+            super().fill_complete(link, frame)
+
 
 class DisturbedMachine(Machine):
     """Also counts frames, and carries the drills' frames beside its own. The roster never changes."""
