@@ -243,7 +243,7 @@ def _report(tables: Tables, command: c.Report) -> int:
     if command.generation in (None, tables.meta.generation):
         for request_id in command.decided:
             if request_id not in command.confirming or tables.requests[request_id].state == "confirming":
-                served.decide(request_id)
+                served.decide(request_id, command.given_up.get(request_id, ()))
     withdrawals.review(tables)
     served.review_answers()
     return tables.next_version

@@ -20,6 +20,7 @@ from rbfoundry.coordinator.slices import Steps
 from rbfoundry.coordinator.workers import WorkerRecord
 from rbfoundry.core.problem import Problem, ProblemId
 
+_PRACTICE = "the origins of recent batches, for better shapes and to finish their proofs"
 _ACTIVITIES: dict[type[r.Job], api.Activity] = {
     r.ProveJob: "proving",
     r.ReproveJob: "proving",
@@ -115,7 +116,7 @@ class Tasks:
             case r.AuditJob() if r.is_background(job):
                 entry = self._background(r.BACKGROUND_AUDIT, "the ledger, while the cluster is idle")
             case r.TaskJob() if r.is_background(job):
-                entry = self._background(r.PRACTICE, "the origins of recent batches, for better shapes")
+                entry = self._background(r.PRACTICE, _PRACTICE)
             case r.AuditJob():
                 entry = _Entry(job.audit, "audit", "the ledger", self._backlog.auditor(job.audit))
             case r.LiveJob() if wanted_by and job.problem.is_threshold:
@@ -157,6 +158,8 @@ class Tasks:
                     entry = _Entry(eldest.id, "request", about + shared, eldest.engineer)
             elif search and search.stakes:
                 entry = _on_network(groups.open[next(iter(search.stakes))].record)
+            elif search and search.aims:
+                entry = self._background(r.PRACTICE, _PRACTICE)
             else:
                 return _Entry("", "request", "")
             self._by_problem[problem_id] = self._entries.setdefault((entry.kind, entry.id), entry)

@@ -114,9 +114,7 @@ def _of_requests(
             workers := sum(any(part.cpu_seconds for part in job.parts) for job in group.tasks.values())
         ):
             staff[name] = workers
-        if request.phase > Phase.SEARCHING and not (
-            group and any(not one.is_priced for one in group.stakes.values())
-        ):
+        if request.phase > Phase.SEARCHING and not (group and not group.is_priced):
             closing.append(request.record.id)
             if search and (entry := search.long_proof()):
                 held_up[name] = f"a find of {entry.cost:,} messages is being proved, which takes long"

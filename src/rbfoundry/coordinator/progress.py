@@ -13,12 +13,17 @@ from msgspec.structs import replace
 from rbfoundry.api import Effort, Question
 from rbfoundry.catalog.atlas.preferences import is_beaten
 from rbfoundry.catalog.atlas.problems import current
-from rbfoundry.catalog.records import Aim, Costs, Indexed, ProveJob, ResizeJob, SearchRecord, TaskJob
+from rbfoundry.catalog.records import Aim, Costs, Indexed, ProveJob, ResizeJob, SearchRecord
 from rbfoundry.coordinator import policy, timing
 
 MOST_GIVEN_UP = 3
 """Of the jobs that ended without a result, an answer tells of so many."""
 MOST_AIMS = 64
+
+
+def unfinished(what: str, why: str) -> str:
+    """An answer's words for a job that was given up."""
+    return f"{what} did not finish: {why or 'it was too large'}"
 
 
 class Progress:
@@ -67,16 +72,9 @@ class Progress:
         if note not in self.record.given_up:
             self.change(given_up=(*self.record.given_up, note)[-MOST_GIVEN_UP:])
 
-    def note_unfinished(self, job: ProveJob | ResizeJob | TaskJob, why: str) -> None:
-        if isinstance(job, TaskJob):
-            what = "the pricing of the atlas's plans" if job.parts[0].prices else "the search of an origin"
-        else:
-            what = (
-                "the proof of a find"
-                if isinstance(job, ProveJob)
-                else "the resizing of the atlas's protocols"
-            )
-        self.note_given_up(f"{what} did not finish: {why or 'it was too large'}")
+    def note_unfinished(self, job: ProveJob | ResizeJob, why: str) -> None:
+        what = "the proof of a find" if isinstance(job, ProveJob) else "the resizing of the atlas's protocols"
+        self.note_given_up(unfinished(what, why))
 
     def note_unproven(self, finds: Iterable[Costs], proven: Collection[Indexed]) -> None:
         """The `finds` are those that await their proofs now."""

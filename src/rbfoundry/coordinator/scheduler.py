@@ -218,7 +218,7 @@ class Scheduler:
             self.placing.take(worker, job_id)
             return True
         if on_network := own_to_tell(job):
-            self.groups.reported(on_network, report, worker.name, len(self.workers.usable))
+            self.groups.reported(on_network, report, worker.name)
             worker.checked += sum(turn.effort.checked for turn in report.turns)
         elif isinstance(job, ProblemJob):
             self.searches.reported(job, report)
@@ -281,7 +281,7 @@ class Scheduler:
         searches, workers, placing = self.searches, self.workers, self.placing
         # Without plans or workers nothing is found, and without the ledger nothing saved.
         searches.clock += self._unspent if self._planned and self._is_saving and workers.ready else 0.0
-        self.groups.clock = searches.clock
+        self.groups.clock, self.groups.workers = searches.clock, len(workers.usable)
         self._unspent, self._planned, self.is_behind = 0.0, False, False
 
         def some(steps: Iterable[T]) -> Iterator[T]:
@@ -373,6 +373,7 @@ class Scheduler:
             confirming=tuple(
                 one for one in decided if self.searches.requests[one].record.state == "confirming"
             ),
+            given_up=self.groups.given_up(decided),
         )
 
     def _searchers(self) -> int:

@@ -85,7 +85,7 @@ class Searches:
             self.groups.doubt(self.generation)
         self.atlas.update(changes, is_doubted)
         if changes.cancelled.get(task_id(PRACTICE)):
-            self.groups.practice.cancel()
+            self.groups.cancel_background()
         for search in self.active.values() if is_doubted or changes.cancelled else ():
             if is_doubted or not search.waiters:
                 self.stir(search)
@@ -242,7 +242,7 @@ class Searches:
 
     def moment(self, workers: int) -> Moment:
         return Moment(
-            self.clock, self._version, self._attempts, workers, len(self._awaited) + len(self.groups.searches)
+            self.clock, self._version, self._attempts, workers, len(self._awaited) + self.groups.problems
         )
 
     def review(self, problem_id: ProblemId, moment: Moment) -> None:

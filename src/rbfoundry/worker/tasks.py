@@ -239,7 +239,7 @@ class Task:
             return searcher
         least_delay = max(one.least_delay for one in origin.alike)
         searcher = OriginSearcher(origin.problem, question, least_delay, origin.part, self._session.shelves)
-        searcher.starts = starts
+        searcher.starts, searcher.disputed = starts, self._group.disputed
         if leading:
             searcher.note(leading.costs)
         else:

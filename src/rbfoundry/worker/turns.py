@@ -9,6 +9,7 @@ from typing import NamedTuple, cast
 
 from rbfoundry.api import Effort, Question
 from rbfoundry.catalog.atlas.preferences import rank_of
+from rbfoundry.catalog.commands import KEY_START
 from rbfoundry.catalog.records import Costs, Part, costs_of
 from rbfoundry.cluster.messages import Find
 from rbfoundry.core.problem import Problem
@@ -45,6 +46,7 @@ class OriginSearcher:
         self._begun = 0
         self.best: Costs | None = None
         self.starts: list[Start] = []
+        self.disputed: frozenset[str] = frozenset()
 
     def restart(self) -> None:
         self._searches.clear()
@@ -110,6 +112,7 @@ class OriginSearcher:
             tuple(starts),
             bar=bar,
             library=self._shelves.library(),
+            is_barred=lambda key: key[:KEY_START] in self.disputed,
         )
 
     def _seed(self) -> int:
@@ -125,4 +128,5 @@ class OriginSearcher:
         )
         self.note(costs)
         self.starts = [(found.source, found.ranks), *self.starts[:15]]
-        return Find(found.source, costs, checked, False, order, found.note)
+        is_installed = any(plan.source == found.source for plan in self._question.installed or ())
+        return Find(found.source, costs, checked, False, order, None if is_installed else found.note)

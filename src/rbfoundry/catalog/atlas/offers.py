@@ -37,6 +37,8 @@ def save(tables: Tables, command: Offer) -> bool:
         proof for piece in evidence if (proof := proofs.save_evidence(tables, command.stamp.worker, piece))
     ]
     text = earlier or Text(source, (), command.offered)
+    if earlier and tables.meta.generation and not _stands(tables, digest, command):
+        tables.meta.review_again()
     if made and not (plan and proofs.proof_of(tables, digest)):
         tables.counts.proven += earlier is None
         new = (replace(proof, order=plan.order) if plan else proof for proof in made)
@@ -49,6 +51,16 @@ def save(tables: Tables, command: Offer) -> bool:
     if made:
         _index_protocol(tables, replace(entry, savings=command.savings), text, made)
     return proofs.found(tables, digest, tuple(piece.verdict.model for piece in evidence)) is not None
+
+
+def _stands(tables: Tables, digest: str, command: Offer) -> bool:
+    """Otherwise this offer may bring back old answers that hold the text, which then need their live runs."""
+    if (plan := command.plan) is None:
+        return (
+            proofs.found(tables, digest, tuple(piece.verdict.model for piece in command.evidence)) is not None
+        )
+    entry = tables.fronts.get(fronts.name_of(plan.problem_id, digest, plan.order))
+    return fronts.stands(tables, plan.problem_id, entry) if entry else bool(proofs.proof_of(tables, digest))
 
 
 def _index_protocol(tables: Tables, entry: Indexed, text: Text, made: Sequence[ProofRecord]) -> None:

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog.records import Aim, Origins, RequestRecord, SearchRecord
+from rbfoundry.catalog.records import Aim, Origin, Origins, RequestRecord, SearchRecord
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.core.problem import FamilyId, ProblemId
 
@@ -29,16 +29,31 @@ def current(record: SearchRecord, generation: int) -> SearchRecord:
 
 def begun(tables: Tables, origins: Origins) -> Origins:
     """For a request whose search begins now. What others have spent on its problems is not its own."""
-    each = (replace(origin, began=load(tables, origin.problem_id).effort) for origin in origins.each)
+    searches = {name: load(tables, name) for name in origins.by_problem()}
+    each = (
+        replace(origin, began=search.effort, aim_began=search.efforts.get(origins.aim or 0, api.Effort()))
+        for origin in origins.each
+        for search in [searches[origin.problem_id]]
+    )
     return replace(origins, each=tuple(each), generation=tables.meta.generation)
+
+
+def aim_began(origin: Origin, spent: api.Effort) -> api.Effort:
+    """An aim that nobody had may be forgotten just as a request for it arrives, and then starts from 0."""
+    return origin.aim_began if origin.aim_began.cpu_seconds <= spent.cpu_seconds else api.Effort()
 
 
 def with_effort(tables: Tables, record: RequestRecord) -> RequestRecord:
     """An open request with the effort so far. Its searches run side by side, so their times do not add up."""
     effort = searched = api.Effort()
     for problem_id, alike in record.origins.by_problem().items():
-        spent = load(tables, problem_id).effort
-        effort, searched = _beside(effort, spent - alike[0].began), _beside(searched, spent)
+        search = load(tables, problem_id)
+        if record.origins.aim is None:
+            spent, began = search.effort, alike[0].began
+        else:
+            spent = search.efforts.get(record.origins.aim, api.Effort())
+            began = aim_began(alike[0], spent)
+        effort, searched = _beside(effort, spent - began), _beside(searched, spent)
     return replace(record, effort=effort, searched=searched)
 
 

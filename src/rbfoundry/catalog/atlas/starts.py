@@ -11,7 +11,7 @@ from collections.abc import Collection, Iterable, Iterator
 from msgspec.structs import replace
 
 from rbfoundry.catalog.atlas import fronts, proofs
-from rbfoundry.catalog.commands import GetStarts, Group, PlanStart, Proven, Starts
+from rbfoundry.catalog.commands import KEY_START, GetStarts, Group, PlanStart, Proven, Starts
 from rbfoundry.catalog.records import (
     Bearings,
     Indexed,
@@ -64,6 +64,7 @@ def group(tables: Tables, record: RequestRecord, priced: Collection[ProblemId]) 
             query.problem_id: read(tables, query, 2 * PAGE_BYTES // max(2, len(priced)), known)
             for query in queries
         },
+        frozenset(key[:KEY_START] for key, _ in tables.disputes.items()),
     )
 
 

@@ -47,6 +47,8 @@ class Report(Command[int], frozen=True):
     """Workers that the cluster is now meant to have, or no longer. None drops the name."""
     confirming: tuple[str, ...] = ()
     """Those of the `decided` whose live run has ended. One that searches again since then is left open."""
+    given_up: dict[str, tuple[str, ...]] = field(default_factory=dict)
+    """For some of the `decided` on networks, why their answers may lack something better."""
 
 
 class Submit(Command[api.Request], frozen=True):

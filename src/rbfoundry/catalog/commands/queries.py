@@ -245,12 +245,17 @@ class Proven(Record, frozen=True):
     keys: tuple[str, ...]
 
 
+KEY_START = 16
+
+
 class Group(Record, frozen=True):
     """All that a task reads: a request, its problems' fronts, and the first page of some problems' starts."""
 
     record: RequestRecord
     fronts: dict[ProblemId, tuple[Proven, ...]]
     starts: dict[ProblemId, Starts]
+    disputed: frozenset[str] = frozenset()
+    """The starts of all disputed keys, of `KEY_START` digits. Such a plan passes a check, and is no find."""
 
 
 class GetGroup(Query[Group], frozen=True):

@@ -65,6 +65,10 @@ class Meta(Struct):
     next_winner: str | None = None
     is_reading: bool = False
 
+    def review_again(self) -> None:
+        """Have the answers' live runs reviewed from the start, once no proof is being redone."""
+        self.winners_reviewed = self.generation, True
+
     @property
     def identity(self) -> str:
         """Differs between ledgers, and between one and what is restored from its backup."""

@@ -27,6 +27,8 @@ class Origin(Record, frozen=True):
     plan: Indexed | None = None
     least_delay: int = 0
     """What the theorems allow. It is worked out only if the fastest plan is preferred."""
+    aim_began: Effort = Effort()
+    """As `began`, for the effort within the request's own limits."""
 
     @property
     def name(self) -> str:
@@ -55,6 +57,8 @@ class Origins(Record, frozen=True):
     assumes: str = ""
     build: str = ""
     """The checker's build that worked them out. Its code lists placements and applies the theorems."""
+    aim: int | None = None
+    """Names the limits whose effort is the request's. None if all limits share one search, as for a size."""
 
     @property
     def is_signed(self) -> bool:
@@ -91,7 +95,7 @@ class BatchRecord(Record, frozen=True):
 
 
 class Aim(Record, frozen=True):
-    """How far a problem's search has got under one limit on steps.
+    """How far a problem's search has got under one limit on steps, or one on delay and sends.
 
     `gained_at` is its CPU time at the last gain, and `found_at` its `seconds` when it first had a protocol.
     Once it is `ripe`, a request that has a protocol waits no longer. Once it is `spent`, none does. Before
@@ -105,6 +109,9 @@ class Aim(Record, frozen=True):
     ripe: bool = False
     spent: bool = False
     hopeless_below: int = 0
+    unproven: Costs = ()
+    """On a network, those of its best find that has no verdict. It may be too large for one worker."""
+    is_too_large: bool = False
 
     def is_over(self, budget: int, has_protocol: bool) -> bool:
         """Whether a request with default options gets no more search."""
@@ -116,8 +123,9 @@ class SearchRecord(Record, frozen=True):
 
     `aims` are by `aim_of`, and `resized` names the protocols of other sizes that have been tried here. Both
     hold only in their `generation`. `gained_at` is `effort.seconds` when the front last improved.
-    `unproven` are the costs of finds that await their proofs. `given_up` tells of jobs that ended without a
-    result.
+    For a size, `unproven` are the costs of finds that await their proofs, and `given_up` tells of jobs that
+    ended without a result. On a network each aim has a search of its own, and `efforts` are all that they
+    have had, in any generation.
     """
 
     effort: Effort = Effort()
@@ -128,6 +136,7 @@ class SearchRecord(Record, frozen=True):
     resized: tuple[str, ...] = ()
     unproven: tuple[Costs, ...] = ()
     given_up: tuple[str, ...] = ()
+    efforts: dict[int, Effort] = field(default_factory=dict)
 
 
 class RequestRecord(Record, frozen=True):

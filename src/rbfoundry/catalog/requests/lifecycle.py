@@ -204,11 +204,16 @@ class Requests:
         self._tables.touch("request", record.id)
         return record
 
-    def decide(self, request_id: str) -> None:
-        """Close a request that needs no more search, or move it as far toward that as it may go."""
+    def decide(self, request_id: str, given_up: tuple[str, ...] = ()) -> None:
+        """Close a request that needs no more search, or move it as far toward that as it may go.
+
+        What was `given_up` for it is fixed with its answer.
+        """
         tables, record = self._tables, load(self._tables, request_id)
         if record.closed or (answer := self._answer(record)) is None:
             return
+        if record.state == "searching":
+            answer = replace(answer, given_up=given_up)
         lacking = self._lacking(answer)
         if not answers_for(record.question).stays_open(tables, answer, _awaited(answer, lacking)):
             self._close(answer, "done", lacking)
@@ -287,7 +292,7 @@ class Requests:
             why for name in record.origins.by_problem() for why in problems.load(tables, name).given_up
         )
         record = replace(record, state=state, finished=tables.now, history=gains, rigour=api.Rigour.FULL)
-        record = replace(record, given_up=tuple(dict.fromkeys(given_up)))
+        record = replace(record, given_up=tuple(dict.fromkeys([*record.given_up, *given_up])))
         record, keys = answers_for(record.question).handed_out(tables, fronts, record)
         for key in dict.fromkeys(keys):
             tables.handed.put(f"{key}/{record.id}", record.id)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog.commands import Submit
-from rbfoundry.catalog.records import Order, Origin, Origins, Prepared, plan_digest
+from rbfoundry.catalog.records import Order, Origin, Origins, Prepared, aim_of, plan_digest
 from rbfoundry.check import build_id
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem
@@ -76,6 +76,7 @@ def prepared(question: api.Question) -> Prepared:
             unasked=unasked,
             assumes=problem.assumption,
             build=build_id(),
+            aim=aim_of(question),
         ),
     )
 

@@ -111,7 +111,7 @@ def ranked(record: RequestRecord, ranks: tuple[str, ...]) -> Problem:
 def stays_open(tables: Tables, answer: RequestRecord, awaited: list[LiveJob]) -> bool:
     """The plans are fixed for their run. If one no longer stands, the request searches again."""
     if answer.state == "confirming" and (without_plans := _reopened(tables, answer)):
-        record = replace(answer, state="searching", outcome=None, origins=without_plans)
+        record = replace(answer, state="searching", outcome=None, origins=without_plans, given_up=())
     elif awaited:
         runs.order(tables, awaited)
         resume(tables, awaited[0].id)
@@ -162,7 +162,7 @@ def order_pricing(tables: Tables, record: RequestRecord, origin: Origin, copy: I
     if proofs.proof_of(tables, copy.digest) and not is_settled:
         problem = ranked(record, replace(origin, plan=copy).ranks)
         enqueue(tables, ReproveJob(job_id, tables.texts[copy.digest].source, problem, copy.order))
-        tables.meta.winners_reviewed = tables.meta.generation, True  # Its end starts another review.
+        tables.meta.review_again()
 
 
 def note_asked(tables: Tables, record: RequestRecord) -> None:

@@ -7,16 +7,18 @@ tasks.
 
 Each engineer has one line of requests, and one more for their batches. A line claims workers as a size's
 search does (shares.py), and runs as many tasks as it is given.
+
+A request has a stake at each of its origins (stakes.py). Events only record what has happened, and stir the
+requests concerned. A review then reads each stake's state, and works out from it all that the request needs.
 """
 
 import math
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from enum import IntEnum
 
-from msgspec.structs import replace
-
+from rbfoundry.catalog.atlas.problems import aim_began
 from rbfoundry.catalog.records import (
     Part,
     ProveJob,
@@ -31,10 +33,12 @@ from rbfoundry.catalog.requests.plan_answers import ranked
 from rbfoundry.cluster.messages import Find, JobReport, Turn
 from rbfoundry.coordinator import policy
 from rbfoundry.coordinator.backlog import Backlog, Want
-from rbfoundry.coordinator.networks.origins import Goal, Need, OriginSearch, Stake
+from rbfoundry.coordinator.networks.origins import AimSearch, Goal, OriginSearch
 from rbfoundry.coordinator.networks.practice import Practice
+from rbfoundry.coordinator.networks.stakes import Need, Stake
+from rbfoundry.coordinator.networks.states import PHASES, Event, Pricing, Turns
 from rbfoundry.coordinator.phases import Phase
-from rbfoundry.coordinator.progress import Progress
+from rbfoundry.coordinator.progress import MOST_GIVEN_UP, Progress
 from rbfoundry.coordinator.queues import KeyedQueue
 from rbfoundry.coordinator.shares import Claim, Shares
 from rbfoundry.core.problem import ProblemId
@@ -104,10 +108,14 @@ class Group:
     is_split: bool = False
     """A task of it was given up, so each of the next does one thing, and only the one at fault is lost."""
 
+    @property
+    def is_priced(self) -> bool:
+        return all(stake.pricing is Pricing.DONE for stake in self.stakes.values())
+
 
 class Groups:
     def __init__(self, backlog: Backlog, shares: Shares, epoch: int) -> None:
-        self.clock, self.generation = 0.0, 0
+        self.clock, self.generation, self.workers = 0.0, 0, 0
         self.open: dict[str, Group] = {}
         self.searches: dict[ProblemId, OriginSearch] = {}
         self.lines: dict[ProblemId, Line] = {}
@@ -118,6 +126,8 @@ class Groups:
         self.practice = Practice(backlog, epoch)
         self._due = KeyedQueue[str]()
         self._adopted: set[str] = set()
+        self._unasked: set[ProblemId] = set()
+        """The searches that have no request, but a proof that is left over."""
         self._cut = 0
 
     # What goes in
@@ -130,52 +140,86 @@ class Groups:
             line.latest = record.batch, record.number
         group = self.open[record.id] = Group(record, line, line.latest[1])
         line.groups += 1
-        goal = Goal.of(record.question)
+        question = record.question
         for problem_id, origins in record.origins.by_problem().items():
-            if (search := self.searches.get(problem_id)) is None:
-                ended = self.unsaved.get(problem_id)  # An earlier search of it is ahead of the ledger.
-                known = ended.record if ended else saved[problem_id]
-                progress = Progress(known if inherited else replace(known, given_up=()))
-                progress.begin_generation(self.generation)
-                progress.is_unsaved = ended is not None or progress.record != known
-                search = self.searches[problem_id] = OriginSearch(problem_id, progress, self.clock)
-            search.settle(self.clock)
-            began = origins[0].began if inherited else search.record.effort
-            share = len(origins) / len(record.origins.each)
-            stake = Stake(record.question, goal, origins, share, began, inherited, record.bulk)
-            group.stakes[problem_id] = search.stakes[record.id] = stake
+            problem = self._problem(problem_id, saved[problem_id])
+            problem.settle(self.clock)
+            search, share = problem.within(question), len(origins) / len(record.origins.each)
+            began = aim_began(origins[0], search.effort) if inherited else search.effort
+            stake = Stake(
+                question, Goal.of(question), origins, share, problem, search, began, inherited, record.bulk
+            )
+            group.stakes[problem_id] = problem.stakes[record.id] = search.stakes[record.id] = stake
             search.worth += share
         self._stir(record.id)
         return group
+
+    def _problem(self, problem_id: ProblemId, saved: SearchRecord) -> OriginSearch:
+        self._unasked.discard(problem_id)
+        if problem_id not in self.searches:
+            ended = self.unsaved.get(problem_id)  # An earlier search of it is ahead of the ledger.
+            progress = Progress(known := ended.record if ended else saved)
+            progress.begin_generation(self.generation)
+            progress.is_unsaved = ended is not None or progress.record != known
+            self.searches[problem_id] = OriginSearch(problem_id, progress, self.clock)
+        return self.searches[problem_id]
 
     def leave(self, request_id: str) -> None:
         group = self.open[request_id]
         for job in list(group.tasks.values()):
             self._end(group, job, {})
-        if group.record.bulk and group.used and group.phase is Phase.READY:
-            met = (name for name, stake in group.stakes.items() if self.searches[name].is_met(stake))
-            self.practice.add(request_id, met)
+        is_answered = group.phase is Phase.READY
+        if group.record.bulk and group.used and is_answered:
+            self.practice.add(request_id, (name for name, stake in group.stakes.items() if stake.is_met))
         self._file(group, {})
         del self.open[request_id]
         self._backlog.want(f"request/{request_id}", ())
         self._due.discard(request_id)
         self.ready.pop(request_id, None)
-        for problem_id, stake in group.stakes.items():
-            search = self.searches[problem_id]
-            search.settle(self.clock)
+        for stake in group.stakes.values():
+            problem, search = stake.problem, stake.search
+            problem.settle(self.clock)
             search.worth -= stake.share
-            search.timed -= stake.goal.is_timed and stake.has_begun
-            del search.stakes[request_id]
-            if not search.stakes:
-                del self.searches[problem_id]
+            search.timed -= stake.goal.is_timed and stake.turns is not Turns.NONE
+            del problem.stakes[request_id], search.stakes[request_id]
+            if is_answered:
+                search.left_over = stake.too_slow() or search.left_over
+            self._tidy(problem, [search])
         group.line.groups -= 1
         group.line.used -= group.used
         self._claim(group.line)
 
+    def _tidy(self, problem: OriginSearch, searches: Iterable[AimSearch]) -> None:
+        """Save what these searches have left unproven, and end those that have nothing more to do."""
+        for search in list(searches):
+            search.save_unproven()
+            if proof := search.left_over:
+                is_open = proof.job.id in search.finds.open and not proof.large
+                search.left_over = proof if is_open else None
+                self._backlog.want(f"left/{problem.id}/{search.name}", [Want(proof.job)] if is_open else ())
+            if not (search.stakes or search.left_over):
+                del problem.aims[search.name]
+        if problem.progress.is_unsaved:
+            self.unsaved[problem.id] = problem.progress
+        if not problem.aims:
+            del self.searches[problem.id]
+            self._unasked.discard(problem.id)
+        elif not problem.stakes:
+            self._unasked.add(problem.id)
+
+    def cancel_background(self) -> None:
+        """An operator has cancelled what idle workers do for batches that have ended."""
+        self.practice.cancel()
+        for problem in list(self.searches.values()):
+            for search in problem.aims.values():
+                search.left_over = None
+                self._backlog.want(f"left/{problem.id}/{search.name}", ())
+            self._tidy(problem, problem.aims.values())
+
     def doubt(self, generation: int) -> None:
         self.generation = generation
-        for search in self.searches.values():
-            search.doubt(generation)
+        for problem in self.searches.values():
+            problem.doubt(generation)
         for group in self.open.values():
             group.phase = Phase.SEARCHING
             self._stir(group.record.id)
@@ -184,9 +228,9 @@ class Groups:
         """Take over a job that an earlier coordinator handed out."""
         if job.id in self._adopted or self._backlog.get(job.id) or is_background(job):
             return
-        if isinstance(job, ProveJob) and (search := self.searches.get(job.problem_id)):
-            search.add_proof(job)
-            groups = [self.open[request_id] for request_id in search.stakes]
+        if isinstance(job, ProveJob) and (problem := self.searches.get(job.problem_id)):
+            problem.adopt(job)
+            groups = [self.open[request_id] for request_id in problem.stakes]
         elif isinstance(job, TaskJob) and job.epoch != self._epoch and job.request in self.open:
             groups = [self.open[job.request]]
             self._begin(groups[0], job)
@@ -196,14 +240,15 @@ class Groups:
         for group in groups:
             self._review(group)
 
-    def reported(self, job: TaskJob | ProveJob, report: JobReport, worker: str, workers: int) -> None:
-        """A worker's job has advanced, or is done. The cluster has so many `workers`."""
+    def reported(self, job: TaskJob | ProveJob, report: JobReport, worker: str) -> None:
+        """A worker's job has advanced, or is done."""
         if isinstance(job, ProveJob):
-            if (search := self.searches.get(job.problem_id)) and (proof := search.proofs.get(job.id)):
+            if (problem := self.searches.get(job.problem_id)) and (proof := problem.proofs.get(job.id)):
                 was_large = proof.large
-                search.reported(job, report)
+                problem.reported(job, proof, report)
                 if report.done or proof.large != was_large or proof.computed > policy.LEAST_PROOF_CPU:
-                    self._stir(*search.stakes)
+                    self._stir(*problem.stakes)
+                    self._tidy(problem, problem.aims.values())
         elif report.done and (group := self.open.get(job.request)) and job.id in group.tasks:
             turns = {turn.problem_id: turn for turn in report.turns}
             for turn in turns.values():
@@ -212,36 +257,39 @@ class Groups:
             wanted = (turns.get(part.problem_id) for part in job.parts if part.cpu_seconds)
             if searched and any(turn and turn.is_cut and not turn.effort.cpu_seconds for turn in wanted):
                 group.most_origins = searched
-            if report.undecided:
+            is_current = job.generation == self.generation
+            if report.undecided and is_current:
                 self._give_up(group, job, report.why)
-            self._end(group, job, turns if job.generation == self.generation else {}, worker)
-            self._note_hopeless(group, workers)
+            self._end(group, job, turns if is_current else {}, worker)
             self._stir(job.request)
 
     def _hear(self, group: Group, job: TaskJob, turn: Turn) -> None:
-        search, stake = self.searches[turn.problem_id], group.stakes[turn.problem_id]
-        aims = [stake.goal.aim] if turn.effort.cpu_seconds and job.generation == self.generation else []
-        search.progress.spend(turn.effort, aims)
+        stake, is_current = group.stakes[turn.problem_id], job.generation == self.generation
+        problem, search = stake.problem, stake.search
+        names = [search.name] if turn.effort.cpu_seconds else []
+        problem.spend(turn.effort, names, names if is_current else [])
         group.used += turn.effort.cpu_seconds
         group.line.used += turn.effort.cpu_seconds
-        if job.generation == self.generation:
-            search.note_best(stake, turn.best)
+        if is_current:
+            search.note_best(turn.best)
         for find in turn.unproven:
-            search.add_proof(self._proof_of(group, search, find))
+            if find.costs and stake.question.seconds != 0:
+                problem.add_find(self._proof_of(group, stake, find), search)
+            else:
+                problem.add_proof(self._proof_of(group, stake, find), stake.proofs)
         if turn.unproven:
             self._stir(*search.stakes)
 
-    def _proof_of(self, group: Group, search: OriginSearch, find: Find) -> ProveJob:
+    def _proof_of(self, group: Group, stake: Stake, find: Find) -> ProveJob:
         """A find takes shards only while it may be its request's only plan."""
-        stake = group.stakes[search.id]
         return ProveJob(
-            proof_id(search.id, find.source, find.order),
+            proof_id(stake.problem.id, find.source, find.order),
             find.source,
             in_order(ranked(group.record, stake.origins[0].nodes), find.order),
             find.order,
-            local=bool(find.costs) and search.is_met(stake),
+            local=bool(find.costs) and stake.is_met,
             note=find.note,
-            problem_id=search.id,
+            problem_id=stake.problem.id,
             costs=find.costs,
         )
 
@@ -249,31 +297,21 @@ class Groups:
         part, *others = job.parts
         if others or (part.prices and part.cpu_seconds):
             group.is_split = True
-            return
-        stake = group.stakes[part.problem_id]
-        stake.is_priced |= part.prices
-        stake.is_abandoned |= not part.prices
-        self.searches[part.problem_id].progress.note_unfinished(job, why)
-
-    def _note_hopeless(self, group: Group, workers: int) -> None:
-        lacking = [(self.searches[name], stake) for name, stake in group.stakes.items()]
-        lacking = [(search, stake) for search, stake in lacking if not search.is_met(stake)]
-        for search, stake in () if group.record.question.seconds is not None else lacking:
-            if not (
-                (aim := search.aim(stake)).spent or policy.for_first_plan(len(lacking), workers).left(aim)
-            ):
-                search.progress.save_aim(stake.goal.aim, replace(aim, spent=True))
-                self._stir(*search.stakes)
+        elif part.prices:
+            group.stakes[part.problem_id].price(Event.GIVEN_UP, why)
+        else:
+            group.stakes[part.problem_id].abandon(why)
 
     def _begin(self, group: Group, job: TaskJob) -> None:
         group.tasks[job.id] = job
         group.line.tasks += 1
         for part in job.parts:
-            search, stake = self.searches[part.problem_id], group.stakes[part.problem_id]
-            stake.is_pricing |= part.prices
+            stake = group.stakes[part.problem_id]
+            if part.prices:
+                stake.price(Event.BEGUN)
             if part.cpu_seconds:
-                search.settle(self.clock)
-                search.begin_turn(stake, self.clock)
+                stake.problem.settle(self.clock)
+                stake.begin_turn(self.clock)
                 group.line.turns += 1
 
     def _end(self, group: Group, job: TaskJob, turns: dict[ProblemId, Turn], worker: str = "") -> None:
@@ -281,24 +319,19 @@ class Groups:
         group.line.tasks -= 1
         group.line.extras.discard(job.id)
         for part in job.parts:
-            search, stake = self.searches[part.problem_id], group.stakes[part.problem_id]
+            stake, turn = group.stakes[part.problem_id], turns.get(part.problem_id)
             if part.prices:
-                stake.is_pricing, stake.is_priced = False, stake.is_priced or search.id in turns
-                search.progress.is_unsaved = (
-                    True  # The ledger closes no request without its problems' records.
-                )
+                stake.price(Event.ENDED if turn else Event.DROPPED)
+                # The ledger closes no request without its problems' records.
+                stake.problem.progress.is_unsaved = True
             if part.cpu_seconds:
-                search.settle(self.clock)
-                was_ripe = search.aim(stake).ripe
-                search.end_turn(stake, turns.get(search.id), worker)
+                stake.problem.settle(self.clock)
+                was_ripe = stake.search.aim.ripe
+                stake.end_turn(turn, worker)
                 group.line.turns -= 1
-                its_round = search.rounds.get(stake.goal)
-                if (
-                    not (its_round and its_round.running)
-                    or search.aim(stake).ripe != was_ripe
-                    or search.is_content(stake)
-                ):
-                    self._stir(*search.stakes)
+                is_last = not (stake.round and stake.round.running)
+                if is_last or stake.search.aim.ripe != was_ripe or stake.is_content:
+                    self._stir(*stake.search.stakes)
 
     def _stir(self, *request_ids: str) -> None:
         for request_id in request_ids:
@@ -318,23 +351,26 @@ class Groups:
 
     def _review(self, group: Group) -> None:
         record, needs, to_price = group.record, dict[ProblemId, tuple[Urgency, Need | None]](), []
-        proofs, is_searching, is_waiting, wait = list[ProveJob](), False, False, math.inf
+        proofs, phase, is_waiting, wait = list[ProveJob](), Phase.READY, False, math.inf
+        priced = (stake for stake in group.stakes.values() if stake.pricing is Pricing.DONE)
+        patience = policy.for_first_plan(sum(not stake.is_met for stake in priced), self.workers)
         for problem_id, stake in group.stakes.items():
-            search = self.searches[problem_id]
-            search.settle(self.clock)
-            proofs += [proof.job for proof in search.awaited(stake)] if search.proofs else ()
-            need, is_unpriced = search.need(stake), not (stake.is_priced or stake.is_pricing)
-            is_searching |= need is not None or (stake.turns > 0 and not search.is_content(stake))
-            if need and group.is_split and not stake.is_priced:
+            stake.problem.settle(self.clock)
+            proofs += [proof.job for proof in stake.awaited()]
+            state = stake.state(patience)
+            is_running = stake.running and not stake.is_content
+            phase, need = min(phase, Phase.SEARCHING if is_running else PHASES[state]), stake.need(state)
+            if group.is_split and stake.pricing is not Pricing.DONE:
                 need = None
             if need is None:
-                to_price += [problem_id] * is_unpriced
-            elif (urgency := self._urgency(search, stake, need)) is not None:
+                to_price += [problem_id] if stake.pricing is Pricing.OWED else []
+            elif (urgency := self._urgency(stake, need)) is not None:
                 most = need.cpu_seconds if urgency is Urgency.OWED else min(need.cpu_seconds, policy.TURN)
                 needs[problem_id] = urgency, need._replace(cpu_seconds=most)
-            is_waiting |= need is not None and not stake.turns
-            if need and stake.has_begun and stake.goal.is_timed:
+            is_waiting |= need is not None and not stake.running
+            if need and stake.goal.is_timed and stake.turns is not Turns.NONE:
                 wait = min(wait, TICK_SECONDS, need.seconds)
+            self._tidy(stake.problem, [stake.search])
         # Pricing goes with a search, or waits for the other requests' searches, so that it takes one task.
         if not is_waiting or any(urgency is Urgency.OWED for urgency, _ in needs.values()):
             needs |= dict.fromkeys(to_price, (Urgency.OWED, None))
@@ -344,31 +380,23 @@ class Groups:
         self._backlog.want(
             f"request/{record.id}", (Want(job, record.engineer, bulk=record.bulk) for job in jobs)
         )
-        is_priced = all(stake.is_priced for stake in group.stakes.values())
-        group.phase = (
-            Phase.SEARCHING if is_searching else Phase.READY if is_priced and not proofs else Phase.PROVING
-        )
+        group.phase = min(phase, Phase.PROVING) if proofs or not group.is_priced else phase
         if group.phase is Phase.READY:
             self.ready[record.id] = None
         if wait < math.inf:
             self._due.advance(record.id, max(self.clock + wait, math.nextafter(self.clock, math.inf)))
-        for search in map(self.searches.__getitem__, group.stakes):
-            if search.proofs or search.record.unproven:
-                search.note_unproven(self._backlog.owners)
-            if search.progress.is_unsaved:
-                self.unsaved[search.id] = search.progress
 
-    def _urgency(self, search: OriginSearch, stake: Stake, need: Need) -> Urgency | None:
+    def _urgency(self, stake: Stake, need: Need) -> Urgency | None:
         """None if another turn would not help now."""
-        its_round = search.rounds.get(stake.goal)
-        if its_round is None or not its_round.running or search.lacks_seeds(stake):
+        its_round = stake.round
+        if its_round is None or not its_round.running or stake.lacks_seeds:
             return Urgency.OWED
-        if stake.goal.is_timed and not stake.has_begun:
+        if stake.goal.is_timed and stake.turns is Turns.NONE:
             return Urgency.OWED
         if need.is_open:
-            return Urgency.OPEN if its_round.running < policy.most_turns(search.aim(stake)) else None
+            return Urgency.OPEN if its_round.running < policy.most_turns(stake.search.aim) else None
         is_young = self.clock <= its_round.began_at + TOGETHER_SECONDS and need.seconds == math.inf
-        has_room = stake.turns and not stake.is_bulk and its_round.started < policy.MOST_SEEDS
+        has_room = stake.running and not stake.is_bulk and its_round.started < policy.MOST_SEEDS
         return Urgency.SPARE if is_young and has_room else None
 
     def _file(self, group: Group, needs: dict[ProblemId, tuple[Urgency, Need | None]]) -> None:
@@ -381,12 +409,11 @@ class Groups:
         line.room -= group.room
         group.needs, group.owed, group.room = needs, [], 0
         for problem_id, (urgency, need) in needs.items():
-            search = self.searches[problem_id]
+            stake = group.stakes[problem_id]
             group.owed += [problem_id] * (need is not None and urgency is Urgency.OWED)
             if need and need.is_open:
-                its_round = search.rounds.get(group.stakes[problem_id].goal)
-                most = policy.most_turns(search.aim(group.stakes[problem_id]))
-                group.room += max(1, most - (its_round.running if its_round else 0))
+                running = stake.round.running if stake.round else 0
+                group.room += max(1, policy.most_turns(stake.search.aim) - running)
             else:
                 group.room += urgency is Urgency.OWED and (need is not None or not group.room)
         line.owed.update(group.owed)
@@ -410,8 +437,8 @@ class Groups:
         if not any(need for _, need in group.needs.values()):
             return math.inf
         return sum(
-            (stake.origins[0].lower_bound or 0) * max(1.0, self.searches[name].worth)
-            for name, stake in group.stakes.items()
+            (stake.origins[0].lower_bound or 0) * max(1.0, stake.search.worth)
+            for stake in group.stakes.values()
         )
 
     def _claim(self, line: Line) -> None:
@@ -428,12 +455,18 @@ class Groups:
     # What comes out
 
     @property
+    def problems(self) -> int:
+        """How many of them requests wait for."""
+        return len(self.searches) - len(self._unasked)
+
+    @property
     def is_searching(self) -> bool:
         return any(line.tasks or line.queue for line in self.lines.values())
 
     def holders(self, line: Line) -> Iterator[str]:
         """The workers that could go on with a search of the line's first request."""
-        return (self.searches[name].holder for name in self.open[line.queue.first].needs)
+        group = self.open[line.queue.first]
+        return (group.stakes[name].search.holder for name in group.needs)
 
     def cut(self, line: Line, workers: int, worker: str) -> TaskJob | None:
         """The next task of a line that has so many `workers`, for one of them.
@@ -443,14 +476,12 @@ class Groups:
         group, urgency = self.open[line.queue.first], line.urgency
         self._review(group)
         wanted = [(name, need) for name, (its_own, need) in group.needs.items() if its_own <= urgency]
-        searched = sorted(
-            ((name, need) for name, need in wanted if need),
-            key=lambda one: (
-                group.stakes[one[0]].turns,
-                self.searches[one[0]].holder != worker,
-                self._had(group, one[0]),
-            ),
-        )
+
+        def place(wish: tuple[ProblemId, Need]) -> tuple[int, bool, float]:
+            stake = group.stakes[wish[0]]
+            return stake.running, stake.search.holder != worker, stake.effort.cpu_seconds
+
+        searched = sorted(((name, need) for name, need in wanted if need), key=place)
         most = math.ceil((len(line.owed) + line.turns) / workers) if urgency is Urgency.OWED else 1
         chosen = [
             *searched[: max(1, min(most, group.most_origins or most))],
@@ -471,28 +502,28 @@ class Groups:
         self._review(group)
         return job
 
-    def _had(self, group: Group, problem_id: ProblemId) -> float:
-        return (
-            self.searches[problem_id].record.effort.cpu_seconds - group.stakes[problem_id].began.cpu_seconds
-        )
-
     def _part(self, group: Group, problem_id: ProblemId, need: Need | None, is_spare: bool) -> Part:
-        search, stake = self.searches[problem_id], group.stakes[problem_id]
+        stake = group.stakes[problem_id]
         return Part(
             problem_id,
-            prices=not (stake.is_priced or stake.is_pricing),
+            prices=stake.pricing is Pricing.OWED,
             cpu_seconds=need.cpu_seconds if need else 0.0,
             persists=need is not None and need.seconds < math.inf,
-            worth=max(stake.share, search.worth, policy.SPARE_WORTH * is_spare),
-            stream=search.streams,
-            searched=search.record.effort.seconds,
+            worth=max(stake.share, stake.search.worth, policy.SPARE_WORTH * is_spare),
+            stream=stake.search.streams,
+            searched=stake.problem.record.effort.seconds,
             ends_after=policy.SPARE_CPU if is_spare else need.ends_after if need else None,
         )
 
+    def given_up(self, request_ids: Iterable[str]) -> dict[str, tuple[str, ...]]:
+        """For those of them that would be warned, why their answers may lack something better."""
+        warnings = {}
+        for group in filter(None, map(self.open.get, request_ids)):
+            if own := dict.fromkeys(why for stake in group.stakes.values() for why in stake.warnings()):
+                warnings[group.record.id] = tuple(own)[:MOST_GIVEN_UP]
+        return warnings
+
     def long_proof(self, group: Group) -> ProveJob | None:
         """A proof that keeps the request waiting for longer than is usual."""
-        proofs = (proof for name in group.stakes for proof in self.searches[name].proofs.values())
-        slow = (proof.job for proof in proofs if proof.computed > policy.LONG_PROOF and proof.job.costs)
-        return next(
-            (job for job in slow if f"request/{group.record.id}" in self._backlog.sources(job.id)), None
-        )
+        proofs = (proof for stake in group.stakes.values() for proof in stake.awaited())
+        return next((p.job for p in proofs if p.computed > policy.LONG_PROOF and p.job.costs), None)

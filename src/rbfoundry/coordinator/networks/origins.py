@@ -1,61 +1,49 @@
-"""The search of one origin on a network, which all requests with that problem share. Pure.
+"""What the requests for one origin on a network share. Pure.
 
-Workers search it in turns. A turn starts from the best plan in the ledger, and saves its own best before it
-is reported. So effort that is counted has never left a plan behind, and a lost turn is simply taken again.
-The exception is a plan that is too large to prove within a task, which gets a job of its own.
+A search looks only within its own limits on delay and sends, which are its aim. So the effort, the finds and
+the best plan belong to an `AimSearch`, and serve only the requests with those limits. The problem's
+`OriginSearch` holds its record in the ledger, and hears of the proofs. What is a request's own is in
+stakes.py.
+
+Workers search in turns. A turn starts from the best plan in the ledger, and saves its own best before it is
+reported. So effort that is counted has never left a plan behind, and a lost turn is simply taken again. The
+exception is a plan that is too large to prove within a task, which gets a job of its own.
 """
 
 import math
-from collections.abc import Container
+from collections.abc import Collection
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
+from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
 
 from rbfoundry.api import Effort, Question
-from rbfoundry.catalog.atlas.preferences import is_optimal, rank_of
-from rbfoundry.catalog.records import Aim, Indexed, Origin, ProveJob, SearchRecord, aim_of
-from rbfoundry.cluster.messages import JobReport, Turn
+from rbfoundry.catalog.atlas.preferences import rank_of
+from rbfoundry.catalog.records import Aim, Costs, Indexed, ProveJob, SearchRecord, aim_of
+from rbfoundry.cluster.messages import JobReport
 from rbfoundry.coordinator import policy
-from rbfoundry.coordinator.progress import Progress
+from rbfoundry.coordinator.networks.proofs import TOO_LARGE, Proof, Proofs
+from rbfoundry.coordinator.progress import MOST_AIMS, Progress, unfinished
 from rbfoundry.core.problem import ProblemId
 
+if TYPE_CHECKING:
+    from rbfoundry.coordinator.networks.stakes import Stake
+
 MOST_PROOFS = 6
-"""Of one problem's large plans, at a time."""
+"""Of one aim's finds, at a time."""
 
 
 class Goal(NamedTuple):
-    """Requests with one goal share their turns."""
+    """Of the requests with one aim, those with one goal share their rounds."""
 
-    aim: int
     budget: int | None
     first: bool
     is_timed: bool
 
     @classmethod
     def of(cls, question: Question) -> "Goal":
-        return cls(aim_of(question), question.budget, question.first, question.seconds is not None)
-
-
-@dataclass(slots=True, eq=False)
-class Stake:
-    """A request's part in one search. `share` is the part of its origins that have this problem."""
-
-    question: Question
-    goal: Goal
-    origins: list[Origin]
-    share: float
-    began: Effort
-    """The problem's effort when the request's own search began."""
-    inherited: bool
-    is_bulk: bool
-    is_priced: bool = False
-    """Whether a task has tried what the atlas holds. Until then, the best plan may be unknown."""
-    is_pricing: bool = False
-    is_abandoned: bool = False
-    has_begun: bool = False
-    turns: int = 0
-    """How many of the request's tasks search it now."""
+        return cls(question.budget, question.first, question.seconds is not None)
 
 
 @dataclass(slots=True)
@@ -68,22 +56,111 @@ class Round:
     leader: tuple[tuple[float, ...], bool] = ((math.inf,), True)
 
 
-@dataclass(slots=True)
-class Proof:
-    """Of a plan that no task could prove. It is `large` once it has outgrown a worker."""
+@dataclass(slots=True, eq=False)
+class AimSearch:
+    """The search of one origin within some limits. All questions with its aim rank plans as this one does."""
 
-    job: ProveJob
-    large: bool = False
-    computed: float = 0.0
+    name: int
+    question: Question
+    progress: Progress
+    stakes: dict[str, "Stake"] = field(default_factory=dict)
+    """By request."""
+    worth: float = 0.0
+    """The groups that their origins add up to."""
+    best: Indexed | None = None
+    """As the latest turns and proofs have told."""
+    rounds: dict[Goal, Round] = field(default_factory=dict)
+    streams: int = 0
+    """The turns that have begun."""
+    holder: str = ""
+    """The worker whose turn was cut short in the lead, and which can go on with it."""
+    timed: int = 0
+    """The requests with a `--time` that have had a worker. Their clock runs on while they wait for one."""
+    finds: Proofs = field(default_factory=Proofs)
+    lost: Costs = ()
+    """Those of the best find whose text has gone, with an earlier coordinator or to make room."""
+    lost_at: float = 0.0
+    """The seconds of its effort from which that has been looked for."""
+    left_over: Proof | None = None
+    """The slow proof that a batch did not wait for. Idle workers finish it, for the next request."""
 
+    def __post_init__(self) -> None:
+        self.lost, self.lost_at = self.aim.unproven, self.effort.seconds
 
-class Need(NamedTuple):
-    """The limits of a request's next turn. More workers would help if it `is_open`."""
+    @property
+    def aim(self) -> Aim:
+        """How far it has got since anything was last doubted."""
+        return self.progress.record.aims.get(self.name) or Aim()
 
-    cpu_seconds: float
-    seconds: float = math.inf
-    is_open: bool = False
-    ends_after: float | None = None
+    @property
+    def effort(self) -> Effort:
+        """All that it has ever had."""
+        return self.progress.record.efforts.get(self.name) or Effort()
+
+    @property
+    def is_running(self) -> bool:
+        return any(its_round.running for its_round in self.rounds.values())
+
+    def rank(self, costs: Costs) -> tuple[int, ...]:
+        return rank_of(self.question, costs)
+
+    def would_gain(self, costs: Costs) -> bool:
+        """Whether a plan with these costs would be its best."""
+        is_beaten = self.best is not None and self.rank(self.best.costs) <= self.rank(costs)
+        return self.question.in_time(*costs[1:]) and not is_beaten
+
+    def note_best(self, entry: Indexed | None) -> None:
+        if entry and self.would_gain(entry.costs):
+            self.best = entry
+            self.finds.open = {
+                name: proof for name, proof in self.finds.open.items() if self.would_gain(proof.job.costs)
+            }
+        if self.best and self.name in self.progress.record.aims:
+            self.progress.save_aim(self.name, self.progress.aim(self.name, self.best, self.best.cost))
+
+    def ripen(self) -> None:
+        """A default search that has a plan is over, for later requests too."""
+        self.progress.save_aim(self.name, replace(self.aim, ripe=True))
+
+    @property
+    def cpu_left(self) -> float:
+        """Of the most that a default request gives to a better plan."""
+        return policy.for_better_plan(self.aim, self.worth).cpu_seconds - self.aim.cpu_seconds
+
+    def make_room(self) -> None:
+        """The costliest find gives way, and a large one before any other."""
+        proofs = self.finds.open
+        if len(proofs) > MOST_PROOFS:
+            last = max(proofs.values(), key=lambda proof: (proof.large, self.rank(proof.job.costs)))
+            del proofs[last.job.id]
+            if last.large:
+                self.finds.given_up[last.job.costs] = TOO_LARGE
+            else:
+                self.lost = min(filter(None, (self.lost, last.job.costs)), key=self.rank)
+
+    @property
+    def misses_lost(self) -> bool:
+        """Whether the lost find would be its best, and no find that it still knows of is as good."""
+        if not (self.lost and self.would_gain(self.lost)):
+            return False
+        known = *self.finds.given_up, *(proof.job.costs for proof in self.finds.open.values())
+        return all(self.rank(self.lost) < self.rank(costs) for costs in known)
+
+    def save_unproven(self) -> None:
+        """Keep the costs of the best find that has no verdict, so that no later request takes it for done."""
+        aim = self.aim
+        finds = [(proof.job.costs, proof.large) for proof in self.finds.open.values()]
+        finds += [(costs, why == TOO_LARGE) for costs, why in self.finds.given_up.items()]
+        if self.misses_lost:
+            is_sought = self.effort.seconds >= self.lost_at + policy.LONG_TIME_LIMIT
+            if is_sought and not any(stake.left_for_lost() for stake in self.stakes.values()):
+                self.lost = ()
+            else:
+                finds.append((self.lost, aim.is_too_large and aim.unproven == self.lost))
+        hopeful = (find for find in finds if self.would_gain(find[0]))
+        costs, is_large = min(hopeful, key=lambda find: self.rank(find[0]), default=((), False))
+        if (costs, is_large) != (aim.unproven, aim.is_too_large):
+            self.progress.save_aim(self.name, replace(aim, unproven=costs, is_too_large=is_large))
 
 
 @dataclass(slots=True, eq=False)
@@ -91,22 +168,14 @@ class OriginSearch:
     id: ProblemId
     progress: Progress
     settled_at: float
-    stakes: dict[str, Stake] = field(default_factory=dict)
-    """By request."""
-    worth: float = 0.0
-    """The groups that its origins add up to."""
-    best: dict[int, Indexed] = field(default_factory=dict)
-    """By aim, as the latest turns have told."""
-    rounds: dict[Goal, Round] = field(default_factory=dict)
-    proofs: dict[str, Proof] = field(default_factory=dict)
-    proved: set[str] = field(default_factory=set)
-    """The proofs that have ended, so that none is ordered twice."""
-    holder: str = ""
-    """The worker whose turn was cut short in the lead, and which can go on with it."""
-    timed: int = 0
-    """The requests with a `--time` that have had a worker. Their clock runs on while they wait for one."""
-    streams: int = 0
-    """The turns that have begun."""
+    aims: dict[int, AimSearch] = field(default_factory=dict)
+    """Those that have a request, or a proof that is left over."""
+    stakes: dict[str, "Stake"] = field(default_factory=dict)
+    """Those of all its aims, by request."""
+    proofs: WeakValueDictionary[str, Proof] = field(default_factory=WeakValueDictionary)
+    """The open ones that have an owner."""
+    ended: dict[str, str] = field(default_factory=dict)
+    """The proofs that have ended, so that none is ordered twice, each with why it was given up, if it was."""
 
     @property
     def record(self) -> SearchRecord:
@@ -116,185 +185,86 @@ class OriginSearch:
     def is_wanted(self) -> bool:
         return bool(self.stakes)
 
-    # What goes in
+    def within(self, question: Question) -> AimSearch:
+        if (name := aim_of(question)) not in self.aims:
+            self.aims[name] = AimSearch(name, question, self.progress)
+        return self.aims[name]
 
     def settle(self, clock: float) -> None:
         """Count the time since this was last called. That must be done before any turn begins or ends."""
-        aims = {goal.aim for goal, its_round in self.rounds.items() if its_round.running}
-        if (aims or self.timed) and clock > self.settled_at:
-            self.progress.spend(Effort(clock - self.settled_at), aims)
+        if clock > self.settled_at:
+            running = [name for name, search in self.aims.items() if search.is_running]
+            if timed := {*running, *(name for name, search in self.aims.items() if search.timed)}:
+                self.spend(Effort(clock - self.settled_at), timed, running)
         self.settled_at = clock
+
+    def spend(self, effort: Effort, names: Collection[int], advanced: Collection[int]) -> None:
+        """It was spent for the aims with these names, and has `advanced` the search of some of them.
+
+        The record keeps every aim that is still searched for, and the latest of the others.
+        """
+        aims, efforts = dict(self.record.aims), dict(self.record.efforts)
+        for name in names:
+            efforts[name] = efforts.pop(name, Effort()) + effort
+        for name in advanced:
+            aim = aims.get(name, Aim())
+            aims[name] = replace(
+                aim, seconds=aim.seconds + effort.seconds, cpu_seconds=aim.cpu_seconds + effort.cpu_seconds
+            )
+        for name in [name for name in efforts if name not in self.aims][:-MOST_AIMS]:
+            del efforts[name]
+            aims.pop(name, None)
+        self.progress.change(effort=self.record.effort + effort, aims=aims, efforts=efforts)
 
     def doubt(self, generation: int) -> None:
         """Any of its plans may have gone."""
         self.progress.begin_generation(generation)
         self.progress.is_unsaved = True
-        self.best.clear()
-        self.proved.clear()
-        for its_round in self.rounds.values():
-            its_round.leader = Round(0.0).leader
+        self.ended.clear()
+        for search in self.aims.values():
+            search.best = None
+            search.finds.given_up.clear()
+            for its_round in search.rounds.values():
+                its_round.leader = Round(0.0).leader
         for stake in self.stakes.values():
-            stake.is_priced = stake.is_abandoned = False
+            stake.doubt()
 
-    def begin_turn(self, stake: Stake, clock: float) -> None:
-        its_round = self.rounds.setdefault(stake.goal, Round(clock))
-        its_round.started += 1
-        its_round.running += 1
-        stake.turns += 1
-        self.streams += 1
-        self.timed += stake.goal.is_timed and not stake.has_begun
-        stake.has_begun = True
+    def add_proof(self, job: ProveJob, owner: Proofs) -> None:
+        if job.id not in self.ended:
+            owner.open[job.id] = self.proofs.setdefault(job.id, Proof(job))
+        elif why := self.ended[job.id]:
+            owner.given_up[job.costs] = why
 
-    def end_turn(self, stake: Stake, turn: Turn | None, worker: str) -> None:
-        """A turn is None if it was dropped, or its plans may since have gone."""
-        its_round = self.rounds[goal := stake.goal]
-        its_round.running -= 1
-        stake.turns -= 1
-        if turn and turn.effort.cpu_seconds:
-            rank = rank_of(stake.question, turn.best.costs) if turn.best else Round(0.0).leader[0]
-            if (rank, turn.is_cut) <= its_round.leader:
-                its_round.leader, self.holder = (rank, turn.is_cut), worker * turn.is_cut
-        is_last = not (its_round.running or self.lacks_seeds(stake))
-        if is_last:
-            del self.rounds[goal]
-        aim, has_stopped = self.aim(stake), is_last and not its_round.leader[1]
-        if has_stopped or not policy.for_better_plan(aim, self.worth).left(aim):
-            self._ripen(stake)
+    def add_find(self, job: ProveJob, search: AimSearch) -> None:
+        if search.would_gain(job.costs):
+            self.add_proof(job, search.finds)
+            search.make_room()
 
-    def _ripen(self, stake: Stake) -> None:
-        """A default search that has a plan is over, for later requests too."""
-        if self.is_met(stake) and not (stake.goal.first or stake.goal.is_timed):
-            self.progress.save_aim(stake.goal.aim, replace(self.aim(stake), ripe=True))
+    def adopt(self, job: ProveJob) -> None:
+        """An earlier coordinator's proof goes to those who would have ordered it."""
+        for search in self.aims.values():
+            if job.costs and any(stake.question.seconds != 0 for stake in search.stakes.values()):
+                self.add_find(job, search)
+        for stake in self.stakes.values():
+            if stake.has_installed(job):
+                self.add_proof(job, stake.proofs)
 
-    def _cpu_left(self, stake: Stake) -> float:
-        aim = self.aim(stake)
-        return policy.for_better_plan(aim, self.worth).cpu_seconds - aim.cpu_seconds
-
-    def note_best(self, stake: Stake, entry: Indexed | None) -> None:
-        name, question = stake.goal.aim, stake.question
-        entries = [one for one in (self.best.get(name), entry) if one and question.in_time(*one.costs[1:])]
-        if entries:
-            best = self.best[name] = min(entries, key=lambda one: rank_of(question, one.costs))
-            if name in self.record.aims:
-                self.progress.save_aim(name, self.progress.aim(name, best, best.cost))
-
-    def add_proof(self, job: ProveJob) -> None:
-        """The costliest gives way, and a large one before any other. An installed plan has no costs yet."""
-        if job.id not in self.proved:
-            self.proofs.setdefault(job.id, Proof(job))
-        if len(found := [proof for proof in self.proofs.values() if proof.job.costs]) > MOST_PROOFS:
-            del self.proofs[max(found, key=lambda proof: (proof.large, proof.job.costs)).job.id]
-
-    def reported(self, job: ProveJob, report: JobReport) -> None:
+    def reported(self, job: ProveJob, proof: Proof, report: JobReport) -> None:
         """A local proof that outgrows its worker is ordered again, and may then take shards."""
-        if (proof := self.proofs.get(job.id)) is None:
-            return
         proof.computed = max(proof.computed, report.computed)
         proof.large |= report.phase == "sharded"
         if report.undecided and job.local and not report.why:
             proof.job, proof.large = replace(job, local=False), True
         elif report.done:
             del self.proofs[job.id]
-            self.proved.add(job.id)
-            if report.undecided:
-                self.progress.note_unfinished(job, report.why)
-            for stake in self.stakes.values() if report.is_proven and job.costs else ():
-                self.note_best(stake, Indexed("", job.costs, 0, job.order))
-                if self._cpu_left(stake) <= 0:
-                    self._ripen(stake)
-
-    # What comes out
-
-    def aim(self, stake: Stake) -> Aim:
-        return self.record.aims.get(stake.goal.aim) or Aim()
-
-    def is_met(self, stake: Stake) -> bool:
-        best = self.best.get(stake.goal.aim)
-        return best is not None and stake.question.admits(*best.costs)
-
-    def is_content(self, stake: Stake) -> bool:
-        """Whether no search could do more for the request."""
-        question = stake.question
-        return self.is_met(stake) and (
-            question.first or is_optimal(question, self.best[stake.goal.aim].costs, stake.origins)
-        )
-
-    def lacks_seeds(self, stake: Stake) -> bool:
-        """Whether it is owed more turns, because many groups would gain by a cheaper plan."""
-        goal = stake.goal
-        is_settled = goal.first or goal.is_timed or self.aim(stake).ripe or self.is_content(stake)
-        return not is_settled and self.streams < policy.seeds_for(self.worth)
-
-    def need(self, stake: Stake) -> Need | None:
-        """The stopping rule. None once the request has had its search."""
-        question, is_met = stake.question, self.is_met(stake)
-        if question.seconds == 0 or stake.is_abandoned or self.is_content(stake):
-            return None
-        # A new request's `--time` is all its own, so it has lost nothing with an earlier search's finds.
-        may_have_lost = self.progress.lost and (question.seconds is None or stake.inherited)
-        seconds = self._left_for_lost(stake, is_met) if may_have_lost else 0.0
-        if question.seconds:
-            allowance, spent = policy.as_asked(question.seconds, is_met), self.record.effort - stake.began
-            seconds = max(seconds, allowance.seconds - spent.seconds)
-            if seconds > 0:
-                turn = min(seconds, max(policy.FIRST_TURN, spent.seconds), policy.TURN)
-                return Need(policy.TURN, turn, seconds >= policy.FIRST_TURN / 2)
-            lack = allowance.cpu_seconds - spent.cpu_seconds
-            return (
-                Need(min(max(lack, policy.TIMED_CPU), policy.TURN), policy.TURN, lack > policy.TURN)
-                if lack > 0
-                else None
-            )
-        if seconds > 0:
-            return Need(policy.TURN, min(seconds, policy.TURN))
-        aim = self.aim(stake)
-        if aim.spent or (aim.ripe and (is_met or not stake.is_priced)):
-            return None
-        if stake.is_bulk and not is_met and self._has_plan_in_proof(stake):
-            return None
-        if is_met or aim.cpu_seconds < policy.TURN:
-            turn = max(policy.TURN, min(self._cpu_left(stake), policy.BATCH_TURN))
-            return Need(turn + policy.HANDING_CPU, ends_after=turn) if stake.is_bulk else Need(policy.TURN)
-        return Need(policy.TURN, is_open=True)
-
-    def _has_plan_in_proof(self, stake: Stake) -> bool:
-        """Further searches would most likely find plans that are as slow to prove, and each add a proof."""
-        brief = (one for one in self.proofs.values() if not one.large and one.computed <= policy.LONG_PROOF)
-        return any(proof.job.costs and stake.question.admits(*proof.job.costs) for proof in brief)
-
-    def _left_for_lost(self, stake: Stake, is_met: bool) -> float:
-        """Its turns are short, so that the request closes soon after one of them has found the plan again."""
-        known = [
-            *self.best.values(),
-            *(Indexed("", p.job.costs, 0) for p in self.proofs.values() if p.job.costs),
-        ]
-        longest = max(policy.LONG_TIME_LIMIT if is_met else policy.PATIENCE, stake.question.seconds or 0)
-        self.progress.forget_lost(known, longest)
-        return min(self.progress.left_for_lost(stake.question, is_met), policy.TIME_LIMIT)
-
-    def awaited(self, stake: Stake) -> list[Proof]:
-        """A request with a plan waits for no proof that needs shards, nor in a batch for a slow one.
-
-        Its answer then says so.
-        """
-        question, best, is_met = stake.question, self.best.get(stake.goal.aim), self.is_met(stake)
-        awaited = []
-        for proof in self.proofs.values():
-            if not (costs := proof.job.costs):
-                awaited += [proof] * any(origin.installed for origin in stake.origins)
-            elif not question.in_time(*costs[1:]) or (
-                best and rank_of(question, best.costs) <= rank_of(question, costs)
-            ):
-                continue
-            elif best and is_met and stake.is_bulk and proof.computed > policy.for_proof(best.cost, costs[0]):
-                self.progress.note_given_up("the proof of a find took longer than a batch allows")
-            elif not (is_met and (proof.large or question.first)):
-                awaited.append(proof)
-            elif proof.large:
-                self.progress.note_given_up("the proof of a find was too large for one worker")
-        return awaited
-
-    def note_unproven(self, jobs: Container[str]) -> None:
-        """The proofs among these `jobs` are awaited, so a new coordinator must look for their plans again."""
-        finds = (proof.job.costs for name, proof in self.proofs.items() if name in jobs and proof.job.costs)
-        self.progress.note_unproven(finds, self.best.values())
+            why = self.ended[job.id] = unfinished("the proof of a find", report.why) * report.undecided
+            for stake in self.stakes.values():
+                stake.proofs.end(job, why)
+            for search in self.aims.values():
+                if search.finds.end(job, why):
+                    search.lost_at = search.effort.seconds
+                if report.is_proven and job.costs:
+                    search.note_best(Indexed("", job.costs, 0, job.order))
+            for stake in self.stakes.values():
+                if report.is_proven and job.costs and stake.search.cpu_left <= 0:
+                    stake.ripen()

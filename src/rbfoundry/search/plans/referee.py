@@ -38,6 +38,8 @@ class PlanReferee:
         self._problem, self._limits, self._check = problem, limits._replace(budget=None), check
         self.harvest = Harvest()
         self.best: Charges | None = None
+        self.is_barred: Callable[[str], bool] = lambda key: False
+        """Whether a key can never be served, as after a dispute. As the best, it would hide all others."""
         self._least_oversized = math.inf
         self._written: tuple[Net | None, list[Rule] | None] = None, None
 
@@ -102,6 +104,8 @@ class PlanReferee:
         is_verified = verdict.outcome is Outcome.VERIFIED
         may_be_slow = is_first or not is_new or len(problem.adversary.placements) > _MANY_PLACEMENTS
         if verdict.outcome is Outcome.FAILED or steps is None or not (is_verified or may_be_slow):
+            return None
+        if self.is_barred(verdict.key):
             return None
         found = Found(source, messages, steps, (verdict.key,), ranks, charged)
         (self.harvest.found if is_verified else self.harvest.oversized).append(found)

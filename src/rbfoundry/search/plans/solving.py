@@ -35,11 +35,13 @@ def solve(
     library: Library | None = None,
     tactics: PlanTactics = _TACTICS,
     checker: Callable[..., Verdict] = check,
+    is_barred: Callable[[str], bool] = lambda key: False,
 ) -> Iterator[Harvest]:
     """Yields every few milliseconds, mostly with nothing. To stop early, drop the iterator.
 
     Each find beats the one before and the `bar`, which someone has reached already. It keeps the limits on
     delay and sends, but may be over the limit on price. With no `library`, it has the shipped one.
+    A plan whose key `is_barred` counts as failed.
     """
     began, spent = time.thread_time(), 0.0
     if (bound := lowest_price(problem, limits.max_delay, limits.max_sends)) is None:
@@ -50,6 +52,7 @@ def solve(
         Stopping(ground, budget),
     )
     referee = search.referee
+    referee.is_barred = is_barred
     referee.best = bar if bar and limits._replace(budget=None).admit(bar) else None
 
     def meets(price: float) -> bool:
