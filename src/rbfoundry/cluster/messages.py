@@ -94,6 +94,7 @@ class Turn(Struct, array_like=True, frozen=True):
     """What came of one part of a task. `best` is the problem's best proven plan for the request.
 
     Its search `is_cut` unless it ended by itself. The `unproven` plans would be better, or are installed.
+    Its searcher's `age` is the CPU time that it has had in this and earlier turns.
     """
 
     problem_id: ProblemId
@@ -101,6 +102,7 @@ class Turn(Struct, array_like=True, frozen=True):
     best: Indexed | None
     is_cut: bool = False
     unproven: tuple[Find, ...] = ()
+    age: float = 0.0
 
 
 class JobReport(Struct, array_like=True, frozen=True):

@@ -7,8 +7,9 @@ only of the end. So a task that is lost has left nothing half done, and another 
 
 import asyncio
 import logging
+import math
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Hashable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
@@ -48,8 +49,10 @@ TASK_CPU = 4.0
 YIELDING = 3
 """A batch's task rests for so many slices after each of its own, while other work wants the thread."""
 
-Kept = dict[tuple[str, ProblemId, int, bool], OriginSearcher]
-"""By request, problem, generation and whether it persists. The latest comes last."""
+Kept = dict[Hashable, OriginSearcher]
+"""By what each searches for, so that requests which share their effort also go on with one search.
+
+The latest comes last."""
 Proved = tuple[c.PlanListing, tuple[Evidence, ...]]
 _log = logging.getLogger(__name__)
 
@@ -209,12 +212,12 @@ class Task:
         searcher = origin.searcher = self._searcher(origin)
         shows_first = part.persists and searcher.best is None
         while not self._is_content(origin, searcher):
-            if origin.effort.cpu_seconds >= part.cpu_seconds or (
-                origin.effort.cpu_seconds and self._now() >= until
-            ):
+            is_late = self._now() >= until or searcher.age >= (part.until_age or math.inf)
+            if origin.effort.cpu_seconds >= part.cpu_seconds or (origin.effort.cpu_seconds and is_late):
                 return
             effort, finds, has_stopped = await self._slice(searcher)
             origin.effort += effort
+            searcher.age += effort.cpu_seconds
             arrival = part.searched + self._now() - self._began
             origin.candidates += (
                 _Candidate(self._session.races.carried_by(one), arrival=arrival) for one in finds
@@ -271,8 +274,10 @@ class Task:
             await asyncio.sleep(YIELDING * SLICE_SECONDS)
         return await self._offload.on_thread(searcher.slice, self._job.yields)
 
-    def _name_of(self, origin: _Origin) -> tuple[str, ProblemId, int, bool]:
-        return self._job.request, origin.part.problem_id, self._job.generation, origin.part.persists
+    def _name_of(self, origin: _Origin) -> Hashable:
+        job, part, question = self._job, origin.part, self._question
+        wishes = question.limits, question.prefer, question.seed
+        return part.problem_id, job.generation, job.yields, part.persists, wishes
 
     def _keep(self, origin: _Origin) -> None:
         """A search never reports a plan twice, so none is kept whose best is unsaved, and may yet be lost."""
@@ -353,7 +358,8 @@ class Task:
         best, unchecked = self._best(origin.front), self._hopeful(origin)[:MOST_UNPROVEN]
         unproven = (*origin.unproven, *(candidate.find for candidate in unchecked))
         entry = replace(best.entry, digest="", builds=()) if best else None
-        return Turn(origin.part.problem_id, origin.effort, entry, not origin.has_stopped, unproven)
+        age = origin.searcher.age if origin.searcher else 0.0
+        return Turn(origin.part.problem_id, origin.effort, entry, not origin.has_stopped, unproven, age)
 
 
 def prove_all(plans: list[tuple[Problem, Find, bool]]) -> list[Proved]:

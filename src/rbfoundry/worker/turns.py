@@ -44,6 +44,8 @@ class OriginSearcher:
         self._searches: dict[Limits, Iterator[Harvest] | None] = {}
         """The one whose slice is next comes first. None once it has ended."""
         self._begun = 0
+        self.age = 0.0
+        """The CPU time that it has had."""
         self.best: Costs | None = None
         self.starts: list[Start] = []
         self.disputed: frozenset[str] = frozenset()

@@ -109,12 +109,16 @@ class CancelCheck(Command[api.Check], frozen=True):
 
 
 class CancelTask(Command[api.Cancellation], frozen=True):
-    """Cancel whatever has that id. For background work, the coordinator gives the `subject` behind it."""
+    """Cancel whatever has that id. For background work, the coordinator gives the `subject` behind it.
+
+    If it `may_be_batch` and is one, nothing is cancelled yet, since a batch takes several `CancelBatch`.
+    """
 
     id: str
     by: api.Engineer
     subject: str = ""
     only_audit: bool = False
+    may_be_batch: bool = False
 
 
 class StartAudit(Command[api.Audit], frozen=True):

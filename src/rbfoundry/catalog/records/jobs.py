@@ -160,6 +160,8 @@ class Part(Record, frozen=True):
     searched: float = 0.0
     ends_after: float | None = None
     """The CPU time after which a search that has a plan hands it over and ends, even if it still gains."""
+    until_age: float | None = None
+    """The turn ends once its searcher has had this much CPU time, with that of its earlier turns."""
 
 
 class TaskJob(Job, frozen=True):

@@ -2,7 +2,17 @@
 
 from msgspec import field
 
-from rbfoundry.api import MAX_BUDGET, Effort, Gain, OfferResult, Outcome, Question, RequestState, Rigour
+from rbfoundry.api import (
+    MAX_BUDGET,
+    MAX_PRICE,
+    Effort,
+    Gain,
+    OfferResult,
+    Outcome,
+    Question,
+    RequestState,
+    Rigour,
+)
 from rbfoundry.catalog.records.encoding import Record, text_digest
 from rbfoundry.catalog.records.proofs import Costs, Indexed, Order
 from rbfoundry.core.problem import ProblemId, is_signed_problem
@@ -112,6 +122,8 @@ class Aim(Record, frozen=True):
     unproven: Costs = ()
     """On a network, those of its best find that has no verdict. It may be too large for one worker."""
     is_too_large: bool = False
+    oldest: float = 0.0
+    """On a network, the most CPU time that one searcher has had without a break."""
 
     def is_over(self, budget: int, has_protocol: bool) -> bool:
         """Whether a request with default options gets no more search."""
@@ -195,6 +207,7 @@ def aim_of(question: Question) -> int:
     """Names the limits, other than the budget, under which a problem's search has made its progress."""
     if question.is_on_network:
         _, delay, sends = question.limits
+        delay = MAX_PRICE + 1 if 0 in (delay, sends) else delay  # No plan meets 0, which is not "no limit".
         name = (delay or 0) * (MAX_BUDGET + 1) + (sends or 0)
         if question.prefer == "fastest":  # Which delays are worth trying depends on the budget.
             return -1 - int(text_digest(f"{name}/{question.budget}")[:15], 16)

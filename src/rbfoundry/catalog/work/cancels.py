@@ -17,6 +17,7 @@ from rbfoundry.catalog.commands import Cancel, CancelCheck, CancelTask, FindTask
 from rbfoundry.catalog.records import (
     BACKGROUND_AUDIT,
     PRACTICE,
+    BatchRecord,
     CheckRecord,
     LiveJob,
     ReproveJob,
@@ -76,39 +77,50 @@ def cancel(tables: Tables, command: CancelTask) -> api.Cancellation:
     name, by = command.id, command.by
     request, check = tables.requests.get(name), tables.checks.get(name)
     audit = None if name == BACKGROUND_AUDIT else tables.audits.get(name)
+    batch = tables.batches.get(name) if command.may_be_batch else None
     subject = command.subject or tables.cancelled.get(name)
     if command.only_audit:
         if audit is None:
             raise api.NotFound(f"no engineer has asked for an audit {name[:80]!r}")
-        request = check = subject = None
+        request = check = subject = batch = None
     elif by.operator:
-        require_one_meaning(name, by.name, request, check, audit)
-    if any(one and one.engineer == by.name for one in (request, check and check.job, audit)):
+        require_one_meaning(name, by.name, request, check, audit, batch)
+    if any(one and one.engineer == by.name for one in (request, check and check.job, audit, batch)):
         request = request if request and request.engineer == by.name else None
         check = check if check and check.job.engineer == by.name else None
         audit = audit if audit and audit.engineer == by.name else None
+        batch = batch if batch and batch.engineer == by.name else None
     has_open_check = check is not None and check.state == "queued"
-    has_other = bool(subject) or (audit is not None and not audit.done)
+    has_open_batch = batch is not None and batch.answered < batch.size
+    has_other = bool(subject) or has_open_batch or (audit is not None and not audit.done)
     if request and not (request.closed and (has_open_check or has_other)):
         ended = Requests(tables, Fronts.remembered(tables)).cancel(Cancel(name, by))
         return api.Cancellation(name, "request", ended.state == "cancelled")
     if check and (has_open_check or not has_other):
         state = checks.cancel_check(tables, CancelCheck(name, by)).state
         return api.Cancellation(name, "check", state == "cancelled")
-    if audit and not (audit.done and subject):
+    if audit and not (audit.done and has_other):
         return api.Cancellation(name, "audit", audits.cancel(tables, audit, by).cancelled)
+    if batch and (has_open_batch or not subject):
+        return api.Cancellation(name, "batch", batch.cancelled)
     if not subject or name != task_id(subject):
         raise api.NotFound(f"there is no request, check, audit or running task {name[:80]!r}")
     return api.Cancellation(name, _cancel_background(tables, subject, by), True)
 
 
 def require_one_meaning(
-    name: str, operator: str, request: _Request | None, check: CheckRecord | None, audit: api.Audit | None
+    name: str,
+    operator: str,
+    request: _Request | None,
+    check: CheckRecord | None,
+    audit: api.Audit | None,
+    batch: BatchRecord | None = None,
 ) -> None:
     """A cancel of the operator's own task may come late or twice, and must then end nobody else's."""
     named = [(request.engineer, "request", not request.closed)] if request else []
     named += [(check.job.engineer, "check", check.state == "queued")] if check else []
     named += [(audit.engineer or "an unknown engineer", "audit", not audit.done)] if audit else []
+    named += [(batch.engineer, "batch", batch.answered < batch.size)] if batch else []
     waiting = {engineer for engineer, _, is_open in named if is_open}
     meant = [one for one in named if one[2] or one[0] == operator]
     if operator not in waiting and len({engineer for engineer, _, _ in meant}) > 1:

@@ -272,6 +272,7 @@ class Groups:
         group.line.used += turn.effort.cpu_seconds
         if is_current:
             search.note_best(turn.best)
+            search.note_age(turn.age)
         for find in turn.unproven:
             if find.costs and stake.question.seconds != 0:
                 problem.add_find(self._proof_of(group, stake, find), search)
@@ -393,6 +394,8 @@ class Groups:
             return Urgency.OWED
         if stake.goal.is_timed and stake.turns is Turns.NONE:
             return Urgency.OWED
+        if need.until_age:
+            return None
         if need.is_open:
             return Urgency.OPEN if its_round.running < policy.most_turns(stake.search.aim) else None
         is_young = self.clock <= its_round.began_at + TOGETHER_SECONDS and need.seconds == math.inf
@@ -513,6 +516,7 @@ class Groups:
             stream=stake.search.streams,
             searched=stake.problem.record.effort.seconds,
             ends_after=policy.SPARE_CPU if is_spare else need.ends_after if need else None,
+            until_age=need.until_age if need else None,
         )
 
     def given_up(self, request_ids: Iterable[str]) -> dict[str, tuple[str, ...]]:

@@ -6,8 +6,9 @@ the best plan belong to an `AimSearch`, and serve only the requests with those l
 stakes.py.
 
 Workers search in turns. A turn starts from the best plan in the ledger, and saves its own best before it is
-reported. So effort that is counted has never left a plan behind, and a lost turn is simply taken again. The
-exception is a plan that is too large to prove within a task, which gets a job of its own.
+reported. So effort that is counted has never left a plan behind, and a lost turn is simply taken again. A
+plan that is too large to prove within a task gets a job of its own. Until a search has a plan, its progress
+is only in one worker's memory, so it is given up only after one searcher has lasted.
 """
 
 import math
@@ -117,6 +118,10 @@ class AimSearch:
             }
         if self.best and self.name in self.progress.record.aims:
             self.progress.save_aim(self.name, self.progress.aim(self.name, self.best, self.best.cost))
+
+    def note_age(self, age: float) -> None:
+        if age > self.aim.oldest:
+            self.progress.save_aim(self.name, replace(self.aim, oldest=age))
 
     def ripen(self) -> None:
         """A default search that has a plan is over, for later requests too."""

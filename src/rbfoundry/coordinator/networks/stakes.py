@@ -26,6 +26,7 @@ class Need(NamedTuple):
     seconds: float = math.inf
     is_open: bool = False
     ends_after: float | None = None
+    until_age: float | None = None
 
 
 @dataclass(slots=True, eq=False)
@@ -158,7 +159,7 @@ class Stake:
             is_over = aim.ripe or not policy.for_better_plan(aim, search.worth).left(aim)
             return State.RIPE if is_over else State.IMPROVING
         if not patience.left(aim):
-            return State.SPENT
+            return State.IN_PIECES if aim.oldest < policy.PATIENCE_CPU else State.SPENT
         return State.AWAITING_PROOF if self.is_bulk and self._has_plan_in_proof() else State.LACKING
 
     def need(self, state: State) -> Need | None:
@@ -173,6 +174,8 @@ class Stake:
                 return Need(min(max(lack, policy.TIMED_CPU), policy.TURN), policy.TURN, lack > policy.TURN)
             case State.RECOVERING:
                 return Need(policy.TURN, self.left_for_lost())
+            case State.IN_PIECES:
+                return Need(policy.PATIENCE_CPU, until_age=policy.PATIENCE_CPU)
             case State.LACKING if self.search.aim.cpu_seconds >= policy.TURN:
                 return Need(policy.TURN, is_open=True)
             case State.LACKING | State.IMPROVING if self.is_bulk:

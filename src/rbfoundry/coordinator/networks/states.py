@@ -78,6 +78,8 @@ class State(Enum):
     RIPE = auto()
     """It has a plan, and the search has stopped gaining or has had its CPU time."""
     IMPROVING = auto()
+    IN_PIECES = auto()
+    """It has no plan and has had its time, but in pieces: no searcher lasted, so one gets a long turn."""
     SPENT = auto()
     """It has no plan, and the search has had all that the request would get if it were alone."""
     AWAITING_PROOF = auto()
@@ -90,6 +92,7 @@ PHASES = {
     State.SHORT_OF_CPU: Phase.SEARCHING,
     State.RECOVERING: Phase.SEARCHING,
     State.IMPROVING: Phase.SEARCHING,
+    State.IN_PIECES: Phase.SEARCHING,
     State.LACKING: Phase.SEARCHING,
     State.AWAITING_PRICES: Phase.PROVING,
     State.AWAITING_PROOF: Phase.PROVING,

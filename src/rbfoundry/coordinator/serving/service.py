@@ -228,14 +228,10 @@ class Service:
         page = await self._call(c.FindTask(name)) if name.startswith(TASK_PREFIX) else c.TaskPage("", None)
         while page.next:
             page = await self._call(c.FindTask(name, page.next))
-        try:
-            return await self._call(c.CancelTask(name, engineer, page.subject))
-        except api.NotFound:
-            with suppress(api.NotFound):
-                return api.Cancellation(
-                    name, "batch", (await self.cancel_batch(engineer, name, True)).cancelled
-                )
-            raise
+        ended = await self._call(c.CancelTask(name, engineer, page.subject, may_be_batch=True))
+        if ended.kind == "batch":
+            return replace(ended, cancelled=(await self.cancel_batch(engineer, name, True)).cancelled)
+        return ended
 
     async def start_audit(self, engineer: api.Engineer, audit_id: str) -> api.Audit:
         return await self._call(c.StartAudit(audit_id, engineer.name))

@@ -110,16 +110,18 @@ class Asking:
             self._refusal, page = str(error), self._client.batch_page(self._id, self._after)
         self._after, self._delay = page.next, page.delay
         for answer in page.answers:
-            self._take(answer)
+            self._take(answer, may_ask_again=not page.cancelled)
         if page.cancelled and page.closed:
             for index in list(self._open):
                 self._take(api.BatchAnswer(index, refusal="the batch was cancelled"))
         return bool(page.answers) and not page.closed
 
-    def _take(self, answer: api.BatchAnswer) -> None:
+    def _take(self, answer: api.BatchAnswer, may_ask_again: bool = False) -> None:
         self._open.pop(answer.index, None)
         question, timed = self._asked[answer.index], self._timed[answer.index]
-        if self._latest[question] == answer.index:
+        if self._latest[question] == answer.index and may_ask_again and _has_lost_plans(answer.request):
+            self._ask_again(question, self._seconds)
+        elif self._latest[question] == answer.index:
             nothing = api.Answer("none-found", reason=answer.refusal)
             request = (
                 _compact(answer.request)
@@ -146,12 +148,23 @@ class Asking:
     def _cut_short(self, index: int) -> None:
         """The other request comes first, so that the search and its finds are never left without one."""
         if self._latest[question := self._asked[index]] == index:
-            self._latest[question], self._open[len(self._asked)] = len(self._asked), None
-            self._asked.append(question)
-            self._timed.append(replace(question, seconds=AGAIN_SECONDS))
+            self._ask_again(question, AGAIN_SECONDS)
             self._submit()
         if self._latest[question] < self._sent:
             self._client.cancel(api.batched_id(self._id, index))
+
+    def _ask_again(self, question: api.Question, seconds: float | None) -> None:
+        """A new request takes the place of its latest."""
+        self._latest[question], self._open[len(self._asked)] = len(self._asked), None
+        self._asked.append(question)
+        self._timed.append(replace(question, seconds=seconds))
+
+
+def _has_lost_plans(request: api.Request | None) -> bool:
+    """Whether it reads `none-found` only because of a dispute, a withdrawal or a restore."""
+    if not (request and request.state == "done" and request.answer):
+        return False
+    return request.question.is_on_network and bool(request.answer.retracted)
 
 
 def _compact(request: api.Request) -> api.Request:
