@@ -12,6 +12,7 @@ from rbfoundry.core.model import Model
 from rbfoundry.core.network_file import parse_network, read_network, require_unambiguous
 from rbfoundry.core.pairs import listed, touching
 from rbfoundry.core.problem import Problem
+from rbfoundry.language.refusal import impossible_plans
 from testbed.networks.cuts import chain, hub_and_spurs, link, network, ring
 
 SIZES = {"a": 2, "b": 2, "c": 1}
@@ -196,11 +197,11 @@ def routed_through_pops(routes):
             entries += [*(link(end, pop) for end in ends), link(*ends, delay=10, via=[pop])]
         else:
             entries.append(link(*ends, circuits=99))
-    return parse_network(network(sizes, *entries))
+    return network(sizes, *entries)
 
 
 def test_the_work_of_listing_cuts_goes_by_the_placements_and_not_by_the_ways_to_reach_them(monkeypatch):
-    steps, file = count(), routed_through_pops(8)
+    steps, file = count(), parse_network(routed_through_pops(8))
 
     def counted(nodes):
         assert next(steps) < 500_000
@@ -211,10 +212,17 @@ def test_the_work_of_listing_cuts_goes_by_the_placements_and_not_by_the_ways_to_
     assert next(steps) > len(placements) > 1000
 
 
+def test_a_refusal_tries_few_milder_faults_if_each_is_slow_to_list_and_still_names_some(monkeypatch):
+    tried, text = [], routed_through_pops(12)
+    monkeypatch.setattr("rbfoundry.language.milder.covers", lambda *faults: tried.append(faults) or False)
+    problem = Problem.on_network(text, ["byzantine:2@site,outage:3@site,cut:12"])
+    assert "milder faults, down to crash:0" in impossible_plans([problem]).reason and len(tried) < 50
+
+
 def test_too_many_ways_to_combine_lost_routes_are_refused_before_any_is_listed():
-    require_quick_to_list(routed_through_pops(12), ["byzantine:2@site,outage:3@site,cut:12"])
+    require_quick_to_list(parse_network(routed_through_pops(12)), ["byzantine:2@site,outage:3@site,cut:12"])
     with pytest.raises(InputError, match="2,000,000 ways to combine"):
-        require_quick_to_list(routed_through_pops(12), ["byzantine:5@site,outage:5@site"])
+        require_quick_to_list(parse_network(routed_through_pops(12)), ["byzantine:5@site,outage:5@site"])
 
 
 def test_bad_cut_terms():

@@ -183,16 +183,26 @@ def require_quick_to_list(network: Network, faults: Sequence[str]) -> None:
             f"listing these fault models' placements takes more than the limit of {MAX_LISTING_STEPS:,} "
             "steps: use fewer terms, or domains with fewer units"
         )
-    pairings = (
-        prod(sum(map(int.bit_count, side.values())) for side in _choices(model, network.n))
-        for model in models
-        if any(term.transits for term in model.terms)
-    )
+    pairings = (_pairings(model, network.n) for model in models)
     if any(total > MAX_PAIRINGS for total in accumulate(pairings)):
         raise InputError(
             f"these fault models have more than the limit of {MAX_PAIRINGS:,} ways to combine their liars "
             "with their crashers and the routes that each takes: ask for fewer faults"
         )
+
+
+def steps_for_cuts(adversary: Adversary) -> int:
+    """About what routes and spans add to the work of listing its placements."""
+    spans = sum(max(len(term.spans) for term in model.terms) for model in adversary.models)
+    return len(adversary.placements) * spans + sum(
+        _pairings(model, adversary.n) for model in adversary.models
+    )
+
+
+def _pairings(model: FaultModel, n: int) -> int:
+    if not any(term.transits for term in model.terms):
+        return 0
+    return prod(sum(map(int.bit_count, side.values())) for side in _choices(model, n))
 
 
 class _Listed(NamedTuple):

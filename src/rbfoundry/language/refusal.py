@@ -6,12 +6,13 @@ from functools import reduce
 from itertools import combinations, islice
 from typing import TYPE_CHECKING, NamedTuple
 
+from rbfoundry.core.adversary import steps_for_cuts
 from rbfoundry.core.network import Link, Network
 from rbfoundry.core.network_file import parse_network
 from rbfoundry.core.pairs import Pairs, between, listed, touching
 from rbfoundry.core.problem import Problem
 from rbfoundry.core.terms import Kind
-from rbfoundry.language.milder import strongest
+from rbfoundry.language.milder import NO_FAULTS, strongest
 from rbfoundry.language.obstacles import Cover, Cut, Divide, Split
 from rbfoundry.language.paths import Severed, Slowest
 from rbfoundry.language.plan_bounds import Obstacle, floors, least_delay, obstacle_to, obstacle_within
@@ -20,6 +21,8 @@ from rbfoundry.language.theorems import Bound
 if TYPE_CHECKING:
     from rbfoundry.language.delays import Haste
 
+_MOST_STEPS = 2_000_000
+"""Of listing cuts, for all the milder faults that are tried."""
 MOST_MILDER_MODELS = 30  # that are tried in search of a change
 _MOST_NAMED = 8  # links in one suggestion
 
@@ -252,11 +255,14 @@ def _with_links(network: Network, pairs: Sequence[Pair]) -> Network:
 
 
 def _milder_faults(origins: Sequence[Problem]) -> Iterator[str]:
-    """The strongest faults that were found to have no obstacle."""
+    """The strongest faults that were found to have no obstacle. Each try lists their placements."""
 
     def passes(faults: tuple[str, ...]) -> bool:
         milder = (Problem.on_network(each.network_text, faults, each.ranks) for each in origins)
         return not any(obstacle_to(each.adversary, each.network, origins[0].signed) for each in milder)
 
-    for faults in strongest(origins[0].network, origins[0].faults, passes, MOST_MILDER_MODELS):
+    most = min(MOST_MILDER_MODELS, _MOST_STEPS // (1 + steps_for_cuts(origins[0].adversary)))
+    for faults in strongest(origins[0].network, origins[0].faults, passes, most):
         yield f"milder faults, {' or '.join(faults)}"
+    if passes(NO_FAULTS):
+        yield f"milder faults, down to {NO_FAULTS[0]}"

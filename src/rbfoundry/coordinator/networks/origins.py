@@ -80,13 +80,13 @@ class AimSearch:
     finds: Proofs = field(default_factory=Proofs)
     lost: Costs = ()
     """Those of the best find whose text has gone, with an earlier coordinator or to make room."""
-    lost_at: float = 0.0
-    """The seconds of its effort from which that has been looked for."""
+    lost_at: Effort = field(default_factory=Effort)
+    """Its effort when it began to look for that find again."""
     left_over: Proof | None = None
     """The slow proof that a batch did not wait for. Idle workers finish it, for the next request."""
 
     def __post_init__(self) -> None:
-        self.lost, self.lost_at = self.aim.unproven, self.effort.seconds
+        self.lost, self.lost_at = self.aim.unproven, self.effort
 
     @property
     def aim(self) -> Aim:
@@ -157,7 +157,7 @@ class AimSearch:
         finds = [(proof.job.costs, proof.large) for proof in self.finds.open.values()]
         finds += [(costs, why == TOO_LARGE) for costs, why in self.finds.given_up.items()]
         if self.misses_lost:
-            is_sought = self.effort.seconds >= self.lost_at + policy.LONG_TIME_LIMIT
+            is_sought = (self.effort - self.lost_at).cpu_seconds >= policy.LONG_TIME_LIMIT
             if is_sought and not any(stake.left_for_lost() for stake in self.stakes.values()):
                 self.lost = ()
             else:
@@ -267,7 +267,7 @@ class OriginSearch:
                 stake.proofs.end(job, why)
             for search in self.aims.values():
                 if search.finds.end(job, why):
-                    search.lost_at = search.effort.seconds
+                    search.lost_at = search.effort
                 if report.is_proven and job.costs:
                     search.note_best(Indexed("", job.costs, 0, job.order))
             for stake in self.stakes.values():

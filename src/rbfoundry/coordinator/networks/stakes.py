@@ -204,13 +204,14 @@ class Stake:
         search, seconds = self.search, self.question.seconds
         if seconds == 0 or not search.misses_lost or (self.is_met and search.aim.is_too_large):
             return 0.0
-        if seconds and not self.inherited and search.lost_at <= self.began.seconds:
+        if seconds and not self.inherited and search.lost_at.seconds <= self.began.seconds:
             return 0.0  # A new request's `--time` is all its own, so it has lost nothing.
         if self.question.admits(*search.lost) and not self.is_met:
             longest = max(policy.PATIENCE, seconds or 0)
         else:
             longest = 0.0 if self.question.first else seconds or policy.LONG_TIME_LIMIT
-        return max(0.0, min(search.lost_at + longest - search.effort.seconds, policy.TIME_LIMIT))
+        sought = search.effort - search.lost_at
+        return max(0.0, min(longest - (sought.seconds if seconds else sought.cpu_seconds), policy.TIME_LIMIT))
 
     def _has_plan_in_proof(self) -> bool:
         return any(
@@ -227,9 +228,13 @@ class Stake:
         plans = self.question.installed or ()
         return any(plan.ranks[0] in names and plan.source == job.source for plan in plans)
 
+    @property
+    def _wants_finds(self) -> bool:
+        """Not if it asks for no search, or has all that it asked for."""
+        return self.question.seconds != 0 and not self.is_content
+
     def _owners(self) -> tuple[Proofs, ...]:
-        """A request that asks for no search has no part in the finds of one."""
-        return (self.proofs,) if self.question.seconds == 0 else (self.proofs, self.search.finds)
+        return (self.proofs, self.search.finds) if self._wants_finds else (self.proofs,)
 
     def _hopeful(self) -> Iterator[Proof]:
         """The open proofs that may change its answer."""
@@ -245,7 +250,7 @@ class Stake:
             return TOO_LARGE
         if self.is_bulk and proof.computed > policy.for_proof(best.cost, costs[0]):
             return TOO_SLOW
-        return "" if self.question.first else None
+        return None
 
     def awaited(self) -> list[Proof]:
         return [proof for proof in self._hopeful() if self._why_not_awaited(proof) is None]
@@ -262,5 +267,5 @@ class Stake:
         for owner in self._owners():
             yield from (why for costs, why in owner.given_up.items() if not costs or search.would_gain(costs))
         yield from filter(None, map(self._why_not_awaited, self._hopeful()))
-        if self.question.seconds != 0 and search.misses_lost and search.aim.is_too_large:
+        if self._wants_finds and search.misses_lost and search.aim.is_too_large:
             yield TOO_LARGE
