@@ -17,7 +17,7 @@ from itertools import count, islice
 import click
 
 from rbfoundry import check, recheck
-from testbed.networks.differential import Result, large_walk, routed_walk, signed_walk, walk
+from testbed.networks.differential import Result, large_walk, regional_walk, routed_walk, signed_walk, walk
 from testbed.networks.traps import CUT_TRAPS, TRAPS
 
 WALKS_AT_A_TIME = 300
@@ -26,20 +26,22 @@ WALKS_AT_A_TIME = 300
 @click.command(context_settings={"show_default": True})
 @click.option("--count", "wanted", default=100_000, help="Different cases, at the least.")
 @click.option("--cuts", default=50_000, help="Cases on networks with routes and cut links besides.")
+@click.option("--regions", default=20_000, help="Cases on networks whose regions take routes besides.")
 @click.option("--signed", default=50_000, help="Cases that rest on the origin's signature besides.")
 @click.option("--large", default=3_000, help="Edits of the best known plans besides, without the twin.")
 @click.option("--seed", default=0, help="Seeds the cases, which do not depend on the number of jobs.")
 @click.option("--jobs", default=os.cpu_count() or 1, help="Processes.")
-def main(wanted: int, cuts: int, signed: int, large: int, seed: int, jobs: int) -> None:
+def main(wanted: int, cuts: int, regions: int, signed: int, large: int, seed: int, jobs: int) -> None:
     """Compare the three on near-miss plans for small, uneven networks."""
     builds = f"{check.build_id()}, {recheck.build_id()}"
     with ProcessPoolExecutor(jobs) as pool:
         small = _compare(pool, walk, wanted, seed, [f"catches {name}" for name in TRAPS])
         cut = _compare(pool, routed_walk, cuts, seed, [f"catches {name}" for name in CUT_TRAPS])
+        regional = _compare(pool, regional_walk, regions, seed, ["with cuts, verified", "with cuts, failed"])
         signed_ones = _compare(pool, signed_walk, signed, seed, ["needs the signature"])
         large_ones = _compare(pool, large_walk, large, seed, [])
     click.echo(f"{builds}; {sum(os.times()[:4]):.0f} CPU seconds in all")
-    sys.exit(0 if small and cut and signed_ones and large_ones else 1)
+    sys.exit(0 if small and cut and regional and signed_ones and large_ones else 1)
 
 
 def _compare(

@@ -18,7 +18,7 @@ from rbfoundry.language.parse import parse
 from rbfoundry.language.plan_bounds import floors, lowest_price
 from rbfoundry.language.tariff import charges, require_links
 from rbfoundry.recheck import recheck_plan
-from testbed.networks import drawing, routed
+from testbed.networks import drawing, regions, routed
 from testbed.networks.known import COSTS, FIGURES, known_plans
 from testbed.networks.plans import Case, edited, start, without_idle_links
 from testbed.networks.traps import CUT_TRAPS, TRAPS
@@ -59,6 +59,11 @@ def walk(seed, networks=drawing, signed=False):
 def routed_walk(seed):
     """The same on networks whose faults cut links."""
     return walk(seed, routed)
+
+
+def regional_walk(seed):
+    """The same on networks with regions that take routes."""
+    return walk(seed, regions)
 
 
 def signed_walk(seed):

@@ -3,7 +3,7 @@ from collections import Counter
 import pytest
 
 from rbfoundry.language.parse import parse
-from testbed.networks.differential import large_walk, routed_walk, signed_walk, walk
+from testbed.networks.differential import large_walk, regional_walk, routed_walk, signed_walk, walk
 from testbed.networks.known import ANSWERS, COSTS, load_plan
 from testbed.networks.traps import CUT_TRAPS
 from testbed.networks.twin import twin
@@ -40,6 +40,13 @@ def test_all_three_agree_where_links_are_cut():
     facts = Counter(fact for result in results for fact in result.facts)
     assert min(facts["with cuts, verified"], facts["with cuts, failed"]) > 100
     assert facts["with cuts and liars, verified"] and all(facts[f"catches {name}"] for name in CUT_TRAPS)
+
+
+def test_all_three_agree_where_regions_take_routes():
+    results = [result for seed in range(12) for result in regional_walk(f"quick/{seed}")]
+    assert [result.disagreement for result in results if result.disagreement] == []
+    facts = Counter(fact for result in results for fact in result.facts)
+    assert min(facts["with cuts, verified"], facts["with cuts, failed"]) > 50
 
 
 def test_all_three_agree_on_signed_files():

@@ -213,10 +213,10 @@ def test_the_work_of_listing_cuts_goes_by_the_placements_and_not_by_the_ways_to_
 
 
 def test_a_refusal_tries_few_milder_faults_if_each_is_slow_to_list_and_still_names_some(monkeypatch):
-    tried, text = [], routed_through_pops(12)
-    monkeypatch.setattr("rbfoundry.language.milder.covers", lambda *faults: tried.append(faults) or False)
-    problem = Problem.on_network(text, ["byzantine:2@site,outage:3@site,cut:12"])
-    assert "milder faults, down to crash:0" in impossible_plans([problem]).reason and len(tried) < 50
+    tries = []
+    monkeypatch.setattr("rbfoundry.language.refusal.strongest", lambda *given: tries.append(given[-1]) or ())
+    problem = Problem.on_network(routed_through_pops(12), ["byzantine:2@site,outage:3@site,cut:12"])
+    assert "milder faults, down to crash:0" in impossible_plans([problem]).reason and max(tries) < 5
 
 
 def test_too_many_ways_to_combine_lost_routes_are_refused_before_any_is_listed():

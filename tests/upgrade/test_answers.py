@@ -35,6 +35,18 @@ def same_request(now: api.Request, then: api.Request) -> bool:
     return replace(now, assumes="") == then
 
 
+def is_refused_on_a_network(request: api.Request) -> bool:
+    return request.question.is_on_network and bool(request.answer) and request.answer.outcome == "impossible"
+
+
+def with_refusals(then: c.Reliance, refused: list[str], state: State) -> c.Reliance:
+    """Those name no build, so they fall with any checker that had not been withdrawn already."""
+    builds = decode(answer(state, encode(c.GetTotals())), c.Totals).builds
+    if any(build.withdrawn and build.id == then.withdrawal.build for build in builds):
+        return then
+    return replace(then, withdrawal=replace(then.withdrawal, requests=(*then.withdrawal.requests, *refused)))
+
+
 def compare(name: str, query: c.Query, now: object, then: object, are_settled: bool) -> None:
     if isinstance(query, c.GetRequest):
         assert same_request(now, then), (name, now, then)
@@ -57,7 +69,10 @@ def test_it_answers_as_before_both_before_and_after_its_first_command(format):
         converted = as_converted(table)
         before = [answer(converted, encode(query)) for query, _ in asked]
         are_settled = any(map(is_settled_by_the_upgrade, then[0].requests))
+        refused = [one.id for one in reversed(then[0].requests) if is_refused_on_a_network(one)]
         for (query, _), now, old in zip(asked, before, then, strict=True):
+            if isinstance(query, c.PreviewWithdrawal) and query.build.startswith("check-"):
+                old = with_refusals(old, refused, converted)
             compare(name, query, decode(now, c.result_type(query)), old, are_settled)
 
         first = Command(b"upgrade", 0, 0, 2e9, "operator", encode(c.Revoke("token")))

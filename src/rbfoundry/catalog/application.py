@@ -19,7 +19,7 @@ from rbfoundry.catalog.verdicts import admission, sequence, standing
 from rbfoundry.catalog.verdicts.batches import save as save_verdicts
 from rbfoundry.catalog.verdicts.disputes import handed_after, latest_alarms
 from rbfoundry.catalog.verdicts.parcels import Vetted, wrap
-from rbfoundry.catalog.work import audits, cancels, checks, jobs, withdrawals
+from rbfoundry.catalog.work import audits, cancels, checks, jobs, upgrading, withdrawals
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import ProblemId
 from rbfoundry.ledger.application import Context, Reader, Rejected, Store, Wait
@@ -80,6 +80,8 @@ class Catalog:
             if context.role not in (("worker",) if isinstance(message, _FromWorker) else _SUPERVISORS):
                 kind = c.SaveVerdicts if isinstance(message, Vetted) else type(message)
                 raise InputError(f"a {context.role} may not send {kind.__name__}")
+            if tables.meta.upgraded_at is None and tables.format >= 9:
+                upgrading.begin_format(tables)
             result = _apply(tables, message)
             tables.finish()
             return encode(result)

@@ -19,6 +19,7 @@ from msgspec import msgpack, structs
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
+from rbfoundry.catalog.outdated import is_outdated
 from rbfoundry.catalog.records import (
     AuditJob,
     CheckJob,
@@ -213,7 +214,12 @@ async def _audit(job: AuditJob, session: Session, offload: Offload) -> None:
 
 
 def audit_verdict(position: int, record: VerdictRecord) -> c.Finding | None:
-    """Replay a failure, or decide a pass again. None for a failure that is as it says."""
+    """Replay a failure, or decide a pass again. None for a failure that is as it says.
+
+    A verdict on an earlier reading of its network cannot be decided again, and is served to nobody.
+    """
+    if is_outdated(record.model, record.plan.problem if record.plan else None):
+        return None
     if flaw := admission.flaw_in_depth(record):
         return c.Finding(position, flaw=flaw)
     return (

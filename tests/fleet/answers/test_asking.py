@@ -3,9 +3,12 @@
 import pytest
 
 from rbfoundry import api
+from rbfoundry.catalog import commands as c
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet.answers.asking import Asking
 from tests.catalog.bench import evidence
+from tests.coordinator.for_networks import GOOD, SLOW
+from tests.coordinator.for_rivals import Findable, Rivals, question
 from tests.coordinator.world import World
 from tests.fleet.simulated import Client
 
@@ -58,3 +61,19 @@ def test_a_dispute_after_an_answer_is_heard_of():
     assert asking.answers()[QUESTIONS[0]].request.answer.outcome == "found"
     world.live(evidence("bracha").verdict.key, "violated")
     assert asking.answers()[QUESTIONS[0]].request.answer.retracted
+
+
+@pytest.mark.parametrize("event", ["dispute", "restore"])
+def test_a_group_whose_plans_are_retracted_while_another_is_open_is_asked_for_again(event):
+    quick, slow = question(max_delay=12), question(max_sends=5)
+    (world := Rivals(2)).findable = {12: [Findable(GOOD, 0), Findable(SLOW, 0)]}
+    struck = []
+
+    def meanwhile():
+        if world.counts.open_requests == 1 and not struck:
+            struck.append(world.dispute_plan(GOOD) if event == "dispute" else world.do(c.Restored("backup")))
+            world.lose_all()
+
+    answers = Asking(Client(world, meanwhile), [quick, slow], None).answers()
+    assert struck and answers[quick].request.answer.outcome == "found"
+    assert answers[quick].request.plans[0].source == (SLOW if event == "dispute" else GOOD)

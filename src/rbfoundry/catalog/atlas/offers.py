@@ -37,7 +37,7 @@ def save(tables: Tables, command: Offer) -> bool:
         proof for piece in evidence if (proof := proofs.save_evidence(tables, command.stamp.worker, piece))
     ]
     text = earlier or Text(source, (), command.offered)
-    if earlier and tables.meta.generation and not _stands(tables, digest, command):
+    if earlier and tables.meta.generation and tables.format >= 9 and not _stands(tables, digest, command):
         tables.meta.review_again()
     if made and not (plan and proofs.proof_of(tables, digest)):
         tables.counts.proven += earlier is None

@@ -12,6 +12,7 @@ from rbfoundry.catalog.atlas.fronts import Fronts, problems_after
 from rbfoundry.catalog.atlas.preferences import bounds
 from rbfoundry.catalog.atlas.proofs import key_of_plan
 from rbfoundry.catalog.commands import PlanPlace, ShowKey
+from rbfoundry.catalog.outdated import is_outdated_request
 from rbfoundry.catalog.records import Indexed, RequestRecord, costs_of
 from rbfoundry.catalog.requests import plan_answers
 from rbfoundry.catalog.tables import Tables
@@ -32,7 +33,8 @@ def page(tables: Tables, after: str | None) -> api.Atlas:
         return cells
     listed = list(islice(tables.designs.items(start=start or ""), NETWORKS_A_PAGE + 1))
     rest = NETWORKS + listed.pop()[0] if len(listed) > NETWORKS_A_PAGE else None
-    designs = (_design(tables, tables.requests[request_id]) for _, request_id in listed)
+    records = (tables.requests[request_id] for _, request_id in listed)
+    designs = (_design(tables, record) for record in records if not is_outdated_request(record))
     return api.Atlas(cells.cells, rest, tuple(designs))
 
 
@@ -110,7 +112,7 @@ def _placed(tables: Tables, report: api.KeyReport, place: PlanPlace) -> api.KeyR
         for entry in (fronts.indexed(origin.problem_id) if origin else ())
         if entry.costs == costs_of(place.charges) and key_of_plan(tables, entry.digest) == report.key
     ]
-    if not (record and origin and entries):
+    if not (record and origin and entries) or is_outdated_request(record):
         raise api.NotFound(f"the network of request {place.request} has no such plan")
     entry = next((entry for entry in entries if entry in fronts.standing(origin.problem_id)), None)
     if entry is None:

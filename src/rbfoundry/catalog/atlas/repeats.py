@@ -62,4 +62,6 @@ def name_of(question: Question) -> str:
 def _offerings(tables: Tables, record: RequestRecord) -> str:
     newest = [tables.planned.get(family) for family in _families(record.origins)]
     protocols = tables.last_proved.get(str(record.question.n))
-    return text_digest(encode((tables.meta.generation, protocols, newest)).hex())
+    # An earlier release may have read the question otherwise or lost a warning, so its notes never match.
+    aim = () if record.origins.aim is None else (record.origins.aim,)
+    return text_digest(encode((tables.meta.generation, protocols, newest, *aim)).hex())

@@ -64,6 +64,8 @@ class Meta(Struct):
     winners_reviewed: tuple[int, bool] | None = None
     next_winner: str | None = None
     is_reading: bool = False
+    upgraded_at: tuple[int, int] | None = None
+    """The counts of requests and of withdrawals at the first command of format 9."""
 
     def review_again(self) -> None:
         """Have the answers' live runs reviewed from the start, once no proof is being redone."""

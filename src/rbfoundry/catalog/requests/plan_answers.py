@@ -5,6 +5,7 @@ from functools import cache, partial
 from msgspec.structs import replace
 
 from rbfoundry import api
+from rbfoundry.catalog import outdated
 from rbfoundry.catalog.atlas import problems, proofs, repeats, starts
 from rbfoundry.catalog.atlas.fronts import Fronts, name_of, stands, still_stands
 from rbfoundry.catalog.atlas.preferences import chosen
@@ -34,7 +35,7 @@ UNBOUNDED = (
     "ask again once the coordinators and workers are upgraded"
 )
 UNSAFE = "The installed plan from {} has no proof under these faults, and may be unsafe."
-_SHELF = "network"
+SHELF = "network"
 
 
 def origins(question: api.Question, given: Origins | None) -> Origins:
@@ -44,7 +45,7 @@ def origins(question: api.Question, given: Origins | None) -> Origins:
 
 
 def shelf(record: RequestRecord) -> str:
-    return _SHELF
+    return SHELF
 
 
 def is_known(tables: Tables, fronts: Fronts, record: RequestRecord) -> bool:
@@ -95,7 +96,7 @@ def standing(tables: Tables, record: RequestRecord) -> list[Origin]:
 
 def live_jobs(tables: Tables, fronts: Fronts, record: RequestRecord) -> list[LiveJob]:
     """One run, in which every origin that has a plan broadcasts. A repeated answer has the same."""
-    if record.question.live is False:
+    if record.question.live is False or _is_outdated(tables, record):
         return []
     origins, key_of = standing(tables, record), cache(partial(proofs.key_of_plan, tables))
     texts = tuple(RunText(o.plan.digest, key_of(o.plan.digest), o.ranks) for o in origins if o.plan)
@@ -125,7 +126,7 @@ def stays_open(tables: Tables, answer: RequestRecord, awaited: list[LiveJob]) ->
 
 
 def waiting_for(tables: Tables, fronts: Fronts, job: LiveJob | ReproveJob) -> str | None:
-    records = (tables.requests[request_id] for request_id in tables.open.values(f"{_SHELF}/"))
+    records = (tables.requests[request_id] for request_id in tables.open.values(f"{SHELF}/"))
     first = job.request if isinstance(job, LiveJob) else ""
     return next((r.id for r in records if r.id == first or r.origins.run == job.id), None)
 
@@ -152,7 +153,7 @@ def repricings(record: RequestRecord) -> dict[str, tuple[Origin, Indexed]]:
 def price_again(tables: Tables, record: RequestRecord) -> None:
     """Queue new prices for the plans whose proofs are back. Only a request holds the network for that."""
     for name, (origin, copy) in repricings(record).items():
-        if not stands(tables, origin.problem_id, tables.fronts[name]):
+        if not (stands(tables, origin.problem_id, tables.fronts[name]) or _is_outdated(tables, record)):
             order_pricing(tables, record, origin, copy)
 
 
@@ -177,7 +178,7 @@ def note_asked(tables: Tables, record: RequestRecord) -> None:
 
 def view(tables: Tables, fronts: Fronts, record: RequestRecord, request: api.Request) -> api.Request:
     """Adds the plans to the `request`'s view."""
-    if record.origins.build in tables.meta.withdrawn:
+    if any(outdated.bounds_fall_with(tables.meta, record, build) for build in tables.meta.withdrawn):
         record = replace(record, origins=without_bounds(record.origins))
         if record.outcome == "impossible":
             record = replace(record, outcome="none-found", reason=UNBOUNDED)
@@ -225,6 +226,21 @@ def view(tables: Tables, fronts: Fronts, record: RequestRecord, request: api.Req
         ),
         assumes=origins.assumes,
     )
+
+
+def _is_outdated(tables: Tables, record: RequestRecord) -> bool:
+    return tables.format >= 9 and outdated.is_outdated_request(record)
+
+
+def without_plans(record: RequestRecord) -> RequestRecord:
+    """An outdated request. More faults make nothing possible, so its bounds and any refusal stand."""
+    each = tuple(replace(origin, plan=None) for origin in record.origins.each)
+    assumes = ranked(record, record.origins.nodes).assumption
+    origins = replace(record.origins, each=each, run=None, assumes=assumes)
+    record = replace(record, origins=origins, fronts={}, history=(), given_up=())
+    if record.outcome == "impossible":
+        return record
+    return replace(record, outcome="none-found", reason=outdated.REASON)
 
 
 def without_bounds(origins: Origins) -> Origins:

@@ -7,8 +7,9 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog.atlas.fronts import Fronts
 from rbfoundry.catalog.commands import Listing, ListRequests, Submitted
+from rbfoundry.catalog.outdated import is_outdated_request
 from rbfoundry.catalog.records import RequestRecord, encode
-from rbfoundry.catalog.requests import history, lifecycle, size_answers
+from rbfoundry.catalog.requests import history, lifecycle, plan_answers, size_answers
 from rbfoundry.catalog.tables import EVERYONE, Tables, place
 from rbfoundry.catalog.verdicts.standing import is_retracted
 from rbfoundry.catalog.work import checked
@@ -23,6 +24,8 @@ _OWN_IF_CLOSED = "effort", "failures"
 
 def view(tables: Tables, fronts: Fronts, record: RequestRecord) -> api.Request:
     record, question = lifecycle.as_it_stands(tables, fronts, record), record.question
+    if record.closed and is_outdated_request(record):
+        record = plan_answers.without_plans(record)
     request = api.Request(
         **{name: getattr(record, name) for name in _OWN + _OWN_IF_CLOSED},
         offers=tuple(_offer_today(tables, result) for result in record.offers),

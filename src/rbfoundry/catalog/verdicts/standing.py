@@ -6,6 +6,7 @@ from msgspec import to_builtins
 from msgspec.structs import asdict, replace
 
 from rbfoundry import api
+from rbfoundry.catalog.outdated import is_outdated
 from rbfoundry.catalog.records import (
     KeyEntry,
     RecheckRecord,
@@ -137,7 +138,8 @@ def _standing(
     if verdict.outcome != "verified":
         return verdict, verdict.outcome
     recheck = _agreeing(tables, rechecks)
-    return (recheck, "verified") if recheck else (verdict, "unconfirmed")
+    is_current = recheck and not is_outdated(verdict.model, _problem(recheck))
+    return (recheck, "verified") if recheck and is_current else (verdict, "unconfirmed")
 
 
 def _agreeing(tables: Tables, rechecks: list[RecheckRecord]) -> RecheckRecord | None:

@@ -10,8 +10,9 @@ from rbfoundry import api
 from rbfoundry.catalog.atlas.fronts import name_of
 from rbfoundry.catalog.atlas.proofs import proof_of, proof_stands
 from rbfoundry.catalog.commands import Reliance, Withdraw
+from rbfoundry.catalog.outdated import bounds_fall_with, is_outdated, upgraded_at
 from rbfoundry.catalog.records import CheckRecord, ReproveJob, Text
-from rbfoundry.catalog.tables import Tables
+from rbfoundry.catalog.tables import EVERYONE, Tables
 from rbfoundry.catalog.verdicts.disputes import is_disputed, raise_alarm
 from rbfoundry.catalog.work import audits, checks, jobs
 from rbfoundry.core.model import Model
@@ -70,7 +71,8 @@ def review(tables: Tables) -> None:
                 checks.reopen_check(tables, record)
             continue
         if plan := record.proofs[0].problem:
-            if not (proof_of(tables, name) or is_disputed(tables, record.proofs[0].key)):
+            is_settled = proof_of(tables, name) or is_disputed(tables, record.proofs[0].key)
+            if not (is_settled or (tables.format >= 9 and is_outdated(record.proofs[0].model, plan))):
                 jobs.enqueue(
                     tables, ReproveJob(f"reprove/{name}", record.source, plan, record.proofs[0].order)
                 )
@@ -116,8 +118,21 @@ def _relying(tables: Tables, build: str, start: Position) -> Iterator[Read]:
     if start[0] == "plan":
         yield from _priced_by(tables, build, start)
         start = "refused", "", ""
-    for handed, answer in tables.handed.items(f"{build}/", start=start[2]):
-        yield ("refused", "", handed), 1, "", answer
+    if start[0] == "refused":
+        for handed, answer in tables.handed.items(f"{build}/", start=start[2]):
+            yield ("refused", "", handed), 1, "", answer
+        start = "unnamed", "", ""
+    yield from _refused_before_the_upgrade(tables, build, start[2])
+
+
+def _refused_before_the_upgrade(tables: Tables, build: str, first: str) -> Iterator[Read]:
+    """Those refusals name no build, and are in no index."""
+    last = upgraded_at(tables.meta)[0] if tables.format >= 9 else 0
+    for name, request_id in tables.numbered.items(f"{EVERYONE}/", start=first or None):
+        if (record := tables.requests[request_id]).number > last:
+            return
+        falls = record.outcome == "impossible" and bounds_fall_with(tables.meta, record, build)
+        yield ("unnamed", "", name), 1 + len(record.question.network or "") // 1024, "", request_id * falls
 
 
 def proved_by(tables: Tables, build: str, start: Position) -> Iterator[Read]:

@@ -1,0 +1,28 @@
+"""The first command of format 9 ends or repeats the work that is outdated (catalog/outdated.py)."""
+
+from msgspec.structs import replace
+
+from rbfoundry.catalog import outdated
+from rbfoundry.catalog.records import LiveJob, ReproveJob
+from rbfoundry.catalog.requests import lifecycle, plan_answers
+from rbfoundry.catalog.tables import Tables
+from rbfoundry.catalog.work import checks, jobs
+
+
+def begin_format(tables: Tables) -> None:
+    """Closed requests are left as they are, since each read tests them."""
+    tables.meta.upgraded_at = outdated.upgraded_at(tables.meta)
+    waiting = (tables.requests[name] for name in tables.open.values(f"{plan_answers.SHELF}/"))
+    for record in list(filter(outdated.is_outdated_request, waiting)):
+        if record.offers_job:
+            jobs.dequeue(tables, record.offers_job)
+        ended = replace(plan_answers.without_plans(record), state="cancelled", finished=tables.now)
+        lifecycle.save_ended(tables, ended)
+    for job in [job for job in tables.jobs.values() if isinstance(job, LiveJob | ReproveJob)]:
+        if outdated.has_changed(job.problem.network_text, job.problem.faults):
+            jobs.dequeue(tables, job.id)
+    done = (check for check in tables.checks.values() if check.body and check.job.question.network)
+    for check in [
+        c for c in done if outdated.has_changed(c.job.question.network or "", c.job.question.faults)
+    ]:
+        checks.reopen_check(tables, check)
