@@ -14,6 +14,7 @@ from multiprocessing import Pool
 
 from testbed.streams.designs import WEIGHTS
 from testbed.streams.fate import Fate
+from testbed.streams.judge.excuses import Excuse
 from testbed.streams.judge.record import Violation
 from testbed.streams.squeeze import Squeeze
 from testbed.streams.upheaval import Upheaval
@@ -46,7 +47,11 @@ def sweep(seeds, run, jobs):
                 failures[failure[0]] += 1
                 print(f"seed {seed}, {name}: {': '.join(failure)}", flush=True)
     print(f"{failures.total()} of seeds {seeds[0]} to {seeds[-1]} failed", dict(failures) or "")
+    excused = {excuse: totals.pop(f"excused by {excuse.name}", 0) for excuse in Excuse}
     print(", ".join(f"{count:,} {what}" for what, count in sorted(totals.items())))
+    print("Seeds that needed each excuse:")
+    for excuse, count in excused.items():
+        print(f"{count:8,} {excuse.name}")
     return bool(failures)
 
 

@@ -251,7 +251,6 @@ class Device:
         commits = machine.tick()
         if not self._syncing:
             self.reach_at_tick, self.epoch_at_tick = self.reach, self.epoch
-            self.run.heard |= self.reach
         if not commits:
             self._perform(machine)
             return
@@ -304,7 +303,6 @@ class Device:
         if pipe.receiver.label in self.reach and _UNFOLD in frame and _has(frame, wire.Unfold):
             self.reach -= {pipe.receiver.label}
             self.reach_at_tick -= {pipe.receiver.label}
-            self.run.heard -= {pipe.receiver.label}
         self.sent_bytes += len(frame) * (
             pipe.receiver.label in self.world.roster and not pipe.receiver.is_lying
         )

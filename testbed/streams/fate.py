@@ -236,6 +236,8 @@ class Fate:
         record, counts = self.world.record, self.counts
         counts.update(run.start + " starts" for run in record.runs)
         counts.update(event.kind for run in record.runs for event in run.folder.log if event.run is run)
+        counts.update(f"excused by {excuse.name}" for excuse in record.excuses)
+        counts["attests"] += sum(len(run.attested) for run in record.runs)
         for call in record.calls.values():
             counts["confirmed"] += call.confirmed_at <= self.world.now
             counts["unconfirmed"] += call.unconfirmed_at <= self.world.now

@@ -201,7 +201,7 @@ class Liar(Device):
         bundles = tuple(
             (number, bundle.digest) for number, bundle in self.world.bundles.items() if number <= epoch
         )
-        self.say(names, wire.Standing(epoch, 1, bundles, started=True, is_witness=True), wire.Complete())
+        self.say(names, wire.Standing(epoch, 1, bundles, started=True), wire.Complete())
 
     def claim_to_have_drained(self, names):
         for certificate in self.world.files.chain.after(1):

@@ -41,7 +41,7 @@ def boasting(liar, message):
         return wire.Counts(message.stream, message.urgent, count, stable, message.low)
     if type(message) is wire.Standing:
         newest = liar.machine.chain.latest.number
-        return replace(message, entered=newest, closed=newest, started=True, is_witness=True)
+        return replace(message, entered=newest, closed=newest, started=True, is_admitted=True)
     return message
 
 

@@ -43,16 +43,6 @@ _add("1 no new stream for a blank folder", "an_emptied_member_votes_in_new_strea
      _OPENING + "_has_ended", "self._reopenings[peer] < MOST_REOPENINGS", "False")
 _add("1 any number of streams for blank folders", "a_liar_shows_new_blank_folders_for_ever",
      _OPENING + "_has_ended", "self._reopenings[peer] < MOST_REOPENINGS", "True")
-_add("1 an empty folder sends at once", "an_empty_folder_sends_only_alarms_until_it_knows_its_past",
-     _SIGNING + "_may_sign", "self._context.folder.knows_past", "True")
-_add("1 an empty folder does not fetch its past", "an_empty_folder_is_told_of_its_past_and_then_cut_off",
-     _OPENING + "_has_past", "", "return True")
-_add("1 a strong set shows a name as new under crash faults",
-     "a_folder_that_only_the_origin_knew_is_not_taken_for_a_new_members",
-     _OPENING + "_learn_past", "any((each.has_liars for each in epochs))", "True")
-_add("1 the first quorum's word on its past is final",
-     "an_empty_folder_is_shown_more_of_its_past_than_an_image_has_told_it",
-     _OPENING + "_has_sent", "", "return True")
 
 _add("2 streams are not checked for signatures", "a_liar_signs_for_a_correct_origin",
      _CONTEXT + "take_stream", "not self.world.verify(", "False and (")
@@ -154,8 +144,6 @@ _add("6 bare counts do in an earlier epoch", "confirmed_is_lost_over_two_changes
      _CONTEXT + "backed", "", "return self.counts(row)")
 _add("6 uniform delivers alone", "a_uniform_broadcast_dies_with_its_deliverer",
      _VOUCHING + "_deliver", "epoch.uniform or epoch.has_liars", "False")
-_add("6 uniform trusts a decision among liars", "a_liar_gives_one_member_the_body",
-     _VOUCHING + "_deliver", "not (epoch.uniform and epoch.has_liars)", "True")
 
 _add("7 a quorum ranks a stream", "an_old_image_meets_the_members_that_never_heard_of_it",
      _CONTEXT + "lacks_strong_set", "each.is_strong(", "each.is_quorum(")
@@ -281,7 +269,7 @@ _add("9 it exits before others know", "a_removed_member_stays_until_its_signatur
 
 _add("1 a folder stays known after a closing", "a_closing_does_not_let_an_emptied_member_vote_twice",
      _VOTING + "may_begin", "folder.known[0] < row.stream.epoch", "not folder.known[0]")
-_add("1 a new key has no past", "an_empty_folder_does_not_learn_its_past_from_a_new_device_in_an_old_seat",
+_add("1 a new key has no past", "a_new_key_of_an_old_name_has_no_first_start",
      "starting.opening:open_folder", "joined[key] == min(joined.values())", "True")
 _add("1 a peer's first answer is not caught up with",
      "a_witness_that_answers_last_does_not_let_an_emptied_member_vote_again",
@@ -325,11 +313,6 @@ _add("5 a removed member vouches only after it has delivered",
 _add("5 a stream ends in an epoch that may be closed", "a_retired_key_and_an_old_image_are_no_quorum",
      _CONTEXT + "has_ended", " and self.entered in self.trusted", "")
 
-_add("an image does not wait for open slots", "an_images_delivery_binds_the_group_once_it_shows_all_as_up",
-     "starting.witnesses:Witnesses._show", "epoch.uniform", "epoch.uniform and self._context.folder.blank")
-_add("health blames a voter for an absent origin",
-     "an_open_slot_of_an_absent_origin_makes_no_other_member_a_fault",
-     "starting.witnesses:Witnesses.open_slots", "self.blamed()", "self.ahead")
 _add("health blames a peer for an absent one",
      "a_batch_that_needs_an_absent_member_does_not_make_its_other_holder_a_fault",
      "starting.witnesses:Witnesses.blamed", "", "return self.ahead")
@@ -338,6 +321,48 @@ _add("9 it owes what it has on others' word",
      "a_batch_on_the_word_of_a_liar_and_a_dead_origin_does_not_hold_up_a_closing",
      _CHANGING + "_debt", "if row.at.loose", "if False")
 _add("7 a loose count is a receipt", "a_batch_that_nobody_owes_is_not_confirmed",
-     _CONTEXT + "backed", "type(said) is LooseCounts", "False")
+     _CONTEXT + "firm_counts", "type(said) is LooseCounts", "False")
 
+_PAST = "starting.past:Past."
+_add("6 uniform trusts a decision", "a_uniform_delivery_does_not_rest_on_a_vote_that_nobody_has_heard",
+     _VOUCHING + "_deliver", "not epoch.uniform", "True")
+_add("6 uniform trusts a decision among liars", "a_liar_gives_one_member_the_body",
+     _VOUCHING + "_deliver", "not epoch.uniform", "epoch.has_liars")
+_add("3 a start is trusted", "an_image_sends_no_command_beside_those_that_lack_its_last",
+     _PAST + "is_known", "", "return True")
+_add("3 only commands wait", "an_ordinary_broadcast_waits_like_a_command",
+     _SIGNING + "_may_sign", "self._past.is_known(urgent=False)", "True")
+_add("3 a start does not fetch its past", "an_image_follows_a_command_that_no_honest_set_in_reach_shows",
+     _PAST + "_level", "", "return peers")
+_add("3 six of seven are strong", "three_images_send_no_command_beside_six_of_seven",
+     "epochs:Epoch.may_fail_in_turn", "2 * self._most_faults", "(self._n + self._most_faults) // 2")
+_add("3 any quorum of a network is strong", "a_network_waits_for_more_members_than_two_placements_cover",
+     "epochs:Epoch.may_fail_in_turn", "members & ~faulty", "members")
+_add("3 a rival changes nothing", "a_running_member_waits_anew_once_a_second_copy_has_outranked_it",
+     _PAST + "is_known", "", "if self._known_below[urgent].epoch: return True")
+_add("3 a listing is an answer", "a_listing_counts_only_once_the_peers_counts_have_followed_it",
+     _PAST + "awaited", "self._told.get(peer) is stream", "True")
+_add("3 counts wait for the heartbeat", "a_listing_is_followed_by_the_counts_that_would_wait_for_a_heartbeat",
+     "statuses:Statuses._tell_past", "", "return")
+_add("3 attest waives the peers in reach", "an_attested_start_still_fetches_what_its_peers_show",
+     _PAST + "awaited", "", "if self._opening.is_attested: return []")
+_add("3 a first start waits", "a_first_start_sends_beside_a_quorum",
+     _PAST + "__init__", "", "is_first = False")
+_add("3 an alarm waits behind commands", "an_alarm_passes_the_commands_that_wait",
+     _SIGNING + "_make_way", "", "return")
+_add("3 a command follows only the highest stream", "a_command_follows_one_that_an_early_alarm_has_not",
+     "reading.log:Log.highest_command", "", "return self._lane(place)[1].highest_stream")
+_add("an alarm makes a command late", "an_early_alarm_makes_no_command_late",
+     "history:History.has_command", "", "return True")
+_add("7 an early alarm is confirmed", "an_early_alarm_is_not_confirmed_before_its_past_has_come",
+     _CONFIRMING + "rank", "stream is self.early", "False")
+_add("7 a new start's count is a receipt",
+     "lost_folders_confirm_nothing_until_a_strong_set_has_answered_them",
+     _CONFIRMING + "holders", "peer.standing.is_admitted", "True")
+_add("7 a start that no quorum lists is a holder",
+     "a_folder_that_only_the_origin_and_a_liar_knew_is_not_taken_for_a_new_members",
+     _PAST + "advance", "self._has_been_answered and opening.is_listed", "self._has_been_answered")
+_add("1 a folder that seems new is up",
+     "a_folder_that_only_the_origin_and_a_liar_knew_is_not_taken_for_a_new_members",
+     _OPENING + "_find_no_past", "True", "False")
 # fmt: on

@@ -38,7 +38,7 @@ class Writer:
 
     def send(self, payload, urgent, lifetime, confirm):
         device = self._device
-        call = facts.Call(device.run, self._world.now, payload, urgent)
+        call = facts.Call(device.run, self._world.now, payload, urgent, expires=bool(lifetime))
         self._calls.append(self._world.record.calls.setdefault(payload, call))
         now = device.time_ns()
         expires = lifetime and now + round(lifetime * 1e9)
@@ -50,7 +50,7 @@ class Writer:
         call, device = self._calls[broadcast.line], self._device
         if isinstance(answer, str):
             call.id, call.accepted_at, call.epoch = answer, self._world.now, device.epoch_at_tick
-            call.by_a_fault, call.heard = device.is_faulty, device.run.heard
+            call.by_a_fault = device.is_faulty
             device.run.folder.calls.append(call)
             self._world.note(f"{device}: accepted {show(call.payload)}")
             is_saved = device.label in self._world.holders(call.payload)

@@ -4,6 +4,7 @@ from itertools import combinations
 from math import inf
 
 from testbed.streams.judge import judge_at_rest
+from testbed.streams.judge.progress import has_a_strong_set
 from testbed.streams.judge.record import Rest, Violation, need
 
 REST_SECONDS = 60  # how long a group may take to keep its promises, once the network works
@@ -143,6 +144,9 @@ def _note_rest(world):
         if all(label not in terms.roster for terms in record.certificates.values() if terms.number >= known):
             record.retired.setdefault(label, world.now)
             world.unrecovered.discard(label)
+    if has_a_strong_set(record, [device.run for device in devices], world.closed):
+        for device in devices:
+            device.run.has_met_a_strong_set = True
     record.rests.append((world.now, tuple(device.run for device in devices)))
     world.disturb()
     if record.newest.faults.is_lasting(device.label for device in devices):

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import AsyncGenerator, Callable, Container
 from contextlib import aclosing
 from functools import cached_property
 
@@ -87,6 +87,11 @@ class Controller(Driver):
             self._run(self.sending.offer, broadcast)
         else:
             broadcast.on_answer(broadcast, self._stopped())
+
+    def make_way(self, writers: Container[object]) -> None:
+        """For a caller of `offer` that can take no more. See `Sending.make_way`."""
+        if self._running:
+            self._run(self.sending.make_way, writers)
 
     async def confirmed(self, broadcast_id: str) -> None:
         """Wait until this node's broadcast will outlast it. Raises `NotConfirmed` if that cannot be known."""

@@ -1,14 +1,14 @@
 """This member's broadcasts, from when a program hands them over until they are answered. Does no I/O."""
 
 from collections import OrderedDict, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Container
 
 import msgspec
 
 from rbfoundry.controller.effects import Effects
 from rbfoundry.controller.node.messages import Confirmed, Unconfirmed, Verdict
 from rbfoundry.controller.streams.member import Machine
-from rbfoundry.controller.streams.signing import Turn
+from rbfoundry.controller.streams.signing import HELD_UP, Turn
 from rbfoundry.core.errors import InputError
 
 
@@ -23,6 +23,10 @@ class Broadcast(msgspec.Struct, gc=False):
     on_answer: Callable[["Broadcast", str | Exception], None]
     line: int
     turn: Turn | None = None  # once it has been offered
+
+    @property
+    def is_alarm(self) -> bool:
+        return self.urgent and self.expires_ns is None
 
 
 def verdicts_in(effects: Effects) -> list[Verdict]:
@@ -51,7 +55,7 @@ class Sending:
         passed = self._last[not one.urgent].get(one.on_answer)
         while passed and self.lacks_room(passed):
             self._let_in(passed.urgent)
-        one.turn = self._machine.take_turn(one.time_ns)
+        one.turn = self._machine.take_turn(one.time_ns, one.is_alarm)
         if self.has_room(one.urgent):
             self._pass_on(one)
         else:
@@ -86,6 +90,19 @@ class Sending:
         if self.lacks_room(one):
             self._dequeue(one)
 
+    def make_way(self, writers: Container[object]) -> None:
+        """These writers are full, and may have an alarm next. So refuse what waits for a strong set."""
+        if not self._machine.is_held_up():
+            return
+        held = [each for each in self._unanswered() if each.on_answer in writers and not each.is_alarm]
+        self._machine.withdraw({each.turn.ticket for each in held if each.turn})
+        for broadcast in filter(self.lacks_room, held):
+            self._dequeue(broadcast)
+            broadcast.on_answer(broadcast, InputError(HELD_UP))
+
+    def _unanswered(self) -> list[Broadcast]:
+        return [*self._taken.values(), *(each for lane in self._waiting for each in lane.values())]
+
     def _dequeue(self, one: Broadcast) -> None:
         del self._waiting[one.urgent][one.turn]
         if self._last[one.urgent].get(one.on_answer) is one:
@@ -107,7 +124,7 @@ class Sending:
                     callback(verdict)
 
     def give_up(self, error: Exception) -> None:
-        unanswered = [*self._taken.values(), *(one for lane in self._waiting for one in lane.values())]
+        unanswered = self._unanswered()
         self._taken, self._waiting, self._last = {}, [OrderedDict(), OrderedDict()], [{}, {}]
         for one in unanswered:
             one.on_answer(one, error)

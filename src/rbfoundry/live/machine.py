@@ -13,6 +13,7 @@ from rbfoundry.controller.effects import Effects
 from rbfoundry.controller.streams.batches import digest_of, order_of
 from rbfoundry.controller.streams.member import Machine
 from rbfoundry.controller.streams.peers import Frame, Link
+from rbfoundry.controller.streams.starting.past import Past
 from rbfoundry.controller.streams.state import StreamState
 from rbfoundry.controller.streams.statuses import Statuses
 from rbfoundry.controller.streams.wire import Header, Message, Offers, Stream, Vote
@@ -52,10 +53,16 @@ class HeldStatuses(Statuses):
             super().fill_complete(link, frame)
 
 
+class PastOfTheLiving(Past):
+    """The nodes that a run kills stay dead, so a start has its past once a quorum has answered."""
+
+    takes_any_quorum = True
+
+
 class DisturbedMachine(Machine):
     """Also counts frames, and carries the drills' frames beside its own. The roster never changes."""
 
-    statuses_class = HeldStatuses
+    statuses_class, past_class = HeldStatuses, PastOfTheLiving
     voting_class: type[DisturbedVoting] = DisturbedVoting
     voting: DisturbedVoting
     players: Players

@@ -295,7 +295,7 @@ def votes_that_came_before_their_epoch_are_asked_for_again():
     world.change(name="mixed-6", source=mixed(6, 1, 1).replace("mixed", "other"), via="abef")
     world.run(1)
     world.drop(lambda _sender, receiver, message: receiver in "ef" and is_vote(message))
-    call = world.send("a", wait=1)
+    call = world.send("a", urgent=True, wait=1)
     world.kill("ef")
     assert call.id and not world.who_has(call.payload)
     world.rest()

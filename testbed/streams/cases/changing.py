@@ -58,10 +58,10 @@ def a_uniform_broadcast_dies_with_its_deliverer():
 
 
 def a_change_stops_all_confirming():
-    """Two faults under crash:3: one member is dead, and another gets a new key on a new device."""
+    """Two faults under crash:3: one member is written off, and another gets a new key on a new device."""
     world = World.running("three-crashes-7")
     world.kill("ag")
-    world.change(["a2", *"bcdefg"], gone="a")
+    world.change(["a2", *"bcdefh"], gone="ag")
     world.run(A_WHILE)
     calls = [world.send(label) for label in ("a2", *"bcdef")]
     world.run(2 * A_WHILE)

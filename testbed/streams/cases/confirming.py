@@ -11,7 +11,7 @@ def a_restart_beside_two_dead():
     world = World.running("three-crashes-7")
     world.kill("fg")
     world.restart("a")
-    alarm = world.send("a", wait=2 * A_WHILE)
+    alarm = world.send("a", urgent=True, wait=2 * A_WHILE)
     assert world.who_has(alarm.payload) == "abcde" and not is_confirmed(world, alarm)
     world.rest()
     assert world["a"].run.attested[0] <= alarm.confirmed_at < world.now
@@ -87,6 +87,7 @@ def attest_ends_with_the_change_that_removes_its_member():
     world.cut("be")
     twin = world.start_twin("b")
     world.cut([twin], "e")
+    twin.attest()
     world.run(1)
     assert is_confirmed(world, world.send(twin, confirm=True, wait=1))
     twin.crash()
@@ -124,26 +125,28 @@ def a_lone_decision_and_then_all_restart():
     world.send("a", wait=1)
     world.drop(lambda sender, receiver, message: is_data(message) and "a" not in (sender, receiver))
     call = world.send("a", wait=0.01)
-    assert world.who_has(call.payload) == "a"
+    assert world.who_has(call.payload) in ("", "a") and len(world.holders(call.payload)) == 7
     world.kill("a")
     world.restart("bcdefg")
     world.rest()
 
 
 def a_vote_is_no_receipt_for_a_body_that_has_not_come():
-    """Under `uniform`, the origin would deliver on those votes, and the file would die with it."""
+    """The origin would decide on those votes, although nobody else has the file."""
     world = World.running("uniform-3")
     world.drop(lambda _sender, _receiver, message: is_offer(message))
     call = world.send("a", 3000, wait=1)
-    assert call.id
+    assert world.tap.voters(bytes.fromhex(call.id[:64])) == "a"
     world.kill("a")
     world.rest()
 
 
 def written_off_members_are_not_waited_for():
-    """Three of seven are dead. Two are gone, and the third keeps the old epoch open."""
+    """Three of seven leave. Two are gone, and the third owes a batch, which keeps the old epoch open."""
     world = World.running("three-crashes-7")
-    world.kill("efg")
+    world.kill("fg")
+    world.drop(lambda sender, _, message: sender == "e" and is_data(message))
+    world.send("e", wait=1)
     world.change("abcdhij", gone="fg")
     world.run(1)
     call = world.send("a", wait=A_WHILE)

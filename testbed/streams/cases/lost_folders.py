@@ -1,10 +1,7 @@
 """Origins on empty, old and copied folders. Confirmed commands must keep their order."""
 
-import pytest
-
 from testbed.streams.cases.stage import A_WHILE, data_of, data_to, is_confirmed, payloads
 from testbed.streams.designs import MAJORITY
-from testbed.streams.judge.record import Violation
 from testbed.streams.tap import is_data, is_vote
 from testbed.streams.world import World
 
@@ -16,6 +13,7 @@ def _reversal(again, first="abcdef"):
     opening = world.send("a", 3000, wait=A_WHILE)
     origin = again(world)
     world.run(A_WHILE)
+    world[origin].attest()
     closing = world.send(origin, wait=A_WHILE)
     assert is_confirmed(world, opening) and is_confirmed(world, closing)
     is_opening = data_of(world, world.tap.stream_of(opening))
@@ -150,18 +148,18 @@ def an_empty_folder_does_not_learn_its_past_from_a_new_device_in_an_old_seat():
 def a_folder_follows_its_own_broadcast_and_not_only_its_copys():
     """Its last broadcast is still on its way when it has delivered one of the copy's, which ranks higher."""
     world = World.running("uniform-3")
-    world.send("a", wait=1)
+    world.send("a", urgent=True, wait=1)
     first = world["a"]
     world.cut("a")
     twin = world.start_twin("a", first.backup())
-    slow = world.send(first, wait=1)
-    world.send(twin, wait=1)
+    slow = world.send(first, urgent=True, wait=1)
+    world.send(twin, urgent=True, wait=1)
     world.end_twin("a")
     stream = world.tap.stream_of(next(iter(world.record.calls.values())))
     world.mend()
     world.drop(data_of(world, stream))
     world.run(1)
-    later = world.send(first, wait=1)
+    later = world.send(first, urgent=True, wait=1)
     world.rest()
     assert payloads(world, "b").index(slow.payload) < payloads(world, "b").index(later.payload)
 
@@ -202,13 +200,13 @@ def an_old_image_meets_the_members_that_never_heard_of_it():
     image = world["a"].backup()
     for _ in range(2):
         world.restart("a")
-        hidden = world.send("a", wait=A_WHILE)
+        hidden = world.send("a", urgent=True, wait=A_WHILE)
     world["a"].attest()
     world.run(A_WHILE)
     assert is_confirmed(world, hidden)
     world.split("ac")
     world.restore("a", image)
-    later = world.send("a", wait=A_WHILE)
+    later = world.send("a", urgent=True, wait=A_WHILE)
     assert later.id and not is_confirmed(world, later)
     world.rest()
 
@@ -235,7 +233,7 @@ def a_lone_start_is_lost_with_its_folder():
     world.split("bcd")
     for _ in range(3):
         world.restart("a")
-        assert not world.send("a", wait=A_WHILE).id
+        assert not world.send("a", urgent=True, wait=A_WHILE).id
     world.mend()
     world.restore("a", image)
     later = world.send("a")
@@ -272,38 +270,16 @@ def a_copy_is_outranked_and_confirms_nothing():
     assert is_confirmed(world, fresh)
 
 
-def the_limit_of_promise_4():
-    """A second copy in a group of at most 3f, beside two lost folders, is the one excuse for versions."""
-    world = World.running("three-crashes-7")
-    first = world["a"]
-    world.send(first, wait=A_WHILE)
-    world.cut("a")
-    world.split("abcefg")
-    twin = world.start_twin("a", first.backup())
-    higher = world.send(twin, wait=A_WHILE)
-    world.end_twin("a")
-    world.mend()
-    world.split("abcd")
-    for label in "bc":
-        world.restore(label)
-    lower = world.send(first, wait=A_WHILE)
-    assert is_confirmed(world, higher) and is_confirmed(world, lower)
-    world.judge()
-    world.record.runs.remove(twin.run)
-    with pytest.raises(Violation, match="versions"):
-        world.judge()
-
-
 def a_batch_that_is_held_without_a_vote_goes_before_the_next_stream():
     """b has only the body, and a, the other holder, is cut off. An image of the origin then sends."""
-    world = World.running("uniform-3", source=MAJORITY)
+    world = World.running("crash-3", source=MAJORITY)
     image = world["c"].backup()
     world.drop(lambda _, receiver, message: receiver == "b" and is_vote(message))
-    first = world.send("c", 3000, confirm=True, wait=0.1)
+    first = world.send("c", 3000, urgent=True, confirm=True, wait=0.1)
     assert is_confirmed(world, first) and "b" in world.holders(first.payload)
     world.crash("c")
     world.cut("a")
     world.drop(None)
     world.restore("c", image)
-    second = world.send("c", wait=A_WHILE)
+    second = world.send("c", urgent=True, wait=A_WHILE)
     assert payloads(world, "b") == payloads(world, "c") == [first.payload, second.payload]

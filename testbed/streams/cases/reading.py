@@ -39,11 +39,11 @@ def a_restore_does_not_repeat_what_a_lost_folder_sent():
     world.split("abd", "ce")
     for _ in range(3):
         world.restart("a")
-        command = world.send("a", wait=A_WHILE)
+        command = world.send("a", urgent=True, wait=A_WHILE)
     world.split("abc")
     for label, image in images.items():
         world.restore(label, image)
-    world.send("a", wait=A_WHILE)
+    world.send("a", urgent=True, wait=A_WHILE)
     world.rest()
     assert all(_kinds(reader, command) == [DELIVERY, REPLAYED] for reader in readers)
 

@@ -199,46 +199,6 @@ def a_lost_folders_vote_does_not_decide_once_its_member_is_up():
     assert not (is_up and world.who_has(call.payload)), "the deaths of a and c would lose it"
 
 
-def a_lost_folders_delivery_binds_the_group_once_its_member_is_up():
-    """Under `uniform`. b has delivered on the origin's vote and its own, which nobody has heard."""
-    world = World.running("uniform-3", source=MAJORITY)
-    world.drop(lambda sender, receiver, message: (is_data(message) and receiver != "b") or sender == "b")
-    call = world.send("a", 3000, wait=1)
-    assert world.who_has(call.payload) == "b"
-    world.crash("b")
-    world.network.drop = lambda _, receiver, message: (
-        is_offer(message) or (receiver == "c" and is_vote(message))
-    )
-    world.restore("b")
-    world.run(A_WHILE)
-    if world["b"].health().states["b"] == "up":
-        world.note_recoveries()
-        world.kill("a")
-    world.rest()
-
-
-def _deliver_in_an_open_slot():
-    """Under `uniform`, b delivers on a's vote and its own, which nobody hears. Then it is put back."""
-    world = World.running("uniform-3", source=MAJORITY)
-    image = world["b"].backup()
-    world.drop(lambda sender, receiver, message: (is_data(message) and receiver != "b") or sender == "b")
-    call = world.send("a", 3000, wait=1)
-    assert world.who_has(call.payload) == "b"
-    world.crash("b")
-    world.network.drop = lambda _, receiver, message: (
-        is_offer(message) or (receiver == "c" and is_vote(message))
-    )
-    world.restore("b", image)
-    world.run(A_WHILE)
-    return world
-
-
-def an_images_delivery_binds_the_group_once_it_shows_all_as_up():
-    world = _deliver_in_an_open_slot()
-    assert _states(world, "b") != {"up"}, "the death of a would lose it"
-    world.rest()
-
-
 def an_open_slot_of_an_absent_origin_makes_no_other_member_a_fault():
     """Under `uniform`, b restarts while c has voted in a slot of a's, and then a dies."""
     world = World.running("uniform-5", source=MAJORITY)
@@ -247,6 +207,7 @@ def an_open_slot_of_an_absent_origin_makes_no_other_member_a_fault():
     world.kill("a")
     world.drop(lambda _sender, _receiver, message: is_offer(message))
     world.restart("b")
+    world["b"].attest()
     world.run(2 * A_WHILE)
     health = world["b"].health()
     assert health.faults_left == 1 and not health.warnings
@@ -379,3 +340,23 @@ def a_folder_that_only_the_origin_knew_is_not_taken_for_a_new_members():
     world.run(A_WHILE)
     is_lost_with_two_deaths = is_confirmed(world, call) and world.who_has(call.payload) == "ac"
     assert not (is_up and is_lost_with_two_deaths)
+
+
+def a_uniform_delivery_does_not_rest_on_a_vote_that_nobody_has_heard():
+    """b decides on a's vote and its own. It is then put back, and a dies once b shows all as `up`."""
+    for is_image in False, True:
+        world = World.running("uniform-3", source=MAJORITY)
+        image = world["b"].backup() if is_image else None
+        world.drop(lambda sender, receiver, message: (is_data(message) and receiver != "b") or sender == "b")
+        call = world.send("a", 3000, wait=1)
+        assert world.holders(call.payload) == {*"ab"}
+        world.crash("b")
+        world.network.drop = lambda _, receiver, message: (
+            is_offer(message) or (receiver == "c" and is_vote(message))
+        )
+        world.restore("b", image)
+        world.run(A_WHILE)
+        assert _states(world, "b") == {"up"}
+        world.note_recoveries()
+        world.kill("a")
+        world.rest()

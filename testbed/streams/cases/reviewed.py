@@ -338,7 +338,7 @@ def an_alarm_follows_what_its_emptied_origin_has_since_delivered():
 
 def a_peer_that_reconnects_does_not_lift_the_wait_for_a_lower_stream():
     """d has decided the second command since b told it of the first. Two of its quorum then reconnect."""
-    world, delayed = World.running("uniform-5", source=MAJORITY), []
+    world, delayed = World.running("two-crashes-5", source=MAJORITY), []
     image = world["a"].backup()
     world.split("abe")
     opening = world.send("a", urgent=True, confirm=True, wait=1)
@@ -477,7 +477,7 @@ def a_silent_liar_does_not_keep_a_removed_member_from_draining():
     world.crash("e")
     set_moods(world, lies.true, a=lies.unfinished)
     world.restart("a")
-    assert world.send("a", wait=A_WHILE).id
+    assert world.send("a", urgent=True, wait=A_WHILE).id
     world.change("bcdfgh", via="b")
     world.kill("h")
     world.run(A_WHILE)

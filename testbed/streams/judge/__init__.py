@@ -1,9 +1,10 @@
 """Judges a `Record` by the controller's contract. It imports nothing of the machine.
 
-journal/controller/streams-judge.md argues for each case in which it demands less than the plain promise.
+`excuses` names each case in which it demands less than the plain promise.
 """
 
 from testbed.streams.judge import answers, events, missed, order, progress, readers
+from testbed.streams.judge.record import Violation
 
 
 def judge(record):
@@ -14,6 +15,11 @@ def judge(record):
 
 def judge_at_rest(record, rest):
     """Raises `Violation` for a promise that has not been kept yet. Returns the runs that need `attest`."""
-    progress.judge(record, rest)
-    readers.judge_at_rest(record, rest)
-    return progress.waiting_runs(record, rest)
+    used = set(record.excuses)
+    try:
+        progress.judge(record, rest)
+        readers.judge_at_rest(record, rest)
+        return progress.waiting_runs(record, rest)
+    except Violation:
+        record.excuses = used  # The group was not yet at rest.
+        raise

@@ -2,6 +2,7 @@
 
 from math import inf
 
+from testbed.streams.judge.excuses import Excuse
 from testbed.streams.judge.missed import is_pushed_out
 from testbed.streams.judge.record import need
 
@@ -22,15 +23,24 @@ def judge(record):
 
 
 def _may_refuse(record, call):
-    """Its key has been removed, or a later call has overtaken it in the other lane of a stream that ended."""
     if record.removed_at(call.run.label) <= call.refused_at:
         return True
     calls = list(record.calls.values())
-    return any(
-        _may_have_ended(record, later, call.refused_at)
+    passing = [
+        later
         for later in calls[calls.index(call) + 1 :]
-        if later.run is call.run and later.urgent != call.urgent and later.accepted_at <= call.refused_at
+        if later.run is call.run and later.at <= call.refused_at
+    ]
+    epoch = max(terms.number for terms in record.certificates.values() if terms.at <= call.refused_at)
+    is_in_the_way = call.urgent and call.expires and any(later.is_alarm for later in passing)
+    if is_in_the_way and record.may_lack_its_past(call, epoch, call.refused_at):
+        return record.excuse(Excuse.COMMAND_MAKES_WAY)
+    is_overtaken = any(
+        _may_have_ended(record, later, call.refused_at)
+        for later in passing
+        if later.urgent != call.urgent and later.accepted_at <= call.refused_at
     )
+    return record.excuse(Excuse.OVERTAKEN_WHILE_WAITING, is_overtaken)
 
 
 def _may_have_ended(record, call, by):
@@ -46,16 +56,17 @@ def _is_saved(record, call):
 
 def _may_give_up(record, call, versions):
     at, label = call.unconfirmed_at, call.run.label
-    if record.is_outranked(call, at, call.given_up_by, digits=None) or record.forced_at(call.epoch) <= at:
-        return True
-    if label in record.newest.gone and record.removed_at(label) <= at:
+    if record.is_outranked(call, at, call.given_up_by, digits=None):
         return True
     own = (other for other in record.calls.values() if record.share_a_stream(other, call))
     ranked_at = min(other.confirmed_at for other in own)  # Until then it may wait for a strong set.
-    if record.has_changed(call.epoch, at) and record.has_rival_folder(call, at):
-        return True
-    if record.removed_at(label) <= min(at, ranked_at):
-        return True
-    return is_pushed_out(record, call, at, versions) and not (
-        ranked_at <= at and record.is_peaceful(call.at, at)
+    is_written_off = label in record.newest.gone and record.removed_at(label) <= at
+    has_rival = record.has_changed(call.epoch, at) and record.has_rival_folder(call, at)
+    is_calm = ranked_at <= at and record.is_peaceful(call.at, at)
+    return (
+        record.excuse(Excuse.FORCED, record.forced_at(call.epoch) <= at)
+        or record.excuse(Excuse.WRITTEN_OFF, is_written_off)
+        or record.excuse(Excuse.DRAINED_BY_ANOTHER_FOLDER, has_rival)
+        or record.excuse(Excuse.OUTRUN, is_pushed_out(record, call, at, versions) and not is_calm)
+        or record.excuse(Excuse.REMOVED_UNRANKED, record.removed_at(label) <= min(at, ranked_at))
     )

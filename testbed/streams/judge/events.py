@@ -2,6 +2,7 @@
 
 from math import inf
 
+from testbed.streams.judge.excuses import Excuse
 from testbed.streams.judge.record import EXPIRED, MISSED, need, show
 
 
@@ -34,10 +35,10 @@ def may_split(record, payload):
         return False
     liars = {*record.liars, *record.second_votes.get(payload, ())}
     epochs = [terms for terms in record.certificates.values() if record.lies[payload][0] in terms.roster]
-    has_images = payload in record.second_votes
-    return any(
-        terms.number in record.broken or (has_images and not terms.faults.allow(liars)) for terms in epochs
-    )
+    if record.excuse(Excuse.BEYOND_THE_MODEL, any(terms.number in record.broken for terms in epochs)):
+        return True
+    is_too_many = payload in record.second_votes and not all(terms.faults.allow(liars) for terms in epochs)
+    return record.excuse(Excuse.IMAGE_VOTES_TWICE, is_too_many)
 
 
 def _judge_source(record, event):

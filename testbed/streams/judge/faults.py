@@ -52,7 +52,10 @@ class Faults(NamedTuple):
         return self.roster <= members or (self.is_quorum(members) and not self.allow(crashers=members))
 
     def is_strong(self, members):
-        if self.roster <= {*members}:
-            return True
-        is_large = 2 * len(self.roster & {*members}) > len(self.roster) + self.most
-        return self.is_quorum(members) and (is_large or self.quorums_are_strong)
+        """Whether no two sets of faulty members cover them."""
+        members = self.roster & {*members}
+        if self.thresholds:
+            is_covered = len(members) <= 2 * self.most
+        else:
+            is_covered = any(self.allow(crashers=members - b - c) for b, c in self.placements)
+        return members == self.roster or (self.is_quorum(members) and not is_covered)

@@ -3,8 +3,9 @@
 from math import inf
 
 from testbed.streams.judge.events import may_split
+from testbed.streams.judge.excuses import Excuse
 from testbed.streams.judge.missed import is_pushed_out
-from testbed.streams.judge.record import COPY, IMAGE, MISSED, SOUND, need, show
+from testbed.streams.judge.record import MISSED, need, show
 
 
 def judge(record, rest):
@@ -19,7 +20,9 @@ def judge(record, rest):
 
 def _uncovered(record, rest):
     """The last members of a site that is down. The proof counts them as crashed, so their slots may stall."""
-    return record.newest.faults.uncovered(run.label for run in rest.runs)
+    uncovered = record.newest.faults.uncovered(run.label for run in rest.runs)
+    record.excuse(Excuse.HALF_DOWN_SITE, uncovered)
+    return uncovered
 
 
 def _judge_closing(record, rest, members):
@@ -43,26 +46,37 @@ def _judge_closing(record, rest, members):
         need(not (is_done and can_be_told), "exits", f"{run.label} has been removed, and does not exit")
 
 
+def has_a_strong_set(record, runs, closed):
+    """Of each epoch from `closed` on."""
+    present, gone = {run.label for run in runs} - record.newest.gone, record.newest.gone
+    vacant = {label for label in gone if record.seat_holder(label) is None}
+    epochs = (terms for terms in record.certificates.values() if terms.number >= closed)
+    return all(terms.faults.is_strong(terms.seats(present) | vacant) for terms in epochs)
+
+
 def waiting_runs(record, rest):
     """Every call gets its answer and its verdict. Returns the runs that may wait for `attest` instead.
 
-    A run may wait only while the members that run are no strong set, and it must name one that is absent.
+    A run may wait only while the members that run are no strong set. It must name one that is absent, or a
+    new start that waits for those.
     """
     newest, waiting = record.newest, []
     present = {run.label for run in rest.runs} - newest.gone
     closed = max(health.closed for health in rest.healths.values())
     epochs = [terms for terms in record.certificates.values() if terms.number >= closed]
-    vacant = {label for label in newest.gone if record.seat_holder(label) is None}
-    is_strong = all(terms.faults.is_strong(terms.seats(present) | vacant) for terms in epochs)
+    is_strong = has_a_strong_set(record, rest.runs, closed)
     absent = {label[0] for terms in epochs for label in terms.roster - terms.seats(present)}
+    new = {run.label for run in rest.runs if not (run.has_met_a_strong_set or run.attested)}
     for run in rest.runs:
         if run.label in newest.roster - _uncovered(record, rest):
             may_wait = not is_strong and not _is_attested(record, rest, run)
+            lacks_holders = not newest.faults.is_lasting(present - new | {run.label})
             waits = _judge_acceptance(record, rest, run, may_wait)
             if newest.faults.is_lasting(present):
-                waits |= _judge_verdicts(record, rest, run, may_wait)
+                waits |= _judge_verdicts(record, rest, run, may_wait, lacks_holders)
             if waits:
-                need(_names_one(rest.healths[run.label], absent), "health", f"{run.label} hides why it waits")
+                names = absent | {label[0] for label in new if lacks_holders}
+                need(_names_one(rest.healths[run.label], names), "health", f"{run.label} hides why it waits")
                 waiting.append(run)
     return waiting
 
@@ -74,25 +88,29 @@ def _is_attested(record, rest, run):
 
 
 def _judge_acceptance(record, rest, run, may_wait):
-    """Only an ordinary broadcast waits, and only on a folder that has never known its past."""
+    """An alarm never waits, and nothing does once its process has had the lane's past."""
     calls = [call for call in record.calls.values() if call.run is run and call.at <= rest.since]
     unanswered = [call for call in calls if call.accepted_at == call.refused_at == inf]
-    knows_past = any(not call.urgent and (call.run is run or run.start == SOUND) for call in run.folder.calls)
-    is_copy = any(other.folder is run.folder and other.start == COPY for other in record.runs)
     for call in unanswered:
-        is_blank = rest.healths[run.label].states[call.name] == "recovering" and (is_copy or not knows_past)
-        need(may_wait and is_blank and not call.urgent, "accepted", f"{call} gets no answer")
+        waits = may_wait and not call.is_alarm and record.may_lack_its_past(call, record.newest.number, inf)
+        need(record.excuse(Excuse.WAITS_TO_SEND, waits), "accepted", f"{call} gets no answer")
     return bool(unanswered)
 
 
-def _judge_verdicts(record, rest, run, may_wait):
+def _judge_verdicts(record, rest, run, may_wait, lacks_holders):
     """A process that has confirmed in an epoch goes on confirming, unless another folder has outranked it."""
     calls = [call for call in run.folder.calls if call.at <= rest.since]
     pending = [call for call in calls if call.confirmed_at == call.unconfirmed_at == inf]
     for call in pending:
         is_ranked = any(other.confirmed_at < inf and record.share_a_stream(other, call) for other in calls)
-        is_unheard = is_ranked and _lacks_a_lasting_set(record, rest, call.epoch)
-        need(may_wait and (is_unheard or not is_ranked), "verdicts", f"{call} gets no verdict")
+        waits = may_wait and (
+            record.excuse(Excuse.WAITS_TO_RANK, not is_ranked)
+            or record.excuse(
+                Excuse.WAITS_FOR_AN_EARLIER_EPOCH, _lacks_a_lasting_set(record, rest, call.epoch)
+            )
+            or record.excuse(Excuse.WAITS_FOR_NEW_STARTS, lacks_holders)
+        )
+        need(waits, "verdicts", f"{call} gets no verdict")
     return bool(pending)
 
 
@@ -117,19 +135,21 @@ def _judge_same_set(record, rest, members):
     for run in members:
         had = {event.payload for event in run.folder.log}
         gaps = [event for event in run.folder.log if event.kind == MISSED]
-        for payload, (origin, why) in due.items():
+        for payload, origin, why, excuse in due:
             if payload not in had and not may_split(record, payload):
                 version = versions.get(payload)
                 sent = record.calls[payload].at if payload in record.calls else record.lies[payload][1]
                 is_missed = any(sent <= gap.at and gap.covers(origin, version or gap.last) for gap in gaps)
                 if is_missed and (call := record.calls.get(payload)):
-                    is_missed = is_pushed_out(record, call, inf, versions) or record.is_stolen(call.run.label)
-                need(is_missed, "same set", f"{run.label} lacks {show(payload)} of {origin}, {why}")
+                    is_old = is_pushed_out(record, call, inf, versions)
+                    is_missed = is_old or record.excuse(Excuse.STOLEN, record.is_stolen(call.run.label))
+                text = f"{run.label} lacks {show(payload)} of {origin}, {why}"
+                need(is_missed or record.excuse(excuse, excuse), "same set", text)
 
 
 def _due(record, rest):
-    """The payloads that every member must have, each with its origin and the reason."""
-    due, had = {}, {}
+    """The payloads that every member must have, each with its origin, the reason, and any excuse."""
+    due, had = [], {}
     covered = (run for run in rest.runs if run.label not in _uncovered(record, rest))
     folders = {run.folder: run.label for run in covered if _is_correct(record, run)}
     folders |= {run.folder: run.label for run in record.runs if run.exited and _is_correct(record, run)}
@@ -141,15 +161,18 @@ def _due(record, rest):
                 had.setdefault(event.payload, []).append((folders.get(folder), event))
     for payload, events in had.items():
         event = events[0][1]
-        if _survives(record, payload, events):
-            due[payload] = event.origin, f"which {event.run.label} has had"
+        excuse = _excuse_for_deliveries(record, payload, events)
+        due.append((payload, event.origin, f"which {event.run.label} has had", excuse))
     for folder, label in folders.items():
         for call in folder.calls:
-            if call.at <= rest.since and _is_promised(record, call):
-                due[call.payload] = call.name, f"which {label} has accepted"
+            if call.at <= rest.since:
+                due.append(
+                    (call.payload, call.name, f"which {label} has accepted", _excuse_for_call(record, call))
+                )
     for call in record.calls.values():
-        if call.confirmed_at <= rest.since and not record.is_beyond_the_model(call.epoch):
-            due[call.payload] = call.name, "which was confirmed"
+        if call.confirmed_at <= rest.since:
+            excuse = Excuse.BEYOND_THE_MODEL if record.is_beyond_the_model(call.epoch) else None
+            due.append((call.payload, call.name, "which was confirmed", excuse))
     return due
 
 
@@ -157,30 +180,39 @@ def _is_correct(record, run):
     return run.label not in record.liars and run.label not in record.newest.gone
 
 
-def _is_promised(record, call):
-    """Whether `accepted` alone binds the group. Another folder may have drained in the member's name."""
+def _excuse_for_call(record, call):
+    """Why `accepted` alone does not bind the group. Another folder may have drained in the member's name."""
     has_ended = call.unconfirmed_at < inf or call.run.label not in record.newest.roster
     was_stale = has_ended and record.has_rival_folder(call)
     was_gone = call.run.label in record.newest.gone and call.run.ended > record.removed_at(call.run.label)
     was_cut_off = call.unconfirmed_at < inf and record.forced_at(call.epoch) < inf
-    return not (was_stale or was_gone or was_cut_off or record.is_beyond_the_model(call.epoch))
+    excuses = {
+        Excuse.DRAINED_BY_ANOTHER_FOLDER: was_stale,
+        Excuse.WRITTEN_OFF: was_gone,
+        Excuse.FORCED: was_cut_off,
+        Excuse.BEYOND_THE_MODEL: record.is_beyond_the_model(call.epoch),
+    }
+    return next((excuse for excuse, applies in excuses.items() if applies), None)
 
 
-def _survives(record, payload, events):
-    """Whether deliveries bind the group. After a forced closing only those of an honest set do."""
+def _excuse_for_deliveries(record, payload, events):
+    """Why they do not bind the group. After a forced closing only those of an honest set do."""
     call = record.calls.get(payload)
     signers = [terms for terms in record.certificates.values() if _signer(record, payload) in terms.roster]
     epoch = call.epoch if call and call.epoch else signers[0].number
     forced_at = record.forced_at(epoch)
     if forced_at < inf or record.is_beyond_the_model(epoch):
         holders = {label for label, _ in events if label in record.newest.roster}
-        return record.newest.faults.is_honest(holders)
-    if all(event.at >= record.retired.get(event.run.label, inf) for _, event in events):
-        return False  # Only removed members have it, from after their closing.
+        excuse = Excuse.BEYOND_THE_MODEL if record.is_beyond_the_model(epoch) else Excuse.FORCED
+        return None if record.newest.faults.is_honest(holders) else excuse
+    is_uniform = all(terms.faults.uniform for terms in record.certificates.values() if terms.number >= epoch)
+    if not is_uniform and all(event.at >= record.retired.get(event.run.label, inf) for _, event in events):
+        return Excuse.REMOVED_DELIVERS_ALONE
     by_faults = (
         event.by_a_fault or record.has_forgotten_since(event.run.label, event.at) for _, event in events
     )
-    return epoch == record.newest.number or record.certificates[epoch].faults.uniform or not all(by_faults)
+    binds = epoch == record.newest.number or record.certificates[epoch].faults.uniform or not all(by_faults)
+    return None if binds else Excuse.LONE_DELIVERY_OF_A_FAULT
 
 
 def _signer(record, payload):
@@ -210,16 +242,11 @@ def _stalled_origins(record, epochs, run, present):
         other for other in record.runs if other.label[0] == run.label[0] and other.folder is not run.folder
     ]
     voted = {origin for voter, origin in record.voted if voter in lost}
-    is_old = run.label in record.twins or any(
-        other.start == IMAGE and other.label[0] == run.label[0] for other in record.runs
-    )
     origins = set()
     for terms in epochs:
         gone = {label for label in terms.roster if label not in present or record.has_forgotten(label[0])}
         if terms.faults.has_liars:
             origins |= gone & voted
-        elif terms.faults.uniform and (run.folder.is_blank or is_old):
-            origins |= gone
     return origins
 
 
@@ -236,7 +263,11 @@ def _judge_health(record, rest, members):
             state, own = health.states.get(label[0]), rest.healths[label]
             member = next(each for each in members if each.label == label)
             waits = state == "recovering" and _names_one(own, _awaited(record, rest, member))
-            need(waits, "health", f"{run.label} shows {label} as {state}")
+            need(
+                record.excuse(Excuse.STAYS_RECOVERING, waits),
+                "health",
+                f"{run.label} shows {label} as {state}",
+            )
         for label in () if record.liars else _uncovered(record, rest) - unwell:
             need(_names_one(health, {label[0]}), "health", f"{run.label} hides that no proof covers {label}")
         most = newest.faults.most - len(unwell)

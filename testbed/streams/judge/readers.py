@@ -1,5 +1,6 @@
 """What programs that outlive their member's folder see: each event, and no command as a `delivery` twice."""
 
+from testbed.streams.judge.excuses import Excuse
 from testbed.streams.judge.record import DELIVERY, MISSED, REPLAYED, need, show
 
 
@@ -34,7 +35,8 @@ def _judge_repeats(record, reading):
         if event.kind == DELIVERY and event.id in seen:
             text = f"a reader of {event.run.label} has had {show(event.payload)}, and gets it as a delivery"
             is_a_liars = event.payload in record.lies or record.calls[event.payload].run.label in record.liars
-            need(is_a_liars and not _all_knew_of(record, event), "replayed", text)
+            is_believed = is_a_liars and not _all_knew_of(record, event)
+            need(record.excuse(Excuse.LIAR_REPEATS, is_believed), "replayed", text)
         seen.add(event.id)
 
 
@@ -99,11 +101,13 @@ def _judge_labels(record, events, opened):
                 call.name
             )
             has_met = opened <= at <= call.at and event.run in runs and (is_known or call.run in runs)
-            is_outranked = (
-                record.runs_twice(call.run) or record.runs_twice(event.run) or call.run.label in record.liars
-            )
             need(
-                not has_met or is_outranked or _strangers_had(record, event, runs),
+                not has_met
+                or record.excuse(Excuse.STOLEN, call.run.label in record.liars)
+                or record.excuse(
+                    Excuse.REPLAYED_BESIDE_A_COPY, any(map(record.runs_twice, (call.run, event.run)))
+                )
+                or _strangers_had(record, event, runs),
                 "replayed",
                 f"{event.run.label} calls {call} replayed, which is new",
             )

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from math import inf
 from typing import NamedTuple
 
+from testbed.streams.judge.excuses import Excuse
 from testbed.streams.judge.faults import Faults
 
 DELIVERY, REPLAYED, EXPIRED, MISSED = "delivery", "replayed", "expired", "missed"
@@ -76,7 +77,7 @@ class Run:
     ended: float = inf
     exited: bool = False  # by itself, as a removed member does
     attested: list[float] = field(default_factory=list)
-    heard: frozenset[str] = frozenset()  # the correct peers whose whole status it has had
+    has_met_a_strong_set: bool = False  # at a rest
 
 
 class Stream(NamedTuple):
@@ -108,8 +109,12 @@ class Call:
     disowned: dict[Folder, float] = field(default_factory=dict)
     epoch: int = 0  # the one that its member ran when it was accepted
     by_a_fault: bool = False  # its member then counted as one
-    heard: frozenset[str] = frozenset()  # the correct peers whose whole status its process had then had
     holders: frozenset[str] = frozenset()  # the keys whose disks had had it by its confirmation
+    expires: bool = False
+
+    @property
+    def is_alarm(self):
+        return self.urgent and not self.expires
 
     @property
     def name(self):
@@ -213,6 +218,13 @@ class Record:
     rests: list[tuple[float, tuple[Run, ...]]] = field(default_factory=list)  # when each ended, and who ran
     peace: list[list[float]] = field(default_factory=list)  # spans that begin at rest and have no fault
     broken: set[int] = field(default_factory=set)  # the epochs whose faults have gone beyond their model
+    excuses: set[Excuse] = field(default_factory=set)  # that have been needed
+
+    def excuse(self, excuse, applies=True):
+        """Ask only once the plain promise has failed."""
+        if applies:
+            self.excuses.add(excuse)
+        return bool(applies)
 
     @property
     def newest(self):
@@ -260,6 +272,15 @@ class Record:
         first, second = self.stream_of(earlier), self.stream_of(later)
         is_same = earlier is later or (first and first == second)
         return is_same or not (self.has_met_a_blank(earlier) or self.is_outranked(earlier, later.accepted_at))
+
+    def may_lack_its_past(self, call, epoch, by):
+        """Unless its process has sent more than alarms in that lane and epoch, on its name's only folder."""
+        return not any(
+            (other.run, other.urgent, other.epoch) == (call.run, call.urgent, epoch)
+            and not (other.is_alarm or self.has_changed(epoch, by) or self.has_forgotten(call.name, by))
+            for other in self.calls.values()
+            if other.accepted_at <= call.at
+        )
 
     def runs_twice(self, run):
         """Whether another process of its name has run beside it."""

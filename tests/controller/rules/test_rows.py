@@ -81,7 +81,7 @@ def test_an_id_that_the_folder_never_gave_out_is_refused(id):
 @pytest.mark.parametrize(
     ("names", "fault", "sizes"),
     [
-        ("abcdefg", "crash:3", [1, 4, 4, 6]),
+        ("abcdefg", "crash:3", [1, 4, 4, 7]),
         ("abcdefg", "byzantine:2", [3, 5, 5, 5]),
         ("abcdefghi", "crash:3", [1, 6, 6, 7]),
         ("ab", "crash:1", [1, 1, 2, 2]),

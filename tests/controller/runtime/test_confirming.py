@@ -15,7 +15,7 @@ from tests.controller.runtime.rig import Rig, numbered, socket_of, until
 
 
 @pytest.mark.parametrize("folder", ["kept", "replaced", "overwritten"])
-async def test_a_copy_of_a_folder_waits_until_it_is_attested(tmp_path, folder):
+async def test_any_start_sends_only_alarms_until_it_is_attested(tmp_path, folder):
     async with Rig(tmp_path, "eager", "abc", "crash:1") as rig:
         await rig.stop("c")
         await rig.stop("a")
@@ -30,12 +30,10 @@ async def test_a_copy_of_a_folder_waits_until_it_is_attested(tmp_path, folder):
         await rig.start("a", resume=False)
         node = rig.nodes["a"]
         accepted = await node.submit(b"setting")
-        await until(
-            lambda: (Wait.RANKING if folder == "kept" else Wait.SENDING).value + "c" in node.health().warnings
-        )
+        await until(lambda: Wait.SENDING.value + "c" in node.health().warnings)
         await node.broadcast(b"alarm", urgent=True)
-        await until(lambda: len(rig.events["b"]) == 1 + (folder == "kept"))
-        assert node.health().unconfirmed == 1 + (folder == "kept")
+        await until(lambda: len(rig.events["b"]) == 1)
+        assert node.health().unconfirmed == 1
         async with socket_of(node) as path:
             result = await asyncio.to_thread(CliRunner().invoke, attest.command, [str(path)])
         assert result.output.startswith("Member a is attested")

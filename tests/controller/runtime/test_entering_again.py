@@ -35,7 +35,7 @@ async def test_a_busy_reader_ends_with_its_own_run_and_leaves_the_next_alone(tmp
 
 
 async def test_a_confirmation_that_was_awaited_at_the_close_can_be_awaited_again(tmp_path):
-    async with Rig(tmp_path, "eager", "ab") as rig:
+    async with Rig(tmp_path, "eager", "ab", "crash:1") as rig:
         await rig.stop("a")
         node = Controller(*rig.files("a"), tmp_path / "a", listening="127.0.0.1:0", limits=rig.limits)
         async with node:

@@ -97,7 +97,7 @@ async def test_a_removed_member_keeps_its_edited_address_when_new_files_leave_it
 async def test_a_removed_member_runs_until_every_old_member_has_drained(tmp_path):
     async with Rig(tmp_path, "eager", "abc", "crash:1") as rig:
         await rig.stop("c")
-        await rig.send("b", numbered(5))
+        await rig.nodes["b"].confirmed((await rig.send("b", numbered(5)))[-1])
         for name in "ab":
             await rig.stop(name)
         rig.new_epoch("eager", "acd")

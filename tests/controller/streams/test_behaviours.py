@@ -197,14 +197,14 @@ def test_an_attestation_ends_with_the_next_start_or_epoch(ending):
     assert is_confirmed(world, first)
     world.restart("a") if ending == "restart" else world.change()
     world.run(1)
-    second = world.send("a", confirm=True, wait=A_WHILE)
+    second = world.send("a", urgent=True, confirm=True, wait=A_WHILE)
     assert world.who_has(second.payload) == "ab" and not is_confirmed(world, second)
     world.rest()
 
 
-@pytest.mark.parametrize(("name", "state"), [("crash-4", "recovering"), ("liar-4", "up")])
-def test_a_member_that_first_starts_after_a_later_closing_is_taken_for_new(name, state):
-    """Under crash faults it sends at once, and is `up` only when it has heard all its peers."""
+@pytest.mark.parametrize("name", ["crash-4", "liar-4"])
+def test_a_member_that_first_starts_after_a_later_closing_is_taken_for_new(name):
+    """It sends at once, and is `up` only when it has heard all its peers."""
     world = World.running(name, first_start=False)
     world.certify("abce")
     world.give_files("a")
@@ -214,7 +214,7 @@ def test_a_member_that_first_starts_after_a_later_closing_is_taken_for_new(name,
     world.cut("e", "c")
     world.start("e")
     world.run(2 * A_WHILE)
-    assert shown(world, "e", "e") == state
+    assert shown(world, "e", "e") == "recovering"
     assert is_confirmed(world, world.send("e", confirm=True, wait=A_WHILE))
     world.mend()
     world.run(A_WHILE)

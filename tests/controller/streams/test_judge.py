@@ -71,6 +71,8 @@ class Story:
         self.deliver(call, self.runs if to is None else to)
         if confirmed:
             call.confirmed_at, call.holders = self.tick(), frozenset(self.runs)
+            for each in self.runs.values():
+                each.has_met_a_strong_set = True
         return call
 
     def deliver(self, call, labels, **fields):

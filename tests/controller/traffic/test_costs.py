@@ -26,7 +26,7 @@ def test_a_lone_alarm_costs_its_votes_and_counts_that_ride_on_heartbeats(name, c
     frames, size = world.frames.total(), world.bytes.total()
     world.send("a", confirm=confirm, wait=seconds)
     assert sum(world[label].machine.health().messages_sent for label in world.roster) == messages
-    waits_for_counts = name.startswith(("uniform-liar", "uniform-mixed"))  # by rule 6, so they leave at once
+    waits_for_counts = name.startswith("uniform")  # by rule 6, so they leave at once
     statuses = confirm * (n - 1) + n * (n - 1) * (ceil(seconds / 3) + waits_for_counts)
     assert world.frames.total() - frames <= messages + statuses
     assert world.bytes.total() - size <= 190 * messages + 100 * n * (n - 1)

@@ -8,6 +8,7 @@ import asyncio
 import math
 import sys
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
 
@@ -17,6 +18,7 @@ from rbfoundry.controller.sending import Broadcast
 from rbfoundry.core.errors import InputError
 
 _OVERHEAD_BYTES = 512  # the memory that a broadcast takes besides its payload, until it is answered
+_LOOK_SECONDS = 0.25  # between two looks at why a full feed gets no answers
 
 
 class Marks(NamedTuple):
@@ -52,7 +54,7 @@ class Feed:
         self.lines = 0
         self._controller, self._marks, self._on_answer = controller, marks, on_answer
         self._ahead_bytes, self.unanswered_bytes = ahead_bytes, 0
-        self._payload_room = payload_bytes
+        self._payload_room, self._in_order = payload_bytes, in_order
         self._room = asyncio.Event()
         self._writers = self._answer, self._answer if in_order else partial(self._answer)  # by lane
 
@@ -106,7 +108,11 @@ class Feed:
     async def _wait_for(self, most_bytes: Callable[[], int]) -> None:
         while self.unanswered_bytes > most_bytes() or self._payload_room < 0:
             self._room.clear()
-            await self._room.wait()
+            if not self._in_order or self._marks.urgent is not None:  # An alarm may be next in line.
+                self._controller.make_way(self._writers)
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_LOOK_SECONDS):
+                    await self._room.wait()
 
     def _answer(self, broadcast: Broadcast, result: str | Exception) -> None:
         self.unanswered_bytes -= len(broadcast.payload) + _OVERHEAD_BYTES

@@ -34,6 +34,7 @@ class Confirming:
         self._context = context
         self.pending: dict[Row, deque[_Pending]] = {}  # from each row's slot `judged` on
         self.is_attested = False
+        self.early: StreamState | None = None  # the running stream, until the process has its past
         for stream in context.streams.values():
             for row in stream.rows:
                 for slot in range(row.at.judged, row.at.signed):
@@ -59,7 +60,7 @@ class Confirming:
 
     def rank(self, stream: StreamState) -> None:
         context = self._context
-        if stream.ranked or stream.order < context.folder.rival:
+        if stream.ranked or stream is self.early or stream.order < context.folder.rival:
             return
         if self.is_attested or not context.lacks_strong_set(self.abreast(stream)):
             stream.ranked = context.must_review = True
@@ -93,6 +94,7 @@ class Confirming:
             peer
             for peer in self.abreast(row.stream)
             if counts.get(peer, 0) > slot and marks.get(peer, NOWHERE) <= place
+            if peer is context.me or self.is_attested or (peer.standing and peer.standing.is_admitted)
         ]
 
     def unheard(self, row: Row) -> list[str]:

@@ -121,8 +121,10 @@ class Context:
 
     def backed(self, row: Row) -> dict[Peer, int]:
         """The counts that rules 6, 7 and 9 believe."""
-        if row.stream.epoch < self.entered.number:
-            return self.stable_counts(row)
+        return self.stable_counts(row) if row.stream.epoch < self.entered.number else self.firm_counts(row)
+
+    def firm_counts(self, row: Row) -> dict[Peer, int]:
+        """Without the slots that may never become stable."""
         counts = self.counts(row)
         for peer, said in row.said.items():
             if type(said) is LooseCounts and peer.answered:

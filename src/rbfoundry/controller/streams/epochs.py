@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterable, Mapping
 from functools import cached_property
-from itertools import combinations_with_replacement, repeat
+from itertools import repeat
 from typing import TypeVar
 
 from rbfoundry.controller.bundle import Plan
@@ -55,8 +55,18 @@ class Epoch(Quorums):
         return not self.may_all_fail(members)
 
     def is_strong(self, members: int) -> bool:
-        """Whether they share with any other strong set a member that has neither lied nor forgotten."""
-        return members == self.everyone or (self.is_quorum(members) and members.bit_count() >= self._strong)
+        """Whether they share with every quorum a member that has neither lied nor forgotten."""
+        return members == self.everyone or (self.is_quorum(members) and not self.may_fail_in_turn(members))
+
+    def may_fail_in_turn(self, members: int) -> bool:
+        """Whether some of them may fail together, and all the rest at another time."""
+        if self._placements:
+            return any(self.may_all_fail(members & ~faulty) for faulty in self._faulty_sets)
+        return members.bit_count() <= 2 * self._most_faults
+
+    @cached_property
+    def _faulty_sets(self) -> set[int]:
+        return {placement.faulty for placement in self._placements}
 
     @cached_property
     def has_brief_quorums(self) -> bool:
@@ -76,18 +86,11 @@ class Epoch(Quorums):
             return any(self.is_honest(placement.faulty) for placement in self._placements)
         return self._most_faults > self._most_liars
 
-    @property
-    def has_strong_quorums(self) -> bool:
-        return not self._strong if self._placements else self._n > 3 * self._most_faults
-
     @cached_property
-    def _strong(self) -> int:
-        faulty = {one.faulty for one in self._placements}
-        pairs = combinations_with_replacement(faulty, 2)
-        if faulty and not any(self.is_quorum(one | other) for one, other in pairs):
-            return 0  # No three placements cover the group, so any quorum will do.
-        most = max(map(int.bit_count, faulty), default=self._most_faults)
-        return (self._n + most) // 2 + 1
+    def has_strong_quorums(self) -> bool:
+        if self._placements:
+            return not any(self.may_fail_in_turn(self.everyone & ~faulty) for faulty in self._faulty_sets)
+        return self._n > 3 * self._most_faults
 
 
 Set = Callable[[Epoch, int], bool]

@@ -80,11 +80,10 @@ def _waits(rules: Rules) -> dict[Wait, list[str]]:
     context, confirming, opening = rules.context, rules.confirming, rules.opening
     folder, now = context.folder, context.entered
     waits: dict[Wait, list[str]] = {}
-    unheard = [peer.name for peer in rules.witnesses.awaited()]
-    if folder.blank:
-        waits[Wait.VOTING] = unheard
-    if not folder.knows_past:
-        waits[Wait.SENDING] = unheard
+    if opening.is_unheard:
+        waits[Wait.VOTING] = [peer.name for peer in rules.witnesses.awaited()]
+    if context.me.key in now.certificate.index and (opening.is_listed or rules.signing.is_holding):
+        waits[Wait.SENDING] = rules.past.awaited(urgent=True) or rules.past.awaited(urgent=False)
     if opening.is_wanted and not opening.is_listed and context.me in now.bits:
         waits[Wait.LISTING] = now.names_but(
             context.listers(opening.stream) if opening.stream else context.answered()
@@ -96,6 +95,10 @@ def _waits(rules: Rules) -> dict[Wait, list[str]]:
     for stream in [*(row.stream for row in confirming.pending), *running]:
         if not stream.ranked and (epochs := context.lacks_strong_set(confirming.abreast(stream))):
             waits[Wait.RANKING] = epochs[0].names_but(confirming.abreast(stream))
+    admitted = [
+        context.me,
+        *(peer for peer in context.connected() if peer.standing and peer.standing.is_admitted),
+    ]
     for row in confirming.pending:
         if names := confirming.unheard(row):
             waits[Wait.RANKING] = names
@@ -105,8 +108,9 @@ def _waits(rules: Rules) -> dict[Wait, list[str]]:
         is_held_up = is_old or not now.is_lasting(now.mask(context.connected()))
         if is_held_up and row.stream.ranked and now.is_quorum(now.mask(holders)):
             waits[Wait.HOLDING] = now.names_but(holders)
-    bound = {instance.slots.row.lane.name for instance in rules.voting.bound}
-    waits[Wait.OPEN_SLOTS] = sorted(bound | rules.witnesses.open_slots())
+        if not confirming.is_attested and not now.is_lasting(now.mask(admitted)):
+            waits[Wait.ADMITTING] = [peer.name for peer in context.connected() if peer not in admitted]
+    waits[Wait.OPEN_SLOTS] = sorted({instance.slots.row.lane.name for instance in rules.voting.bound})
     if folder.closed < now.number:
         waits[Wait.CLOSING] = rules.changing.undrained(now)
         if not now.is_lasting(now.mask(context.connected())):

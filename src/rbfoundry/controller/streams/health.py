@@ -41,18 +41,16 @@ class Wait(Enum):
         "until it is attested or these peers answer: "
     )
     SENDING = (
-        "this member's folder is empty or old, so it sends only urgent broadcasts until more peers answer: "
+        "this member sends only urgent broadcasts without an expiry "
+        "until it is attested, or has caught up with more of these peers: "
     )
     LISTING = "this member accepts nothing until more of these peers answer: "
     RANKING = "this member confirms nothing until it is attested, or more of these peers answer: "
     HOLDING = "the members that hold a broadcast could all fail, so its confirmation waits for: "
+    ADMITTING = "this member confirms nothing until it is attested, or these peers have heard more others: "
     OPEN_SLOTS = "this member counts as a fault until slots from before its start end, of these origins: "
     CLOSING = "the earlier epochs stay open until these members have drained, or are named with `--gone`: "
     DRAINING = "the earlier epochs may stay open until more of these members are in reach: "
-
-
-# A member that has just started waits for these for a moment, and is no less a fault meanwhile.
-_AT_ONCE = Wait.VOTING, Wait.SENDING
 
 
 @dataclass(slots=True)
@@ -222,7 +220,8 @@ class Watch:
             held[OVERDUE] = 0, 0
         for wait, names in facts.waits.items():
             if names:
-                delay = 0 if wait in _AT_ONCE or _are_absent(names, facts) else timing.overdue
+                # A blank folder waits for a moment at least, and is no less a fault meanwhile.
+                delay = 0 if wait is Wait.VOTING or _are_absent(names, facts) else timing.overdue
                 held[wait.value + ", ".join(sorted(names))] = delay, timing.overdue
         if is_lacking:
             held[LACKING] = 0, 0

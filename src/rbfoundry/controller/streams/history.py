@@ -52,6 +52,10 @@ class History:
     def body(self, row: Row, slot: int) -> bytes | None:
         return self._store.get(slot_key(rows.BODY, row.key, slot))
 
+    def has_command(self, row: Row, slot: int) -> bool:
+        """Whether some broadcast of a held batch has an expiry."""
+        return any(line.lifetime for line in read_body(self.body(row, slot) or pack([])))
+
     def hold(self, row: Row, batch: Batch) -> None:
         """Write the batch of the slot `held`, or one that takes the place of a held batch."""
         slot, at = batch.header.slot, row.at

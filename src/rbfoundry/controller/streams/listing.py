@@ -181,6 +181,4 @@ class Listing:
         for link in context.links:
             link.unlisted.pop(stream, None)
             link.listings.pop(stream, None)
-            for row in stream.rows:
-                link.voted.pop(row, None)
         self._on_forget(stream)

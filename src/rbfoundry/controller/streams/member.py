@@ -21,7 +21,7 @@ The runtime that drives it owns the sockets, the handshake, the disk's syncs and
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -223,9 +223,23 @@ class Machine(Rules):
     def has_room(self, urgent: bool) -> bool:
         return self.signing.has_room(urgent)
 
-    def take_turn(self, time_ns: int | None = None) -> Turn:
-        """Fix the counter of a broadcast that must wait for room. Keep each lane's in the order of turns."""
-        return self.signing.take_turn(time_ns)
+    def take_turn(self, time_ns: int | None = None, is_alarm: bool = False) -> Turn:
+        """Fix the counter of a broadcast that must wait for room. Keep each lane's in the order of turns.
+
+        An alarm is urgent and has no expiry. Only alarms never wait for a strong set.
+        """
+        self._has_input |= is_alarm
+        return self.signing.take_turn(time_ns, is_alarm)
+
+    def is_held_up(self) -> bool:
+        """Whether broadcasts have waited for a strong set for a while, and only alarms are sent."""
+        self.context.now = self.context.world.monotonic()
+        return self.signing.is_held_up
+
+    def withdraw(self, tickets: Container[int]) -> None:
+        """`Effects.refused` will answer those of the broadcasts that are not yet signed."""
+        self._begin_input()
+        self.signing.withdraw(tickets)
 
     def broadcast(
         self,
@@ -242,7 +256,8 @@ class Machine(Rules):
         `time_ns` is when the program handed the payload over. `confirm` says that it waits for `confirmed`.
         """
         self._begin_input()
-        return self.signing.broadcast(payload, urgent, turn or self.take_turn(time_ns), expires_ns, confirm)
+        turn = turn or self.take_turn(time_ns, is_alarm=urgent and expires_ns is None)
+        return self.signing.broadcast(payload, urgent, turn, expires_ns, confirm)
 
     def is_confirmed(self, id: str) -> bool:
         """Raises `NotConfirmed` if it never will be, and `InputError` for an id that its history lacks."""

@@ -62,7 +62,6 @@ class Link:
         self.known = known  # the number of the latest certificate that the peer is known to have
         self.has_rival = False  # of a certificate, so the peer is ignored while this link lasts
         self.congested = False
-        self.voted: dict[Row, int] = {}  # one above the last slot in which the peer's first status had a vote
         self._busy = busy
         # The parts of the status that are owed, in the order in which they are sent.
         self.standing: Standing | None = None  # the last that was sent

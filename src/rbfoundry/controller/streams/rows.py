@@ -32,7 +32,7 @@ class Folder(msgspec.Struct):
     fingerprint: str = ""  # of the place where it last ran
     blank: bytes = b""  # a random id, from an empty start until its votes have been handed back
     is_copy: bool = False  # it was found in another place than it had last run in, so it may be old
-    knows_past: bool = True  # it has been shown the earlier streams of its name
+    is_new: bool = False  # it votes, since no earlier stream of its name is known, but some peers are unheard
     known: Life = (0, 0)  # its latest stream that a quorum has listed, and so would show to a later folder
     settled: Life = (0, 0)  # every peer has had its chance to hand back the votes from before this one
     abstains_before: int = 0  # it has lost votes that an earlier key cast in an epoch before this one

@@ -28,6 +28,7 @@ from rbfoundry.controller.streams.reading.meetings import Meetings
 from rbfoundry.controller.streams.reading.readers import Readers
 from rbfoundry.controller.streams.signing import Signing
 from rbfoundry.controller.streams.starting.opening import Opening, open_folder
+from rbfoundry.controller.streams.starting.past import Past
 from rbfoundry.controller.streams.starting.recovering import Recovering
 from rbfoundry.controller.streams.starting.witnesses import Witnesses
 from rbfoundry.controller.streams.state import Row, StreamState
@@ -40,7 +41,7 @@ from rbfoundry.controller.streams.wire import Malformed, Message
 
 class Rules:
     # Live runs replace these, so that only the protocol under test can deliver.
-    voting_class, statuses_class = Voting, Statuses
+    voting_class, statuses_class, past_class = Voting, Statuses, Past
     follows_offers = True
 
     def __init__(
@@ -61,7 +62,8 @@ class Rules:
         self.witnesses = Witnesses(context)
         self.opening = Opening(context, self.listing, self.witnesses, self.readers.deny_first_start)
         self.meetings = Meetings(context, self.log)
-        self.signing = Signing(context, history, self.opening, self.confirming)
+        self.past = self.past_class(context, self.opening, first_start and not folder.blank)
+        self.signing = Signing(context, history, self.log, self.opening, self.past, self.confirming)
         self.serving = Serving(context, history)
         self.voting = self.voting_class(context, history, cache, self.serving)
         self.ballots = Ballots(context, history, cache)
@@ -175,10 +177,11 @@ class Rules:
                 self.listing.on_listed(link, stream)
                 if stream.name == context.me.name:
                     self.opening.on_shown(stream)
+                    self.past.on_listed(link, stream)
             case wire.Running():
                 self.meetings.on_running(peer, message)
             case wire.Recalled() if peer not in self.witnesses.heard:
-                self._on_recalled(peer, message)
+                self._on_recalled(message)
             case wire.Summary(name) if name in context.lanes and not peer.answered:
                 if not self.statuses.take_summary(link, message):
                     link.unmatched[name] = None
@@ -230,6 +233,9 @@ class Rules:
 
     def _on_counts(self, peer: Peer, row: Row, counts: wire.Counts) -> None:
         context = self.context
+        self.past.on_counts(peer, row)
+        if not (counts.count or counts.stable or peer in row.said):  # A closing must still see it as empty.
+            return
         row.said[peer] = counts
         context.recount(row)
         if not row.stream.listed:
@@ -237,7 +243,7 @@ class Rules:
         if row.contradicts(counts):
             context.alarm_once(f"{peer.name} has vouched for another broadcast of {row.lane.name}")
 
-    def _on_recalled(self, peer: Peer, recalled: wire.Recalled) -> None:
+    def _on_recalled(self, recalled: wire.Recalled) -> None:
         """A key has listed any stream that it has voted in. An earlier key's word is given no room."""
         context, header, epoch = self.context, recalled.header, recalled.stream.epoch
         if epoch < context.folder.closed:
@@ -247,7 +253,7 @@ class Rules:
         row = context.row(header.stream, header.urgent)
         if row:
             self.history.notice_theft(row, header)
-        if (voter := self.ballots.voter(peer, recalled)) == context.me.key:
+        if (voter := self.ballots.voter(recalled)) == context.me.key:
             stream = context.take_stream(recalled.stream)
             if not stream.listed:
                 self.listing.add(stream)
@@ -272,12 +278,13 @@ class Rules:
             self._advance_rows()
             self.witnesses.advance()
             self.opening.advance()
+            self.past.advance()
             self.changing.drain()
             self.signing.advance()
             if not context.dirty and not context.must_review:
                 break
         if self.recovering.advance():
-            self.statuses.restate(self.recovering.is_up, self.recovering.is_witness)
+            self.statuses.restate(self.recovering.is_up, self.past.is_admitted)
         self.forgetting.advance(beats)
         self.statuses.advance(beats)
         for link in list(context.busy_links):
@@ -303,7 +310,7 @@ class Rules:
         context, changing = self.context, self.changing
         context.must_review = True
         has_closed = changing.close()
-        awaited = self.witnesses.awaited() if has_closed and context.folder.blank else []
+        awaited = self.witnesses.awaited() if has_closed and self.opening.is_unheard else []
         has_bundle = self.bundles.review()
         has_entered = changing.enter()
         changing.seat()
@@ -345,11 +352,12 @@ class Rules:
             for link in context.links:
                 self.meetings.tell(link, opening.stream)
         self.confirming.is_attested = opening.is_attested
+        self.confirming.early = None if self.past.is_known(urgent=True) else opening.stream
         for stream in [*(row.stream for row in self.confirming.pending), *filter(None, [opening.stream])]:
             self.confirming.rank(stream)
         context.dirty |= dict.fromkeys(self.confirming.pending)
         context.save_folder()
-        self.statuses.restate(self.recovering.is_up, self.recovering.is_witness)
+        self.statuses.restate(self.recovering.is_up, self.past.is_admitted)
         context.must_review = False
 
     def _write(self, link: Link) -> None:

@@ -2,6 +2,7 @@
 
 import math
 from collections import deque
+from collections.abc import Callable, Container
 from typing import NamedTuple
 
 from rbfoundry.controller.certificates.certificate import Certificate
@@ -11,8 +12,10 @@ from rbfoundry.controller.streams.batches import LEAST_WEIGHT, Line, line_id, ma
 from rbfoundry.controller.streams.confirming import Confirming
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.epochs import QUORUM
-from rbfoundry.controller.streams.history import History
+from rbfoundry.controller.streams.history import History, log_place
+from rbfoundry.controller.streams.reading.log import Log
 from rbfoundry.controller.streams.starting.opening import Opening
+from rbfoundry.controller.streams.starting.past import Past
 from rbfoundry.controller.streams.state import Row
 from rbfoundry.controller.streams.wire import MAX_COUNT, MAX_LINES, Place
 from rbfoundry.core.errors import InputError
@@ -22,6 +25,8 @@ OVERTAKEN = (
     "its stream has ended while it waited, and it would now outrank a later broadcast: "
     "send it again if it still holds"
 )
+PASSED = "it was waiting for peers after a start, and an urgent broadcast without an expiry has passed it"
+HELD_UP = "it was waiting for peers after a start, and its writer has no room for more to wait"
 
 
 class Turn(NamedTuple):
@@ -45,25 +50,57 @@ class _Queue:
         self.waiting: deque[_Waiting] = deque()
         self.waiting_bytes = 0
         self.sign_at = -math.inf
+        self.follows_past = False  # the last batch was signed with the lane's past known
         self.row: Row | None = None  # of the running stream
         self.backlogs = backlogs
 
 
 class Signing:
-    def __init__(self, context: Context, history: History, opening: Opening, confirming: Confirming) -> None:
+    def __init__(
+        self,
+        context: Context,
+        history: History,
+        log: Log,
+        opening: Opening,
+        past: Past,
+        confirming: Confirming,
+    ) -> None:
         self._context, self._history, self._opening, self._confirming = context, history, opening, confirming
         self._room = min(context.limits.window_bytes, context.share // 4)  # for each lane's backlog
+        self._log, self._past = log, past
         self._queues = [_Queue(Backlogs(context, history, self._room)) for _ in range(2)]
         self._tickets = 0  # the highest that has been given out
-        self._last_urgent = 0
+        self._last_urgent = self._last_alarm = 0
+        self._holding_since = math.inf
         self._signed = 0  # the highest that has been signed
         self._overtaken = 0  # the same in an earlier stream
 
     @property
     def has_waiting(self) -> bool:
         """Whether a broadcast waits only for a stream."""
-        ordinary, urgent = self._queues
-        return bool(urgent.waiting or (ordinary.waiting and self._context.folder.knows_past))
+        context, (ordinary, urgent) = self._context, self._queues
+        if urgent.waiting and self._last_alarm >= urgent.waiting[0].line.counter:
+            return True
+        if not (ordinary.waiting or urgent.waiting):
+            return False
+        return self._past.takes_any_quorum or not context.lacks_strong_set(context.connected())
+
+    @property
+    def is_holding(self) -> bool:
+        """Whether a broadcast waits for its lane's past."""
+        return any(
+            queue.waiting and not self._past.is_known(bool(lane)) for lane, queue in enumerate(self._queues)
+        )
+
+    @property
+    def is_held_up(self) -> bool:
+        """Whether that has lasted longer than a start takes, although alarms could be sent."""
+        return self._context.now >= self._holding_since + self._context.timing.stall
+
+    def withdraw(self, tickets: Container[int]) -> None:
+        """Refuses those of the broadcasts that still wait."""
+        for queue in self._queues:
+            self._refuse_all(queue, lambda line: line.counter in tickets, HELD_UP)
 
     def check(self, payload: bytes) -> None:
         """A member that has just started may be about to enter an epoch that allows the payload."""
@@ -89,8 +126,9 @@ class Signing:
         )
         return lines < limits.window and weight < min(limits.window_bytes, self._context.share)
 
-    def take_turn(self, time_ns: int | None) -> Turn:
+    def take_turn(self, time_ns: int | None, is_alarm: bool) -> Turn:
         self._tickets += 1
+        self._last_alarm = self._tickets if is_alarm else self._last_alarm
         time = (self._context.world.time_ns() if time_ns is None else time_ns) // 1000
         return Turn(self._tickets, min(max(time, 0), MAX_COUNT))
 
@@ -118,22 +156,36 @@ class Signing:
             if queue.row:
                 queue.backlogs.advance(queue.row)
             if queue.waiting and context.me.key not in context.entered.certificate.index:
-                while queue.waiting:
-                    self._refuse(self._pop(queue), f"{context.me.name} has been removed from the group")
+                self._refuse_all(queue, lambda _: True, f"{context.me.name} has been removed from the group")
             elif queue.waiting and queue.row and self._may_sign(queue.row):
+                self._make_way(queue, queue.row)
                 while queue.waiting and context.now >= queue.sign_at and self._sign(queue, queue.row):
                     queue.sign_at = context.now + context.timing.pace
                 if queue.waiting and context.now < queue.sign_at:
                     context.wake(queue.sign_at)
+        is_holding = self.is_holding and context.entered.is_quorum(context.entered.mask(context.connected()))
+        self._holding_since = min(self._holding_since, context.now) if is_holding else math.inf
+
+    def _make_way(self, queue: _Queue, row: Row) -> None:
+        """A lane keeps its order, so an alarm can pass a command that must wait only if that is refused."""
+        if self._last_alarm >= queue.waiting[0].line.counter and not self._past.is_known(row.urgent):
+            self._refuse_all(
+                queue, lambda line: bool(line.lifetime) and line.counter < self._last_alarm, PASSED
+            )
 
     def _may_sign(self, row: Row) -> bool:
-        if not self._opening.is_listed or not (row.urgent or self._context.folder.knows_past):
+        if not self._opening.is_listed or not (row.urgent or self._past.is_known(urgent=False)):
             return False
         return row.at.low <= row.at.signed and not self.awaited(row)
 
     def _afters(self, row: Row) -> list[Place]:
-        """How far the folder has got in its last stream, and in the highest of any other, if that is news."""
-        if row.at.signed and not row.lane.has_late:
+        """What the row's next batch must come after, the most needed first. Its header has room for two.
+
+        Those are how far the folder has got in its last stream, and in the highest of any other. But an
+        alarm may have been signed without its past, so the highest stream with a command is named too.
+        """
+        has_past = self._past.is_known(row.urgent)
+        if row.at.signed and not row.lane.has_late and has_past == self._queues[row.urgent].follows_past:
             return []
         context, ends = self._context, {}
         for each in (each for order, each in row.lane.rows.items() if order < row.stream.order):
@@ -142,9 +194,14 @@ class Signing:
                 shared = context.entered.reach(QUORUM, context.stable_counts(each), 0)
                 end = max(min(at.done, shared), at.confirmed)
             if end:
-                ends[each.place(end)] = each.stream.mine
-        sides = ([place for place in ends if ends[place] == is_own] for is_own in (False, True))
-        return sorted((max(places) for places in sides if places), reverse=True)
+                ends[each] = each.place(end)
+        commanded = self._log.highest_command(log_place(row, 0)) if has_past else b""
+        sides = (
+            [each for each in ends if each.stream.mine],
+            [each for each in ends if log_place(each, 0).stream == commanded],
+            [each for each in ends if not each.stream.mine],
+        )
+        return list(dict.fromkeys(max(map(ends.__getitem__, rows)) for rows in sides if rows))
 
     def awaited(self, row: Row) -> list[str]:
         """The members that lack what the row's next batch comes after, while too few have that.
@@ -164,15 +221,16 @@ class Signing:
         context, unstable, room = self._context, queue.backlogs.unstable, self._room
         # A writer gets its answers in order, so an alarm's waits for those of the lines that it passed.
         is_passed = not row.urgent and queue.waiting[0].line.counter < self._last_urgent
-        if not (taken := self._take(queue, context.share * 3 // 4 if is_passed else room)):
+        if not (taken := self._take(queue, row, context.share * 3 // 4 if is_passed else room)):
             return False
         lines = [each.line for each in taken]
         weight = queue.backlogs.weight + max(sum(each.size for each in taken), LEAST_WEIGHT)
         is_filling = 2 * (unstable.lines + len(lines)) >= context.limits.window or 2 * weight >= room
         asks = is_filling or any(each.confirm for each in taken)
-        batch = make_batch(
-            context.keys, row.stream.id, row.urgent, row.at.signed, lines, asks, *self._afters(row)
-        )
+        afters = self._afters(row)
+        named = sorted(afters[:2], reverse=True)
+        batch = make_batch(context.keys, row.stream.id, row.urgent, row.at.signed, lines, asks, *named)
+        queue.follows_past = self._past.is_known(row.urgent)
         self._history.hold(row, batch)
         row.at.signed, row.lane.has_late = row.at.signed + 1, False
         self._signed = max(self._signed, batch.header.last)
@@ -183,11 +241,13 @@ class Signing:
         context.mark_dirty(row)
         return True
 
-    def _take(self, queue: _Queue, room: int) -> list[_Waiting]:
+    def _take(self, queue: _Queue, row: Row, room: int) -> list[_Waiting]:
         """The lines of the next batch. There is room for one more batch until the backlog fills `room`."""
         taken: list[_Waiting] = []
         left = min(MAX_PAYLOAD, room - queue.backlogs.weight)
         while queue.waiting and len(taken) < MAX_LINES and (queue.waiting[0].size if taken else 1) <= left:
+            if queue.waiting[0].line.lifetime and not self._past.is_known(row.urgent):
+                break
             waiting = self._pop(queue)
             try:  # A new certificate may have taken a prefix away.
                 self._check_right(waiting.line.payload, self._context.entered.certificate)
@@ -204,6 +264,14 @@ class Signing:
         waiting = queue.waiting.popleft()
         queue.waiting_bytes -= waiting.size
         return waiting
+
+    def _refuse_all(self, queue: _Queue, is_refused: Callable[[Line], bool], reason: str) -> None:
+        for waiting in [self._pop(queue) for _ in range(len(queue.waiting))]:
+            if is_refused(waiting.line):
+                self._refuse(waiting, reason)
+            else:
+                queue.waiting.append(waiting)
+                queue.waiting_bytes += waiting.size
 
     def _refuse(self, waiting: _Waiting, reason: str) -> None:
         self._context.effects.refused.append((waiting.line.counter, reason))

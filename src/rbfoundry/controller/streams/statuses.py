@@ -49,7 +49,7 @@ class Statuses:
 
     # What must be told, and when.
 
-    def restate(self, started: bool, is_witness: bool) -> None:
+    def restate(self, started: bool, is_admitted: bool) -> None:
         context, folder, now = self._context, self._context.folder, self._context.entered
         bundles = tuple((each.number, each.bundle) for each in context.open_epochs() if each.bundle)
         down = now.everyone & ~now.mask(context.connected())
@@ -61,7 +61,7 @@ class Statuses:
             started,
             down,
             folder.met[context.me.name],
-            is_witness,
+            is_admitted,
         )
         if standing != self._standing:
             self._standing = standing
@@ -138,7 +138,7 @@ class Statuses:
             or _TELLINGS * (at.weight - row.told[1]) >= context.share
             or context.has_ended(row)
             or self._voting.is_crowded(row)
-            or (context.entered.uniform and context.entered.has_liars)
+            or context.entered.uniform
         ):
             self.tell_all()
         if asks:
@@ -217,12 +217,20 @@ class Statuses:
         while link.listings and frame.room > 0:
             del link.listings[stream := next(iter(link.listings))]
             frame.add(Listed(stream.signed))
+            if stream.origin.key == link.peer.key:
+                self._tell_past(link, stream)
         if link.running and frame.room > 0:
             frame.add(link.running)
             link.running = None
         if link.recalls:
             self._ballots.hand_back(link, frame)
         return frame.room > 0
+
+    def _tell_past(self, link: Link, stream: StreamState) -> None:
+        """An origin must hear how far its name's other streams have got, before it hears of this one's."""
+        rows = (row for row in self._context.untold if row.lane.name == stream.name)
+        link.counts |= {row: None for row in rows if row.stream is not stream and row.at.count}
+        link.counts |= {row: link.counts.pop(row) for row in stream.rows if row in link.counts}
 
     def fill_counts(self, link: Link, frame: Frame) -> None:
         while link.counts and frame.room > 0:

@@ -1,5 +1,7 @@
 """Rules 5 and 6: raising a row's count over its next batch, and delivering what is vouched for."""
 
+from functools import partial
+
 from rbfoundry.controller.streams.batches import TIP_BYTES, version, weight_of
 from rbfoundry.controller.streams.bodies.pulling import Pulling
 from rbfoundry.controller.streams.context import Context
@@ -191,7 +193,7 @@ class Vouching:
             size = QUORUM if context.me in now.bits else LASTING
             limit, trusts_decision = now.reach(size, context.backed(row), at.done), False
         elif epoch.uniform or epoch.has_liars:
-            limit, trusts_decision = at.stable, not (epoch.uniform and epoch.has_liars)
+            limit, trusts_decision = at.stable, not epoch.uniform
             if epoch.uniform and epoch.is_mixed:
                 limit = min(limit, now.reach(QUORUM, context.backed(row), at.done))
         else:
@@ -206,7 +208,10 @@ class Vouching:
             is_decided = trusts_decision and self._voting.decision(row, at.done) == record.digest
             if (at.done >= limit and not is_decided) or not self._follows(row, record.header, delivers=True):
                 break
-            entry = self._log.add_batch(log_place(row, at.done), record.header.lines, signed_since)
+            has_command = partial(self._history.has_command, row, at.done)
+            entry = self._log.add_batch(
+                log_place(row, at.done), record.header.lines, signed_since, has_command
+            )
             self._history.put_record(row, Record(record.digest, record.header, entry))
             row.records.pop(at.done, None)
             at.done, at.counter = at.done + 1, record.header.last + 1

@@ -140,7 +140,7 @@ class Standing(_Message, frozen=True, tag=3):
     started: bool = False  # it has caught up since its start, and no lost folder keeps it from voting
     down: Small = 0  # the members to which it has no connection, as a mask over its epoch's roster
     process: Nonce = b""  # random for each start
-    is_witness: bool = False  # it has `started`, or is new and has caught up, so it can tell a peer its past
+    is_admitted: bool = True  # a strong set has answered this process, so its counts may confirm
 
 
 class HasDrained(_Message, frozen=True, tag=4):

@@ -8,7 +8,7 @@ folder has forgotten. The log therefore numbers the folder's starts, and labels 
 start that is known to have come before its signing. Only the origin can know that, and `meet` takes its word.
 """
 
-from collections.abc import Container, Sequence
+from collections.abc import Callable, Container, Sequence
 from typing import NamedTuple, Protocol, TypeVar
 
 import msgspec
@@ -71,6 +71,7 @@ class BatchEntry(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=0):
     place: Place
     is_late: bool  # a higher stream of its lane had been delivered
     signed_since: int  # the latest start that is known to precede its signing, or 0
+    follows_only_alarms: bool = False  # No higher stream had had a command, so its own are not late.
 
 
 class EventEntry(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1):
@@ -98,6 +99,7 @@ class _Meeting(msgspec.Struct, array_like=True):
 class _Lane(msgspec.Struct, array_like=True):
     highest_stream: bytes = b""  # that has been delivered
     meetings: list[_Meeting] = []  # the oldest first
+    highest_command: bytes | None = None  # the same, but for alarms. Release 0.8.0 did not note it.
 
 
 class Log:
@@ -138,18 +140,35 @@ class Log:
                 each.signed = unsigned.slot
                 self._store.put(key, pack(lane))
 
-    def add_batch(self, place: Place, count: int, signed_since: int = 0) -> int:
+    def add_batch(
+        self, place: Place, count: int, signed_since: int = 0, has_command: Callable[[], bool] = lambda: True
+    ) -> int:
         """Returns the number of the batch's last event, which `drop` takes.
 
         `signed_since` is a start that the batch's whole stream is known to follow.
+        `has_command` says whether some broadcast of it has an expiry.
         """
         key, lane = self._lane(place)
+        commanded = self.highest_command(place)
+        if place.stream > commanded and (not place.urgent or has_command()):
+            lane.highest_command = place.stream
+            self._store.put(key, pack(lane))
         if place.stream > lane.highest_stream:
             lane.highest_stream = place.stream
             self._store.put(key, pack(lane))
         starts = (meeting.start for meeting in reversed(lane.meetings) if meeting.precedes(place))
         signed_since = max(signed_since, next(starts, int(self.began_at_first_start)))
-        return self._add(BatchEntry(count, place, place.stream < lane.highest_stream, signed_since))
+        is_late = place.stream < lane.highest_stream
+        return self._add(
+            BatchEntry(count, place, is_late, signed_since, is_late and place.stream >= commanded)
+        )
+
+    def highest_command(self, place: Place) -> bytes:
+        """The highest stream of the lane from which anything but alarms has been delivered."""
+        _, lane = self._lane(place)
+        if lane.highest_command is None:
+            lane.highest_command = lane.highest_stream
+        return lane.highest_command
 
     def add_missed(
         self, origin: str | None, count: int, first: str = "", last: str = "", *, is_loss: bool = True

@@ -188,7 +188,8 @@ class Reader:
         place, doubt = entry.place, self.tail.doubt
         if number <= doubt.through or entry.signed_since < doubt.start or log.source.is_foreign(place):
             return Replayed(self.position, place.origin, id, payload, version, time, expires)
-        return Delivery(self.position, place.origin, id, payload, entry.is_late, version, time, expires)
+        is_late = entry.is_late and not (expires and entry.follows_only_alarms)
+        return Delivery(self.position, place.origin, id, payload, is_late, version, time, expires)
 
     def _whole(self, event: Delivery | Replayed | Missed, last: int) -> Event:
         self.done = last

@@ -1,6 +1,6 @@
 """Rule 1: each process signs a stream of its own, so no folder, however old, can sign one slot twice.
 
-This module also decides when a folder that began empty has been told enough of its past.
+This module also decides when a folder that began empty may vote.
 """
 
 import math
@@ -52,7 +52,7 @@ def open_folder(store: Store, key: bytes, chain: Chain, world: Surroundings, fir
         )
     is_new_name = first_start and joined[key] == min(joined.values())
     if not is_new_name and not has_run_on(store, world.fingerprint):
-        folder.blank, folder.knows_past = world.random_bytes(NONCE_BYTES), False
+        folder.blank = world.random_bytes(NONCE_BYTES)
         folder.is_copy = data is not None
     if folder.key != key:
         if any(joined[folder.key] < number < joined[key] for number in joined.values()):
@@ -75,7 +75,6 @@ class Opening:
         self.is_wanted = True  # though nothing waits to be sent. Two copies of a key would race for ever.
         self._attested_in = 0  # the epoch
         self.must_settle = False  # no peer is awaited, so it needs a stream above all earlier ones
-        self.is_newcomer = False  # a strong set has shown no earlier stream of its name
         self._known_at_start = context.folder.known
         self._open_at = -math.inf  # Two copies of a key outrank each other ever more slowly.
         self._opened_at = self._pause = 0.0
@@ -91,7 +90,7 @@ class Opening:
             self._on_rival()
 
     def attest(self) -> None:
-        self._context.folder.knows_past = self._witnesses.is_waived = True
+        self._witnesses.is_waived = True
         self._attested_in = self._context.entered.number
 
     @property
@@ -101,12 +100,17 @@ class Opening:
 
     def advance(self) -> None:
         context, folder = self._context, self._context.folder
-        if folder.blank or not folder.knows_past:
-            self._learn_past()
+        if folder.blank:
+            self._find_no_past()
         if context.now < self._open_at:
             context.wake(self._open_at)
         elif self._open_at > -math.inf:
             self._open_at, context.must_review = -math.inf, True
+
+    @property
+    def is_unheard(self) -> bool:
+        """Whether the folder began empty or as a copy, and has yet to catch up with some peer."""
+        return bool(self._context.folder.blank) or self._context.folder.is_new
 
     def review(self, has_waiting: bool) -> bool:
         """Returns whether the running stream has changed."""
@@ -145,49 +149,23 @@ class Opening:
                 folder.known = self.stream.order[:2]
                 context.recount_all()
         if self.must_settle and folder.known > past:
-            folder.settled, folder.blank, self.must_settle = folder.known, b"", False
+            folder.settled, folder.blank = folder.known, b""
+            folder.is_new = self.must_settle = False
             context.recount_all()
         return self.stream is not before
 
-    def _learn_past(self) -> None:
-        """A quorum of the others has met each earlier stream, but only all have seen each earlier vote."""
+    def _find_no_past(self) -> None:
+        """A name votes only once a quorum lists a stream of it, which any strong set would then show."""
         context, folder, now = self._context, self._context.folder, self._context.entered
         epochs = [each for each in context.open_epochs() if each is now or context.me in each.bits]
-        has_no_past = folder.rival == NOWHERE.order and not folder.is_copy
-        answers = [(each, each.mask([context.me, *self._witnesses.heard]) | each.vacant) for each in epochs]
-        if folder.blank and has_no_past and all(each.is_strong(members) for each, members in answers):
-            self.is_newcomer = True
-            if any(each.has_liars for each in epochs):  # Elsewhere a blank folder votes, so it can wait.
-                folder.blank = b""
-                context.recount_all()
-        seems_new = has_no_past and all(
-            each.is_strong(members) if each.has_liars else each.is_lasting(members)
-            for each, members in answers
-        )
-        if not folder.knows_past:
-            is_told = seems_new or not self._witnesses.awaited() or all(map(self._is_told, epochs))
-            if is_told and self._has_past():
-                folder.knows_past = context.must_review = True
-        elif folder.blank and not (self._has_past() or self._witnesses.is_waived or self._has_sent()):
-            folder.knows_past, context.must_review = False, True  # Those that told it may have been images.
-
-    def _has_sent(self) -> bool:
-        return any(row.at.signed for row in self._context.lanes[self._context.me.name][0].rows.values())
-
-    def _is_told(self, epoch: Epoch) -> bool:
-        """Whether members of the epoch are in reach who would know the streams that its name had there."""
-        context = self._context
-        others = [peer for peer in context.answered() if peer.link]
-        sound = epoch.mask(peer for peer in others if peer.standing and peer.standing.is_witness)
-        has_all = epoch.mask([context.me, *others]) | epoch.vacant == epoch.everyone
-        return has_all or epoch.is_quorum(sound)
-
-    def _has_past(self) -> bool:
-        """Whether it has delivered the ordinary broadcasts of its name that an honest set in reach has."""
-        context = self._context
-        lane = context.lanes[context.me.name][0]
-        rows = (row for row in lane.rows.values() if row.stream.epoch >= context.folder.closed)
-        return not lane.unfinished and all(row.ahead <= row.at.done or row.is_at_rest for row in rows)
+        heard = [context.me, *self._witnesses.heard]
+        if (
+            folder.rival == NOWHERE.order
+            and not folder.is_copy
+            and all(each.is_strong(each.mask(heard) | each.vacant) for each in epochs)
+        ):
+            folder.blank, folder.is_new = b"", True
+            context.recount_all()
 
     def _has_ended(self, stream: StreamState) -> bool:
         folder, now = self._context.folder, self._context.entered

@@ -21,14 +21,13 @@ class Recovering:
     def __init__(self, context: Context, witnesses: Witnesses, opening: Opening, voting: Voting) -> None:
         self._context, self._witnesses, self._opening, self._voting = context, witnesses, opening, voting
         self.is_up = False
-        self.is_witness = False  # It is up, or a newcomer that only waits for its last peers.
         self.has_started = False
         self._heard = 0  # peers, when the targets were last raised
         self._targets: dict[Row, int] = {}  # what an honest set had when a peer first answered
 
     def advance(self) -> bool:
-        """Returns whether `is_up` or `is_witness` has changed."""
-        context, heard, before = self._context, len(self._witnesses.heard), (self.is_up, self.is_witness)
+        """Returns whether `is_up` has changed."""
+        context, heard, before = self._context, len(self._witnesses.heard), self.is_up
         self.has_started = self.has_started or self._can_start()
         if self.has_started and self._heard < heard:
             self._heard = heard
@@ -38,10 +37,8 @@ class Recovering:
                 ):
                     target = self._targets.get(row, 0)
                     self._targets[row] = max(target, context.sure_count(row, counts_absent=True))
-        is_ready = self.has_started and not self._lags() and not self._abstains()
-        self.is_up = is_ready and not context.folder.blank
-        self.is_witness = self.is_up or (is_ready and self._opening.is_newcomer)
-        return (self.is_up, self.is_witness) != before
+        self.is_up = self.has_started and not (self._lags() or self._abstains() or self._opening.is_unheard)
+        return self.is_up != before
 
     def verdict(self) -> Verdict:
         """A member that is up cannot tell its own old folder from a peer's lie, so it doubts the peer."""
@@ -52,7 +49,7 @@ class Recovering:
     def _can_start(self) -> bool:
         context, now = self._context, self._context.entered
         can_send = not self._opening.is_wanted or context.me.key not in now.certificate.index
-        return can_send and context.folder.knows_past and now.is_quorum(now.mask(context.answered()))
+        return can_send and now.is_quorum(now.mask(context.answered()))
 
     def _lags(self) -> bool:
         """A target counts only as far as the peers in reach can still serve it."""
@@ -67,4 +64,4 @@ class Recovering:
         earlier = map(context.epochs.__getitem__, range(folder.closed, folder.votes_since))
         if self._voting.bound or any(epoch.has_liars and context.me in epoch.bits for epoch in earlier):
             return True
-        return not folder.knows_past or self._opening.must_settle
+        return self._opening.must_settle

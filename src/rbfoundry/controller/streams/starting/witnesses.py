@@ -17,7 +17,7 @@ class _Shown(NamedTuple):
     stream: bytes
     urgent: bool
     epoch: int
-    slots: int  # with the open ones that a lost folder may have delivered
+    slots: int
     stable: int  # The peer hands no votes back below this.
 
 
@@ -34,21 +34,15 @@ class Witnesses:
         context, peer = self._context, link.peer
         if peer in self._shown or peer not in self.heard:
             rows = (row for each in context.streams.values() if context.takes_in(each) for row in each.rows)
-            self._shown[peer] = [
-                self._show(link, row) for row in rows if peer in row.said or row in link.voted
-            ]
+            self._shown[peer] = [self._show(peer, row) for row in rows if peer in row.said]
             self.heard[peer] = None
             self.ahead.add(peer)
 
-    def _show(self, link: Link, row: Row) -> _Shown:
-        """Without liars a lost folder may have been a quorum alone, or have delivered in an open slot."""
-        stream, count, said = row.stream, row.count_of(link.peer), row.said.get(link.peer)
-        epoch, stable = self._context.epochs[stream.epoch], said.stable if said else 0
-        if not epoch.has_liars:
-            stable = min(stable, count)
-            if epoch.uniform:
-                count = max(count, link.voted.get(row, 0))
-        return _Shown(stream.id, row.urgent, stream.epoch, count, stable)
+    def _show(self, peer: Peer, row: Row) -> _Shown:
+        """Without liars a lost folder may have been a quorum alone."""
+        stream, said = row.stream, row.said[peer]
+        stable = said.stable if self._context.epochs[stream.epoch].has_liars else min(said.stable, said.count)
+        return _Shown(stream.id, row.urgent, stream.epoch, said.count, stable)
 
     def forget(self) -> None:
         self.heard, self.ahead, self._shown = {}, set(), {}
@@ -72,15 +66,6 @@ class Witnesses:
         if not is_final and (context.epochs[shown.epoch].has_liars or context.entered.has_liars):
             count = min(count, context.sure_count(row, counts_absent=True)) if row else 0
         return count > (row.at.count if row else 0)
-
-    def open_slots(self) -> set[str]:
-        """The origins of the awaited slots that no peer has passed."""
-        peers = self.ahead if self._context.folder.blank else self.blamed()
-        shown = (each for peer in peers for each in self._shown[peer])
-        rows = ((self._context.row(each.stream, each.urgent), each.slots) for each in shown)
-        return {
-            row.lane.name for row, count in rows if row and count > max(self._context.counts(row).values())
-        }
 
     def blamed(self) -> set[Peer]:
         """Health shows these, lest an image show all members as `up`. An absent one prevents that too."""

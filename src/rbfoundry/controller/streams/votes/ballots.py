@@ -10,7 +10,7 @@ from hashlib import blake2s
 from rbfoundry.controller.streams.batches import digest_of
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.history import Cache, History
-from rbfoundry.controller.streams.peers import Frame, Link, Peer
+from rbfoundry.controller.streams.peers import Frame, Link
 from rbfoundry.controller.streams.state import Row
 from rbfoundry.controller.streams.votes.instance import Candidate, Instance
 from rbfoundry.controller.streams.wire import Recalled, Vote, pack
@@ -38,15 +38,12 @@ class Ballots:
         self._context, self._history, self._cache = context, history, cache
         self._secret = context.folder.secrets[context.me.key] = context.keys.derive(b"vote tag")
 
-    def voter(self, peer: Peer, recalled: Recalled) -> bytes | None:
+    def voter(self, recalled: Recalled) -> bytes | None:
         """Which of the folder's keys has cast the vote, unless the time for handing it back is over.
 
         An earlier key may have been stolen, so its tags count only in its own epochs.
         """
         context, digest, date = self._context, digest_of(recalled.header), recalled.tag[:-_TAG_BYTES]
-        if (epoch := context.epochs.get(recalled.stream.epoch)) and not epoch.has_liars:
-            is_voting = peer in epoch.bits and epoch.number >= context.entered.number
-            return context.me.key if is_voting and epoch.uniform else None
         for key, secret in context.folder.secrets.items():
             if hmac.compare_digest(recalled.tag, _tag(secret, date, digest, recalled.type)):
                 end = context.chain.last_with(key).number + 1

@@ -145,8 +145,6 @@ class Voting:
 
     def _admit(self, peer: Peer, header: Header, body: bytes) -> Candidate | None:
         context, digest = self.context, digest_of(header)
-        if not peer.answered and peer.link and (row := context.row(header.stream, header.urgent)):
-            peer.link.voted[row] = max(peer.link.voted.get(row, 0), header.slot + 1)
         if (candidate := self._candidates.get(digest)) is None:
             if (row := context.row(header.stream, header.urgent)) is None or header.slot < row.base:
                 return None
@@ -391,10 +389,10 @@ class Voting:
         for slots in self.rows.values():
             slots.dropped.pop(link.peer, None)
             self.repeat(link, slots.row)
-            if not slots.epoch.has_liars:  # Its vote says that it holds the batch, which it may have lost.
-                slots.drop_waiting_votes(link.peer)
-            if slots.epoch.has_liars or slots.epoch.uniform:  # Elsewhere no vote promises anything.
+            if slots.epoch.has_liars:
                 link.recalls += slots.votes_of(link.peer)
+            else:  # Its vote says that it holds the batch, which it may have lost.
+                slots.drop_waiting_votes(link.peer)
 
     def repeat(self, link: Link, row: Row, start: int = 0, stop: int = MAX_COUNT) -> None:
         instances = slots.instances if (slots := self.rows.get(row)) else {}

@@ -1,0 +1,60 @@
+"""After a start beside an absent peer, all but alarms wait. What waits holds up no alarm, by any way in."""
+
+import asyncio
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from rbfoundry.controller.node import messages
+from rbfoundry.controller.node.feed import Marks
+from rbfoundry.controller.node.intake import Intake
+from rbfoundry.controller.streams.signing import HELD_UP, PASSED
+from rbfoundry.core.errors import InputError
+from tests.controller.runtime.rig import PATIENCE_SECONDS, Rig, numbered, socket_of, until
+
+
+async def restart_beside_an_absent_peer(rig):
+    for name in "ca":
+        await rig.stop(name)
+    await rig.start("a")
+    return rig.nodes["a"]
+
+
+async def test_an_alarm_passes_more_commands_than_the_window_holds(tmp_path):
+    async with Rig(tmp_path, "eager", "abc", "crash:1", window=4) as rig, asyncio.timeout(PATIENCE_SECONDS):
+        node = await restart_beside_an_absent_peer(rig)
+        commands = [
+            asyncio.create_task(node.broadcast(payload, urgent=True, expires_in=3600))
+            for payload in numbered(20, "command")
+        ]
+        await until(lambda: not node.sending.has_room(urgent=True))
+        await node.broadcast(b"alarm", urgent=True)
+        for command in commands:
+            with pytest.raises(InputError, match=PASSED):
+                await command
+        await until(lambda: rig.payloads("b") == [b"alarm"])
+
+
+async def test_an_alarm_passes_more_bytes_than_its_connection_may_have_waiting(tmp_path):
+    async with Rig(tmp_path, "eager", "abc", "crash:1") as rig:
+        node = await restart_beside_an_absent_peer(rig)
+        async with socket_of(node) as path, asyncio.timeout(PATIENCE_SECONDS):
+            reader, writer = await asyncio.open_unix_connection(path)
+            for request in *[messages.Send("x" * 500_000)] * 20, messages.Send("alarm", urgent=True):
+                writer.write(messages.prefixed(messages.encode(request)))
+            first = await reader.readexactly(int.from_bytes(await reader.readexactly(messages.LENGTH_BYTES)))
+            assert messages.decode_reply(first).error == HELD_UP
+            await until(lambda: rig.payloads("b") == [b"alarm"])
+            writer.close()
+
+
+async def test_an_alarm_passes_more_lines_than_standard_input_may_have_waiting(tmp_path):
+    async with Rig(tmp_path, "eager", "abc", "crash:1") as rig, asyncio.timeout(PATIENCE_SECONDS):
+        printer = Mock(wait_for_reader=AsyncMock())
+        node = await restart_beside_an_absent_peer(rig)
+        intake = Intake(node, printer, Marks(b"ALARM"), binary=False, confirm=False)
+        intake._input = Mock()
+        for line in *[b"x" * 500_000] * 20, b"ALARM":
+            await intake.take([line])
+        await until(lambda: rig.payloads("b") == [b"ALARM"])
+        assert {call.args[0].error for call in printer.reply.call_args_list} == {HELD_UP}
