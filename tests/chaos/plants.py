@@ -153,8 +153,8 @@ AFTER_SETBACKS = {
         "lost their plans",
     ),
     "hiding a failed pricing": Bug(
-        "coordinator/networks/groups.py",
-        "self.searches[part.problem_id].progress.note_unfinished(job, why)",
+        "coordinator/networks/stakes.py",
+        """self.given_up.append(unfinished("the pricing of the atlas's plans", why))""",
         "pass",
         "setbacks",
         17,
