@@ -47,6 +47,10 @@ class Outcome:
     ruled_out: dict[str, str] = field(default_factory=dict)
     request: api.Request | None = None
     offered: set[tuple[str, tuple[str, ...]]] = field(default_factory=set)
+    was_cancelled: bool = False
+    """Whether its search was. The `request` may be a later one, which only offers plans."""
+    has_lost_plans: bool = False
+    """Whether such a later request lacks plans that its search had given."""
     turn: asyncio.Lock = field(default_factory=asyncio.Lock)
 
     def name_in(self, variant: Variant, node: str) -> str:
@@ -93,12 +97,17 @@ class Asker:
         """One that a theorem rules out is searched only if it has no change, for the origins that remain."""
         outcome = await self.judge(variant)
 
-        async def work() -> None:
-            outcome.request = await self._ask(outcome, seconds=self._seconds)
-
         if not outcome.refused and len(outcome.ruled_out) < (1 if variant.changes else len(variant.nodes)):
-            await self.once(("search", variant.shape), work)
+            await self.once(("search", variant.shape), partial(self._search, outcome))
         return outcome
+
+    async def _search(self, outcome: Outcome) -> None:
+        request = await self._ask(outcome, seconds=self._seconds)
+        while request and request.state == "done" and request.answer and request.answer.retracted:
+            request = await self._ask(outcome, seconds=self._seconds)
+        outcome.request = request
+        outcome.was_cancelled = request is not None and request.state == "cancelled"
+        outcome.offered, outcome.has_lost_plans = set(), False
 
     async def first_plans(self, variant: Variant, **options: Any) -> tuple[api.Plan, ...]:
         """A plan for every origin, at any price, or none. A whole search is waited for if there is one."""
@@ -142,7 +151,10 @@ class Asker:
             chosen = chosen[: max(1, sum(size <= api.MAX_OFFERED_BYTES for size in sizes))]
             outcome.offered |= {(plan.key, plan.ranks) for plan in (*unfit, *(plan for plan, _ in chosen))}
             if chosen:
+                served = outcome.plans_in(variant).keys()
+                outcome.has_lost_plans |= self._is_retracted(outcome)
                 outcome.request = await self._ask(outcome, seconds=0, offered=tuple(o for _, o in chosen))
+                outcome.has_lost_plans |= not served <= outcome.plans_in(variant).keys()
             return bool(chosen)
 
     def _cheaper(self, variant: Variant, others: Sequence[Variant]) -> Iterator[tuple[Design, api.Plan]]:
@@ -160,15 +172,16 @@ class Asker:
     async def replace_retracted(self) -> bool:
         """Asks again where a plan has been disputed or withdrawn since it was given. True if one was."""
         await self.batch.catch_up()
-        stale = [
-            one
-            for one in self.outcomes.values()
-            if one.request and len(self.batch.latest[one.request.id].plans) < len(one.request.plans)
-        ]
-        again = await all_of(self._ask(one, seconds=self._seconds) for one in stale)
-        for outcome, request in zip(stale, again, strict=True):
-            outcome.request, outcome.offered = request, set()
+        stale = [one for one in self.outcomes.values() if one.has_lost_plans or self._is_retracted(one)]
+        await all_of(map(self._search, stale))
         return bool(stale)
+
+    def _is_retracted(self, outcome: Outcome) -> bool:
+        """The answer to an offer may have been so already when it was first read."""
+        if (request := outcome.request) is None:
+            return False
+        is_short = len(self.batch.latest[request.id].plans) < len(request.plans)
+        return is_short or bool(request.answer and request.answer.retracted)
 
 
 def _fitting(

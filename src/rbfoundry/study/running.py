@@ -176,10 +176,7 @@ class Study:
         if outcome.ruled_out:
             return "impossible", plans
         if len(plans) < len(variant.nodes):
-            return (
-                "cancelled" if outcome.request and outcome.request.state == "cancelled" else "none-found",
-                plans,
-            )
+            return "cancelled" if outcome.was_cancelled else "none-found", plans
         is_within = budget is None or all(plan.messages <= budget for plan in plans)
         return "found" if is_within else "over-budget", plans
 

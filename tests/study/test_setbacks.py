@@ -1,0 +1,42 @@
+"""A study reports no cancel and no dispute as `none-found`."""
+
+from msgspec.structs import replace
+
+from rbfoundry import api
+from tests.study.staged import Staged, study
+from tests.study.workbooks import ring
+
+DESIGN = ring([2, 2, 2], "crash:1")
+
+
+def without_plans(request, *, keep=0, **fields):
+    lost = tuple(plan.origin for plan in request.plans[keep:])
+    return replace(request, plans=request.plans[:keep], unserved=lost, **fields)
+
+
+async def test_a_cancelled_variant_stays_so_when_others_plans_serve_only_some_of_its_origins():
+    class Cancelling(Staged):
+        def answer(self, question):
+            request = super().answer(question)
+            if question.max_delay is None:
+                return request
+            return (
+                without_plans(request, keep=1)
+                if question.offered
+                else without_plans(request, state="cancelled")
+            )
+
+    cluster = Cancelling(lambda question: None if question.max_delay else 0)
+    rows = await study(cluster, [DESIGN], "within 500 ms")
+    assert any(question.offered for question in cluster.questions)
+    assert [row.verdict for row in rows.values()] == ["found", "cancelled"]
+
+
+async def test_an_answer_that_is_retracted_before_it_is_first_read_is_asked_for_again():
+    class Disputing(Staged):
+        def answer(self, question):
+            request, retracted = super().answer(question), api.Answer("none-found", retracted=("key",))
+            return request if self.questions else without_plans(request, answer=retracted)
+
+    (row,) = (await study(Disputing(lambda _: 0), [DESIGN], "as it is")).values()
+    assert row.verdict == "found"
