@@ -27,11 +27,11 @@ Work = TypeVar("Work", api.Request, api.Check, api.Audit)
 
 
 @contextmanager
-def naming(kind: str, name: str) -> Iterator[None]:
-    """Names submitted work in a note on any error that ends the wait for it."""
+def naming(kind: str, name: str, errors: type[BaseException] = BaseException) -> Iterator[None]:
+    """Names submitted work in a note on any of these errors that ends the wait for it."""
     try:
         yield
-    except BaseException as error:
+    except errors as error:
         name_open_work(error, kind, name)
         raise
 

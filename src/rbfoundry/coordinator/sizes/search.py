@@ -394,7 +394,8 @@ class Search:
         others = (waiter for other in self.family.searches.values() for waiter in other.waiters.values())
         waiters += [waiter for waiter in others if waiter.lead == self.id]
         engineers = frozenset(waiter.record.engineer for waiter in waiters)
-        return Claim(self.id, engineers, used + self.losses * suspect, suspect)
+        is_bulk = all(waiter.record.bulk for waiter in waiters)
+        return Claim(self.id, engineers, used + self.losses * suspect, suspect, yields=is_bulk)
 
     def _used(self, waiter: Waiter) -> float:
         """The CPU time that has gone into what a request waits for."""

@@ -2,6 +2,7 @@
 
 import click
 
+from rbfoundry import api
 from rbfoundry.cli.connect import consulting, workers_option
 from rbfoundry.cli.options import json_option
 from rbfoundry.cli.terminal import print_json, status_line
@@ -22,7 +23,8 @@ def command(client: Client, as_json: bool) -> None:
     re-checker ran out of time on some, or the audit was cancelled.
     """
     with status_line() as show:
-        audit = client.start_audit()
+        with naming("audit", name := api.new_id(), KeyboardInterrupt):
+            audit = client.start_audit(name)
         with naming("audit", audit.id):
             while not audit.done:
                 show(f"{audit.audited:,} of {audit.total:,} verdicts audited")

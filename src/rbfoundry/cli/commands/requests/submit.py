@@ -5,10 +5,12 @@ from typing import Any
 
 import click
 
+from rbfoundry import api
 from rbfoundry.cli.asking import question_options, read_question
 from rbfoundry.cli.connect import cluster_options, connected
 from rbfoundry.cli.options import json_option
 from rbfoundry.cli.terminal import print_json
+from rbfoundry.client.calls import naming
 
 
 @click.command()
@@ -27,7 +29,9 @@ def command(
     """
     question = read_question(fields)
     with connected(cluster, data, small=True) as client:
-        request = client.submit(question, request_id)
+        name = api.new_id() if request_id is None else request_id
+        with naming("request", name, KeyboardInterrupt):
+            request = client.submit(question, name)
         if as_json:
             print_json(request)
         else:
