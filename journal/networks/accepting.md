@@ -34,4 +34,4 @@ The cell's type must go with its result. An empty cell of the type "text from a 
 | **Rename a draft that has the owner and the mode, or else refuse** | Chosen. The refusal lists the edits |
 
 Two commands take turns by a lock on the folder. A person's program takes no such lock, so the bytes are compared just before the rename, and a file that a spreadsheet program has marked as open is refused.
-A program that leaves no mark could still save in the instant between the comparison and the rename. Two CSV files cannot be renamed in one step, so both drafts and copies are ready before the first rename.
+A program that leaves no mark could still save in the instant between the comparison and the rename. Two CSV files cannot be renamed in one step, so a mark beside the inventory stops every reader until both are in place. Refusing such a variant would have stopped one command from serving several groups.

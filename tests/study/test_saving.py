@@ -5,6 +5,7 @@ import re
 import stat
 import zipfile
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from threading import Barrier
 
 import openpyxl
@@ -77,6 +78,25 @@ def test_no_file_changes_before_the_draft_has_passed(tmp_path, monkeypatch):
     before_the_check(monkeypatch, lambda: seen.append(files(tmp_path)))
     assert_refused(path, "it would change Fell too", Dale="buy Site A to Site B at price 5, 5 ms")
     assert seen == [before]
+
+
+def test_nobody_reads_a_variant_that_got_into_only_one_of_two_files(tmp_path, monkeypatch):
+    def dying(draft, file):
+        if Path(file).name == "grid.csv":
+            raise KeyboardInterrupt
+        return rename(draft, file)
+
+    path, rename = north(tmp_path, "1 crash", *TRIANGLE), Path.replace
+    before = files(tmp_path)
+    monkeypatch.setattr(Path, "replace", dying)
+    with pytest.raises(KeyboardInterrupt):
+        accepting(path, North=f"drop Alton to Barry; {ADD}")
+    assert [name for name, data in before.items() if files(tmp_path)[name] != data] == ["links.csv"]
+    with pytest.raises(InputError, match="half of an accepted variant"):
+        read(path)
+    for copy, file in re.findall("Copy (.*) over (.*)\\.", (tmp_path / "grid.csv.unfinished").read_text()):
+        assert Path(copy).read_bytes() == before.pop(Path(file).name)
+    assert not before
 
 
 def test_two_accepts_keep_both_edits(tmp_path):

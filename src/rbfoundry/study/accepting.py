@@ -12,7 +12,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.fleet.inventory.addresses import file_name
 from rbfoundry.fleet.inventory.networks.links import unused_key
 from rbfoundry.fleet.inventory.questions import Key, Question, load_answers, save_questions
-from rbfoundry.fleet.inventory.reader import Group, Inventory, ReadOptions, read_inventory
+from rbfoundry.fleet.inventory.reader import Group, Inventory, ReadOptions, read_inventory, unfinished_mark
 from rbfoundry.fleet.inventory.reading import OUT
 from rbfoundry.fleet.sheets.grid import UNCALCULATED, fold
 from rbfoundry.fleet.sheets.opening import Contents
@@ -51,7 +51,7 @@ def accept(path: Path, mapping: Path, options: ReadOptions, variants: Mapping[De
         except (InputError, OSError) as error:
             lines = [f"nothing was changed, since {error}. To do it by hand, make these edits:", *edits.said]
             raise InputError("\n".join(lines)) from None
-        copies = publish(staged)
+        copies = publish(staged, unfinished_mark(path))
         said = [
             f"{file.name} is changed, and {copy.name} holds it as it was." for file, copy in copies.items()
         ]

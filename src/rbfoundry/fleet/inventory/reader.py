@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 from functools import cache, cached_property, partial
+from os.path import isfile, realpath
 from pathlib import Path
 from typing import TypeVar
 
@@ -176,6 +177,12 @@ class Inventory:
         return replace(self, groups=groups, questions=[*self.questions, question])
 
 
+def unfinished_mark(path: Path) -> Path:
+    """It exists while several of an inventory's files are being replaced, and says how to put them back."""
+    resolved = Path(realpath(path))
+    return resolved.parent / f"{resolved.name}.unfinished"
+
+
 @contextmanager
 def _without_collection() -> Iterator[None]:
     """A large file makes a million objects that live on, and the collector would keep visiting them."""
@@ -197,6 +204,8 @@ def read_inventory(
     options, contents = options or ReadOptions(), {} if contents is None else contents
     if unknown := set(options.columns) - set(ROLES):
         raise InputError(f'--column: "{min(unknown)}" is not one of {", ".join(ROLES)}')
+    if not alone and isfile(mark := unfinished_mark(path)):
+        raise InputError(f"{path} may hold half of an accepted variant: do as {mark} says")
     interview = Interview(options.answers)
     headers = Headers(options.columns, interview)
     sheets = read_sheets(path, headers.score, contents)

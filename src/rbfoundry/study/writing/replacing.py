@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from rbfoundry.core.errors import InputError
-from rbfoundry.system.durable import sync_path
+from rbfoundry.system.durable import sync_path, write_file
 
 
 @contextmanager
@@ -53,14 +53,25 @@ def drafted(read: Mapping[Path, bytes], edited: Mapping[Path, bytes]) -> Iterato
         yield staged
 
 
-def publish(staged: Mapping[Path, Staged]) -> dict[Path, Path]:
-    """Returns where each file is kept as it was."""
+def publish(staged: Mapping[Path, Staged], mark: Path) -> dict[Path, Path]:
+    """Returns where each file is kept as it was. `mark` exists for as long as only some may be replaced."""
     for _, earlier, copy in staged.values():
         earlier.replace(copy)
+    folders = {file.parent for file in staged}
+    if are_several := len(staged) > 1:
+        steps = [f"Copy {its.copy} over {file}.\n" for file, its in staged.items()]
+        for folder in folders:
+            sync_path(folder)
+        write_file(
+            mark, "".join([*steps, "Then delete this file, and accept again.\n"]).encode(errors="replace")
+        )
     for file, (new, _, _) in staged.items():
         new.replace(file)
-    for folder in {file.parent for file in staged}:
+    for folder in folders:
         sync_path(folder)
+    if are_several:
+        mark.unlink()
+        sync_path(mark.parent)
     return {file: its.copy for file, its in staged.items()}
 
 
