@@ -261,3 +261,10 @@ def test_a_removed_member_that_was_still_handing_over_brings_its_own_broadcasts(
         group.make(ARCHIVE, "b")
         assert {each.origin for each in ArchiveFile(ARCHIVE)} == {"b"}
         assert b"unconfirmed" in {each.payload for each in ArchiveFile(ARCHIVE)}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the archive cannot show a wholly pruned lane")
+async def test_a_member_that_is_level_in_every_archived_lane_reports_the_lane_that_it_lacks():
+    group = group_with(a="- b1", b="- b1", c="- b1", d="b1")
+    group.sign(archive=group.make(ARCHIVE, "abcd").digest)
+    assert "?" in await log_after_start(group, "d")
