@@ -14,7 +14,7 @@ from rbfoundry.controller.events import Event, Health, NotConfirmed, Superseded
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.controller.node.messages import Unconfirmed, Verdict, checked_expiry
 from rbfoundry.controller.reading import ReadingTime
-from rbfoundry.controller.sending import Broadcast
+from rbfoundry.controller.sending import Broadcast, Gap
 from rbfoundry.controller.streams.reading.readers import Reader
 from rbfoundry.core.errors import InputError
 
@@ -81,10 +81,14 @@ class Controller(Driver):
         expires = None if expires_in is None else now + math.ceil(checked_expiry(expires_in) * 1e9)
         return Broadcast(payload, urgent, now, expires, confirm, on_answer, line)
 
-    def offer(self, broadcast: Broadcast) -> None:
+    def close_gap(self, gap: Gap) -> None:
+        """One that `sending.keep_gap` has kept."""
+        self._run(self.sending.close_gap, gap)
+
+    def offer(self, broadcast: Broadcast, gap: Gap | None = None) -> None:
         """Never waits, so the caller must bound how many are unanswered."""
         if self._running:
-            self._run(self.sending.offer, broadcast)
+            self._run(self.sending.offer, broadcast, gap)
         else:
             broadcast.on_answer(broadcast, self._stopped())
 

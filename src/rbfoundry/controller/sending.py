@@ -1,5 +1,6 @@
 """This member's broadcasts, from when a program hands them over until they are answered. Does no I/O."""
 
+import math
 from collections import OrderedDict, defaultdict
 from collections.abc import Callable, Container
 
@@ -10,6 +11,15 @@ from rbfoundry.controller.node.messages import Confirmed, Unconfirmed, Verdict
 from rbfoundry.controller.streams.member import Machine
 from rbfoundry.controller.streams.signing import HELD_UP, Turn
 from rbfoundry.core.errors import InputError
+
+OUTRANKS = "its writer has since made a broadcast that it would now outrank: send it again if it still holds"
+
+
+class Gap(msgspec.Struct, eq=False):
+    """Tickets that are kept for broadcasts which have been made, and not yet offered."""
+
+    next: int
+    end: int
 
 
 class Broadcast(msgspec.Struct, gc=False):
@@ -46,23 +56,54 @@ class Sending:
         self._waiting: list[OrderedDict[Turn | None, Broadcast]] = [OrderedDict(), OrderedDict()]  # by lane
         self._last: list[dict[object, Broadcast]] = [{}, {}]  # of those, by writer
         self._taken: dict[int, Broadcast] = {}  # by ticket
+        self._gaps: dict[Gap, None] = {}  # the lowest first
+        self._parked: dict[Turn | None, Broadcast] = {}  # ordinary ones above a gap, as a lane's tickets rise
+        self._last_urgent = 0
         self._on_confirmed: defaultdict[str, list[Callable[[Verdict], object]]] = defaultdict(list)
 
     def has_room(self, urgent: bool) -> bool:
         return not self._waiting[urgent] and self._machine.has_room(urgent)
 
-    def offer(self, one: Broadcast) -> None:
+    def offer(self, one: Broadcast, gap: Gap | None = None) -> None:
         passed = self._last[not one.urgent].get(one.on_answer)
         while passed and self.lacks_room(passed):
             self._let_in(passed.urgent)
         one.turn = self._machine.take_turn(one.time_ns, one.is_alarm)
-        if self.has_room(one.urgent):
+        if gap:
+            one.turn, gap.next = one.turn._replace(ticket=gap.next), gap.next + 1
+        self._line_up(one, one.turn.ticket)
+
+    def _line_up(self, one: Broadcast, ticket: int) -> None:
+        if one.urgent:
+            if ticket < self._last_urgent:
+                one.on_answer(one, InputError(OUTRANKS))
+                return
+            self._last_urgent = ticket
+        if not one.urgent and self._gaps and ticket >= next(iter(self._gaps)).end:
+            self._parked[one.turn] = one
+        elif self.has_room(one.urgent):
             self._pass_on(one)
         else:
             self._waiting[one.urgent][one.turn] = self._last[one.urgent][one.on_answer] = one
 
+    def keep_gap(self, turns: int) -> Gap:
+        """Until it is closed, later ordinary broadcasts wait."""
+        first = self._machine.skip_turns(turns)
+        self._gaps[gap := Gap(first, first + turns)] = None
+        return gap
+
+    def close_gap(self, gap: Gap) -> None:
+        del self._gaps[gap]
+        end = next((each.end for each in self._gaps), math.inf)
+        for turn in sorted(turn for turn in self._parked if turn and turn.ticket < end):
+            self._line_up(self._parked.pop(turn), turn.ticket)
+
+    @property
+    def has_parked(self) -> bool:
+        return bool(self._parked)
+
     def lacks_room(self, one: Broadcast) -> bool:
-        return one.turn in self._waiting[one.urgent]
+        return one.turn in self._waiting[one.urgent] or one.turn in self._parked
 
     def fill_room(self) -> None:
         for urgent, waiting in enumerate(self._waiting):
@@ -101,10 +142,11 @@ class Sending:
             broadcast.on_answer(broadcast, InputError(HELD_UP))
 
     def _unanswered(self) -> list[Broadcast]:
-        return [*self._taken.values(), *(each for lane in self._waiting for each in lane.values())]
+        lanes = *self._waiting, self._parked
+        return [*self._taken.values(), *(each for lane in lanes for each in lane.values())]
 
     def _dequeue(self, one: Broadcast) -> None:
-        del self._waiting[one.urgent][one.turn]
+        del (self._parked if one.turn in self._parked else self._waiting[one.urgent])[one.turn]
         if self._last[one.urgent].get(one.on_answer) is one:
             del self._last[one.urgent][one.on_answer]
 
@@ -124,7 +166,7 @@ class Sending:
                     callback(verdict)
 
     def give_up(self, error: Exception) -> None:
-        unanswered = self._unanswered()
+        unanswered, self._parked = self._unanswered(), {}
         self._taken, self._waiting, self._last = {}, [OrderedDict(), OrderedDict()], [{}, {}]
         for one in unanswered:
             one.on_answer(one, error)

@@ -3,10 +3,12 @@
 import os
 import select
 import socket
+import threading
 import time
 from collections import deque
 from collections.abc import Callable, Collection, Generator, Iterable, Iterator
 from contextlib import contextmanager, suppress
+from queue import SimpleQueue
 
 from msgspec.structs import replace
 
@@ -60,9 +62,10 @@ class NodeClient:
     ) -> Generator[Answer, None, None]:
         """Broadcast many in order, and yield the answers. Nothing is sent until the first is asked for.
 
-        A collection's payloads all have that time, and go out together. An iterator may block, so its next
-        payload is taken only when the last is answered, and nothing is taken that this call cannot send. If
-        the node fails, the error's `unanswered` lists the payloads that it has not answered.
+        A collection's payloads all have that time, and go out together until the generator is closed. Later
+        calls outrank them all. An iterator may block, so its next payload is taken only when the last is
+        answered, and nothing is taken that this call cannot send. If the node fails, the error's `unanswered`
+        lists the payloads that it has not answered.
         """
         if (confirm or expires_in is not None) and not isinstance(payloads, Collection):
             raise InputError(
@@ -76,8 +79,7 @@ class NodeClient:
             exchange.waiting += ((payload, made) for payload in some)
             lines += len(some)
             with exchange.telling_the_rest(), self._connect() as connection:
-                while exchange.is_busy:
-                    yield from exchange.step(connection)
+                yield from exchange.finish_apart(connection) if len(some) > 1 else exchange.finish(connection)
 
     def send_lines(
         self,
@@ -106,8 +108,7 @@ class NodeClient:
                     except (StopIteration, InputError) as end:
                         failure = end if isinstance(end, InputError) else None
                         break
-            while exchange.is_busy:
-                yield from exchange.step(connection)
+            yield from exchange.finish(connection)
         if failure:
             raise failure
 
@@ -166,7 +167,7 @@ class NodeClient:
 
 
 class _Exchange:
-    """Payloads and their answers on one connection. It writes and reads in turn, so it needs no thread."""
+    """Payloads and their answers on one connection. It writes and reads in turn."""
 
     def __init__(
         self, urgent: bool, expires_in: float | None, confirm: bool, timeout: float | None, lines: int = 0
@@ -177,7 +178,7 @@ class _Exchange:
         self._lines, self._requests, self._unconfirmed = lines, 0, 0
         self._unanswered: dict[int, tuple[int, bytes]] = {}  # lines and payloads, by request
         self._unwritten, self._unread = bytearray(), bytearray()
-        self._silent_seconds, self.begins_inside_a_line = 0.0, False
+        self._silent_seconds, self.begins_inside_a_line, self._is_list = 0.0, False, False
 
     @property
     def is_busy(self) -> bool:
@@ -195,6 +196,38 @@ class _Exchange:
             sent = [payload for _, payload in self._unanswered.values()]
             vars(error)["unanswered"] = sent + [payload for payload, _ in self.waiting]
             raise
+
+    def finish(self, connection: socket.socket) -> Iterator[Answer]:
+        while self.is_busy:
+            yield from self.step(connection)
+            if self._is_list and self.has_room:
+                self._is_list = False
+                with suppress(OSError):
+                    connection.shutdown(socket.SHUT_WR)  # It may have announced payloads that it has refused.
+
+    def finish_apart(self, connection: socket.socket) -> Iterator[Answer]:
+        """Sends a list from a thread, since later calls wait for it, and may be the caller's next step."""
+        answers: SimpleQueue[Answer | Exception | None] = SimpleQueue()
+
+        def exchange(own: socket.socket) -> None:
+            try:
+                with own:
+                    for answer in self.finish(own):
+                        answers.put(answer)
+            except Exception as error:
+                answers.put(error)
+            answers.put(None)
+
+        self._is_list = True
+        try:
+            threading.Thread(target=exchange, args=[connection.dup()], daemon=True).start()
+            while (answer := answers.get()) is not None:
+                if isinstance(answer, Exception):
+                    raise answer
+                yield answer
+        finally:
+            with suppress(OSError):
+                connection.shutdown(socket.SHUT_RDWR)
 
     def step(self, connection: socket.socket, source: int | None = None) -> Iterator[Answer]:
         """Wait for the node, but only briefly if there is a `source` of more payloads."""
@@ -233,6 +266,7 @@ class _Exchange:
             except InputError as error:
                 yield Refused(self._lines, str(error))
             else:
+                request.more = len(self.waiting) if self._is_list and not self._requests else 0
                 self._requests += 1
                 self._unanswered[self._requests] = self._lines, payload
                 self._unwritten += messages.prefixed(messages.encode(request))

@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 from rbfoundry.controller.controller import Controller, ControllerStopped
 from rbfoundry.controller.node.messages import UNDATED, Accepted, Refused
-from rbfoundry.controller.sending import Broadcast
+from rbfoundry.controller.sending import Broadcast, Gap
 from rbfoundry.core.errors import InputError
 
 _OVERHEAD_BYTES = 512  # the memory that a broadcast takes besides its payload, until it is answered
@@ -26,6 +26,9 @@ class Marks(NamedTuple):
 
     urgent: bytes | None = None
     expiries: tuple[tuple[bytes, float], ...] = ()
+
+    def is_urgent(self, payload: bytes) -> bool:
+        return self.urgent is not None and payload.startswith(self.urgent)
 
     def expiry_of(self, payload: bytes, asked: float | None = None) -> float | None:
         for start, seconds in self.expiries:
@@ -62,6 +65,16 @@ class Feed:
     def is_empty(self) -> bool:
         return not self.unanswered_bytes
 
+    @property
+    def is_bounded(self) -> bool:
+        return self._ahead_bytes < sys.maxsize
+
+    def has_room(self, urgent: bool = False, is_awaited: bool = False) -> bool:
+        """There is twice as much for a broadcast that another writer's must follow."""
+        if is_awaited and urgent and self._controller.sending.has_room(urgent):
+            return True
+        return self.unanswered_bytes <= self._ahead_bytes << is_awaited
+
     def add(
         self,
         payload: bytes,
@@ -71,9 +84,10 @@ class Feed:
         made: float | None = None,
         *,
         undated: bool = False,
+        gap: Gap | None = None,
     ) -> None:
-        prefix, expires_in = self._marks.urgent, self._marks.expiry_of(payload, expires_in)
-        urgent = urgent or (prefix is not None and payload.startswith(prefix))
+        urgent = urgent or self._marks.is_urgent(payload)
+        expires_in = self._marks.expiry_of(payload, expires_in)
         if undated and expires_in is not None:
             self.refuse(UNDATED)
             return
@@ -88,7 +102,7 @@ class Feed:
         self.lines += 1
         self.unanswered_bytes += len(payload) + _OVERHEAD_BYTES
         self._payload_room -= len(payload)
-        self._controller.offer(broadcast)
+        self._controller.offer(broadcast, gap)
 
     def refuse(self, error: str) -> None:
         self.lines += 1

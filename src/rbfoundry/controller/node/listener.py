@@ -5,11 +5,16 @@ log is on disk, so a client that reads slowly costs little memory and holds up o
 """
 
 import asyncio
+import fcntl
+import math
 import os
 import resource
 import select
 import socket
 import stat
+import struct
+import termios
+import time
 from collections.abc import AsyncIterator, Collection, Iterator
 from contextlib import aclosing, asynccontextmanager, contextmanager, suppress
 from dataclasses import dataclass, field
@@ -23,7 +28,17 @@ from rbfoundry.controller.controller import Controller, ControllerStopped
 from rbfoundry.controller.events import Event, Superseded
 from rbfoundry.controller.node import messages
 from rbfoundry.controller.node.feed import Feed, Marks
-from rbfoundry.controller.node.messages import Accepted, Attest, Error, Follow, Handled, Refused, Send
+from rbfoundry.controller.node.messages import (
+    Accepted,
+    AskHealth,
+    Attest,
+    Error,
+    Follow,
+    Handled,
+    Refused,
+    Send,
+)
+from rbfoundry.controller.node.order import Order, Request, Writer
 from rbfoundry.controller.node.spool import Spool
 from rbfoundry.core.errors import InputError
 
@@ -33,6 +48,7 @@ _MODE = 0o660
 _SPARED_FILES = 128  # for the store and the peers. A client may hold two: its socket, and its spool
 _AHEAD_BYTES = 4 << 20  # of one connection's broadcasts that wait for room
 _LEFT_BYTES = 32 << 20  # of the same, for all that have lost their places
+_KERNEL_BYTES = 512 << 10  # more than a client can have written and the node not received
 _REQUESTS_AT_ONCE, _ACCEPTED_AT_ONCE = 256, 128
 _MOST_HELD_REPLIES = 10_000  # behind an event that the client is slow to take
 _HANG_UP_SECONDS = 0.5  # between looks at a client that has finished writing
@@ -75,6 +91,18 @@ class _Stream(asyncio.StreamReaderProtocol):
     def __init__(self, connection: socket.socket) -> None:
         self._connection, self.requests = connection, asyncio.StreamReader()
         super().__init__(self.requests)
+        self.received = 0  # bytes
+        credentials = connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12)
+        self.process: int = struct.unpack("3i", credentials)[0]
+
+    def data_received(self, data: bytes) -> None:
+        self.received += len(data)
+        self.requests.feed_data(data)
+
+    def has_unreceived(self) -> bool:
+        with suppress(OSError, ValueError):  # It has been closed.
+            return any(fcntl.ioctl(self._connection, termios.FIONREAD, bytes(4)))
+        return False
 
     async def open(self) -> tuple["_Stream", asyncio.StreamWriter]:
         loop = asyncio.get_running_loop()
@@ -91,7 +119,7 @@ class _Stream(asyncio.StreamReaderProtocol):
             self.refuse_requests()
             with suppress(OSError):
                 while data := self._connection.recv(messages.MAX_MESSAGE_BYTES):
-                    self.requests.feed_data(data)
+                    self.data_received(data)
         super().connection_lost(None)
 
 
@@ -104,6 +132,7 @@ class _Shared:
     spool: Spool
     reserved_readers: Collection[str]
     readers: "WeakValueDictionary[str, _Client]" = field(default_factory=WeakValueDictionary)  # by name
+    orders: WeakValueDictionary[int, Order] = field(default_factory=WeakValueDictionary)  # by process
 
 
 class Listener:
@@ -185,6 +214,7 @@ class Listener:
         if len(self._clients) >= self._places and not client.has_hung_up():  # or it would never know
             client.reply(Error(f"the node has {self._places} clients already", busy=True))
             client.flush()
+            client.leave_order()
             writer.close()
         else:
             self._clients[client] = asyncio.create_task(self._serve(client, left.copy()))
@@ -192,8 +222,7 @@ class Listener:
 
     async def _serve(self, client: "_Client", earlier: list["_Client"]) -> None:
         try:
-            await _read_to_the_end(earlier)  # Their program may now send something newer.
-            await client.serve()
+            await client.serve(earlier)
             await client.close()
         except Exception as error:
             self._controller.fail(error)
@@ -212,6 +241,12 @@ class _Client:
         self._shared, self._controller = shared, shared.controller
         self._stream, self._reader, self._writer = stream, stream.requests, writer
         self.feed = Feed(shared.controller, shared.marks, self._on_answer, _AHEAD_BYTES)
+        self._order = shared.orders.setdefault(stream.process, Order(shared.controller, shared.marks))
+        self._sender = Writer(self.feed, self._has_unread)
+        self._order.writers.add(self._sender)
+        self._taken = self._needed = 0  # bytes, to the end of the last read and of the present one
+        self._is_held = False
+        self._written_after, self._looked_at, self._seen_bytes = -math.inf, -math.inf, 0
         self._unwritten: list[bytes] = []
         self._is_spooling = False
         self._owed = 0  # answers and confirmations
@@ -219,10 +254,12 @@ class _Client:
         self.following: asyncio.Task[None] | None = None
         self._reader_name: str | None = None
 
-    async def serve(self) -> None:
+    async def serve(self, earlier: list["_Client"]) -> None:
         """Until the client has finished writing and has all that it asked for, or is gone."""
         try:
             try:
+                with self._held():
+                    await _read_to_the_end(earlier)  # Their program may now send something newer.
                 await self._take_requests()
             except InputError as error:
                 self._give_up(error)
@@ -230,6 +267,7 @@ class _Client:
                 pass
             finally:
                 self.is_read.set()
+                self.leave_order()
             while (self._owed or self.following) and not (self.feed.is_empty and self.has_hung_up()):
                 self._settled.clear()
                 with suppress(TimeoutError):
@@ -239,17 +277,74 @@ class _Client:
             if self.following:
                 self.following.cancel()
 
+    def leave_order(self) -> None:
+        self._order.leave(self._sender)
+
     async def _take_requests(self) -> None:
-        while True:
-            for _ in range(_REQUESTS_AT_ONCE):
-                length = int.from_bytes(await self._reader.readexactly(messages.LENGTH_BYTES))
-                if length > messages.MAX_MESSAGE_BYTES:
-                    raise InputError(
-                        f"the message's first four bytes give a length of {length:,}: "
-                        f"expected at most {messages.MAX_MESSAGE_BYTES:,}"
-                    )
-                await self._take(await self._reader.readexactly(length))
-            await asyncio.sleep(0)
+        try:
+            while True:
+                for _ in range(_REQUESTS_AT_ONCE):
+                    length = int.from_bytes(await self._read(messages.LENGTH_BYTES))
+                    if length > messages.MAX_MESSAGE_BYTES:
+                        raise InputError(
+                            f"the message's first four bytes give a length of {length:,}: "
+                            f"expected at most {messages.MAX_MESSAGE_BYTES:,}"
+                        )
+                    await self._take(await self._read(length))
+                await self._hand_on()
+                if not self._order.holds_an_alarm:  # which may be waiting for what has been received here
+                    await asyncio.sleep(0)
+        except InputError:
+            await self._hand_on()
+            raise
+
+    async def _read(self, count: int) -> bytes:
+        self._needed += count
+        if self._stream.received < self._needed:
+            await self._hand_on()
+        data = await self._reader.readexactly(count)
+        self._taken = self._needed
+        return data
+
+    def _has_unread(self) -> bool:
+        has_received = self._stream.received >= max(self._needed, self._taken + 1)
+        return not self._is_held and (has_received or self._stream.has_unreceived())
+
+    @contextmanager
+    def _held(self) -> Iterator[None]:
+        """The other connections of its process do not wait for it meanwhile."""
+        self._is_held = True
+        try:
+            yield
+        finally:
+            self._is_held = False
+
+    async def _hand_on(self) -> None:
+        """Until the broadcasts that have been read have their turns."""
+        sender = self._sender
+        self._order.advance()
+        while sender.waiting:
+            sender.emptied.clear()
+            waits: list[asyncio.Task[object]] = [asyncio.create_task(sender.emptied.wait())]
+            if not self.feed.has_room():
+                waits.append(asyncio.create_task(self._advance_with_room()))
+            try:
+                await asyncio.wait(waits, timeout=_HANG_UP_SECONDS, return_when=asyncio.FIRST_COMPLETED)
+            finally:
+                for wait in waits:
+                    wait.cancel()
+
+    async def _advance_with_room(self) -> None:
+        await self.feed.wait_for_room()
+        self._order.advance()
+
+    def _time_of(self, request: Send) -> float:
+        """No earlier than it can have been written, so that nothing waits for an endless flow of old ones."""
+        now = time.time()
+        if self._needed > self._seen_bytes:
+            self._written_after, self._looked_at = self._looked_at, now
+            self._seen_bytes = self._stream.received + _KERNEL_BYTES
+        return now if request.time is None else max(min(request.time, now), self._written_after)
 
     async def _take(self, message: bytes) -> None:
         try:
@@ -261,20 +356,29 @@ class _Client:
             if payload is None or None not in (request.text, request.base64):
                 raise InputError('expected a request to send either "text" or "base64"')
             self._owed += 1
-            self.feed.add(
-                payload,
-                request.urgent,
-                request.expires_in,
-                request.confirm,
-                request.time,
-                undated=request.undated,
-            )
-            await self.feed.wait_for_room()
-        elif isinstance(request, Handled):
+            is_urgent = request.urgent or self._shared.marks.is_urgent(payload)
+            self._order.add(self._sender, Request(request, payload, is_urgent, self._time_of(request)))
+        else:
+            if self._sender.waiting:
+                await self._hand_on()
+            self._sender.time = time.time()
+            self._answer(request)
+            if isinstance(request, Handled):
+                return  # Its client reads nothing while it writes this, so a wait for it might never end.
+        while self._is_spooling and len(self._unwritten) > _MOST_HELD_REPLIES:
+            await self._hand_on()
+            with self._held():
+                await asyncio.sleep(_HANG_UP_SECONDS)
+        if self._writer.transport.get_write_buffer_size() > messages.MAX_MESSAGE_BYTES:
+            await self._hand_on()
+            with self._held():
+                await self._writer.drain()
+
+    def _answer(self, request: Follow | Handled | AskHealth | Attest) -> None:
+        if isinstance(request, Handled):
             if self._reader_name is None:
                 raise InputError('expected a request to follow with a "reader" before "handled"')
             self._controller.handled(request.position, reader=self._reader_name)
-            return  # Its client reads nothing while it writes this, so waiting for it could wait for ever.
         elif not isinstance(request, Follow):
             if isinstance(request, Attest):
                 with suppress(ControllerStopped):
@@ -287,10 +391,6 @@ class _Client:
             self.following = asyncio.create_task(self._follow(request.after))
         else:
             raise InputError("expected one request to follow on each connection")
-        while self._is_spooling and len(self._unwritten) > _MOST_HELD_REPLIES:
-            await asyncio.sleep(_HANG_UP_SECONDS)
-        if self._writer.transport.get_write_buffer_size() > messages.MAX_MESSAGE_BYTES:
-            await self._writer.drain()
 
     async def _follow(self, after: int | None) -> None:
         try:

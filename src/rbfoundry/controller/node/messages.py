@@ -27,6 +27,7 @@ class Send(_Request, tag="send"):
     confirm: bool = False
     time: Annotated[float, msgspec.Meta(ge=0, le=1e12)] | None = None  # when the client made it
     undated: bool = False  # it may have waited for any time before the client had it
+    more: Annotated[int, msgspec.Meta(ge=0, le=1 << 28)] = 0  # sends that follow it, and were made with it
 
 
 class Follow(_Request, tag="follow"):

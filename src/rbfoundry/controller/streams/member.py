@@ -220,6 +220,10 @@ class Machine(Rules):
         """Raises `InputError` for a payload that is too long, or that lacks an allowed prefix."""
         self.signing.check(payload)
 
+    def skip_turns(self, count: int) -> int:
+        """Returns the first of so many tickets, which the caller may put into turns later."""
+        return self.signing.skip_turns(count)
+
     def has_room(self, urgent: bool) -> bool:
         return self.signing.has_room(urgent)
 

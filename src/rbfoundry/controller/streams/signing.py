@@ -144,6 +144,10 @@ class Signing:
         self._context.must_review |= self._opening.stream is None
         return turn.ticket
 
+    def skip_turns(self, count: int) -> int:
+        self._tickets += count
+        return self._tickets - count + 1
+
     def advance(self) -> None:
         context, stream = self._context, self._opening.stream
         for urgent in (True, False):

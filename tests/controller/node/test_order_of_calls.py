@@ -1,0 +1,131 @@
+"""One process's broadcasts get versions in the order in which it made them, whatever their connections."""
+
+import json
+import os
+import signal
+import time
+from asyncio import to_thread
+from unittest.mock import Mock
+
+import pytest
+
+from rbfoundry.controller.node.client import NodeClient
+from rbfoundry.controller.node.messages import Accepted, prefixed
+from tests.controller.node.test_socket import replies, take
+from tests.controller.runtime.pair import Pair, connect
+from tests.controller.runtime.rig import PATIENCE_SECONDS, Rig, numbered, socket_of, until
+
+
+def request(payload, **options):
+    return {"request": "send", "text": payload.decode(), "time": time.time(), **options}
+
+
+def write(connection, *requests):
+    connection.sendall(b"".join(prefixed(json.dumps(each).encode()) for each in requests))
+
+
+def by_version(events):
+    return [event.payload for event in sorted(events, key=lambda event: event.version)]
+
+
+@pytest.mark.parametrize("urgent", [False, True])
+async def test_what_a_process_has_written_on_its_connections_is_merged_by_time(tmp_path, urgent):
+    async with Pair(tmp_path) as pair:
+        node = await pair.serve("--first-start")
+        connections = [connect(pair, {"request": "health"}) for _ in range(3)]
+        for connection in connections:
+            await to_thread(connection.recv, 1)
+        node.send_signal(signal.SIGSTOP)
+        os.waitpid(node.pid, os.WUNTRACED)
+        lines, began = [*numbered(1200), b"breaker7=open"], time.time() - 1
+        requests = [request(line, time=began + number / 10_000) for number, line in enumerate(lines)]
+        write(connections[0], *requests[:1000], *requests[1000:-1:2])
+        write(connections[1], *requests[1001:-1:2])
+        write(connections[2], requests[-1] | {"urgent": urgent})
+        node.send_signal(signal.SIGCONT)
+        await until(lambda: len(pair.got) == len(lines))
+        assert by_version(pair.events.values()) == lines
+        for connection in connections:
+            connection.close()
+
+
+@pytest.mark.parametrize("urgent_list", [False, True])
+@pytest.mark.parametrize("urgent", [False, True])
+async def test_a_later_call_outranks_a_whole_list(tmp_path, urgent_list, urgent):
+    async with Pair(tmp_path) as pair:
+        await pair.serve("--first-start")
+        lines = numbered(20_000)
+        answers = pair.client.send_all([*lines, bytes(2 << 20)], urgent=urgent_list)
+        first = await take(answers, 1)
+        await to_thread(pair.client.send, b"later", urgent=urgent)
+        every = first + await to_thread(list, answers)
+        assert sum(isinstance(each, Accepted) for each in every) == len(lines)
+        await until(lambda: len(pair.got) > len(lines))
+        assert by_version(pair.events.values()) == [*lines, b"later"]
+
+
+@pytest.mark.parametrize("is_list", [False, True])
+async def test_an_alarm_outranks_what_has_no_room_and_does_not_wait_for_it(tmp_path, monkeypatch, is_list):
+    monkeypatch.setattr("rbfoundry.controller.node.listener._AHEAD_BYTES", 4000)
+    async with Rig(tmp_path, "eager", "ab", "crash:0", window=4) as rig, socket_of(rig.nodes["a"]) as path:
+        client, lines = NodeClient(path, timeout=PATIENCE_SECONDS), numbered(600)
+        await to_thread(client.send, b"first", confirm=True)
+        heal, requests = rig.cut("a"), [request(line) for line in lines]
+        requests[0]["more"] = (len(lines) - 1) * is_list
+        with connect(Mock(socket=path), *requests) as connection:
+            await to_thread(connection.recv, 1)
+            for alarm in b"alarm", b"another":
+                await to_thread(client.send, alarm, urgent=True)
+            rig.nodes["a"].offer(rig.nodes["a"].prepare(b"last", False, None, False, Mock()))
+            heal()
+            await until(lambda: b"last" in rig.payloads("b") and b"another" in rig.payloads("b"))
+        assert by_version(rig.events["b"]) == [b"first", *lines, b"alarm", b"another", b"last"]
+
+
+@pytest.mark.parametrize("urgent", [False, True])
+async def test_a_list_whose_writer_is_silent_gives_way_and_its_rest_is_refused(tmp_path, monkeypatch, urgent):
+    monkeypatch.setattr("rbfoundry.controller.node.order._STALL_SECONDS", 0)
+    async with Rig(tmp_path, "eager", "ab", "crash:0") as rig, socket_of(rig.nodes["a"]) as path:
+        with connect(Mock(socket=path), request(b"first", more=1, urgent=urgent)) as connection:
+            await take(answers := replies(connection), 1)
+            await to_thread(NodeClient(path, timeout=PATIENCE_SECONDS).send, b"later")
+            write(connection, request(b"rest", urgent=urgent), request(b"new"))
+            assert [each["event"] for each in await take(answers, 2)] == ["refused", "accepted"]
+
+
+async def test_an_urgent_payload_in_a_list_is_refused_rather_than_outrank_a_later_alarm(tmp_path):
+    async with Rig(tmp_path, "eager", "ab", "crash:0") as rig, socket_of(rig.nodes["a"]) as path:
+        with connect(Mock(socket=path), request(b"first", more=2)) as connection:
+            await take(answers := replies(connection), 1)
+            await to_thread(NodeClient(path, timeout=PATIENCE_SECONDS).send, b"later", urgent=True)
+            write(connection, request(b"buried", urgent=True), request(b"rest"))
+            assert [each["event"] for each in await take(answers, 2)] == ["refused", "accepted"]
+            await until(lambda: len(rig.events["b"]) == 3)
+        assert by_version(rig.events["b"]) == [b"first", b"rest", b"later"]
+
+
+async def test_the_alarms_that_a_prefix_marks_in_a_written_list_are_not_refused(tmp_path):
+    async with Pair(tmp_path) as pair:
+        node = await pair.serve("--first-start", "--urgent", "ALARM")
+        node.send_signal(signal.SIGSTOP)
+        os.waitpid(node.pid, os.WUNTRACED)
+        lines = [*numbered(1000), b"ALARM raised", b"ALARM cleared"]
+        requests = [request(line) for line in lines]
+        requests[0]["more"] = len(lines) - 2
+        with connect(pair, *requests[:-1]), connect(pair, requests[-1]):
+            node.send_signal(signal.SIGCONT)
+            await until(lambda: len(pair.got) == len(lines))
+        assert by_version(pair.events.values()) == lines
+
+
+@pytest.mark.xfail(strict=True, reason="a node lets no client in while closed ones have too much waiting")
+async def test_an_alarm_gets_in_while_closed_connections_have_too_much_waiting(tmp_path, monkeypatch):
+    monkeypatch.setattr("rbfoundry.controller.node.listener.MAX_CLIENTS", 4)
+    monkeypatch.setattr("rbfoundry.controller.node.listener._LEFT_BYTES", 4000)
+    async with Rig(tmp_path, "eager", "ab", "crash:0", window=4) as rig, socket_of(rig.nodes["a"]) as path:
+        await to_thread(NodeClient(path).send, b"first", confirm=True)
+        rig.cut("a")
+        for line in numbered(40, size=1000):
+            connect(Mock(socket=path), request(line)).close()
+        await until(lambda: any("have left" in alarm for alarm in rig.alarms["a"]))
+        await to_thread(NodeClient(path, timeout=5).send, b"alarm", urgent=True)
