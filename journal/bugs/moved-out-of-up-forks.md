@@ -6,6 +6,11 @@
 
 **Cause.** The replicas of `up` give no address, since they take any free port. A disk without an address held its seat wherever that seat was, so a folder that had been left behind still counted.
 
-**Fix.** A seat that has an address is held only from there. The old folders of the moved replicas then have no seat, and fewer than three cannot start. Five folders that move into `up` together keep their seats, as any five do.
+**Fix.** A seat that has an address is held only from there. A seat that gets its first address also notes that it has left the folder of `up`, so a folder that is still there counts as left behind, like any other.
+Five current folders that move into `up` together keep their seats, as any five do.
+
+The first fix had only the first rule. An independent test broke it by giving the other two replicas addresses as well: all five then seemed to have moved together.
+
+**What remains.** If three replicas leave `up` during one stop, none of their old folders knows it. Those three and two empty folders are a copy of the ledger, and can start.
 
 **Test.** `test_the_folders_that_replicas_left_in_a_local_cluster_start_no_second_ledger` in `tests/ledger/membership/test_left_addresses.py`.

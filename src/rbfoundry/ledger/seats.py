@@ -32,7 +32,7 @@ class Seat(NamedTuple):
     disk: int | None = 0
     """The id of the disk that holds it. None in an operator's announcement of a move."""
     left: tuple[str, ...] = ()
-    """The addresses that the seat has moved away from."""
+    """The addresses that the seat has moved away from. The empty one is the folder that `up` runs."""
     redirects: bool = False
     """Lists that name one of those lead here. Not once all five have moved together, as a copy does."""
     announced: int = 0
@@ -133,14 +133,14 @@ def seat_for(tenant: Tenant, incarnation: int, seat: Seat, announced: Seat, rout
     """
     if seat.disk == incarnation or (tenant.holds(seat) and tenant.address in ("", seat.address)):
         return seat
-    is_outdated = tenant.address in announced.left and not tenant.holds(seat)
+    is_outdated = bool(tenant.address) and tenant.address in announced.left and not tenant.holds(seat)
     address = announced.address if is_outdated else tenant.address
     left = set(announced.left if announced.address == address else ())
-    if seat.address not in ("", address, route):  # At `route`, it only writes its address in another way.
+    if seat.address not in (address, route):  # At `route`, it only writes its address in another way.
         left.add(seat.address)
     version, disk = max(seat.version, announced.version) + 1, seat.disk if tenant.holds(seat) else incarnation
     all_left = tuple(sorted(left.union(seat.left) - {address}))
-    return Seat(version, address, disk, all_left, seat.redirects or bool(left))
+    return Seat(version, address, disk, all_left, seat.redirects or any(left))
 
 
 def with_seats(roster: Roster, ledger: str, seats: Mapping[int, Seat]) -> Roster:

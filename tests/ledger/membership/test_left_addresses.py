@@ -182,8 +182,9 @@ def on_any_free_port() -> None:
     Directory.__init__ = lambda own, listed, credentials, **_: start(own, listed, credentials, is_local=True)
 
 
+@pytest.mark.parametrize("others", ["stay", "get addresses"])
 @trial
-async def test_the_folders_that_replicas_left_in_a_local_cluster_start_no_second_ledger(rig, client):
+async def test_the_folders_that_replicas_left_in_a_local_cluster_start_no_second_ledger(rig, client, others):
     await start_settled(rig, client, *ALL, prepare=on_any_free_port)
     await fill(client, "before", 5)
     head = list(rig.folders)
@@ -196,6 +197,14 @@ async def test_the_folders_that_replicas_left_in_a_local_cluster_start_no_second
         assert (await move(rig, number, moved[number - 1])).exit_code == 0
         rig.addresses = moved
         assert await client.settle(PATIENCE)
+    if others == "get addresses":
+        rig.kill(4, 5), rig.start(4, 5)
+        await until(
+            client,
+            lambda health: all(
+                r.is_roster_saved and all(s.address for s in r.roster.seats) for r in health.replicas
+            ),
+        )
     rig.kill(4, 5)
     await fill(client, "at the moved replicas", 5)
     rig.kill(1, 2, 3)
@@ -204,4 +213,4 @@ async def test_the_folders_that_replicas_left_in_a_local_cluster_start_no_second
     with closing(rig.client()) as local:
         await asyncio.gather(*(until_listening(rig, address) for address in rig.addresses))
         await assert_silent(local)
-        assert "replicas 1, 2, 3 has no seat" in (await local.health()).summary
+        assert "replicas 1, 2, 3 was left behind" in (await local.health()).summary

@@ -14,7 +14,8 @@ import pytest
 from rbfoundry.ledger.disk import DiskUnusable
 from rbfoundry.ledger.leadership import BATCHES_IN_FLIGHT
 from rbfoundry.ledger.state import note_upgrade
-from rbfoundry.ledger.storage import volume
+from rbfoundry.ledger.storage import restore, volume
+from rbfoundry.ledger.storage.folder import format_ledger
 from rbfoundry.ledger.storage.table import RocksTable
 from rbfoundry.replica import incarnation, scrubber
 from testbed.ledger.rig import ALL, write
@@ -120,23 +121,19 @@ async def test_a_borrowers_own_rotten_file_is_not_used_again(rig, client):
     assert saved.items() <= (await rows_once_level(rig, client, borrower)).items()
 
 
-def test_a_flipped_bit_anywhere_in_a_table_file_is_refused_or_changes_no_row(tmp_path):
-    """Reading every row passes over the filters. RocksDB does without a filter that fails its checksum."""
-    random = Random(0)
-    rows = {random.randbytes(16): random.randbytes(40) for _ in range(2000)}
-    with closing(RocksTable(tmp_path / "sound")) as table:
-        table.write(rows), table.flush(wait=True)
-    (file,), refused = (tmp_path / "sound").glob("*.sst"), 0
-    size = file.stat().st_size
-    for place in (places := [*range(0, size, 4001), *range(size - 6000, size, 97)]):
+@pytest.mark.parametrize("level", ["newest", "oldest"])
+def test_a_flipped_bit_in_any_block_of_a_table_file_is_refused(tmp_path, level):
+    """The filter lies between the rows and the index, and no reading of the rows needs it."""
+    random, (folder, *_) = Random(0), format_ledger(tmp_path / "sound")
+    with closing(volume.Volume(folder)) as sound:
+        sound.table.write({random.randbytes(16): b"" for _ in range(40_000)}), sound.table.flush(wait=True)
+        if level == "oldest":
+            sound.table._db.compact_range(None, None)
+    (file,) = folder.glob("state-*/*.sst")
+    for place in range(0, file.stat().st_size - 100, 19_997):
         shutil.rmtree(copy := tmp_path / "copy", ignore_errors=True)
-        flip(shutil.copytree(file.parent, copy) / file.name, place)
-        try:
-            with closing(RocksTable(copy, read_only=True)) as table:
-                assert table.verify(b"", 1 << 40) is None
-        except DiskUnusable:
-            refused += 1
-            continue
-        with closing(RocksTable(copy)) as table:
-            assert {key: table.get(key) for key in rows} == dict(table.scan(b"", reverse=True)) == rows
-    assert 0 < refused < len(places)
+        flip(damaged := shutil.copytree(folder, copy) / file.relative_to(folder), place)
+        with pytest.raises(DiskUnusable), closing(RocksTable(damaged.parent, read_only=True)) as refill:
+            refill.verify(b"", 1 << 40)
+        with pytest.raises(DiskUnusable):
+            restore.verify(copy)

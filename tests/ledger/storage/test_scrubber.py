@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import shutil
 from functools import partial
 from itertools import product
 
@@ -79,6 +80,7 @@ async def test_a_leader_and_a_follower_whose_tables_rot_unread_are_filled_again(
     ("files", "damage"),
     [
         *product(["state-*/*.sst", "state-*/MANIFEST-*", "floor"], [os.unlink]),
+        ("state-*", shutil.rmtree),
         *product(["meta", "log-*", "state-*/CURRENT"], [flip_a_bit, os.unlink]),
     ],
 )

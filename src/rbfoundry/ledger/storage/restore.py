@@ -7,6 +7,7 @@ one can ever be mistaken for one of its own.
 import contextlib
 import os
 import shutil
+import sys
 from pathlib import Path
 
 from rbfoundry.core.errors import InputError
@@ -15,7 +16,7 @@ from rbfoundry.ledger.disk import DiskUnusable, Entry
 from rbfoundry.ledger.state import Outcome, State
 from rbfoundry.ledger.storage import folder as layout
 from rbfoundry.ledger.storage.table import RocksTable
-from rbfoundry.ledger.storage.volume import VERIFIED_AT_OPEN, Volume
+from rbfoundry.ledger.storage.volume import Volume
 from rbfoundry.system.durable import sync_tree
 
 _APPLY_BYTES = 1 << 20
@@ -27,8 +28,6 @@ def verify(folder: Path, last_entry: bytes | None = None, application: Applicati
     Returns the last op before that. Raises DiskUnusable, also if `application` rejects that entry.
     """
     with contextlib.closing(Volume(folder)) as volume:
-        while volume.scrub(VERIFIED_AT_OPEN):
-            pass
         last = volume.log.last
         if last_entry is not None:
             volume.log.append([Entry(last.view, last_entry)])
@@ -37,7 +36,9 @@ def verify(folder: Path, last_entry: bytes | None = None, application: Applicati
             volume.note_commit(volume.log.last.op)
         if application is not None:
             _rehearse(volume, application)
-        return last.op
+    with contextlib.closing(RocksTable(volume.table.folder, read_only=True)) as table:
+        table.verify(b"", sys.maxsize)
+    return last.op
 
 
 def _rehearse(volume: Volume, application: Application) -> None:

@@ -26,7 +26,7 @@ from rbfoundry.ledger.disk import DiskUnusable
 CACHE_BYTES, OPEN_FILES = 256 << 20, 512
 """What a table holds at most, whatever its size. Its indexes and filters are in that cache too."""
 READING_SHARE = 16
-"""A table that is only read through gets this many times less of each."""
+"""A table that is only read through opens this many times fewer files."""
 MANIFEST_BYTES, DIARY_BYTES = 16 << 20, 4 << 20
 """Either file is begun anew at this size. Each opening reads the manifest, and each copy includes it."""
 SYNC_BYTES = 1 << 20
@@ -53,8 +53,13 @@ _MANIFEST_HEADER = struct.Struct("<4xHB")  # after a checksum: body bytes, type
 _RECYCLABLE_TYPES = 5, 6, 7, 8, 11
 
 # The binding's RocksDB lacks sync_file_range, so it ignores bytes_per_sync unless that is made strict.
-_OPTIONS, _FAMILIES = rocksdict.Options.load_latest(str(Path(__file__).with_name("options")))
-"""Read once, since an installation may be moved or removed while its replicas run."""
+_OPTIONS, _FAMILIES = rocksdict.Options.load_latest(
+    str(Path(__file__).with_name("options")), cache=rocksdict.Cache(0)
+)
+"""Read once, since an installation may be moved or removed while its replicas run.
+
+Tables that are being verified share this cache, so it must keep nothing that could hide a file's damage.
+"""
 
 
 def _options(share: int) -> rocksdict.Options:
@@ -73,10 +78,10 @@ def _options(share: int) -> rocksdict.Options:
     return options
 
 
-def _row_options(share: int, dense: bool) -> rocksdict.Options:
+def _row_options(dense: bool) -> rocksdict.Options:
     """Each table has a cache of its own. Indexes and filters come in pieces, so that a miss reads little."""
     blocks = rocksdict.BlockBasedOptions()
-    blocks.set_block_cache(rocksdict.Cache(CACHE_BYTES // share))
+    blocks.set_block_cache(rocksdict.Cache(CACHE_BYTES))
     blocks.set_bloom_filter(16, False)  # Nearly every key is new, and each false hit unpacks a block.
     blocks.set_block_size(16 << 10)
     blocks.set_index_type(rocksdict.BlockBasedIndexType.two_level_index_search())
@@ -134,7 +139,10 @@ def _record_types(block: bytes) -> Iterator[int]:
 
 class RocksTable:
     def __init__(self, folder: Path, *, read_only: bool = False, dense: bool = False) -> None:
-        """A `dense` table packs its new files as tightly as any table does its oldest."""
+        """A `dense` table packs its new files as tightly as any table does its oldest.
+
+        Only in a `read_only` one does `verify` test every checksum, since only that reads the filters.
+        """
         if str(folder) != str(folder).encode(errors="replace").decode():
             raise InputError(f"{str(folder)!r}: expected a path that is valid UTF-8")
         self.folder = folder
@@ -148,8 +156,8 @@ class RocksTable:
             os.listdir(folder)  # RocksDB reports a folder that it may not read as a missing one.
             current = (folder / "CURRENT").read_bytes()
         _refuse_endless_manifest(folder, current or b"")
-        share = READING_SHARE if read_only else 1
-        options, families = _options(share), {"default": _row_options(share, dense)}
+        options = _options(READING_SHARE if read_only else 1)
+        families = {"default": _FAMILIES["verified"] if read_only else _row_options(dense)}
         options.create_if_missing(current is None)
         with _translating():
             # Unless the family is named, reopening takes the saved options, which lack the filter and cache.

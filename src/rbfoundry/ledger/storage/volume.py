@@ -175,9 +175,9 @@ class Volume:
     def require_files(self) -> None:
         """An open folder does not miss what it reads only at a start. The table's own files cost more."""
         present = set(os.listdir(self.folder))
-        for name in layout.META_FILE, *self.log.file_names:
+        for name in layout.META_FILE, self.table.folder.name, *self.log.file_names:
             if name not in present:
-                raise DiskUnusable(f"its {name} file is missing")
+                raise DiskUnusable(f"its {name} is missing")
         layout.read_floor(self.folder, layout.read_label(self.folder) or self._label)
         self.table.require_manifest()
 
