@@ -7,7 +7,7 @@ from typing import assert_never
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import changes, leases
+from rbfoundry.catalog import changes, leases, studies
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.atlas import offers, pages, proofs, starts
 from rbfoundry.catalog.atlas.fronts import Fronts
@@ -25,13 +25,14 @@ from rbfoundry.core.problem import ProblemId
 from rbfoundry.ledger.application import Context, Reader, Rejected, Store, Wait
 
 _SUPERVISORS = ("coordinator", "operator")
-_COMMANDS = c.WorkerCommand | c.CoordinatorCommand
+_COMMANDS = c.WorkerCommand | c.CoordinatorCommand | c.StudyCommand
+_QUERIES = c.AnyQuery | c.StudyQuery
 _Write = (
     Vetted | c.Offer | c.OfferAll | c.SaveOffers | c.SavePrepared | c.SaveLive | c.SaveCheck | c.SaveAudit
 )
 _WITH_EVIDENCE = c.Offer | c.OfferAll | c.SaveCheck | c.SaveVerdicts
 _FromWorker = c.Join | _Write
-_Logged = _FromWorker | c.CoordinatorCommand
+_Logged = _FromWorker | c.CoordinatorCommand | c.StudyCommand
 
 
 class Catalog:
@@ -88,7 +89,9 @@ class Catalog:
 
     def query(self, store: Reader, query: bytes, role: str) -> bytes | Wait:
         with rejecting():
-            tables, message = Tables(store), decode(query, c.AnyQuery)
+            tables, message = Tables(store), decode(query, _QUERIES)
+            if isinstance(message, c.StudyQuery):
+                return studies.reply(tables, message)
             answer = encode(result := _answer(tables, message))
         if isinstance(message, c.GetGroup | c.GetStarts | c.GetBatch):  # These repeat long texts many times.
             return packed(answer)
@@ -124,6 +127,8 @@ def _rejection(error: InputError) -> str:
 def _apply(tables: Tables, command: _Logged) -> object:
     if isinstance(command, _Write):
         return _write(tables, command)
+    if isinstance(command, c.StudyCommand):
+        return studies.apply(tables, command)
     match command:
         case c.Join():
             return leases.join(tables, command)

@@ -24,6 +24,8 @@ from rbfoundry.catalog.records import (
     RequestRecord,
     SearchRecord,
     Staff,
+    StudyGroup,
+    StudyRecord,
     Text,
     Ties,
     decode,
@@ -156,6 +158,12 @@ class Tables:
     batched = Declared[bytes]("batched")  # batch/index: a digest of the question
     batch_open = Declared[str]("batch-open")  # batch/id: an open request
     batch_ends = Declared[tuple[int, str | None]]("batch-end")  # batch/position: an index, and any refusal
+    studies = Declared[StudyRecord]("study")
+    study_questions = Declared[bytes]("study-question")  # by study, as JSON
+    study_notes = Declared[tuple[str, ...]]("study-notes")  # by study
+    study_groups = Declared[StudyGroup]("study-group")  # study/index
+    numbered_studies = Declared[str]("numbered-study")  # by number
+    open_studies = Declared[list[str]]("open-studies")  # ""
     load = Declared[int]("load")  # engineer: their open requests and checks
     jobs = Declared[AnyJob]("job")
     checks = Declared[CheckRecord]("check")

@@ -8,6 +8,7 @@ from typing import Protocol, TypeVar
 from msgspec.json import encode
 
 from rbfoundry import api
+from rbfoundry.catalog.requests.batches import question_digest
 from rbfoundry.core.errors import InputError
 
 WAIT_SECONDS, PART_BYTES = 2.0, 1 << 19
@@ -33,11 +34,25 @@ class Batch:
         self._cluster, self._questions, self._after = cluster, list[api.Question](), ""
         self._answers: list[asyncio.Future[api.BatchAnswer]] = []
         self._has_more, self._is_awaited, self._reading = asyncio.Event(), asyncio.Event(), asyncio.Lock()
+        self._earlier: dict[bytes, list[asyncio.Future[api.BatchAnswer]]] = {}
         self.size = 0
         self.latest: dict[str, api.Request] = {}
         """By id. An answer comes again if one of its plans may have been retracted."""
 
+    def resume(self, asked: Sequence[bytes]) -> None:
+        """Goes on with a batch that has questions with these digests. Each answers one `ask` for the same."""
+        for digest in asked:
+            self._questions.append(api.Question())
+            self._answers.append(answer := asyncio.Future[api.BatchAnswer]())
+            self._earlier.setdefault(digest, []).append(answer)
+        self.size = len(asked)
+        self._is_awaited.set()
+
     async def ask(self, question: api.Question) -> api.BatchAnswer:
+        while self._earlier and (earlier := self._earlier.get(question_digest(question))):
+            given = await earlier.pop(0)
+            if not (given.request and given.request.answer and given.request.answer.retracted):
+                return given
         self._questions.append(question)
         self._answers.append(answer := asyncio.Future[api.BatchAnswer]())
         self._has_more.set()

@@ -85,10 +85,10 @@ def plot_of(rows: Sequence[Row]) -> tuple[Plot, str] | None:
     return (scatter(points), "monthly rent" if by_rent else "delay, ms") if points else None
 
 
-def tables(rows: Sequence[Row], with_links: bool) -> str:
-    """The HTML that the console and the report share."""
+def tables(rows: Sequence[Row], link: str = "") -> str:
+    """The HTML that the console and the report share. In the console, rows have pages under the `link`."""
     template = environment("rbfoundry.study").get_template("variants.html")
-    return template.render(groups=by_group(rows), plot_of=plot_of, note_on=note_on, with_links=with_links)
+    return template.render(groups=by_group(rows), plot_of=plot_of, note_on=note_on, link=link)
 
 
 def spreadsheet(rows: Sequence[Row], notes: Sequence[str]) -> bytes:
@@ -98,7 +98,7 @@ def spreadsheet(rows: Sequence[Row], notes: Sequence[str]) -> bytes:
 def write_study(folder: Path, source: str, rows: Sequence[Row], notes: Sequence[str]) -> None:
     page = environment("rbfoundry.study").get_template("study.html")
     html = page.render(
-        source=source, stylesheet=stylesheet(), summary=summary(rows), notes=notes, tables=tables(rows, False)
+        source=source, stylesheet=stylesheet(), summary=summary(rows), notes=notes, tables=tables(rows)
     )
     contents = html.encode(errors="replace"), spreadsheet(rows, notes), as_csv(lines_of(rows, notes))
     for name, content in zip(FILES, contents, strict=True):

@@ -1,189 +1,172 @@
 """Studies over HTTP and in the console. docs/study.md describes the calls.
 
-A study runs in the coordinator that took it, and keeps only its table there. Its proofs are in the ledger, so
-one that is lost with its coordinator is quick to send again. Its package is loaded when the first one comes.
+A study and its rows are in the ledger, and study/supervising.py runs it. The package that knows what they
+mean is loaded when the first call needs it.
 """
 
 import asyncio
-import logging
 from base64 import b64encode
-from collections.abc import Awaitable, Callable, Sequence
-from contextlib import suppress
-from dataclasses import dataclass, field
-from functools import partial
-from typing import TYPE_CHECKING, Literal, TypeVar
+from collections.abc import Awaitable, Callable
+from importlib import import_module
+from itertools import chain
+from typing import TYPE_CHECKING, NamedTuple
 
 from aiohttp import web
-from msgspec import Struct
+from msgspec import Raw, json
 
 from rbfoundry import api
-from rbfoundry.coordinator.serving.computing import Computing
-from rbfoundry.coordinator.serving.service import Service
-from rbfoundry.core.errors import InputError
+from rbfoundry.catalog.records import StudyGroup, StudyRecord
 from rbfoundry.web import console, pages
 from rbfoundry.web.calls import TOKEN, Call, body, reply
 
 if TYPE_CHECKING:
-    from rbfoundry.study.running import Progress, Row, Study
-    from rbfoundry.study.sent import StudyQuestion
-
-MOST_OPEN_EACH, MOST_KEPT = 4, 32
-"""Studies of one engineer that are running, and closed ones of all engineers."""
-RETRY_SECONDS = 1.0
-
-R = TypeVar("R")
-_log = logging.getLogger(__name__)
+    from rbfoundry.study.running import Progress, Row
+    from rbfoundry.study.saved import Standing
 
 
-class Shown(Struct):
-    """A study as it stands. `rows` come when it is `done`, and `error` when it has `failed`."""
+class _Shown(NamedTuple):
+    """A study as it stands. It has `groups` once it has ended."""
 
-    id: str
-    engineer: str
-    batch: str
-    state: Literal["running", "done", "failed", "cancelled"] = "running"
-    progress: "Progress | None" = None
-    notes: Sequence[str] = ()
-    rows: "Sequence[Row]" = ()
-    error: str | None = None
+    record: StudyRecord
+    notes: tuple[str, ...]
+    groups: list[StudyGroup]
+    standing: "Standing | None"
 
+    @property
+    def progress(self) -> "Progress":
+        from rbfoundry.study.running import Progress
 
-@dataclass
-class _Kept:
-    question: "StudyQuestion"
-    shown: Shown
-    study: "Study"
-    task: "asyncio.Future[None]" = field(init=False)
+        return Progress(**self.record.progress)
 
+    def rows(self, group: StudyGroup) -> "list[Row]":
+        from rbfoundry.study.saved import rows_of
 
-_STUDIES, _COMPUTING = web.AppKey("studies", dict[str, _Kept]), web.AppKey("computing", Computing)
+        return rows_of(group, self.standing)
 
 
-@dataclass
-class _Local:
-    """The study's cluster. It waits through a fault, and stops if its engineer's token is revoked."""
+class _Listing(NamedTuple):
+    """`earlier` is the question of the study that is to be asked again."""
 
-    service: Service
-    computing: Computing
-    token: str
-    shown: Shown
-
-    async def submit(self, questions: Sequence[api.Question], first: int) -> object:
-        engineer, part = self.service.authenticate(self.token), api.BatchPart(tuple(questions), first)
-        return await _patiently(lambda: self.service.submit_batch(engineer, self.shown.batch, part))
-
-    async def page(self, after: str, wait: float) -> api.Batch:
-        return await _patiently(lambda: self.service.batch(self.shown.batch, after, wait))
-
-    def compute(self, work: Callable[[], R]) -> Awaitable[R]:
-        return self.computing.in_turn(work, self.shown.engineer)
+    studies: list[StudyRecord]
+    earlier: bytes | None
 
 
-async def _patiently(call: Callable[[], Awaitable[R]]) -> R:
-    while True:
-        with suppress(api.Unavailable):
-            return await call()
-        await asyncio.sleep(RETRY_SECONDS)
+async def _submit(call: Call) -> _Shown:
+    await asyncio.to_thread(import_module, "rbfoundry.study.sent")
+    from rbfoundry.study.sent import StudyQuestion, require_savable
 
-
-async def _run(kept: _Kept, cluster: _Local, engineer: api.Engineer) -> None:
-    from rbfoundry.study.sent import designs_of
-
-    shown, question = kept.shown, kept.question
-    try:
-        designs, shown.notes = await cluster.compute(partial(designs_of, question))
-        shown.rows, shown.state = await kept.study.run(designs, question.what_ifs), "done"
-        return
-    except asyncio.CancelledError:
-        shown.state = "cancelled"
-    except (InputError, api.Unavailable) as error:
-        shown.state, shown.error = "failed", str(error)
-    except Exception:
-        _log.exception("a study failed", extra={"study": shown.id})
-        shown.state, shown.error = "failed", "the coordinator hit a bug; its log has the details"
-    with suppress(InputError, api.Unavailable):  # Its requests end by themselves in any case.
-        await cluster.service.cancel_batch(engineer, shown.batch)
-
-
-async def _submit(call: Call) -> Shown:
-    from rbfoundry.study.running import Study
-    from rbfoundry.study.sent import StudyQuestion
-
-    question, studies = await body(call.request, StudyQuestion), call.request.app[_STUDIES]
-    if earlier := studies.get(call.name):
-        if (earlier.shown.engineer, earlier.question) != (call.engineer.name, question):
-            raise api.Conflict(f"the id {call.name} already names a different study")
-        return await _read(call)
-    running = [one.shown.engineer for one in studies.values() if one.shown.state == "running"]
-    if running.count(call.engineer.name) >= MOST_OPEN_EACH:
-        raise api.Overloaded(f"you have {MOST_OPEN_EACH} studies running: wait for one, or cancel it")
-    for name in [name for name, one in studies.items() if one.shown.state != "running"][:-MOST_KEPT]:
-        del studies[name]
-    shown = Shown(call.name, call.engineer.name, f"study-{api.new_id()}")
-    cluster = _Local(call.service, call.request.app[_COMPUTING], call.request[TOKEN], shown)
-    kept = studies[call.name] = _Kept(question, shown, Study(cluster, question.seconds))
-    kept.task = asyncio.ensure_future(_run(kept, cluster, call.engineer))
+    question = await body(call.request, StudyQuestion)
+    require_savable(question, await body(call.request, dict))
+    token, sent = call.request[TOKEN], json.encode(question)
+    await call.service.studies.submit(
+        call.engineer, token, call.name, question.label, bool(question.workbook), sent
+    )
     return await _read(call)
 
 
-def _find(call: Call) -> _Kept:
-    if (kept := call.request.app[_STUDIES].get(call.name)) is None:
-        raise api.NotFound(
-            f"this coordinator has no study {call.name}. If it has restarted, send the study again: "
-            "what was proven is in the ledger"
-        )
-    return kept
+async def _read(call: Call) -> _Shown:
+    saved = await call.service.studies.read(call.name, call.query.wait)
+    groups = [] if saved.record.state == "running" else await call.service.studies.groups(call.name)
+    standing = await _standing(call, saved.record.batch) if groups and saved.is_doubted else None
+    return _Shown(saved.record, saved.notes, groups, standing)
 
 
-async def _read(call: Call) -> Shown:
-    await asyncio.wait([(kept := _find(call)).task], timeout=min(call.query.wait, 60))
-    kept.shown.progress = kept.study.progress
-    return kept.shown
+async def _standing(call: Call, batch: str) -> "Standing":
+    standing, after = dict[str, set[str]](), ""
+    while (page := await call.service.batch(batch, after)).answers:
+        requests = (answer.request for answer in page.answers if answer.request)
+        standing |= {request.id: {plan.key for plan in request.plans} for request in requests}
+        after = page.next
+    return standing
 
 
-async def _cancel(call: Call) -> Shown:
-    if (kept := _find(call)).shown.engineer != call.engineer.name and not call.engineer.operator:
-        raise api.Forbidden(
-            f"study {call.name} is {kept.shown.engineer}'s, and only an operator may cancel it"
-        )
-    if kept.shown.state == "running":
-        kept.shown.state = "cancelled"
-        kept.task.cancel()
+async def _cancel(call: Call) -> _Shown:
+    await call.service.studies.cancel(call.engineer, call.name)
     return await _read(call)
 
 
-def _page(shown: Shown) -> str:
-    from rbfoundry.study import report
-
-    rows, parts = shown.rows, {}
-    if rows:
-        sheet = b64encode(report.spreadsheet(rows, shown.notes)).decode()
-        parts = {"summary": report.summary(rows), "tables": report.tables(rows, True), "spreadsheet": sheet}
-    return pages.render("study", study=shown, parts=parts)
+def _reply(shown: _Shown) -> web.Response:
+    """A large table is decoded and encoded in parts, between which the coordinator's loop can run."""
+    rows = [Raw(json.encode(row)) for group in shown.groups for row in shown.rows(group)]
+    fields = "id", "engineer", "label", "submitted", "batch", "state", "error"
+    study = {name: getattr(shown.record, name) for name in fields}
+    return reply(study | {"progress": shown.progress, "notes": shown.notes, "rows": rows})
 
 
-def _route(method: str, path: str, answer: Callable[[Call], Awaitable[Shown]]) -> web.RouteDef:
+def _route(method: str, path: str, answer: Callable[[Call], Awaitable[_Shown]]) -> web.RouteDef:
     async def handle(request: web.Request) -> web.Response:
         (call := Call(request)).require_only(() if method == "POST" else ("wait",))
         if method != "PUT":
             await call.require_no_body()
-        return await asyncio.to_thread(reply, await answer(call))
+        return await console.in_turn(call, _reply, await answer(call))
 
     return web.route(method, f"/api/v1/studies/{path}", handle)
 
 
-async def _listed(call: Call) -> list[Shown]:
-    return [one.shown for one in reversed(call.request.app[_STUDIES].values())]
+async def _listed(call: Call) -> _Listing:
+    asked, studies = call.query, call.service.studies
+    earlier = await studies.question(api.require_name("the study's id", asked.like)) if asked.like else None
+    return _Listing(await studies.latest(console.PAGE_SIZE + 1, asked.below), earlier)
 
 
-def add_to(app: web.Application) -> None:
-    app[_STUDIES], app[_COMPUTING] = {}, Computing()
-    listing = console.page("studies", _listed, lambda listed: pages.render("studies", studies=listed))
-    app.add_routes([*table, listing, console.page("studies/{name}", _read, _page)])
+def _list_page(listing: _Listing) -> str:
+    return pages.render(
+        "studies",
+        studies=listing.studies[: console.PAGE_SIZE],
+        has_more=len(listing.studies) > console.PAGE_SIZE,
+        **_form(listing.earlier or b"{}"),
+    )
+
+
+def _form(sent: bytes) -> dict[str, object]:
+    """What the fields cannot show of an earlier study is `kept`, and sent again as it was."""
+    from rbfoundry.study.sent import StudyQuestion
+
+    question = json.decode(sent, type=StudyQuestion)
+    group = question.groups[0] if len(question.groups) == 1 else None
+    group = group if group and not group.links and group.budget is None else None
+    fields = json.decode(sent, type=dict[str, Raw])
+    kept = {name: fields[name] for name in ("workbook", "mapping", "groups", "label") if name in fields}
+    is_kept = not group and bool(question.workbook or question.groups)
+    return {
+        "question": question,
+        "group": group,
+        "kept": json.encode(kept).decode() if is_kept else "",
+        "signed": not fields or question.signed or any(one.signed for one in question.groups),
+    }
+
+
+async def _study_or_row(call: Call) -> tuple[_Shown, int | None, int]:
+    return await _read(call), call.query.group, call.query.row
+
+
+def _page(asked: tuple[_Shown, int | None, int]) -> str:
+    from rbfoundry.study import report
+    from rbfoundry.study.saved import as_request
+
+    shown, group, number = asked
+    study = shown.record
+    if group is not None:
+        for row in [row for one in shown.groups[group : group + 1] for row in shown.rows(one)][number:]:
+            own = as_request(row)
+            return pages.render("study_row", study=study, row=row, request=own, **pages.drawn_plans(own))
+        raise api.NotFound(f"study {study.id} has no such row")
+    rows, parts = list(chain.from_iterable(map(shown.rows, shown.groups))), {}
+    if rows:
+        parts = {
+            "summary": report.summary(rows),
+            "tables": report.tables(rows, f"#/studies/{study.id}"),
+            "spreadsheet": b64encode(report.spreadsheet(rows, shown.notes)).decode(),
+        }
+    return pages.render("study", study=study, progress=shown.progress, notes=shown.notes, parts=parts)
 
 
 table = [
     _route("PUT", "{name}", _submit),
     _route("GET", "{name}", _read),
     _route("POST", "{name}/cancel", _cancel),
+]
+page_table = [
+    console.page("studies", _listed, _list_page),
+    console.page("studies/{name}", _study_or_row, _page),
 ]

@@ -7,4 +7,5 @@ has restarted, simply sends it again.
 from rbfoundry.catalog.commands.coordinators import *  # noqa: F403
 from rbfoundry.catalog.commands.kinds import *  # noqa: F403
 from rbfoundry.catalog.commands.queries import *  # noqa: F403
+from rbfoundry.catalog.commands.studies import *  # noqa: F403
 from rbfoundry.catalog.commands.workers import *  # noqa: F403

@@ -5,3 +5,4 @@ from rbfoundry.catalog.records.encoding import *  # noqa: F403
 from rbfoundry.catalog.records.jobs import *  # noqa: F403
 from rbfoundry.catalog.records.proofs import *  # noqa: F403
 from rbfoundry.catalog.records.requests import *  # noqa: F403
+from rbfoundry.catalog.records.studies import *  # noqa: F403

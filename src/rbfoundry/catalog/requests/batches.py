@@ -66,7 +66,7 @@ def submit(tables: Tables, command: SubmitBatch) -> api.Batch:
     for index, (question, prepared) in enumerate(
         zip(part.questions, command.prepared, strict=True), part.first
     ):
-        digest = bytes.fromhex(_digest(question))[:16]
+        digest = question_digest(question)
         if index >= record.size:
             tables.batched.put(f"{name}/{place(index)}", digest)
             kept = prepared or tables.prepared.get(_preparing(tables, command.build, question))
@@ -85,6 +85,10 @@ def submit(tables: Tables, command: SubmitBatch) -> api.Batch:
     _order_preparing(tables, name, record.engineer, unprepared, each)
     _admit(tables, name, (item for item in new if item[2] is not None))
     return _summary(tables, name)
+
+
+def question_digest(question: api.Question) -> bytes:
+    return bytes.fromhex(_digest(question))[:16]
 
 
 def _digest(question: api.Question) -> str:

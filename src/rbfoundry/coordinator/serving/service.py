@@ -29,6 +29,7 @@ from rbfoundry.coordinator.serving import status
 from rbfoundry.coordinator.serving.cancels import Cancels
 from rbfoundry.coordinator.serving.computing import Computing
 from rbfoundry.coordinator.serving.intake import Intake
+from rbfoundry.coordinator.serving.studies import Studies
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem
@@ -59,6 +60,7 @@ class Service:
         )
         """For calls that the ledger holds. However many there are, they leave room for the scheduler's."""
         self._intake = Intake(self._call)
+        self.studies = Studies(self._call)
         self._computing = Computing()
         self._cancels = Cancels(self._catalog.submit)
         self._tokens = Tokens(coordinator.layout.credentials)
