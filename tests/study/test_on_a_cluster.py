@@ -239,7 +239,7 @@ def test_over_http(cluster):  # noqa: F811
     assert http(cluster, "PUT", "dale", body) == study
     http(cluster, "PUT", "dale", body | {"seconds": 1}, status=409)
     http(cluster, "PUT", "bad", body | {"seconds": -1}, status=400)
-    assert "send the study again" in http(cluster, "GET", "bad", status=404)["error"]
+    assert "there is no study" in http(cluster, "GET", "bad", status=404)["error"]
 
 
 @pytest.mark.parametrize(
@@ -281,7 +281,7 @@ def test_a_workbook_in_the_console(form, tmp_path):
     assert (sheet["A2"].value, sheet["A2"].data_type, sheet["C2"].value) == (HOSTILE, "s", "impossible")
     assert sheet.max_row - 1 == form.locator("tbody tr").count()
     first.get_by_role("link", name="survive crash:1").click()
-    expect(form.locator("#page")).to_contain_text(f"study: {HOSTILE}, survive crash:1")
+    expect(form.locator("#page")).to_contain_text(f"{HOSTILE}: survive crash:1")
 
 
 def test_progress_and_a_cancel_in_the_console(cluster, form):  # noqa: F811

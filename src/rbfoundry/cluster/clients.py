@@ -28,6 +28,7 @@ _SCANS = (
     c.GetBatch,
     c.GetGroup,
     c.GetStarts,
+    c.GetStudyGroups,
     c.GetAtlas,
     c.GetDoubts,
     c.ListRequests,

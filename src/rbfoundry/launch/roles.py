@@ -4,6 +4,7 @@ Each imports its own package when it is called. The workers' and the coordinator
 and a local cluster loads them side by side, in a parent for each kind of role.
 """
 
+import asyncio
 import importlib
 import os
 import socket
@@ -73,6 +74,7 @@ def run_coordinator(number: int, layout: Layout, listener: socket.socket, site: 
     """`site` takes engineers' calls: over TLS, unless it is on loopback."""
     from rbfoundry.coordinator.process import Coordinator
     from rbfoundry.coordinator.serving.service import Service
+    from rbfoundry.study.supervising import supervise
     from rbfoundry.web.server import serving
 
     async def main() -> None:
@@ -83,7 +85,7 @@ def run_coordinator(number: int, layout: Layout, listener: socket.socket, site: 
             tls.set_ecdh_curve(CURVE)  # With P-384, 180 new clients cost this loop 0.7 s.
             tls.load_cert_chain(Credentials(layout.credentials, Role.COORDINATOR).certificate_file)
         async with serving(service, site, tls):
-            await coordinator.run(listener)
+            await asyncio.gather(coordinator.run(listener), supervise(coordinator))
 
     uvloop.run(main())
 

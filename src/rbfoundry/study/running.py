@@ -2,8 +2,10 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Awaitable, Sequence
+from collections.abc import Awaitable, Hashable, Sequence
+from dataclasses import dataclass, field
 from functools import partial
+from math import inf
 from typing import Literal, cast
 
 from msgspec import Struct
@@ -18,7 +20,7 @@ from rbfoundry.study import pruning
 from rbfoundry.study.advice import Adviser, Changes
 from rbfoundry.study.asking import Asker, Outcome, all_of
 from rbfoundry.study.batch import Cluster
-from rbfoundry.study.designs import Design, Require, Variant, variant_of
+from rbfoundry.study.designs import AS_IT_IS, Design, Require, Variant, variant_of
 from rbfoundry.study.sharing import Sharing, effects_on_others
 from rbfoundry.study.what_ifs import USUAL, variants_of
 
@@ -83,23 +85,51 @@ def designs_in(
     return designs, notes
 
 
+@dataclass
+class _Group:
+    """How far one group has got."""
+
+    index: int
+    variants: list[Variant]
+    answered: set[Changes] = field(default_factory=set)
+    advice: list[Changes] = field(default_factory=list)
+    has_news: bool = False
+
+
 class Study:
     """One run, of either kind."""
 
-    def __init__(self, cluster: Cluster, seconds: float | None) -> None:
+    def __init__(self, cluster: Cluster, seconds: float | None, asked: Sequence[bytes] = ()) -> None:
+        """`asked` are the digests of the questions that earlier runs left in the cluster's batch."""
         api.require_within("seconds", seconds, 0, api.MAX_SECONDS)
         self._cluster, self._asker, self._progress = cluster, Asker(cluster, seconds), Progress()
         self._designs, self._doubts = dict[str, Design](), defaultdict[str, dict[Changes, str]](dict)
+        self._asker.batch.resume(asked)
+        self._groups: dict[str, _Group] = {}
+        self._made: dict[Hashable, Row] = {}
 
     @property
     def progress(self) -> Progress:
         return replace(self._progress, requests=self._asker.batch.size)
 
-    async def run(self, designs: Sequence[Design], what_ifs: Sequence[str] = ()) -> list[Row]:
+    async def run(
+        self, designs: Sequence[Design], what_ifs: Sequence[str] = (), most_variants: float = inf
+    ) -> list[Row]:
         """Without `what_ifs` it buys and drops each link. Bad input raises InputError before any request."""
         self._designs = {design.name: design for design in designs}
-        read = (partial(variants_of, design, what_ifs or USUAL) for design in designs)
-        groups = await all_of(map(self._cluster.compute, read))
+        sizes = list[int]()
+
+        async def expand(design: Design) -> tuple[list[Variant], set[str]]:
+            variants, used = await self._cluster.compute(partial(variants_of, design, what_ifs or USUAL))
+            sizes.append(len(variants))
+            if sum(sizes) > most_variants:
+                raise InputError(
+                    f"the study has more than the limit of {most_variants:,} variants: ask fewer questions, "
+                    "or send fewer groups"
+                )
+            return variants, used
+
+        groups = await all_of(map(expand, designs))
         for text in (text for text in what_ifs if not any(text in used for _, used in groups)):
             raise InputError(
                 f"{text[:120]!r} applies to no group: none has such sites, or such a link to buy or drop"
@@ -109,6 +139,20 @@ class Study:
     async def prove(self, variants: Sequence[Variant], advises: bool = False) -> list[Row]:
         """Each of these is a group by itself."""
         return await self._served(self._table([[one] for one in variants], advises))
+
+    async def changed_groups(self) -> list[tuple[int, int, list[Row]]]:
+        """While it runs: those with news since the last call, by index, with their finished variants' number.
+
+        Each variant that has no answer yet is `cancelled`, as it would be if the study ended now.
+        """
+
+        async def so_far(group: _Group) -> tuple[int, int, list[Row]]:
+            group.has_news, answered = False, [one for one in group.variants if one.changes in group.answered]
+            waiting = [_unanswered(one) for one in group.variants if one.changes not in group.answered]
+            rows = await self._rows(answered, group.advice) + waiting
+            return group.index, len(answered), sorted(rows, key=lambda row: row.variant != AS_IT_IS)
+
+        return await all_of(so_far(group) for group in self._groups.values() if group.has_news)
 
     async def _served(self, work: Awaitable[list[Row]]) -> list[Row]:
         batch = self._asker.batch
@@ -123,6 +167,7 @@ class Study:
     async def _table(self, groups: Sequence[list[Variant]], advises: bool) -> list[Row]:
         """Each group's variants start with the design as it is, and gain those that are suggested."""
         self._progress.groups, self._progress.variants = len(groups), sum(map(len, groups))
+        self._groups = {variants[0].design.name: _Group(at, variants) for at, variants in enumerate(groups)}
         advice = await all_of(self._group(variants, advises) for variants in groups)
         # Groups share shapes, so one's gain may be a cheaper plan for another's variant.
         while (
@@ -137,14 +182,19 @@ class Study:
         new = [changes for changes in advice if not any(set(changes) == set(one.changes) for one in variants)]
         made = await all_of(self._cluster.compute(partial(variant_of, variants[0].design, c)) for c in new)
         self._progress.variants += len(made)
-        await all_of(map(self._search, made))
         variants += made
+        await all_of(map(self._search, made))
         await self._asker.share_plans(variants)
+        group = self._groups[variants[0].design.name]
+        group.advice, group.has_news = advice, True
         self._progress.groups_done += 1
         return advice
 
     async def _search(self, variant: Variant) -> None:
         await self._asker.search(variant)
+        group = self._groups[variant.design.name]
+        group.answered.add(variant.changes)
+        group.has_news = True
         self._progress.variants_done += 1
 
     async def _advice(self, variant: Variant, advises: bool) -> list[Changes]:
@@ -190,7 +240,15 @@ class Study:
             if one.changes and any(set(one.changes) == set(c) or _is_part(one.changes, c) for c in advice)
         ]
         ordered = sorted(variants, key=lambda one: (bool(one.changes), one not in suggested))
-        return [await self._row(one, one in suggested) for one in ordered]
+        return [await self._row_once(one, one in suggested) for one in ordered]
+
+    async def _row_once(self, variant: Variant, is_suggested: bool) -> Row:
+        request = (await self._asker.judge(variant)).request
+        if (
+            key := (variant.design.name, variant.changes, request and request.id, is_suggested)
+        ) not in self._made:
+            self._made[key] = await self._row(variant, is_suggested)
+        return self._made[key]
 
     async def _row(self, variant: Variant, is_suggested: bool) -> Row:
         (verdict, plans), outcome = self._verdict(variant), await self._asker.judge(variant)
@@ -243,6 +301,12 @@ class Study:
 def _buys_from(changes: Changes, purchase: Changes) -> bool:
     bought = {one for one in changes if not isinstance(one, Require)}
     return bool(bought) and bought <= set(purchase)
+
+
+def _unanswered(variant: Variant) -> Row:
+    rent = None if variant.rent is None else float(variant.rent)
+    design, note = variant.design, "the study ended before it had an answer"
+    return Row(design.name, variant.name, "cancelled", False, rent, None, None, (), note, None, design, ())
 
 
 def _is_part(some: Changes, more: Changes) -> bool:

@@ -28,6 +28,11 @@ R = TypeVar("R")
 class PoolFailed(Exception):
     """A process died or could not be started, or the pool was closed. That says nothing of the work."""
 
+    def __init__(self, reason: str, status: int | None = None) -> None:
+        super().__init__(reason)
+        self.status = status
+        """If a process died, its exit status, or minus the number of the signal that ended it."""
+
 
 class Pool:
     """Up to `size` new interpreters, which start when they are needed and end with this process."""
@@ -142,7 +147,9 @@ class _Process:
         received = bytearray()
         while len(received) < size:
             if not (piece := await self._loop.sock_recv(self._socket, size - len(received))):
-                raise PoolFailed("a process has died")
+                while (status := self.child.poll()) is None:
+                    await asyncio.sleep(_REAP_SECONDS)
+                raise PoolFailed("a process has died", status)
             received += piece
         return received
 

@@ -49,6 +49,10 @@ class Query(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     price: _Cost = 0
     delay: _Cost = 0
     sends: _Cost = 0
+    like: str | None = None
+    below: Annotated[int, msgspec.Meta(ge=1, le=2**40)] | None = None
+    group: _Cost | None = None
+    row: _Cost = 0
 
     @property
     def before_alarm(self) -> int | None:

@@ -26,6 +26,7 @@ BRIEF_WAIT = 0.05
 """A call that waits is refused if waiting would not help. A page then shows the reason."""
 
 T = TypeVar("T")
+R = TypeVar("R")
 
 _rendering = WeakValueDictionary[str, asyncio.Lock]()
 _PACKAGE = Path(__file__).parents[1]
@@ -134,12 +135,15 @@ async def _check(call: Call) -> api.Check:
         return replace(check, progress=check.progress | {"delay": str(why)})
 
 
+async def in_turn(call: Call, render: Callable[[T], R], shown: T) -> R:
+    async with _rendering.setdefault(call.engineer.name, asyncio.Lock()):
+        return await asyncio.to_thread(render, shown)
+
+
 def page(path: str, read: Callable[[Call], Awaitable[T]], render: Callable[[T], str]) -> RouteDef:
     async def handle(request: Request) -> Response:
         shown = await read(call := Call(request))
-        async with _rendering.setdefault(call.engineer.name, asyncio.Lock()):
-            html = await asyncio.to_thread(render, shown)
-        return Response(text=html, content_type="text/html")
+        return Response(text=await in_turn(call, render, shown), content_type="text/html")
 
     return get(f"/console/{path}", handle)
 

@@ -176,16 +176,18 @@ def request(shown: api.Request | api.Check) -> str:
 
 
 def _plans(shown: api.Request) -> str:
+    links = bytes_by_link(shown) if shown.closed and shown.plans else []
+    return render("plans", request=shown, links=links, **drawn_plans(shown))
+
+
+def drawn_plans(shown: api.Request) -> dict[str, object]:
     problem = shown.question.problem()
     ranked = [(plan, problem.ranked(plan.ranks)) for plan in shown.plans]
-    return render(
-        "plans",
-        request=shown,
-        drawn=[(plan, flows(plan.source, own), site_map(plan.source, own)) for plan, own in ranked],
-        claims=review_plan(problem.adversary, bool(shown.relies_on)),
-        links=bytes_by_link(shown) if shown.closed and shown.plans else [],
-        saved=msgspec.json.encode(plans_json(shown)).decode() if shown.closed else "",
-    )
+    return {
+        "drawn": [(plan, flows(plan.source, own), site_map(plan.source, own)) for plan, own in ranked],
+        "claims": review_plan(problem.adversary, bool(shown.relies_on)),
+        "saved": msgspec.json.encode(plans_json(shown)).decode() if shown.closed else "",
+    }
 
 
 def key(shown: KeyPage) -> str:

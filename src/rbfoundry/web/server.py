@@ -53,8 +53,7 @@ async def serving(service: Service, sock: socket.socket, tls: ssl.SSLContext | N
         )
     app = web.Application(middlewares=[_answer], client_max_size=MAX_BODY_BYTES)
     app[SERVICE] = service
-    studies.add_to(app)
-    app.add_routes([*routes.table, *console.table])
+    app.add_routes([*routes.table, *studies.table, *studies.page_table, *console.table])
     async with http.serve(app, sock, tls):
         yield
 

@@ -121,7 +121,7 @@ async function showPage() {
         const html = await call("GET", `/console${route[0].slice(1)}`);
         await pressing;
         if (thisVisit !== visit) return;
-        if (html !== shown) draw(html, shown === null, route[1] + (route[2] ?? ""));
+        if (html !== shown) draw(html, shown === null, route[1] + (route[2] ?? "") + (route[3]?.startsWith("?like=") ? route[3] : ""));
         shown = html;
         report(null);
         if (noteLookedUp(route[0].slice(2))) forget(route[0].slice(2));
@@ -372,6 +372,31 @@ async function checkEach(form, question) {
   if (form.isConnected) tell(`${plans.length} checks are saved, and listed below.${lack}`);
 }
 
+const EITHER = "Open either a workbook or a network file.";
+
+function oneGroup({ workbook, mapping, network, faults, max_delay, group, signed }) {
+  if (workbook.name) throw new Error(EITHER);
+  if (mapping.name) throw new Error(`${mapping.name} is open as a mapping file, but only a workbook has one.`);
+  if (!faults.trim()) throw new Error("Fill in the fault models that the network must survive, such as byzantine:1.");
+  const name = group.trim() || "The group";
+  return { label: name, groups: [{ name, network, faults: faultModels({ faults }), max_delay: optional(max_delay), signed: Boolean(signed) }] };
+}
+
+// An earlier study's page keeps what that study was sent, for as long as no other workbook is opened.
+async function wholeInventory({ workbook, mapping, faults, max_delay, group, signed }, form) {
+  const kept = JSON.parse(find("[data-kept]", form)?.dataset.kept ?? "null");
+  if (!workbook.name && !kept) throw new Error(EITHER);
+  if (faults.trim() || max_delay || group.trim()) {
+    find("[data-network]", form).open = true;
+    throw new Error("A workbook gives its own groups, faults and limits. Clear the fields of the network file, and ask for others under “What if”, as in “survive 2 crash; within 5 ms”.");
+  }
+  const subject = workbook.name ? { label: workbook.name.slice(-200), workbook: await workbookIn(workbook) } : kept;
+  if (mapping.name) subject.mapping = await mappingIn(mapping);
+  if (!subject.groups) return { ...subject, signed: Boolean(signed) };
+  const isAsItWas = Boolean(signed) === form.elements.signed.defaultChecked;
+  return isAsItWas ? subject : { ...subject, groups: subject.groups.map((one) => ({ ...one, signed: Boolean(signed) })) };
+}
+
 const forms = {
   signIn: ({ token }) => signIn(token),
   key: ({ key }) => {
@@ -407,14 +432,10 @@ const forms = {
     };
     return create(form, "requests", withSeed(JSON.stringify(question), values.seed));
   },
-  study: async ({ workbook, mapping, network, what_ifs, seconds, signed, ...values }, form) => {
-    if (Boolean(workbook.name) === Boolean(network.trim())) throw new Error("Open either a workbook or a network file.");
-    const group = { name: "The group", network, faults: faultModels(values), max_delay: optional(values.max_delay) };
-    const subject = workbook.name
-      ? { workbook: await base64Of(workbook), mapping: await textOf(mapping), signed: Boolean(signed) }
-      : { groups: [{ ...group, signed: Boolean(signed) }] };
-    const lines = what_ifs.split("\n").filter((line) => line.trim());
-    return create(form, "studies", JSON.stringify({ ...subject, what_ifs: lines, seconds: optional(seconds) }));
+  study: async (values, form) => {
+    const what_ifs = values.what_ifs.split("\n").filter((line) => line.trim());
+    const subject = values.network.trim() ? oneGroup(values) : await wholeInventory(values, form);
+    return create(form, "studies", JSON.stringify({ ...subject, what_ifs, seconds: optional(values.seconds) }));
   },
   request: (values, form) => {
     const question = {
@@ -457,10 +478,23 @@ async function textOf(file) {
   return new TextDecoder(encoding).decode(bytes);
 }
 
-async function base64Of(file) {
-  if (file.size > MAX_BODY * 0.7) throw new Error("This workbook is too large to send: use `rbfoundry study`.");
-  const bytes = await file.arrayBuffer().catch(() => Promise.reject(new Error("The workbook has changed. Choose it again.")));
+const hasChanged = (file) => () => Promise.reject(new Error(`${file.name} has changed. Choose it again.`));
+
+async function workbookIn(file) {
+  const bytes = await file.slice(0, MAX_BODY).arrayBuffer().catch(hasChanged(file));
+  if (!file.size) throw new Error(`${file.name} is empty.`);
+  if (/\.toml$/i.test(file.name)) throw new Error(`${file.name} is no workbook. Open a network file under “One group from a network file”.`);
+  if (file.size > MAX_BODY * 0.7) throw new Error(`${file.name} is too large to send: use the command “rbfoundry study”.`);
   return btoa(Array.from(new Uint8Array(bytes), (byte) => String.fromCharCode(byte)).join(""));
+}
+
+async function mappingIn(file) {
+  return requireText(file, await textOf(file).catch(hasChanged(file)), "a mapping file");
+}
+
+function requireText(file, text, expected) {
+  if (text.includes("\0")) throw new Refused(`${file.name} is not text: expected ${expected}.`);
+  return text;
 }
 
 // The picker is emptied, since a browser says nothing when the file that it holds is chosen again.
@@ -473,10 +507,11 @@ async function readChosen(picker) {
   say(message, null);
   try {
     const read = await Promise.all(files.map(async (file) => ({ name: file.name.slice(-200), source: await textOf(file) })));
-    field.value = picker.multiple ? JSON.stringify(read) : read[0].source;
+    const expected = field.name === "network" ? "a network file, in TOML" : "a text file";
+    field.value = picker.multiple ? JSON.stringify(read) : requireText(files[0], read[0].source, expected);
     if (picker.multiple) elements.offer.checked = true;
-  } catch {
-    say(message, "A file could not be read. Choose it again.");
+  } catch (error) {
+    say(message, error instanceof Refused ? error.message : "A file could not be read. Choose it again.");
   }
 }
 

@@ -1,0 +1,51 @@
+"""Reads a study's rows from the form in which the ledger keeps them."""
+
+from collections.abc import Collection, Mapping
+
+import zstandard
+from msgspec import json
+from msgspec.structs import replace
+
+from rbfoundry import api
+from rbfoundry.catalog.records import StudyGroup
+from rbfoundry.catalog.requests.plan_answers import RETRACTED
+from rbfoundry.core.caveats import RELIES_ON_SIGNATURES
+from rbfoundry.study.running import Row
+
+Standing = Mapping[str, Collection[str]]
+"""By request, the keys of its plans that still count as proved."""
+
+
+def rows_of(group: StudyGroup, standing: Standing | None) -> list[Row]:
+    """`standing` is None if no proof has been put in doubt since the study was sent."""
+    rows = json.decode(zstandard.decompress(group.rows), type=list[Row])
+    return rows if standing is None else [_as_it_stands(row, standing) for row in rows]
+
+
+def _as_it_stands(row: Row, standing: Standing) -> Row:
+    plans = tuple(plan for plan in row.plans if plan.key in standing.get(row.request or "", ()))
+    if len(plans) == len(row.plans):
+        return row
+    row = replace(row, plans=plans, served=tuple(plan.origin for plan in plans), price=None, delay=None)
+    if row.verdict == "impossible":
+        return replace(row, note=f"{row.note}; {RETRACTED}")
+    return replace(row, verdict="none-found", suggested=False, note=RETRACTED)
+
+
+def as_request(row: Row) -> api.Request:
+    """The answer that a request for this very variant, in its own names, would give."""
+    problem = row.design.question.problem()
+    outcome: api.Outcome = "impossible" if row.verdict == "impossible" else "none-found"
+    return api.Request(
+        "",
+        "",
+        replace(row.design.question, n=problem.n),
+        "cancelled" if row.verdict == "cancelled" else "done",
+        0.0,
+        answer=api.Answer("found" if row.verdict == "found" else outcome, reason=row.note or None),
+        plans=row.plans,
+        unserved=tuple(node for node in problem.ranks if node not in row.served),
+        warnings=row.warnings,
+        assumes=problem.assumption,
+        relies_on=RELIES_ON_SIGNATURES if any(plan.signed for plan in row.plans) else "",
+    )
