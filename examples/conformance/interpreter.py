@@ -71,6 +71,8 @@ def main(folder):
     if protocol["format"] != 1:
         sys.exit(f"the format is {protocol['format']}: expected 1")
     traces = [json.loads(line) for line in (folder / "traces.jsonl").read_text().splitlines()]
+    if untested := {node["rank"] for node in protocol["nodes"]} - {trace["node"] for trace in traces}:
+        sys.exit(f"traces.jsonl has no trace for node {min(untested)}: expected some for every node")
     if difference := next(differences(protocol, traces), None):
         sys.exit(difference)
     print(f"All {len(traces)} traces agree. The protocol's verdict is: {protocol['verdict']}.")

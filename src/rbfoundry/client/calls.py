@@ -1,5 +1,6 @@
 """One typed method for each call of the HTTP API."""
 
+import math
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, nullcontext, suppress
@@ -49,6 +50,7 @@ class Client(Session):
 
     def submit(self, question: api.Question, request_id: str | None = None, wait: float = 0) -> api.Request:
         """Returns once the request is saved, and has closed or had `wait` seconds to."""
+        _require_finite(question)
         return self._waiting(f"requests/{_part_or_new(request_id)}", api.Request, wait, question)
 
     def request(self, request_id: str, wait: float = 0) -> api.Request:
@@ -91,6 +93,8 @@ class Client(Session):
                 f"{len(questions):,} questions would pass the limit of {api.MAX_OPEN_REQUESTS_EACH:,} open "
                 "requests: add the rest to the batch as answers come"
             )
+        for question in questions:
+            _require_finite(question)
         for part in _parts(questions, first):
             with naming("batch", name) if part.first > first else nullcontext():
                 saved = self._call("PUT", f"batches/{name}", api.Batch, part)
@@ -224,7 +228,7 @@ class Client(Session):
         return self._call("GET" if dry_run else "PUT", f"withdrawals/{_part(build)}", api.Withdrawal)
 
     def metrics(self) -> bytes:
-        return self._send(Call("GET", "/metrics"), lambda reply: reply.body)
+        return self._send(Call("GET", "/metrics"), _whole_metrics)
 
     def _whole(self, alarm: api.Alarm) -> api.Alarm:
         requests = list(alarm.requests)
@@ -251,6 +255,19 @@ class Client(Session):
         except api.Unavailable as error:
             call.named_in(error)
             raise
+
+
+def _require_finite(question: api.Question) -> None:
+    """JSON would make null of such a number, which stands for no limit."""
+    for name in question.__struct_fields__:
+        if isinstance(value := getattr(question, name), float) and not math.isfinite(value):
+            raise InputError(f"{name} is {value}: expected a finite number")
+
+
+def _whole_metrics(reply: Reply) -> bytes:
+    if not (reply.is_whole or reply.body.endswith(b"# EOF\n")):
+        raise msgspec.DecodeError("the metrics lack their last line")
+    return reply.body
 
 
 def _parts(questions: Sequence[api.Question], first: int) -> Iterator[api.BatchPart]:

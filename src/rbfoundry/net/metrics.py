@@ -35,7 +35,8 @@ def response(sampler: Sampler) -> web.Response:
     registry = CollectorRegistry()
     registry.register(_Samples(sampler))
     ProcessCollector(registry=registry)
-    return web.Response(body=generate_latest(registry), content_type="text/plain; version=0.0.4")
+    body = generate_latest(registry) + b"# EOF\n"  # A proxy may pass it on without its length.
+    return web.Response(body=body, content_type="text/plain; version=0.0.4")
 
 
 def serve(listener: socket.socket, sampler: Sampler, credentials: Path) -> None:

@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 from rbfoundry.core.protocol import Action, Protocol, Test, ranks
 from rbfoundry.core.step import LocalRule, Node, Program
 from rbfoundry.core.verdict import Verdict, faults_to_json
+from rbfoundry.language.cost import floodable
 
 FORMAT = 1
 SHUFFLES = 2  # for each node
@@ -42,6 +43,7 @@ def portable_files(protocol: Protocol, verdict: Verdict, names: Sequence[str] = 
         "name": protocol.name,
         "model": faults_to_json(verdict.faults)["model"],
         "signed": protocol.signed,
+        "floodable": None if verdict.violation else floodable(protocol, verdict.faults),
         "types": protocol.types,
         "nodes": [
             {

@@ -10,6 +10,7 @@ import click
 import msgspec
 
 from rbfoundry.api import Answer, Found, KeyReport, Request, SavedVerdict
+from rbfoundry.cli.checking import signing
 from rbfoundry.cli.connect import cluster_options, consulted
 from rbfoundry.cli.files import PlanFile, fitting_plans, naming, read_plan_file, read_protocol
 from rbfoundry.cli.options import (
@@ -207,7 +208,7 @@ def _plan_evidence(
 ) -> _Result:
     words, portable = _described(text, result.verdict, problem.ranks)
     plan = OnNetwork(problem.network_text, problem.faults, problem.ranks)
-    fields = result.verdict.to_json() | result.charges._asdict()
+    fields = _fields(text, result.verdict) | result.charges._asdict()
     return result.verdict, Evidence(
         text, problem.adversary.fault, fields, words, portable, msgspec.to_builtins(report), plan
     )
@@ -277,6 +278,10 @@ def _described(
     return words, portable_files(protocol, verdict, names)
 
 
+def _fields(text: str, verdict: Verdict) -> dict[str, object]:
+    return verdict.to_json() | signing(parse(text, verdict.faults))
+
+
 def _evidence(text: str, verdict: Verdict, report: KeyReport | None = None) -> _Result:
     fault, saved = verdict.model.fault, msgspec.to_builtins(report)
-    return verdict, Evidence(text, fault, verdict.to_json(), *_described(text, verdict), saved)
+    return verdict, Evidence(text, fault, _fields(text, verdict), *_described(text, verdict), saved)
