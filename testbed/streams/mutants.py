@@ -365,4 +365,20 @@ _add("7 a start that no quorum lists is a holder",
 _add("1 a folder that seems new is up",
      "a_folder_that_only_the_origin_and_a_liar_knew_is_not_taken_for_a_new_members",
      _OPENING + "_find_no_past", "True", "False")
+_TESTIMONY = "reading.testimony:Testimony."
+_add("a batch names no process", "a_command_is_new_though_an_honest_set_has_it_when_it_first_answers",
+     "reading.meetings:Meetings.heard_of", "", "return set()")
+_add("no process is passed on", "a_command_is_new_to_a_start_that_cannot_reach_its_origin",
+     "reading.meetings:Meetings.unmet", "", "return ()")
+_add("a start waits for no witness", "a_command_that_was_sent_during_a_restart_is_new",
+     _TESTIMONY + "is_new", "context.now >= self._patient_until", "True")
+_add("a witness forgets its connections", "a_command_that_a_peer_has_passed_to_a_lost_run_is_not_new",
+     _TESTIMONY + "on_disconnect", "", "return")
+_add("any witnesses will do", "a_command_is_not_new_while_a_peer_that_may_have_passed_it_on_is_unheard",
+     _TESTIMONY + "is_new", "witnesses.issuperset(word.reach)", "True")
+_add("a witness speaks for its earlier runs",
+     "a_command_that_a_peer_has_passed_on_before_its_own_restart_is_not_new",
+     _TESTIMONY + "_first_unshared", "self._meetings.first_new(row)", "0")
+_add("a restored position is trusted", "a_position_that_was_restored_with_its_folder_repeats_no_command",
+     "reading.readers:Readers.doubt_positions", "", "return")
 # fmt: on

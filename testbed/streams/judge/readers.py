@@ -73,17 +73,10 @@ def _judge_session(session, last):
             need(places, "readers", f"a reader of {who} gets {show(event.payload) or 'a gap'} out of turn")
 
 
-def _strangers_had(record, event, met):
-    """Among liars, an honest set's first statuses overrule an origin that calls a broadcast new."""
-    known = {run.label for run in met}
-    runs = (run for run in record.runs if run.began <= event.at and run.label not in known)
-    strangers = {
-        run.label for run in runs for each in run.folder.log if each.id == event.id and each.at <= event.at
-    }
-    return any(
-        terms.faults.has_liars and terms.faults.is_honest(strangers | record.liars.keys())
-        for terms in record.certificates.values()
-    )
+def _has_left(record, call, by):
+    """Whether a certificate has removed its origin's name. A new key under that name changes nothing."""
+    later = (terms for terms in record.certificates.values() if terms.number > call.epoch and terms.at <= by)
+    return any(not terms.seats([call.name]) for terms in later)
 
 
 def _identity(event):
@@ -94,7 +87,7 @@ def _judge_labels(record, events, opened):
     """A broadcast is no history if its origin's key had met this reader's process at a rest before."""
     for event in events:
         call = record.calls.get(event.payload)
-        if event.kind != REPLAYED or not call or record.removed_at(call.run.label) <= event.at:
+        if event.kind != REPLAYED or not call or _has_left(record, call, event.at):
             continue
         for at, runs in record.rests:
             is_known = any(run.label == call.run.label for run in runs) and not record.has_forgotten(
@@ -106,8 +99,7 @@ def _judge_labels(record, events, opened):
                 or record.excuse(Excuse.STOLEN, call.run.label in record.liars)
                 or record.excuse(
                     Excuse.REPLAYED_BESIDE_A_COPY, any(map(record.runs_twice, (call.run, event.run)))
-                )
-                or _strangers_had(record, event, runs),
+                ),
                 "replayed",
                 f"{event.run.label} calls {call} replayed, which is new",
             )

@@ -35,6 +35,7 @@ MESSAGES = [
     wire.Summary("a", ORDER, HASH),
     wire.Listed(STREAM),
     wire.Running(ORDER.id, (1, 2)),
+    wire.Unshared([b"process"], [(*ROW, 2)]),
     wire.Recalled(STREAM, BATCH.header, 1, b"tag"),
     wire.Counts(*ROW, 3, 2, 1, b"tip"),
     wire.LooseCounts(*ROW, 3, 1, 1, b"tip", 2),

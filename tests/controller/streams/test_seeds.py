@@ -46,6 +46,7 @@ def test_every_promise_holds_when_restores_and_changes_come_together(first):
         26057694,
         29000469,
         29106064,
+        29108367,
         29108916,
         30050208,
         30059133,

@@ -22,6 +22,7 @@ from rbfoundry.controller.streams.wire import (
     Count,
     Header,
     Malformed,
+    Nonce,
     Order,
     Place,
     Stream,
@@ -46,6 +47,12 @@ class Line(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknow
     lifetime: Count = 0  # from `time` to the expiry; 0 never expires
 
 
+class NamingLine(Line, frozen=True):
+    """A batch's first line may name processes that began before it was signed."""
+
+    met: tuple[Nonce, ...] = ()
+
+
 class _PaddedLine(Line, frozen=True, forbid_unknown_fields=False):
     """Release 0.8.0 let a Byzantine origin add fields, and histories may still have such lines."""
 
@@ -56,7 +63,7 @@ class Batch(NamedTuple):
     body: bytes
 
 
-_bodies = msgspec.msgpack.Decoder(list[Line])
+_bodies = msgspec.msgpack.Decoder(list[NamingLine])
 _padded_bodies = msgspec.msgpack.Decoder(list[_PaddedLine])
 
 

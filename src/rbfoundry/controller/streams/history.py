@@ -8,6 +8,7 @@ from rbfoundry.controller.streams import rows
 from rbfoundry.controller.streams.batches import (
     BadLines,
     Batch,
+    Line,
     check_body,
     digest_of,
     line_id,
@@ -52,9 +53,13 @@ class History:
     def body(self, row: Row, slot: int) -> bytes | None:
         return self._store.get(slot_key(rows.BODY, row.key, slot))
 
+    def read(self, row: Row, slot: int) -> Sequence[Line]:
+        """The broadcasts of a held batch."""
+        return read_body(self.body(row, slot) or pack([]))
+
     def has_command(self, row: Row, slot: int) -> bool:
-        """Whether some broadcast of a held batch has an expiry."""
-        return any(line.lifetime for line in read_body(self.body(row, slot) or pack([])))
+        """Whether one of them has an expiry."""
+        return any(line.lifetime for line in self.read(row, slot))
 
     def hold(self, row: Row, batch: Batch) -> None:
         """Write the batch of the slot `held`, or one that takes the place of a held batch."""
@@ -117,9 +122,8 @@ class History:
     def is_foreign(self, place: log.Place) -> bool:
         context = self._context
         stream = context.streams[place.stream[-STREAM_ID_BYTES:]]
-        return (
-            stream.epoch < context.folder.since or stream.origin.key not in context.entered.certificate.index
-        )
+        later = (each for each in context.chain.after(stream.epoch) if each.number <= context.entered.number)
+        return stream.epoch < context.folder.since or any(stream.name not in each.names for each in later)
 
 
 class Cache:

@@ -26,8 +26,9 @@ from rbfoundry.controller.streams.reading.archive import Archive
 from rbfoundry.controller.streams.reading.log import Log
 from rbfoundry.controller.streams.reading.meetings import Meetings
 from rbfoundry.controller.streams.reading.readers import Readers
+from rbfoundry.controller.streams.reading.testimony import Testimony
 from rbfoundry.controller.streams.signing import Signing
-from rbfoundry.controller.streams.starting.opening import Opening, open_folder
+from rbfoundry.controller.streams.starting.opening import Opening, is_a_copy, open_folder
 from rbfoundry.controller.streams.starting.past import Past
 from rbfoundry.controller.streams.starting.recovering import Recovering
 from rbfoundry.controller.streams.starting.witnesses import Witnesses
@@ -48,24 +49,30 @@ class Rules:
         self, keys: Signer, chain: Chain, store: Store, world: Surroundings, limits: Limits, first_start: bool
     ) -> None:
         chain = stored_chain(store, chain)
+        is_copy = is_a_copy(store, world.fingerprint)
         folder = open_folder(store, keys.public, chain, world, first_start)
         self.context = context = Context(keys, chain, folder, store, world, limits)
         self.history = history = History(context)
         self.cache = cache = Cache(context)
         self.log = Log(store, history, first_start=first_start)
         self.readers = Readers(self.log, store, world, limits.timing)
+        if is_copy:
+            self.readers.doubt_positions()
         self.archive = Archive(store, self.log)
         self.bundles = Bundles(context)
         self.confirming = Confirming(context, history)
         self.changing = Changing(context, self.bundles, self.confirming)
         self.listing = Listing(context, self._forget)
         self.witnesses = Witnesses(context)
-        self.opening = Opening(context, self.listing, self.witnesses, self.readers.deny_first_start)
-        self.meetings = Meetings(context, self.log)
+        self.opening = Opening(context, self.listing, self.witnesses, self._on_rival)
+        self.meetings = Meetings(context, history, self.log)
         self.past = self.past_class(context, self.opening, first_start and not folder.blank)
-        self.signing = Signing(context, history, self.log, self.opening, self.past, self.confirming)
+        self.signing = Signing(
+            context, history, self.log, self.meetings, self.opening, self.past, self.confirming
+        )
         self.serving = Serving(context, history)
         self.voting = self.voting_class(context, history, cache, self.serving)
+        self.testimony = Testimony(context, self.meetings, self.voting)
         self.ballots = Ballots(context, history, cache)
         self.statuses = self.statuses_class(context, self.listing, self.voting, self.ballots)
         self.forgetting = Forgetting(context, history, self.readers)
@@ -76,6 +83,7 @@ class Rules:
             cache,
             self.log,
             self.meetings,
+            self.testimony,
             self.voting,
             self.pulling,
             self.forgetting,
@@ -98,6 +106,15 @@ class Rules:
         if self._seated_for is not self.context.chain:
             self.review_epochs()
         return number
+
+    def _on_rival(self, is_news: bool) -> None:
+        self.readers.deny_first_start()
+        if is_news:
+            self.readers.doubt_positions()
+
+    def _restate(self) -> None:
+        is_up, meetings = self.recovering.is_up, self.meetings
+        self.statuses.restate(is_up, self.past.is_admitted, not meetings.is_first, meetings.unmet())
 
     def _forget(self, stream: StreamState) -> None:
         self.voting.forget(stream)
@@ -129,6 +146,7 @@ class Rules:
         link.peer.link = None
         del context.links[link]
         context.busy_links.pop(link, None)
+        self.testimony.on_disconnect(link.peer)
         self.pulling.on_disconnect(link)
         self.serving.on_disconnect(link)
         context.recount_all()
@@ -148,6 +166,8 @@ class Rules:
                 self._on_certified(link, certificate)
             case wire.Standing():
                 self.statuses.on_standing(link, message)
+                if peer.standing is None:
+                    self.testimony.on_standing(link, message)
                 peer.standing, context.must_review = message, True
                 link.wake()
             case wire.HasDrained(key, number, signature):
@@ -180,6 +200,8 @@ class Rules:
                     self.past.on_listed(link, stream)
             case wire.Running():
                 self.meetings.on_running(peer, message)
+            case wire.Unshared():
+                self.testimony.on_unshared(peer, message)
             case wire.Recalled() if peer not in self.witnesses.heard:
                 self._on_recalled(message)
             case wire.Summary(name) if name in context.lanes and not peer.answered:
@@ -284,7 +306,7 @@ class Rules:
             if not context.dirty and not context.must_review:
                 break
         if self.recovering.advance():
-            self.statuses.restate(self.recovering.is_up, self.past.is_admitted)
+            self._restate()
         self.forgetting.advance(beats)
         self.statuses.advance(beats)
         for link in list(context.busy_links):
@@ -357,7 +379,7 @@ class Rules:
             self.confirming.rank(stream)
         context.dirty |= dict.fromkeys(self.confirming.pending)
         context.save_folder()
-        self.statuses.restate(self.recovering.is_up, self.past.is_admitted)
+        self._restate()
         context.must_review = False
 
     def _write(self, link: Link) -> None:

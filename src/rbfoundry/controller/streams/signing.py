@@ -8,19 +8,28 @@ from typing import NamedTuple
 from rbfoundry.controller.certificates.certificate import Certificate
 from rbfoundry.controller.config import MAX_PAYLOAD, check_payload
 from rbfoundry.controller.streams.backlogs import Backlogs
-from rbfoundry.controller.streams.batches import LEAST_WEIGHT, Line, line_id, make_batch, weight_of
+from rbfoundry.controller.streams.batches import (
+    LEAST_WEIGHT,
+    Line,
+    NamingLine,
+    line_id,
+    make_batch,
+    weight_of,
+)
 from rbfoundry.controller.streams.confirming import Confirming
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.epochs import QUORUM
 from rbfoundry.controller.streams.history import History, log_place
 from rbfoundry.controller.streams.reading.log import Log
+from rbfoundry.controller.streams.reading.meetings import Meetings
 from rbfoundry.controller.streams.starting.opening import Opening
 from rbfoundry.controller.streams.starting.past import Past
 from rbfoundry.controller.streams.state import Row
-from rbfoundry.controller.streams.wire import MAX_COUNT, MAX_LINES, Place
+from rbfoundry.controller.streams.wire import MAX_BODY_BYTES, MAX_COUNT, MAX_LINES, NONCE_BYTES, Place
 from rbfoundry.core.errors import InputError
 
 _LINE_BYTES = 40  # at most, for a line's fields beside its payload
+_NAME_BYTES = NONCE_BYTES + 2  # at most, for each process that a batch names
 OVERTAKEN = (
     "its stream has ended while it waited, and it would now outrank a later broadcast: "
     "send it again if it still holds"
@@ -50,6 +59,10 @@ class _Queue:
         self.waiting: deque[_Waiting] = deque()
         self.waiting_bytes = 0
         self.sign_at = -math.inf
+        self.named: tuple[Row | None, set[bytes]] = (
+            None,
+            set(),
+        )  # the processes that a row's batches have named
         self.follows_past = False  # the last batch was signed with the lane's past known
         self.row: Row | None = None  # of the running stream
         self.backlogs = backlogs
@@ -61,13 +74,14 @@ class Signing:
         context: Context,
         history: History,
         log: Log,
+        meetings: Meetings,
         opening: Opening,
         past: Past,
         confirming: Confirming,
     ) -> None:
         self._context, self._history, self._opening, self._confirming = context, history, opening, confirming
         self._room = min(context.limits.window_bytes, context.share // 4)  # for each lane's backlog
-        self._log, self._past = log, past
+        self._log, self._meetings, self._past = log, meetings, past
         self._queues = [_Queue(Backlogs(context, history, self._room)) for _ in range(2)]
         self._tickets = 0  # the highest that has been given out
         self._last_urgent = self._last_alarm = 0
@@ -228,6 +242,7 @@ class Signing:
         if not (taken := self._take(queue, row, context.share * 3 // 4 if is_passed else room)):
             return False
         lines = [each.line for each in taken]
+        lines[0] = self._name_processes(queue, row, taken)
         weight = queue.backlogs.weight + max(sum(each.size for each in taken), LEAST_WEIGHT)
         is_filling = 2 * (unstable.lines + len(lines)) >= context.limits.window or 2 * weight >= room
         asks = is_filling or any(each.confirm for each in taken)
@@ -244,6 +259,19 @@ class Signing:
         self._confirming.expect(row, batch)
         context.mark_dirty(row)
         return True
+
+    def _name_processes(self, queue: _Queue, row: Row, taken: list[_Waiting]) -> Line:
+        """A command's batch names them all again, since a member may have skipped the one that first did."""
+        heard, first = self._meetings.heard_of(row.stream), taken[0].line
+        is_repeated = row is not queue.named[0] or any(each.line.lifetime for each in taken)
+        news = heard if is_repeated else heard - queue.named[1]
+        if (
+            not news
+            or sum(each.size for each in taken) + _NAME_BYTES * len(news) > MAX_BODY_BYTES - _LINE_BYTES
+        ):
+            return first
+        queue.named = row, heard
+        return NamingLine(first.payload, first.counter, first.time, first.lifetime, tuple(sorted(news)))
 
     def _take(self, queue: _Queue, row: Row, room: int) -> list[_Waiting]:
         """The lines of the next batch. There is room for one more batch until the backlog fills `room`."""

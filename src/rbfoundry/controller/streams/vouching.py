@@ -10,6 +10,7 @@ from rbfoundry.controller.streams.forgetting import Forgetting
 from rbfoundry.controller.streams.history import Cache, History, log_place
 from rbfoundry.controller.streams.reading.log import Log
 from rbfoundry.controller.streams.reading.meetings import Meetings
+from rbfoundry.controller.streams.reading.testimony import Testimony
 from rbfoundry.controller.streams.rows import Record
 from rbfoundry.controller.streams.state import Lane, Row
 from rbfoundry.controller.streams.statuses import Statuses
@@ -25,6 +26,7 @@ class Vouching:
         cache: Cache,
         log: Log,
         meetings: Meetings,
+        testimony: Testimony,
         voting: Voting,
         pulling: Pulling,
         forgetting: Forgetting,
@@ -32,7 +34,7 @@ class Vouching:
     ) -> None:
         self._context, self._history, self._cache, self._log = context, history, cache, log
         self._voting, self._pulling, self._forgetting, self._statuses = voting, pulling, forgetting, statuses
-        self._meetings = meetings
+        self._meetings, self._testimony = meetings, testimony
         self._blocked: dict[tuple[Lane, Order], dict[Row, None]] = {}  # by the row that they wait for
 
     def advance(self, row: Row) -> None:
@@ -208,10 +210,12 @@ class Vouching:
             is_decided = trusts_decision and self._voting.decision(row, at.done) == record.digest
             if (at.done >= limit and not is_decided) or not self._follows(row, record.header, delivers=True):
                 break
-            has_command = partial(self._history.has_command, row, at.done)
-            entry = self._log.add_batch(
-                log_place(row, at.done), record.header.lines, signed_since, has_command
-            )
+            has_command, since = partial(self._history.has_command, row, at.done), signed_since
+            if since < self._log.start and not self._meetings.is_new(row, at.done) and has_command():
+                if (is_new := self._testimony.is_new(row, at.done)) is None:
+                    break
+                since = self._log.start if is_new else since
+            entry = self._log.add_batch(log_place(row, at.done), record.header.lines, since, has_command)
             self._history.put_record(row, Record(record.digest, record.header, entry))
             row.records.pop(at.done, None)
             at.done, at.counter = at.done + 1, record.header.last + 1

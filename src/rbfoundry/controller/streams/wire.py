@@ -13,6 +13,7 @@ from msgspec import Meta
 
 from rbfoundry.controller.config import MAX_PAYLOAD
 from rbfoundry.controller.keys import KEY_BYTES, MAX_NAME, SIGNATURE_BYTES
+from rbfoundry.core.model import MAX_NODES
 
 MAX_BODY_BYTES = MAX_PAYLOAD + 64  # the largest payload, with its line's other fields
 MAX_FRAME_BYTES = MAX_PAYLOAD + (1 << 18)
@@ -141,6 +142,9 @@ class Standing(_Message, frozen=True, tag=3):
     down: Small = 0  # the members to which it has no connection, as a mask over its epoch's roster
     process: Nonce = b""  # random for each start
     is_admitted: bool = True  # a strong set has answered this process, so its counts may confirm
+    asks_testimony: bool = False  # an earlier process of its name may have handed batches over
+    # The processes of the members that it is connected to, and that lack a connection to another of those.
+    met: Annotated[tuple[Nonce, ...], Meta(max_length=MAX_NODES)] = ()
 
 
 class HasDrained(_Message, frozen=True, tag=4):
@@ -178,6 +182,13 @@ class Running(_Message, frozen=True, tag=7):
 
     stream: StreamId
     counts: tuple[Count, Count]
+
+
+class Unshared(_Message, frozen=True, tag=25):
+    """From these slots on, the sender has sent batches only to the receiver and those in `reach`."""
+
+    reach: Annotated[list[Nonce], Meta(max_length=MAX_LISTED)]
+    rows: Annotated[list[tuple[StreamId, bool, Count]], Meta(max_length=MAX_LISTED)]
 
 
 class Recalled(_Message, frozen=True, tag=8):
@@ -285,6 +296,7 @@ Message = (
     | Summary
     | Listed
     | Running
+    | Unshared
     | Recalled
     | Counts
     | LooseCounts

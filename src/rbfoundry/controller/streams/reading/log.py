@@ -12,6 +12,7 @@ from collections.abc import Callable, Container, Sequence
 from typing import NamedTuple, Protocol, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from rbfoundry.controller.events import Delivery, Missed, Replayed
 from rbfoundry.controller.storage.store import Store
@@ -91,6 +92,7 @@ class _Meeting(msgspec.Struct, array_like=True):
     start: int
     stream: bytes
     signed: int
+    is_proven: bool = False  # That slot's batch names the start's process.
 
     def precedes(self, place: Place) -> bool:
         return place.stream == self.stream and place.slot >= self.signed
@@ -124,19 +126,28 @@ class Log:
         self.began_at_first_start = is_trusted
         write_note(self._store, "first start", is_trusted)
 
-    def meet(self, unsigned: Place) -> None:
-        """Take an origin's word of the stream that it runs, and of a slot that it had not yet signed."""
+    def meet(self, unsigned: Place, proven_for: int = 0) -> None:
+        """Take an origin's word of the stream that it runs, and of a slot that it had not yet signed.
+
+        `proven_for` is a start whose process that slot's batch names. Otherwise the word is for this start.
+        """
         key, lane = self._lane(unsigned)
-        if not any((each.start, each.stream) == (self.start, unsigned.stream) for each in lane.meetings):
-            lane.meetings.append(_Meeting(self.start, unsigned.stream, unsigned.slot))
+        new = _Meeting(proven_for or self.start, unsigned.stream, unsigned.slot, bool(proven_for))
+        if all(replace(each, signed=new.signed) != new for each in lane.meetings):
+            lane.meetings.append(new)
             del lane.meetings[:-_MOST_MEETINGS]
             self._store.put(key, pack(lane))
+
+    def meetings(self, place: Place) -> list[_Meeting]:
+        """Those of this start with the place's stream."""
+        _, lane = self._lane(place)
+        return [each for each in lane.meetings if (each.start, each.stream) == (self.start, place.stream)]
 
     def narrow(self, unsigned: Place) -> None:
         """Whatever its origin has told this start, the slots before this one were signed."""
         key, lane = self._lane(unsigned)
-        for each in lane.meetings:
-            if (each.start, each.stream) == (self.start, unsigned.stream) and each.signed < unsigned.slot:
+        for each in self.meetings(unsigned):
+            if each.signed < unsigned.slot and not each.is_proven:
                 each.signed = unsigned.slot
                 self._store.put(key, pack(lane))
 
@@ -145,7 +156,7 @@ class Log:
     ) -> int:
         """Returns the number of the batch's last event, which `drop` takes.
 
-        `signed_since` is a start that the batch's whole stream is known to follow.
+        `signed_since` is a start before which no process of this member can have had the batch.
         `has_command` says whether some broadcast of it has an expiry.
         """
         key, lane = self._lane(place)
@@ -156,8 +167,8 @@ class Log:
         if place.stream > lane.highest_stream:
             lane.highest_stream = place.stream
             self._store.put(key, pack(lane))
-        starts = (meeting.start for meeting in reversed(lane.meetings) if meeting.precedes(place))
-        signed_since = max(signed_since, next(starts, int(self.began_at_first_start)))
+        starts = (meeting.start for meeting in lane.meetings if meeting.precedes(place))
+        signed_since = max(signed_since, int(self.began_at_first_start), *starts)
         is_late = place.stream < lane.highest_stream
         return self._add(
             BatchEntry(count, place, is_late, signed_since, is_late and place.stream >= commanded)

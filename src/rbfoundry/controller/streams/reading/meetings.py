@@ -3,22 +3,27 @@
 Each process has a random id. An origin's folder remembers the last id of each peer, and its streams name
 them. For a stream that is older than the connection, the origin says how many slots it had filled.
 A Byzantine origin may say too few, so what an honest set had passed when it first answered is never new.
+
+So a batch also names the processes that its origin has newly heard of, which nobody can add to an old batch.
+Peers pass on the ids of those that the origin has no connection to.
 """
 
+from rbfoundry.controller.streams.batches import NamingLine
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.epochs import HONEST
-from rbfoundry.controller.streams.history import log_place
+from rbfoundry.controller.streams.history import History, log_place
 from rbfoundry.controller.streams.peers import Link, Peer
 from rbfoundry.controller.streams.reading.log import Log
 from rbfoundry.controller.streams.state import Row, StreamState
-from rbfoundry.controller.streams.wire import Running
+from rbfoundry.controller.streams.wire import MAX_COUNT, Running
 
 _ID_BYTES = 8
 _KEPT_STARTS = 32  # Forgetting one can only turn a `Delivery` into a `Replayed`.
 
 
 class Meetings:
-    def __init__(self, context: Context, log: Log) -> None:
+    def __init__(self, context: Context, history: History, log: Log) -> None:
+        self._history = history
         self._context, self._log, folder = context, log, context.folder
         folder.met[context.me.name] = process = context.world.random_bytes(_ID_BYTES)
         folder.starts = dict([*folder.starts.items(), (process, log.start)][-_KEPT_STARTS:])
@@ -56,7 +61,45 @@ class Meetings:
                     self._log.meet(log_place(row, max(count, self._known_slots(row))))
             self._early.clear()
 
+    @property
+    def is_first(self) -> bool:
+        """Whether no process of this member has run before, on the operator's word."""
+        return self._log.began_at_first_start and self._log.start == 1
+
+    def unmet(self) -> tuple[bytes, ...]:
+        """The processes that this member is connected to, and that some other peer of its is not."""
+        context, now = self._context, self._context.entered
+        reach, standings = now.mask(context.connected()), (peer.standing for peer in now.bits if peer.link)
+        return tuple(each.process for each in standings if each and each.down & reach)
+
+    def heard_of(self, stream: StreamState) -> set[bytes]:
+        """The processes that this member's stream does not name."""
+        standings = (peer.standing for peer in self._context.entered.bits if peer.standing)
+        return {process for each in standings for process in (each.process, *each.met)} - {*stream.signed.met}
+
     def signed_since(self, stream: StreamState) -> int:
         """The latest start of this folder that the stream names, or 0."""
+        return self._latest_of(stream.signed.met)
+
+    def _latest_of(self, processes: tuple[bytes, ...]) -> int:
         starts = self._context.folder.starts
-        return max((starts[process] for process in stream.signed.met if process in starts), default=0)
+        return max((starts[process] for process in processes if process in starts), default=0)
+
+    def first_new(self, row: Row) -> int:
+        """The first slot that is known to have been signed after this start."""
+        if self.is_first or self.signed_since(row.stream) == self._log.start:
+            return 0
+        return min((each.signed for each in self._log.meetings(log_place(row, 0))), default=MAX_COUNT)
+
+    def is_new(self, row: Row, slot: int) -> bool:
+        """The same for a batch that is about to be delivered, and whose stream does not name this start."""
+        if self.is_first:
+            return True
+        place, may_be_narrowed = log_place(row, slot), self._context.entered.has_liars
+        meetings = (each for each in self._log.meetings(place) if each.is_proven or not may_be_narrowed)
+        if any(each.signed <= slot for each in meetings):
+            return True
+        first = self._history.read(row, slot)[0]
+        if isinstance(first, NamingLine) and (start := self._latest_of(first.met)):
+            self._log.meet(place, proven_for=start)
+        return self.first_new(row) <= slot

@@ -42,6 +42,7 @@ class Readers:
         self._open: WeakKeyDictionary[Reader, None] = WeakKeyDictionary()
         self._amid_batches: WeakKeyDictionary[Reader, None] = WeakKeyDictionary()  # the latest is last
         self._covered = 0  # every open reader has positions for more than so many events
+        self.restored = read_note(store, "restored", Doubt, Doubt())  # what even a position leaves in doubt
         self.positions.close_spans(log.last)
         if self.positions.is_empty:  # the series of a program that has had nothing, from position 0
             self.positions.add(0, 0, Doubt(start=int(log.began_at_first_start)))
@@ -67,6 +68,7 @@ class Readers:
             if span is None or span.doubt != doubt:
                 span = positions.add(done, log.last + RESERVE, doubt)
         reader = Reader(self, span, done, None if from_oldest else name, unowed)
+        reader.wants_all = after == 0
         self._open[reader], self._covered = None, 0
         return reader
 
@@ -99,6 +101,11 @@ class Readers:
             first.last = min(first.last, self.log.last)
             self.positions.save(first)
             self._covered = 0
+
+    def doubt_positions(self) -> None:
+        """This folder may have been put back, together with the position that a program had saved."""
+        self.restored = Doubt(self._logged_at_start, self.log.start)
+        write_note(self._store, "restored", self.restored)
 
     def save(self, closing: bool = False) -> Mark:
         """Before each commit. An event is committed together with every open reader's position for it."""
@@ -143,6 +150,7 @@ class Reader:
         self._opened = readers.positions.writes  # it gives out nothing until its positions are on disk
         self.done, self.read_at = done, -math.inf  # the number of the last event that it has read, and when
         self.batch: _OpenBatch | None = None
+        self.wants_all = False  # It has asked for the whole history as deliveries.
 
     @property
     def position(self) -> int:
@@ -150,6 +158,13 @@ class Reader:
         while self.done > self._span.last:
             self._span = self._readers.positions.following(self._span)
         return self.done + self._span.offset
+
+    @property
+    def _doubt(self) -> Doubt:
+        own, restored = self.tail.doubt, self._readers.restored
+        if self.wants_all or own.start >= restored.start:
+            return own
+        return Doubt(max(own.through, restored.through), restored.start)
 
     def read(self, limit: int = 1024) -> list[Event]:
         """The next events that are on disk: at most `limit`, and about 1 MiB. Expiry is judged now."""
@@ -185,7 +200,7 @@ class Reader:
         if number - first + 1 == entry.count:
             self.batch = None
         id, payload, version, time, expires = lines[number - first]
-        place, doubt = entry.place, self.tail.doubt
+        place, doubt = entry.place, self._doubt
         if number <= doubt.through or entry.signed_since < doubt.start or log.source.is_foreign(place):
             return Replayed(self.position, place.origin, id, payload, version, time, expires)
         is_late = entry.is_late and not (expires and entry.follows_only_alarms)
@@ -195,7 +210,7 @@ class Reader:
         self.done = last
         stayed = self._log.stayed
         is_foreign = stayed is not None and event.origin not in stayed
-        if isinstance(event, Delivery) and (is_foreign or last <= self.tail.doubt.through):
+        if isinstance(event, Delivery) and (is_foreign or last <= self._doubt.through):
             event = Replayed(
                 0, event.origin, event.id, event.payload, event.version, event.time, event.expires
             )

@@ -34,6 +34,10 @@ def has_run_on(store: Store, fingerprint: str) -> bool:
     return data is not None and msgspec.msgpack.decode(data, type=Folder).fingerprint == fingerprint
 
 
+def is_a_copy(store: Store, fingerprint: str) -> bool:
+    return store.get(rows.FOLDER) is not None and not has_run_on(store, fingerprint)
+
+
 def open_folder(store: Store, key: bytes, chain: Chain, world: Surroundings, first_start: bool) -> Folder:
     """A member whose key has been replaced may go on with its old folder."""
     if (name := chain.name_of(key)) is None:
@@ -63,10 +67,13 @@ def open_folder(store: Store, key: bytes, chain: Chain, world: Surroundings, fir
 
 
 class Opening:
-    """`on_rival` is called when a peer shows that another folder has run under this member's key."""
+    """`on_rival` is called when a peer shows that another folder has run under this member's key.
+
+    It is told whether that folder's stream is the highest so far.
+    """
 
     def __init__(
-        self, context: Context, listing: Listing, witnesses: Witnesses, on_rival: Callable[[], None]
+        self, context: Context, listing: Listing, witnesses: Witnesses, on_rival: Callable[[bool], None]
     ) -> None:
         self._context, self._listing, self._on_rival = context, listing, on_rival
         self._witnesses = witnesses
@@ -86,8 +93,8 @@ class Opening:
         context.must_review = True
         was_mine = stream.epoch < folder.closed and any(each in folder.starts for each in stream.signed.met)
         if not (stream.mine or was_mine):  # A closing deletes its own empty streams too.
+            self._on_rival(stream.order > folder.rival)
             folder.rival = max(folder.rival, stream.order)
-            self._on_rival()
 
     def attest(self) -> None:
         self._witnesses.is_waived = True
