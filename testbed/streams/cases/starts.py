@@ -6,6 +6,7 @@ from rbfoundry.controller.config import Limits
 from rbfoundry.controller.streams import wire
 from testbed.streams.cases.stage import (
     A_WHILE,
+    all_data,
     data_of,
     data_to,
     idle_and_denying,
@@ -322,3 +323,15 @@ def a_new_key_of_an_old_name_has_no_first_start():
     world.change(["a2", *"bcdefg"], gone="a")
     assert _alarm(world, "a2", wait=A_WHILE).id and not _command(world, "a2").id
     assert world["a2"].health().states["a"] == "recovering"
+
+
+def a_restart_amid_a_broadcast_stops_no_alarm_beside_dead_members():
+    """All that run must vote in the open slot, which the next alarm follows."""
+    world = World.running("two-liars-7")
+    world.kill("fg")
+    world.drop(all_data)
+    first = _alarm(world, "a")
+    world.restart("b")
+    world.drop(None)
+    second = _alarm(world, "a", wait=A_WHILE)
+    assert world.who_has(first.payload) == world.who_has(second.payload) == "abcde"
