@@ -1,6 +1,7 @@
 """Each case in which the judge demands less than the plain promise. A sweep counts the seeds that use it.
 
 docs/internals/controller-limits.md argues for the limits, and controller-choices.md lists the rest.
+The judge of `missed` and the test of an alarm's delay have a few more, which are not counted.
 """
 
 from enum import Enum

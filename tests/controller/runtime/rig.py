@@ -145,7 +145,9 @@ class Rig:
         for name in names:
             if (reader := self.readers.get(name)) and reader.done():
                 reader.result()
-            health = self.nodes[name].health()
+            health, log = self.nodes[name].health(), self.nodes[name].machine.log
+            if log.durable < log.last:  # Under `uniform`, a batch is confirmed as it is first delivered.
+                return False
             if health.unconfirmed or any(health.members.get(other) != "up" for other in names):
                 return False
         logs = [self.log(name) for name in names]

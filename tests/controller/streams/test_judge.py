@@ -199,6 +199,24 @@ def a_retired_key_excuses_no_gap_in_a_pair(story):
     story.log("a2", kind=MISSED, origin="a", version="x00000001", last="x00000001", count=1)
 
 
+@breaks("late")
+def a_delivery_is_called_late_after_another_origins_gap(story):
+    old = story.send("c", to="acd")
+    story.send("c", size=SHARE)
+    story.miss("b", old)
+    story.deliver(story.send("a", to="acd"), "b", late=True)
+
+
+@breaks("order across folders")
+def an_image_overtakes_a_confirmed_broadcast(story):
+    image = story.runs["a"].folder.copy()
+    earlier = story.send("a", to="abc")
+    story.start("a", image, IMAGE)
+    story.deliver(earlier, "a", kind=REPLAYED)
+    story.send("a")
+    story.deliver(earlier, "d", late=True)
+
+
 @breaks("once")
 def a_folder_has_it_twice(story):
     story.deliver(story.first, "b")

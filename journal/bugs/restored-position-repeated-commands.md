@@ -1,0 +1,7 @@
+# A restored position repeated commands
+
+- **Found by:** The test of the controllers' clients, on real processes.
+- **How it showed:** A device was restored with its program's position, and three commands were carried out again.
+- **Cause:** A position counted as proof that the program had had nothing later.
+- **Fix:** A folder that is seen to be a copy, or to have run since, doubts all positions. An image of the last run is still trusted. See [the design](../controller/new-or-replayed.md).
+- **Test:** `a_position_that_was_restored_with_its_folder_repeats_no_command`.
