@@ -12,4 +12,4 @@ Rank 3. Found by the testing of the connectors at ad3b774f, as smaller finds.
 | `Client.metrics` returned half of the text behind a proxy. | Unlike JSON, the text did not show its end. | It ends with `# EOF`, and the client asks again without that. |
 | A question with `seconds=nan` got a default search. | JSON makes null of such numbers. | The client refuses them in every field. |
 
-**Tests.** tests/recheck/test_export_fields.py and tests/web/test_lossy_json.py.
+**Tests.** tests/recheck/test_export_fields.py and tests/web/test_client_faults.py.

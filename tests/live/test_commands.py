@@ -116,13 +116,14 @@ def test_a_group_of_node_processes(tmp_path):
         assert nodes["a"].next("refused")["line"] == 2
         first = nodes["d"].next("delivery")
         assert (first["origin"], first["text"]) == ("a", "breaker 7 \x1b[2J open é")
-        assert nodes["d"].next("delivery")["base64"] == "/w=="
+        second = nodes["d"].next("delivery")
+        assert second["base64"] == "/w=="
 
         nodes["d"].process.kill()
         nodes["d"].process.wait()
         nodes["b"].say(b"while d is down\n")
         accepted = nodes["b"].next("accepted")
-        nodes["d"] = Node(stack, "d", "--after", "2")
+        nodes["d"] = Node(stack, "d", "--after", str(second["position"]))
         assert nodes["d"].next("delivery")["id"] == accepted["id"]
 
         run("keys", "two", "--after", "one/group.json")

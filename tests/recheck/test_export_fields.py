@@ -3,17 +3,21 @@
 import json
 import subprocess
 import sys
+from pathlib import Path
 
+from click.testing import CliRunner
+
+from rbfoundry.cli.main import cli
 from testbed.known import DATA
-from tests.recheck.test_export_guards import export
-from tests.recheck.test_portable import INTERPRETER, SIGNED
 
+INTERPRETER = Path(__file__).parents[2] / "examples/conformance/interpreter.py"
 BRACHA = (DATA / "protocols/bracha.rbp").read_text()
 
 
 def exported(folder, text, n=4, fault="byzantine:1"):
     (folder / "p.rbp").write_text(text)
-    assert export(folder / "p.rbp", "--n", n, "--fault", fault, "--out", folder / "out").exit_code == 0
+    words = "export", folder / "p.rbp", "--n", n, "--fault", fault, "--out", folder / "out"
+    assert CliRunner().invoke(cli, [*map(str, words)]).exit_code == 0
     return folder / "out"
 
 
@@ -25,7 +29,7 @@ def test_a_floodable_protocol_says_so(tmp_path):
 def test_a_signed_protocols_verdict_says_what_it_relies_on(tmp_path):
     answer = json.loads((DATA / "signed-answers.jsonl").read_text().splitlines()[0])
     verdict = json.loads(
-        (exported(tmp_path, SIGNED, answer["n"], answer["fault"]) / "verdict.json").read_text()
+        (exported(tmp_path, answer["source"], answer["n"], answer["fault"]) / "verdict.json").read_text()
     )
     assert verdict["signed"]
     assert "signature" in verdict["relies_on"]

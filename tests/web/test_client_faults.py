@@ -2,6 +2,7 @@
 
 import filecmp
 import json
+import math
 import ssl
 from unittest.mock import Mock
 
@@ -16,6 +17,7 @@ from rbfoundry.client.attempts import Failure, Reply
 from rbfoundry.client.connections import Connections
 from rbfoundry.core.errors import InputError
 from rbfoundry.net.credentials import AUTHORITY_FILE, ensure_credentials
+from rbfoundry.net.metrics import response
 from tests.web.staged import TOKEN, serving
 
 BOTH = "127.0.0.1:1,127.0.0.1:2"  # Nothing is sent to them: `network` answers.
@@ -312,3 +314,20 @@ def test_a_submit_that_may_be_saved_is_named(network, monkeypatch, command, endi
 def test_a_submit_that_was_refused_is_not_called_open(network, monkeypatch, command, status):
     done, is_named = give_up(network, monkeypatch, command, refusal(status), refusal(status))
     assert (done.exit_code, is_named) == (2, False)
+
+
+@pytest.mark.parametrize("limit", [{"seconds": math.nan}, {"max_delay": math.nan}, {"max_steps": math.inf}])
+def test_a_limit_that_is_not_finite_is_refused_unsent(network, limit):
+    network.answer = lambda port, call: request("done")
+    question, client = api.Question(7, ("crash:1",), 12, **limit), Client(BOTH, TOKEN)
+    for call in lambda: client.submit(question), lambda: client.submit_batch([QUESTION, question]):
+        with pytest.raises(InputError, match="finite"):
+            call()
+    assert not network.calls
+
+
+def test_metrics_that_a_proxy_has_cut_short_are_asked_for_again(network):
+    whole = response(list).body
+    bodies = iter([whole.partition(b"\n")[0] + b"\n", whole])
+    network.answer = lambda port, call: Reply(200, next(bodies), False)
+    assert Client(BOTH, TOKEN).metrics() == whole

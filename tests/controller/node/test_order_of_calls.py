@@ -11,7 +11,7 @@ import pytest
 
 from rbfoundry.controller.node.client import NodeClient
 from rbfoundry.controller.node.messages import Accepted, prefixed
-from tests.controller.node.test_socket import replies, take
+from tests.controller.node.sockets import replies, take
 from tests.controller.runtime.pair import Pair, connect
 from tests.controller.runtime.rig import PATIENCE_SECONDS, Rig, numbered, socket_of, until
 

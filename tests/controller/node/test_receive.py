@@ -7,12 +7,12 @@ import subprocess
 import sys
 from asyncio import to_thread
 from contextlib import ExitStack, suppress
-from itertools import islice
 
 import pytest
 
 from rbfoundry.controller.events import Delivery, Superseded
 from rbfoundry.controller.node.listener import MAX_CLIENTS
+from tests.controller.node.sockets import take
 from tests.controller.runtime.pair import WATCHED, Pair, connect, ended, make_socket_pair, read_until, texts
 from tests.controller.runtime.rig import numbered, until
 
@@ -28,10 +28,6 @@ async def unfinished(pair):
     await pair.send([b"last"])
     payloads = (event.payload for event in pair.client.follow(reader="historian"))
     return await to_thread(list, iter(payloads.__next__, b"last"))
-
-
-async def take(events, count):
-    return await to_thread(list, islice(events, count))
 
 
 @pytest.mark.parametrize("make_channel", [os.pipe, make_socket_pair])

@@ -1,7 +1,6 @@
 """A node's Unix socket, with its client, its commands and the metrics. No client can harm another."""
 
 import asyncio
-import itertools
 import json
 import signal
 import socket
@@ -12,7 +11,7 @@ import time
 import urllib.error
 import urllib.request
 from asyncio import to_thread
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from unittest.mock import AsyncMock, Mock
 
 import msgspec
@@ -28,18 +27,9 @@ from rbfoundry.controller.node.listener import MAX_CLIENTS, Listener
 from rbfoundry.controller.node.messages import Accepted, Confirmed, prefixed
 from rbfoundry.core.errors import InputError
 from testbed.ports import reserved_ports
+from tests.controller.node.sockets import replies, take
 from tests.controller.runtime.pair import Pair, connect, ended, events, read_until, texts
 from tests.controller.runtime.rig import numbered, until
-
-
-def replies(connection):
-    with connection, connection.makefile("rb") as stream, suppress(ConnectionResetError):
-        while prefix := stream.read(4):
-            yield json.loads(stream.read(int.from_bytes(prefix)))
-
-
-async def take(events, count):
-    return await to_thread(list, itertools.islice(events, count))
 
 
 async def run(*arguments, **options):
