@@ -217,15 +217,16 @@ def with_finds(world, finds):
     world.finds_for = finds_for
 
 
-def cheap_but_slow(world, count, text=GOOD):
+def cheap_but_slow(world):
+    """As many finds as are proved at a time. They all fail."""
     real = world.found(GOOD)[1]
-    costs = ((real.costs[0] - 1 - number, 110, 6) for number in range(count))
-    return [Find(f"# {each}\n{text}", each, order=real.order) for each in costs]
+    costs = ((real.costs[0] - 1 - number, 110, 6) for number in range(MOST_PROOFS))
+    return [Find(f"# {each}\n{WRONG}", each, order=real.order) for each in costs]
 
 
 def test_anothers_finds_do_not_crowd_out_the_only_plan_within_a_limit():
     world = Rivals(8)
-    with_finds(world, {None: cheap_but_slow(world, MOST_PROOFS), 11: [world.found(GOOD, checked=False)[1]]})
+    with_finds(world, {None: cheap_but_slow(world), 11: [world.found(GOOD, checked=False)[1]]})
     world.send("loose", question(), "bob")
     world.run(2 * policy.TURN)
     assert len(world.proving()) == MOST_PROOFS
@@ -235,7 +236,7 @@ def test_anothers_finds_do_not_crowd_out_the_only_plan_within_a_limit():
 def test_a_find_that_made_room_for_cheaper_ones_is_sought_again_if_those_fail():
     world = Rivals(8)
     real = world.found(GOOD, checked=False)[1]
-    with_finds(world, finds := {None: [real, *cheap_but_slow(world, MOST_PROOFS, WRONG)]})
+    with_finds(world, finds := {None: [real, *cheap_but_slow(world)]})
     world.quick = LiveJob, Pricing
     world.send("r", question())
     world.run(2 * policy.PATIENCE)
@@ -282,11 +283,13 @@ def test_a_search_that_restarts_have_cut_into_pieces_is_not_given_up():
 
 
 def test_a_request_has_the_patience_that_it_would_have_alone():
-    world = Networked(8)
-    world.search("whole", network := question().network.replace('"a4"]', '"a4", "a5"]'))
+    world, network = Networked(4), question().network.replace('"a4"]', '"a4", "a5"]')
+    world.search("whole", network)
+    world.run(2 * policy.PATIENCE)
+    had = world.request("whole").answer.searched.cpu_seconds / 2
     world.search("part", network, "bob", origins=("a1",))
-    world.run(60)
-    assert world.request("part").answer.searched.cpu_seconds >= policy.for_first_plan(1, 8).cpu_seconds
+    world.run(2 * policy.PATIENCE)
+    assert had < policy.for_first_plan(1, 4).cpu_seconds <= world.request("part").answer.searched.cpu_seconds
 
 
 def test_a_limit_of_0_is_not_the_aim_of_no_limit():
