@@ -56,6 +56,7 @@ async def move(client: LedgerClient, number: int, address: Address, *, is_vouche
     others = [replica for replica in replicas if replica.number != number]
     present = [replica for replica in others if is_in_reach[replica.number - 1]]
     # If all five go back to addresses that they have left, the first to move finds none of the others.
+    # It then tells those addresses, so that the later moves spread from there.
     if not present and not all(directory.has_left(replica.number - 1) for replica in others):
         raise LedgerUnavailable("no other replica answers, so nothing was moved: check --replicas")
     require_reachable(address, [Address.parse(replica.address) for replica in others])
@@ -80,6 +81,9 @@ async def move(client: LedgerClient, number: int, address: Address, *, is_vouche
     if set(former) | {directory.route(index)} != {str(address)} or not latest:
         directory.learn(announced)
     await share()
+    for listed in [] if present else directory.listed:
+        with contextlib.closing(Channel(Address.parse(listed), client.credentials, Role.REPLICA)) as channel:
+            await directory.share(channel, INSPECT_SECONDS)
     try:
         if is_vouched:
             await client.channels[index].call(wire.Vouch(), ReplicaStatus, 2 * INSPECT_SECONDS)
