@@ -119,6 +119,12 @@ def test_edit_and_ask_again_loads_that_study_with_its_workbook(form):
     [
         ("Open a workbook", "empty.xlsx", b"", "empty.xlsx is empty"),
         ("Open a workbook", "torn.xlsx", TWINS[:500], "torn.xlsx cannot be read as an .xlsx workbook"),
+        (
+            "Open a workbook",
+            "bare.csv",
+            b"Group,Size,Failure kind,Count\nA,4,crash,1\n",
+            "bare.csv: no group can be",
+        ),
         ("Open a workbook", "ring.toml", QUICK["network"].encode(), "ring.toml is no workbook"),
         (
             "Open its mapping file",
@@ -128,7 +134,7 @@ def test_edit_and_ask_again_loads_that_study_with_its_workbook(form):
         ),
         ("Open a network file", "ring.toml", QUICK["network"].encode(), "Fill in the fault models"),
     ],
-    ids=["empty", "torn", "network as workbook", "picture as mapping", "no faults"],
+    ids=["empty", "torn", "no links", "network as workbook", "picture as mapping", "no faults"],
 )
 def test_a_wrong_file_is_named(form, label, name, content, said):
     if "mapping" in label:
@@ -143,3 +149,10 @@ def test_a_workbook_is_not_taken_for_a_network_file(form):
     expect(form.get_by_role("alert")).to_have_text(
         "twins.xlsx is not text: expected a network file, in TOML."
     )
+
+
+def test_a_message_with_an_option_says_where_that_is_given(form):
+    choose(form, "Open a workbook", "other.csv", b"Colour,Weight\nred,3\n")
+    study(form, "", "failed")
+    expect(form.locator("#page .notice.bad")).to_contain_text("--column")
+    expect(form.locator("#options")).to_contain_text("belong to the command")

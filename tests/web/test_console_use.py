@@ -123,7 +123,7 @@ def test_a_large_atlas_has_an_index_and_a_filter(console, service):
     page.get_by_label("Size to find").fill("9")
     page.get_by_role("button", name="Filter").click()
     expect(page.locator("#index tbody td")).to_have_text(
-        ["byzantine:1", "27", "byzantine:1 or crash:2", "27"]
+        ["byzantine:1", "27*", "byzantine:1 or crash:2", "27*"]
     )
     page.get_by_role("link", name="byzantine:1 or crash:2").click()
     expect(page.locator("section h2")).to_have_text("byzantine:1 or crash:2")

@@ -16,7 +16,7 @@ from rbfoundry.system.processes import STOP_SIGNALS
 
 MOST_MIB = 768
 RETRY_SECONDS = 0.5
-INSTEAD = "Send less at a time, or run `rbfoundry study`, which has no such limit"
+INSTEAD = "Send less at a time, or use the study command, which has no such limit"
 
 R = TypeVar("R")
 

@@ -71,7 +71,10 @@ def _in_memory(content: bytes, name: str) -> Iterator[Path]:
         try:
             yield path
         except InputError as error:
-            raise InputError(str(error).replace(str(path), name)) from None
+            said = str(error)
+            raise InputError(
+                said.replace(str(path), name) if str(path) in said else f"{name}: {said}"
+            ) from None
 
 
 def _checked(design: Design) -> Design:

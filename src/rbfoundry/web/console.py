@@ -22,6 +22,8 @@ from rbfoundry.web import pages
 from rbfoundry.web.calls import Call, Query, alarm_number, reply
 
 PAGE_SIZE, ALARMS_A_PAGE, ATLAS_ROWS = 50, 10, 16
+MOST_NETWORKS_READ = 512
+"""For one page of the atlas, which is refreshed. Studies ask for networks by the hundred."""
 BRIEF_WAIT = 0.05
 """A call that waits is refused if waiting would not help. A page then shows the reason."""
 
@@ -71,11 +73,15 @@ async def _atlas(call: Call) -> pages.AtlasPage:
             if len({cell.title for cell in shown.cells}) >= (1 if asked.faults else ATLAS_ROWS):
                 shown = shown._replace(next=page.next)
                 break
-    networks: list[api.Design] = []
+    networks, seen = list[api.Design](), 0
     if is_of_networks or not (asked.after or asked.faults):
         async for page in _atlas_pages(call, asked.after or NETWORKS):
-            networks += (one for one in page.networks if _is_wanted(one, asked))
-            if len(networks) >= ATLAS_ROWS:
+            for design in (one for one in page.networks if _is_wanted(one, asked)):
+                if design.label.startswith(pages.STUDIED) and not asked.text:
+                    shown = shown._replace(has_studied=True)
+                else:
+                    networks.append(design)
+            if len(networks) >= ATLAS_ROWS or (seen := seen + len(page.networks)) >= MOST_NETWORKS_READ:
                 shown = shown._replace(more_networks=page.next)
                 break
     return shown._replace(networks=networks)
@@ -88,8 +94,9 @@ async def _atlas_pages(call: Call, after: str | None) -> AsyncIterator[api.Atlas
 
 
 def _is_wanted(cell: api.Cell | api.Design, asked: Query) -> bool:
-    name = cell.title
-    return asked.n in (None, cell.n) and asked.faults in (None, name) and (asked.text or "").lower() in name
+    names = cell.title, cell.label if isinstance(cell, api.Design) else ""
+    is_named = any((asked.text or "").casefold() in name.casefold() for name in names)
+    return asked.n in (None, cell.n) and asked.faults in (None, cell.title) and is_named
 
 
 async def _key(call: Call) -> pages.KeyPage:

@@ -40,6 +40,7 @@ if TYPE_CHECKING:
     from jinja2 import Environment
 
 SILENCE_SECONDS = 5  # after this long without a heartbeat, a process is shown as silent
+STUDIED = "study:"  # how the label of a study's request begins
 
 _EXAMPLE = api.CheckQuestion(
     "protocol trusting\non broadcast: send INIT to all\non INIT from origin: send ECHO to all\n"
@@ -72,6 +73,7 @@ class AtlasPage(NamedTuple):
     asked: Query
     networks: Sequence[api.Design] = ()
     more_networks: str | None = None
+    has_studied: bool = False
 
 
 class Placed(NamedTuple):
@@ -145,6 +147,8 @@ def atlas(shown: AtlasPage) -> str:
         families=families,
         networks=shown.networks,
         more_networks=shown.more_networks,
+        has_studied=shown.has_studied,
+        studied=STUDIED,
         sizes=sorted({cell.n for cell in shown.cells}),
         after=None if shown.asked.faults else shown.next,
         filters=filters,

@@ -1,0 +1,26 @@
+"""A study's stored form. The texts here are as format 9 first wrote them, and must never be changed."""
+
+import zstandard
+from msgspec import json
+
+from rbfoundry.catalog.records import FINAL, StudyGroup
+from rbfoundry.study.saved import as_request, rows_of
+from rbfoundry.study.sent import StudyQuestion, designs_of
+from tests.study.workbooks import EXAMPLES
+
+STORED = EXAMPLES.parents[1] / "tests" / "data" / "study-format-9"
+
+
+def test_a_stored_question_can_be_run_and_matches_its_repeat():
+    question = json.decode(text := (STORED / "question.json").read_bytes(), type=StudyQuestion)
+    assert [design.name for design in designs_of(question)[0]] == ["Dale"]
+    assert json.encode(question) == text
+
+
+def test_stored_rows_lose_nothing():
+    text = (STORED / "rows.json").read_bytes()
+    rows = rows_of(StudyGroup(0, FINAL, zstandard.compress(text)), None)
+    for row, stored in zip(json.decode(json.encode(rows)), json.decode(text), strict=True):
+        assert stored.pop("design").items() <= row["design"].items()
+        assert stored.items() <= row.items()
+    assert [len(as_request(row).plans) for row in rows] == [len(row.served) for row in rows]
