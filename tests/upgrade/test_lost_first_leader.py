@@ -10,7 +10,7 @@ from rbfoundry.ledger.state import note_upgrade
 from rbfoundry.ledger.storage.volume import Volume
 from rbfoundry.upgrade import UpgradingCatalog
 from testbed.ledger.rig import ALL, Rig
-from tests.ledger.replicas import leader_of, until
+from tests.ledger.replicas import until
 from tests.upgrade.recorded import DATA
 
 
@@ -38,7 +38,8 @@ def test_the_four_sound_folders_go_on_by_themselves(tmp_path):
                 note_upgrade(volume.table, number), volume.table.flush(wait=True)
         with closing(rig.client()) as client:
             rig.start(*ALL, prepare=lend_nothing)
-            leader = await leader_of(client)
+            health = await until(client, lambda now: all(r.follows for r in now.replicas))
+            leader = health.replicas[0].follows
             rig.kill(*ALL), rig.wipe(leader), rig.start(*ALL)
             health = await until(client, lambda now: now.available or "first start needs all" in now.summary)
             if not health.available:
