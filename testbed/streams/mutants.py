@@ -127,7 +127,7 @@ _add("5 any one offer is followed", "an_old_image_hears_only_a_liar",
 _add("5 a stream does not wait for its predecessor",
      "a_folder_follows_its_own_broadcast_and_not_only_its_copys",
      _VOUCHING + "_follows", "", "return True")
-_add("5 a predecessor outlives a forced closing", "a_liar_follows_a_slot_that_force_has_cut_off",
+_add("5 a predecessor outlives a forced closing", "what_force_has_lost_is_reported_as_missed",
      _VOUCHING + "_follows", "self._context.is_forced(", "not (")
 _add("5 lower streams do not go first", "a_stream_that_has_begun_waits_for_a_lower_one",
      _CONTEXT + "sure_count", "", "return 0")
@@ -207,6 +207,9 @@ _add("8 it never skips", "a_member_that_was_away_misses_only_what_is_old",
 
 _add("8 it waits for ever for a liar's claim", "a_liar_claims_what_the_others_have_deleted",
      _SKIPPING + "_has_time", "", "return True")
+_add("8 an absent peer is waited for in each stream",
+     "an_absent_peer_is_waited_for_once_and_not_in_each_stream",
+     _SKIPPING + "_has_time", "row.lane", "row")
 _add("8 absent peers get no time", "liars_deny_what_a_late_peer_has",
      _SKIPPING + "target", "peer.is_seated and ", "False and ")
 _add("8 slow peers are given up among liars", "a_member_waits_for_an_honest_set_however_slow",
@@ -239,6 +242,8 @@ _add("4 a liar keeps instances open", "a_liar_calls_nothing_stable_beside_an_abs
 _add("4 a header's claim holds up votes", "a_liars_bare_headers_hold_up_no_vote",
      _VOTING + "may_begin", "self.pacing.admits(row)",
      "self.pacing.may_vouch(row) and not self.pacing.charge(row, [*instance.candidates.values()][0].header)")
+_add("every tick weighs a liar's false counts", "a_liars_false_counts_cost_no_later_tick",
+     "starting.witnesses:Witnesses.advance", "", "changed = None")
 _add("a status waits for later votes", "a_member_starts_amid_more_votes_than_its_link_carries",
      "statuses:Statuses.fill_complete", "link.first_votes & owed", "owed")
 _add("bad lines convict whoever passes them on", "padded_lines_convict_only_their_origin",
@@ -247,6 +252,20 @@ _add("a padded line of a history is refused", "a_history_keeps_the_padded_lines_
      "history:Cache.add", "not is_offered", "True")
 _add("9 it owes less than it calls stable", "liars_leave_one_member_with_a_stable_slot_of_a_closed_epoch",
      _CHANGING + "_claim", "", "return row.at.held")
+
+_add("9 a lone survivor is not believed", "a_lone_holder_hands_on_after_a_forced_closing",
+     "salvaging:Salvaging._take_claims", "", "return")
+_add("9 a survivor's word is enough to vouch", "a_lying_survivor_splits_nobody",
+     _PULLING + "offered", "now.is_quorum(", "(")
+_add("9 a survivor may add to a closed epoch", "a_lying_survivor_adds_nothing_later",
+     "salvaging:Salvaging.advance", "(context.forced, peer.name)", "(context.now, peer.name)",
+     "salvaging:Salvaging._note", "(forced, name)", "(self._context.now, name)")
+_add("9 a survivor's claims are taken from half a status", "a_survivors_counts_cross_the_closing",
+     "rules:Rules.review_epochs", "not was_forced", "False")
+_add("9 a trimmed history is not handed on", "a_lone_holder_hands_on_a_trimmed_history",
+     _SKIPPING + "_salvage_from", "", "return 0")
+_add("9 what force has lost is not reported", "what_force_has_lost_is_reported_as_missed",
+     "salvaging:Salvaging.expect", "", "return")
 
 _add("9 it enters before a quorum has the certificate",
      "the_old_epoch_runs_until_a_quorum_of_the_new_is_ready",

@@ -86,6 +86,20 @@ def a_member_waits_for_an_honest_set_however_slow():
     assert payloads(world, "b") == [call.payload for call in calls]
 
 
+def an_absent_peer_is_waited_for_once_and_not_in_each_stream():
+    world = World.running("crash-3", **CRAMPED)
+    world.crash("b")
+    for _ in range(6):
+        world.restart("a")
+        world.run(2)
+        calls = [world.send("a", SHARE // 2, urgent=True, wait=0.5) for _ in range(4)]
+    world.run(A_WHILE)
+    world.kill("c")
+    world.start("b")
+    world.run(3 * A_WHILE)
+    assert len(world.missed("b")) > 4 and calls[-1].payload in payloads(world, "b")
+
+
 def offers_pass_the_bodies_on_a_slow_link():
     """Every peer is busy with a file for b, which takes a minute. b asks for their offers again meanwhile."""
     world = World.running("liar-4")

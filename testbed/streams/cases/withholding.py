@@ -7,6 +7,7 @@ from unittest.mock import patch
 from msgspec.structs import replace
 
 from rbfoundry.controller.streams import batches, history, listing, wire
+from rbfoundry.controller.streams.context import Context
 from testbed.streams import lies
 from testbed.streams.cases.stage import (
     A_WHILE,
@@ -245,6 +246,22 @@ def a_liars_bare_headers_hold_up_no_vote():
     for _ in range(10):
         world.send("b", wait=0.2)
     assert world.who_has(payload_of(batch)) == "abc"
+
+
+def a_liars_false_counts_cost_no_later_tick():
+    """Its first status claims a batch in each of many streams."""
+    world = World.running("liar-4", liars="d")
+    liar = world["d"]
+    claims = [wire.Counts(liar.open_stream(), False, 1, 0) for _ in range(200)]
+    liar.bend = lambda name, message: (
+        liar.say(name, *claims) or message if type(message) is wire.Complete else message
+    )
+    world.restart("a")
+    world.run(A_WHILE)
+    assert len(world["a"].machine.context.streams) > 200
+    with patch.object(Context, "sure_count", autospec=True, side_effect=Context.sure_count) as sure_count:
+        call = world.send("a", urgent=True, wait=1)
+    assert world.who_has(call.payload) == "abc" and sure_count.call_count < 100
 
 
 def _beside_an_absent_member(mood, size, count, **settings):

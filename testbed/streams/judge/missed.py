@@ -1,6 +1,7 @@
 """Promise 2: `missed` is only for what a share has pushed out, at a member that had a reason to lag."""
 
 from testbed.streams.judge.events import may_split
+from testbed.streams.judge.excuses import Excuse
 from testbed.streams.judge.record import COUNTER_DIGITS, MISSED, need
 
 FRAMING_BYTES, LEAST_BYTES = 64, 512  # that a share counts beside each payload, and at least
@@ -50,6 +51,8 @@ def _judge_gap(record, gap, had, versions):
     lies = _lies_of(record, gap.origin, gap.at)
     if any(may_split(record, payload) for payload in lies):
         return  # A slot in which correct members differ is missed.
+    if gap.last.endswith(OPEN_END) and _is_cut_off_by_force(record, gap, absent, lies):
+        return
     sent = [call.payload for call in record.calls.values() if call.name == gap.origin and call.at <= gap.at]
     text = f"{who} misses a range of {gap.origin}, though less than a share has followed it"
     need(_is_a_share(record, [*sent, *lies], gap.version, versions), "missed", text)
@@ -113,3 +116,10 @@ def _is_within_reach(record, call, gap):
         if any(event.payload == call.payload and event.at < gap.at for event in run.folder.log)
     } - {*record.liars, *record.twins}
     return record.is_roomy and all(terms.faults.is_honest(holders) for terms in record.certificates.values())
+
+
+def _is_cut_off_by_force(record, gap, absent, lies):
+    """Whether a forced closing has lost some of it. A liar may name predecessors that it has never signed."""
+    epoch = int(gap.version[1:9], 16)
+    is_lost = lies or any(call.epoch == epoch for call in absent)
+    return record.excuse(Excuse.FORCED, record.forced_at(epoch) <= gap.at and is_lost)

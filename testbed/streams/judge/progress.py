@@ -196,7 +196,7 @@ def _excuse_for_call(record, call):
 
 
 def _excuse_for_deliveries(record, payload, events):
-    """Why they do not bind the group. After a forced closing only those of an honest set do."""
+    """Why they do not bind the group. After a forced closing only those of a member that is left do."""
     call = record.calls.get(payload)
     signers = [terms for terms in record.certificates.values() if _signer(record, payload) in terms.roster]
     epoch = call.epoch if call and call.epoch else signers[0].number
@@ -204,7 +204,7 @@ def _excuse_for_deliveries(record, payload, events):
     if forced_at < inf or record.is_beyond_the_model(epoch):
         holders = {label for label, _ in events if label in record.newest.roster}
         excuse = Excuse.BEYOND_THE_MODEL if record.is_beyond_the_model(epoch) else Excuse.FORCED
-        return None if record.newest.faults.is_honest(holders) else excuse
+        return None if holders else excuse
     is_uniform = all(terms.faults.uniform for terms in record.certificates.values() if terms.number >= epoch)
     if not is_uniform and all(event.at >= record.retired.get(event.run.label, inf) for _, event in events):
         return Excuse.REMOVED_DELIVERS_ALONE

@@ -44,6 +44,7 @@ MESSAGES = [
     wire.Ask(*ROW, 3),
     wire.Pull(*ROW, 1, 2, 3),
     wire.Offers(*ROW, 1, [HASH]),
+    wire.Holds(*ROW, 1, [HASH]),
     wire.Piece(BATCH.header, 0, b"data"),
     wire.Pulled(*ROW),
     wire.Piece(None, 4, b"more"),

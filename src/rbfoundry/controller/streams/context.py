@@ -51,6 +51,7 @@ class Context:
         self.trusted: list[Epoch] = []  # those that a quorum shows as open
         self.lanes: dict[str, tuple[Lane, Lane]] = {}  # ordinary and urgent, by name
         self.streams: dict[bytes, StreamState] = {}
+        self.claims: dict[bytes, dict[str, int]] = {}  # that `salvaging.py` has taken, by row and by name
         self.links: dict[Link, None] = {}
         self.busy_links: dict[Link, None] = {}
         self.dirty: dict[Row, None] = {}  # the rows whose rules must run
@@ -75,6 +76,9 @@ class Context:
         for number, epoch in self.epochs.items():
             if number >= self.folder.closed:
                 epoch.seat(self.peers[key] if key else None for key in chain.seats(number))
+        self.forced = max((each.number for each in chain if each.force), default=0)  # the latest that does so
+        names = self.epochs[self.forced - 1].certificate.names if self.forced > 1 else ()
+        self.survivors = [self.peers[each.key] for each in chain.latest.members if each.name in names]
 
     def open_epochs(self) -> list[Epoch]:
         """With the coming ones."""
@@ -87,6 +91,9 @@ class Context:
 
     def connected(self) -> list[Peer]:
         return [self.me, *(link.peer for link in self.links)]
+
+    def hears_a_quorum(self) -> bool:
+        return self.entered.is_quorum(self.entered.mask(peer for peer in self.connected() if peer.answered))
 
     def takes_in(self, stream: StreamState) -> bool:
         """A removed member vouches for nothing in later epochs."""
@@ -135,6 +142,16 @@ class Context:
     def is_forced(self, epoch: int, by: int = MAX_COUNT) -> bool:
         """Whether a certificate up to `by` has closed the epoch by force."""
         return any(each.force and each.number <= by for each in self.chain.after(epoch))
+
+    def claimants(self, row: Row) -> dict[Peer, int]:
+        """The survivors of a forced closing that are in reach, each with the count that it may hand on."""
+        if (claims := self.claims.get(row.key)) is None:
+            return {}
+        peers = (peer for peer in self.survivors if peer.link and peer.answered and not peer.liar)
+        return {peer: min(claims[peer.name], row.count_of(peer)) for peer in peers if peer.name in claims}
+
+    def salvageable(self, row: Row) -> int:
+        return max(self.claimants(row).values(), default=0)
 
     def may_be_split(self, stream: StreamState) -> bool:
         """Whether its epoch was Byzantine and closed by force, so equal counts may hide other batches."""

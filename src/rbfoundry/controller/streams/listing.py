@@ -59,7 +59,8 @@ class Listing:
             witnesses = list(stream.listers)
         else:
             witnesses = [peer for peer in stream.listers if any(row.count_of(peer) for row in stream.rows)]
-        if not stream.listed and context.is_honest(stream.epoch, witnesses):
+        is_claimed = any(row.key in context.claims for row in stream.rows)
+        if not stream.listed and (is_claimed or context.is_honest(stream.epoch, witnesses)):
             self.add(stream)
 
     def _take_word(self, origin: Peer, stream: StreamState) -> None:

@@ -20,6 +20,8 @@ BODY = b"B"  # stream, lane, slot
 INSTANCE = b"I"  # stream, lane, slot: a `SavedInstance`
 OWN = b"O"  # digest: an `OwnBatch`
 OWED = b"Q"  # nothing: what the member `Owed` when it entered its epoch
+CLAIMS = b"H"  # number, name: the counts that this survivor of that forced closing had to hand on
+DUES = b"J"  # lane, name: the places in forcibly closed epochs that delivered batches have followed
 
 Life = tuple[int, int]  # the epoch and the rank of a stream, which date the votes that its origin casts
 

@@ -27,6 +27,7 @@ from rbfoundry.controller.streams.reading.log import Log
 from rbfoundry.controller.streams.reading.meetings import Meetings
 from rbfoundry.controller.streams.reading.readers import Readers
 from rbfoundry.controller.streams.reading.testimony import Testimony
+from rbfoundry.controller.streams.salvaging import Salvaging
 from rbfoundry.controller.streams.signing import Signing
 from rbfoundry.controller.streams.starting.opening import Opening, is_a_copy, open_folder
 from rbfoundry.controller.streams.starting.past import Past
@@ -77,6 +78,7 @@ class Rules:
         self.statuses = self.statuses_class(context, self.listing, self.voting, self.ballots)
         self.forgetting = Forgetting(context, history, self.readers)
         self.pulling = Pulling(context, cache, self.voting, self.forgetting, self.follows_offers)
+        self.salvaging = Salvaging(context, self.listing, self.log)
         self.vouching = Vouching(
             context,
             history,
@@ -88,6 +90,7 @@ class Rules:
             self.pulling,
             self.forgetting,
             self.statuses,
+            self.salvaging,
         )
         self.recovering = Recovering(context, self.witnesses, self.opening, self.voting)
         self._seated_for: Chain | None = None
@@ -295,10 +298,11 @@ class Rules:
         context.fire_timers()
         self.listing.advance()
         while True:
-            if context.must_review:
+            if is_reviewed := context.must_review:
                 self._review()
-            self._advance_rows()
-            self.witnesses.advance()
+            changed = self._advance_rows()
+            self.salvaging.advance()
+            self.witnesses.advance(None if is_reviewed else changed)
             self.opening.advance()
             self.past.advance()
             self.changing.drain()
@@ -314,11 +318,11 @@ class Rules:
         self.voting.sweep()
         return min(context.due, context.next_timer())
 
-    def _advance_rows(self) -> None:
-        context = self.context
+    def _advance_rows(self) -> dict[Row, None]:
+        context, changed = self.context, dict[Row, None]()
         while context.dirty:
             dirty, context.dirty = context.dirty, {}
-            context.uneven |= dirty
+            changed |= dirty
             rows = [row for row in dirty if row.stream.listed and row.stream.epoch <= context.entered.number]
             for row in rows:
                 if row.stale:
@@ -327,10 +331,13 @@ class Rules:
                 self.vouching.advance(row)
                 if row in self.confirming.pending:
                     self.confirming.advance(row)
+        context.uneven |= changed
+        return changed
 
     def review_epochs(self) -> None:
         context, changing = self.context, self.changing
         context.must_review = True
+        was_forced = context.folder.closed >= context.forced
         has_closed = changing.close()
         awaited = self.witnesses.awaited() if has_closed and self.opening.is_unheard else []
         has_bundle = self.bundles.review()
@@ -339,6 +346,9 @@ class Rules:
         if self.witnesses.heard and not all(peer.is_seated for peer in awaited):
             self.witnesses.forget()  # One that has left may have drained on the lost folder's word.
             for link in list(context.links):
+                self._hang_up(link)
+        if not was_forced and context.entered.has_liars:  # Only a whole status shows all that a survivor has.
+            for link in [link for link in context.links if link.peer in context.survivors]:
                 self._hang_up(link)
         if has_closed:
             self.listing.on_closing()

@@ -12,6 +12,7 @@ from rbfoundry.controller.streams.reading.log import Log
 from rbfoundry.controller.streams.reading.meetings import Meetings
 from rbfoundry.controller.streams.reading.testimony import Testimony
 from rbfoundry.controller.streams.rows import Record
+from rbfoundry.controller.streams.salvaging import Salvaging
 from rbfoundry.controller.streams.state import Lane, Row
 from rbfoundry.controller.streams.statuses import Statuses
 from rbfoundry.controller.streams.votes.voting import Voting
@@ -31,10 +32,11 @@ class Vouching:
         pulling: Pulling,
         forgetting: Forgetting,
         statuses: Statuses,
+        salvaging: Salvaging,
     ) -> None:
         self._context, self._history, self._cache, self._log = context, history, cache, log
         self._voting, self._pulling, self._forgetting, self._statuses = voting, pulling, forgetting, statuses
-        self._meetings, self._testimony = meetings, testimony
+        self._meetings, self._testimony, self._salvaging = meetings, testimony, salvaging
         self._blocked: dict[tuple[Lane, Order], dict[Row, None]] = {}  # by the row that they wait for
 
     def advance(self, row: Row) -> None:
@@ -43,6 +45,8 @@ class Vouching:
         is_due = self._is_due(row)
         if is_due and not context.epochs[row.stream.epoch].has_liars:
             self._hold(row)
+        if is_due and row.key in context.claims:
+            self._hold_claimed(row)
         self._voting.advance(row)
         if is_due:
             self._vouch(row)
@@ -126,6 +130,15 @@ class Vouching:
             self._history.hold(row, batch)
             self._cache.drop(row, batch.header.slot)
 
+    def _hold_claimed(self, row: Row) -> None:
+        """A member holds one batch for each slot, so no two quorums hold different ones."""
+        at = row.at
+        while batch := self._cache.at(row, at.held).get(self._pulling.claimed(row, at.held)):
+            if not self._may_hold(row, batch.header):
+                break
+            self._history.hold(row, batch)
+            self._cache.drop(row, batch.header.slot)
+
     def _vouch(self, row: Row) -> None:
         context, at, before = self._context, row.at, row.at.count
         pacing, has_liars = self._voting.pacing, context.epochs[row.stream.epoch].has_liars
@@ -166,7 +179,14 @@ class Vouching:
         held = self._history.held(row, slot) if slot < at.held else None
         digest = self._voting.decision(row, slot) or self._pulling.offered(row, slot)
         is_settled = slot < at.stable or context.has_ended(row)
-        if held and not digest and is_settled and not context.epochs[row.stream.epoch].has_liars:
+        is_claimed = row.key in context.claims and slot < max(context.claims[row.key].values())
+        if (
+            held
+            and not digest
+            and is_settled
+            and not is_claimed
+            and not context.epochs[row.stream.epoch].has_liars
+        ):
             digest = held.digest
         if held and held.digest == digest:
             return held if self._follows(row, held.header) else None
@@ -217,6 +237,9 @@ class Vouching:
                 since = self._log.start if is_new else since
             entry = self._log.add_batch(log_place(row, at.done), record.header.lines, since, has_command)
             self._history.put_record(row, Record(record.digest, record.header, entry))
+            for after in record.header.afters:
+                if context.is_forced(after.order.epoch, row.stream.epoch):
+                    self._salvaging.expect(row.lane, after)
             row.records.pop(at.done, None)
             at.done, at.counter = at.done + 1, record.header.last + 1
         if at.done > before:

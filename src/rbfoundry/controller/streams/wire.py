@@ -241,6 +241,7 @@ class Pull(InRow, frozen=True, tag=12):
     bodies: Count
     stop: Count
     offset: Count = 0  # the sender has so much of the first body, from an earlier connection
+    asks_holds: bool = False  # it also asks for `Holds`
 
 
 class Offers(InRow, frozen=True, tag=13):
@@ -248,6 +249,10 @@ class Offers(InRow, frozen=True, tag=13):
 
     start: Count
     digests: Annotated[list[Hash], Meta(max_length=MAX_PULL)]
+
+
+class Holds(Offers, frozen=True, tag=31):
+    """After a forced closing: the sender has these batches on disk, and does not yet vouch for them."""
 
 
 class Piece(_Message, frozen=True, tag=14):
@@ -305,6 +310,7 @@ Message = (
     | Ask
     | Pull
     | Offers
+    | Holds
     | Piece
     | Pulled
     | Ping

@@ -88,7 +88,8 @@ class Flow:
                 most = int(last.flight * _LONGEST_STALL / trip)
                 self.window = max(self.window, min(self.window + size, most))
         elif self.window == _LEAST_WINDOW and last.at >= self._late_since + _LASTING:
-            self._round_trip, self._laden_trip, self._late_since = _LONGEST_TRIP, math.inf, math.inf
+            # The laden trip stays, or the swings of other links' queue would pass for the time to send.
+            self._round_trip, self._late_since = _LONGEST_TRIP, math.inf
         elif self.window > _LEAST_WINDOW and last.at >= self._late_since + _JITTER:
             self.window, self._late_since = self.window // 2, now
         else:

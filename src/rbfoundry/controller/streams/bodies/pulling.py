@@ -15,7 +15,7 @@ from rbfoundry.controller.streams.history import Cache
 from rbfoundry.controller.streams.peers import Link, Peer
 from rbfoundry.controller.streams.state import Lane, Row, StreamState
 from rbfoundry.controller.streams.votes.voting import Voting
-from rbfoundry.controller.streams.wire import MAX_PULL, Header, Offers, Piece, Pull
+from rbfoundry.controller.streams.wire import MAX_PULL, Header, Holds, Offers, Piece, Pull
 
 _MOST_PATIENCE = 64  # times as long as a source gets at first
 _REST = 20  # a source that has been slow is passed over for so many times as long as it took
@@ -45,6 +45,7 @@ class Pulling:
         self._follows_offers = follows_offers
         self._gaps: dict[Row, _Gap] = {}
         self._offers: dict[Row, dict[int, dict[Peer, bytes]]] = {}  # only for rows that have a gap
+        self._holds: dict[Row, dict[int, dict[Peer, bytes]]] = {}  # the same, after a forced closing
         self._joiners = defaultdict[tuple[Peer, bool], Joiner](Joiner)
         self._patience: dict[Lane, int] = {}  # grows while the member's own link is what is slow
         self._turns: dict[Peer, float] = {}  # the source with the lowest is asked next
@@ -53,23 +54,34 @@ class Pulling:
 
     def on_offers(self, peer: Peer, row: Row, offers: Offers) -> None:
         if row in self._gaps and self._follows_offers:
-            slots = self._offers.setdefault(row, {})
+            slots = (self._holds if type(offers) is Holds else self._offers).setdefault(row, {})
             for slot, digest in enumerate(offers.digests, offers.start):
                 if 0 <= slot - row.at.count < MAX_PULL:
                     slots.setdefault(slot, {})[peer] = digest
             self._context.mark_dirty(row)
 
     def offered(self, row: Row, slot: int) -> bytes | None:
-        """The batch that an honest set offers."""
+        """The batch that an honest set offers, or after a forced closing, that a quorum holds."""
         offers = self._offers[row].get(slot, {}) if row in self._offers else {}
         for digest in dict.fromkeys(offers.values()):
             if self._context.is_honest(row.stream.epoch, (peer for peer in offers if offers[peer] == digest)):
                 return digest
+        if row.key in self._context.claims and (held := row.records.get(slot)):
+            holds, now = self._holds.get(row, {}).get(slot, {}) | offers, self._context.entered
+            alike = (peer for peer, digest in holds.items() if digest == held.digest)
+            return held.digest if now.is_quorum(now.mask([self._context.me, *alike])) else None
         return None
 
+    def claimed(self, row: Row, slot: int) -> bytes:
+        """The batch that a survivor of a forced closing offers, if any."""
+        offers, claims = self._offers.get(row, {}).get(slot, {}), self._context.claimants(row)
+        digests = (offers[peer] for peer in offers if slot < claims.get(peer, 0))
+        return next((digest for digest in digests if digest in self._cache.at(row, slot)), b"")
+
     def on_passed(self, row: Row, slot: int) -> None:
-        if row in self._offers:
-            self._offers[row].pop(slot, None)
+        for words in self._offers, self._holds:
+            if row in words:
+                words[row].pop(slot, None)
         self._skipping.on_passed(row)
 
     def on_piece(self, peer: Peer, piece: Piece) -> None:
@@ -118,6 +130,7 @@ class Pulling:
                 gap.due = self._context.now
 
     def on_disconnect(self, link: Link) -> None:
+        self._skipping.on_disconnect()
         for urgent in (False, True):
             self._joiners[link.peer, urgent].on_disconnect()
         for row, gap in self._gaps.items():
@@ -132,7 +145,7 @@ class Pulling:
     def _close(self, row: Row) -> None:
         self._gaps.pop(row, None)
         self._offers.pop(row, None)
-        self._skipping.forget(row)
+        self._holds.pop(row, None)
 
     # Asking.
 
@@ -160,8 +173,7 @@ class Pulling:
             if gap.failures and gap.asked:  # Its answer was of no use, however quick.
                 self._turns[gap.asked] = max(self._turns.values()) + context.timing.retry
             if skip_to := self._skip_to(row):
-                del self._gaps[row]
-                self._offers.pop(row, None)
+                self._close(row)
                 return skip_to
             if self._is_in_vain(row, gap) and not self._skipping.is_waiting(row):
                 return 0
@@ -183,7 +195,7 @@ class Pulling:
     def _wanted(self, row: Row) -> tuple[int, int]:
         """The count that the member has reason to reach, and the slots that it must hold in order to vote."""
         at, slots = row.at, self._voting.rows.get(row)
-        count = row.ahead if self._follows_offers else 0
+        count = max(row.ahead, self._context.salvageable(row)) if self._follows_offers else 0
         if self._voting.decision(row, at.count):
             count = max(count, at.count + 1)
         held = 0
@@ -215,17 +227,19 @@ class Pulling:
             return
         gap.due = context.now + context.timing.stall * self._patience.get(row.lane, 1)
         self._turns[gap.source] = max(self._turns.get(gap.source, context.now), context.now)
+        is_claimed = context.salvageable(row) > at.count
+        asked = context.connected() if is_claimed else ahead
         is_enough = gap.source in ahead and context.is_honest(stream.epoch, [gap.source])
         if link := gap.source.link:
             offset = self._joiners[gap.source, row.urgent].kept(stream.id, bodies)
-            link.say(Pull(stream.id, row.urgent, at.count, bodies, stop, offset))
+            link.say(Pull(stream.id, row.urgent, at.count, bodies, stop, offset, is_claimed))
         origin = context.peers[stream.origin.key]  # which then stops pushing these slots
         # A liar may have voted without a body that should have ridden on its vote, so all are asked for it.
         small = next((slot for slot in range(bodies, stop) if not self._voting.is_small(row, slot)), stop)
         span = (bodies, small) if small > bodies else (stop, stop)
-        for peer in dict.fromkeys([origin, *(() if is_enough and not gap.failures else ahead)]):
+        for peer in dict.fromkeys([origin, *(() if is_enough and not gap.failures else asked)]):
             if peer.link and peer is not gap.source:
-                peer.link.say(Pull(stream.id, row.urgent, at.count, *span))
+                peer.link.say(Pull(stream.id, row.urgent, at.count, *span, 0, is_claimed))
 
     def _has_large(self, row: Row, slot: int) -> bool:
         """Whether it has a body for the slot that came in pieces, and so should not come again."""
@@ -263,7 +277,7 @@ class Pulling:
     def _skip_to(self, row: Row) -> int:
         at = row.at
         offered = self.offered(row, at.count)
-        if not offered and at.done == at.count and self._is_split(row) and self._skipping.hears_a_quorum():
+        if not offered and at.done == at.count and self._is_split(row) and self._context.hears_a_quorum():
             return at.count + 1
         offers = self._offers.get(row, {}).get(at.count, {})
         return self._skipping.target(row, None if offered else offers)
@@ -271,6 +285,8 @@ class Pulling:
     def _is_in_vain(self, row: Row, gap: _Gap) -> bool:
         """Whether all that could serve the next slot have been asked. One that gets it later will say so."""
         epoch, servers = self._context.epochs[row.stream.epoch], self._context.servers(row, row.at.count)
+        if self._context.salvageable(row) > row.at.count:
+            return False
         if epoch.has_liars and not servers:  # Its origin may have given nobody the body.
             return gap.failures > epoch.certificate.n
         offers = self._offers.get(row, {}).get(row.at.count, {})

@@ -11,7 +11,17 @@ from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.history import History
 from rbfoundry.controller.streams.peers import FRAME_BYTES, Frame, Link
 from rbfoundry.controller.streams.state import Row
-from rbfoundry.controller.streams.wire import MAX_PULL, Header, Offers, Piece, Ping, Pull, Pulled, Received
+from rbfoundry.controller.streams.wire import (
+    MAX_PULL,
+    Header,
+    Holds,
+    Offers,
+    Piece,
+    Ping,
+    Pull,
+    Pulled,
+    Received,
+)
 
 _TICK_BYTES = 2 << 20  # for all links together, since they stay in memory until the sockets take them
 _ANSWER_BYTES = 2 << 20  # of bodies, after which an answer takes no more batches
@@ -48,7 +58,7 @@ class Serving:
     def __init__(self, context: Context, history: History) -> None:
         self._context, self._history = context, history
         self._owed: dict[Link, tuple[_Owed, _Owed]] = {}
-        self._offers: dict[Link, dict[Row, range]] = {}  # that are owed, and wait for no body
+        self._offers: dict[Link, dict[Row, Pull]] = {}  # that are owed, and wait for no body
         self._flows: dict[Link, Flow] = {}
         self._pings: dict[Link, int] = {}  # the last of each peer, until it is answered
 
@@ -88,7 +98,7 @@ class Serving:
         ):
             bodies, offset = bodies + 1, 0
         if pull.start < stop and row.stream.listed:
-            self._offers[link][row] = range(pull.start, stop)
+            self._offers[link][row] = pull
             asked = {(row, False): _Range(bodies, stop, offset)}
             owed.ranges = asked | owed.ranges if offset else owed.ranges | asked
             link.wake()
@@ -115,10 +125,13 @@ class Serving:
         if owed := self._owed[link][True]:
             self._fill(link, frame, owed, portion)
 
-    def _offer(self, frame: Frame, row: Row, slots: range) -> None:
-        if row.at.low <= slots.start < (stop := min(slots.stop, row.at.count)):
-            digests = [self._history.held(row, slot).digest for slot in range(slots.start, stop)]
-            frame.add(Offers(row.stream.id, row.urgent, slots.start, digests))
+    def _offer(self, frame: Frame, row: Row, pull: Pull) -> None:
+        at, stop = row.at, min(pull.stop, pull.start + MAX_PULL)
+        if at.low <= pull.start:
+            held = range(max(pull.start, at.count), min(stop, at.held) if pull.asks_holds else 0)
+            for kind, slots in (Offers, range(pull.start, min(stop, at.count))), (Holds, held):
+                if digests := [self._history.held(row, slot).digest for slot in slots]:
+                    frame.add(kind(row.stream.id, row.urgent, slots.start, digests))
 
     def frames(self, link: Link) -> Iterator[Frame]:
         """The ordinary lanes get as many as fill the window, so that slow ticks do not slow them."""

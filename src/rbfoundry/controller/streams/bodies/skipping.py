@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.forgetting import Forgetting
 from rbfoundry.controller.streams.peers import Peer
-from rbfoundry.controller.streams.state import Row
+from rbfoundry.controller.streams.state import Lane, Row
 
 SLOWEST_PEER = 4096  # bytes a second
 _PATIENCE = 2  # times the silence after which a connection is made again
@@ -26,35 +26,34 @@ class _Wait:
 class Skipping:
     def __init__(self, context: Context, forgetting: Forgetting) -> None:
         self._context, self._forgetting = context, forgetting
-        self._waits: dict[Row, dict[Peer, _Wait]] = {}  # They last through skips, until the row is served.
+        self._waits: dict[Lane, dict[Peer, _Wait]] = {}  # They last until the lane is served again.
 
     def on_passed(self, row: Row) -> None:
         """A peer that stays away is waited for only once."""
-        if waits := self._waits.get(row):
-            self._waits[row] = {peer: wait for peer, wait in waits.items() if not peer.link}
+        if waits := self._waits.get(row.lane):
+            self._waits[row.lane] = {peer: wait for peer, wait in waits.items() if not peer.link}
 
     def on_bytes(self, row: Row, peer: Peer, served: int) -> None:
-        if wait := self._waits.get(row, {}).get(peer):
+        if wait := self._waits.get(row.lane, {}).get(peer):
             wait.served = max(wait.served, served)
 
-    def forget(self, row: Row) -> None:
-        self._waits.pop(row, None)
+    def on_disconnect(self) -> None:
+        """A member that is cut off cannot blame its peers for their silence."""
+        if not self._context.hears_a_quorum():
+            self._waits.clear()
 
     def is_waiting(self, row: Row) -> bool:
         """Whether the row must be looked at again although nothing has arrived."""
-        return row in self._waits and self._forgetting.old_slots(row, row.ahead) > row.at.count
-
-    def hears_a_quorum(self) -> bool:
-        context, now = self._context, self._context.entered
-        return now.is_quorum(now.mask(peer for peer in context.connected() if peer.answered))
+        return row.lane in self._waits and self._forgetting.old_slots(row, row.ahead) > row.at.count
 
     def target(self, row: Row, offers: Mapping[Peer, bytes] | None) -> int:
         """The count to skip to, or 0. `offers` are the next slot's, or None if only its body is lacking."""
         context, count, since = self._context, row.at.count, row.stream.epoch
         limit = self._forgetting.old_slots(row, row.ahead)
-        if limit <= count or not self.hears_a_quorum():
-            self.forget(row)
+        if max(limit, context.salvageable(row)) <= count or not context.hears_a_quorum():
             return 0
+        if limit <= count:
+            return self._salvage_from(row)
         pending = [peer for peer in context.servers(row, count) if peer not in (offers or ())]
         if context.is_honest(since, pending):
             return 0
@@ -68,9 +67,19 @@ class Skipping:
         served = (low for low in lows if context.is_honest(since, set(context.servers(row, low)) - failed))
         return next(served, limit)
 
+    def _salvage_from(self, row: Row) -> int:
+        """After a forced closing too few may be left to show marks. The history begins where theirs do."""
+        context, count = self._context, row.at.count
+        if context.servers(row, count):
+            return 0
+        others = (peer for peer in context.survivors if peer is not context.me)
+        if [peer for peer in others if not (peer.link and peer.answered) and self._has_time(row, peer)]:
+            return 0
+        return min([context.salvageable(row), *(said.low for said in row.said.values() if said.low > count)])
+
     def _has_time(self, row: Row, peer: Peer) -> bool:
         context = self._context
-        wait = self._waits.setdefault(row, {}).setdefault(peer, _Wait(context.now))
+        wait = self._waits.setdefault(row.lane, {}).setdefault(peer, _Wait(context.now))
         return (
             context.now < wait.since + _PATIENCE * context.limits.silence_seconds + wait.served / SLOWEST_PEER
         )

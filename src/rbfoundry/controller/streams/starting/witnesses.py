@@ -4,6 +4,7 @@ A lost folder may have counted towards any of it, and a peer may still rely on t
 until every peer has answered, and the member has caught up with each answer.
 """
 
+from collections.abc import Collection
 from typing import NamedTuple
 
 from rbfoundry.controller.streams.context import Context
@@ -27,14 +28,16 @@ class Witnesses:
         self.heard: dict[Peer, None] = {}  # the peers that have answered this process
         self.ahead: set[Peer] = set()  # of those, the ones that it has not caught up with
         self.is_waived = False  # on the operator's word
-        self._shown: dict[Peer, list[_Shown]] = {}
+        self._shown: dict[Peer, dict[bytes, _Shown]] = {}  # by the row's key
+        self._lacking: dict[Peer, set[bytes]] = {}  # of those, the ones that it waits for
 
     def on_answered(self, link: Link) -> None:
         """A later answer replaces one that is still awaited, since the peer may have lost its folder too."""
         context, peer = self._context, link.peer
         if peer in self._shown or peer not in self.heard:
             rows = (row for each in context.streams.values() if context.takes_in(each) for row in each.rows)
-            self._shown[peer] = [self._show(peer, row) for row in rows if peer in row.said]
+            self._shown[peer] = {row.key: self._show(peer, row) for row in rows if peer in row.said}
+            self._lacking[peer] = set(self._shown[peer])
             self.heard[peer] = None
             self.ahead.add(peer)
 
@@ -47,11 +50,17 @@ class Witnesses:
     def forget(self) -> None:
         self.heard, self.ahead, self._shown = {}, set(), {}
 
-    def advance(self) -> None:
+    def advance(self, changed: Collection[Row] | None) -> None:
+        """Looks only at the rows that have changed, or else at all. A liar's false counts stay for good."""
         for peer, shown in list(self._shown.items()):
-            while shown and not self._lacks(shown[-1], is_final=True):
-                shown.pop()
-            if any(map(self._lacks, reversed(shown))) != (peer in self.ahead):
+            lacking = self._lacking[peer]
+            for key in list(shown) if changed is None else [row.key for row in changed if row.key in shown]:
+                lacking.discard(key)
+                if not self._lacks(shown[key], is_final=True):
+                    del shown[key]
+                elif self._lacks(shown[key]):
+                    lacking.add(key)
+            if bool(lacking) != (peer in self.ahead):
                 self.ahead ^= {peer}
                 self._context.must_review = True
             if not shown:

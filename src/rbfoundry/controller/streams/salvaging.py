@@ -1,0 +1,106 @@
+"""Rule 9: after a forced closing, the members that are left hand on what they have, however few they are.
+
+Such a *survivor* may be Byzantine, so its word is bounded twice. It counts only for the slots that it claimed
+when this folder first heard from it after the closing, so that no stolen key can add to a closed epoch later.
+And it only makes a member hold the batch. Members vouch once a quorum holds the same one, so none differ.
+
+What a later batch names as its predecessor, and nobody hands on, is reported as missed.
+"""
+
+import msgspec
+
+from rbfoundry.controller.streams import rows
+from rbfoundry.controller.streams.batches import version
+from rbfoundry.controller.streams.context import Context
+from rbfoundry.controller.streams.listing import Listing
+from rbfoundry.controller.streams.peers import Peer
+from rbfoundry.controller.streams.reading.log import Log
+from rbfoundry.controller.streams.state import Lane, Row
+from rbfoundry.controller.streams.wire import MAX_COUNT, MAX_LINES, Order, Place, pack
+
+_MOST_DUES = 8  # streams of one lane, since a Byzantine origin can name any
+_Claims = dict[bytes, int]  # counts, by the row's key
+_Dues = list[tuple[Place, int]]  # each with the slot up to which it has been reported
+
+
+class Salvaging:
+    def __init__(self, context: Context, listing: Listing, log: Log) -> None:
+        self._context, self._listing, self._log = context, listing, log
+        self._heard: set[tuple[int, str]] = set()  # the forcing certificate, and a survivor
+        self._dues: dict[Lane, _Dues] = {}
+        self._given_up_at: dict[tuple[Lane, Order], float] = {}  # unless somebody hands it on by then
+        for key, data in context.store.scan(rows.CLAIMS):
+            self._note(int.from_bytes(key[:4]), key[4:].decode(), msgspec.msgpack.decode(data, type=_Claims))
+        for key, data in context.store.scan(rows.DUES):
+            self._dues[context.lanes[key[1:].decode()][key[0]]] = msgspec.msgpack.decode(data, type=_Dues)
+
+    def advance(self) -> None:
+        context = self._context
+        for peer in context.survivors if context.entered.has_liars else ():
+            if (context.forced, peer.name) not in self._heard and self._has_spoken(peer):
+                self._take_claims(peer)
+        for lane, dues in self._dues.items():
+            for at, (place, reported) in enumerate(dues):
+                if reported < place.slot and self._is_lost(lane, place, reported):
+                    dues[at] = place, place.slot
+                    self._save(lane)
+
+    # The survivors' claims.
+
+    def _has_spoken(self, peer: Peer) -> bool:
+        standing = peer.standing
+        return bool(peer.link and peer.answered and standing and standing.closed >= self._context.forced)
+
+    def _take_claims(self, peer: Peer) -> None:
+        context = self._context
+        streams = [stream for stream in context.streams.values() if stream.epoch < context.forced]
+        ahead = [row for stream in streams for row in stream.rows if row.count_of(peer) > row.at.count]
+        claims = {row.key: row.count_of(peer) for row in ahead}
+        context.store.put(rows.CLAIMS + context.forced.to_bytes(4) + peer.name.encode(), pack(claims))
+        self._note(context.forced, peer.name, claims)
+        for row in ahead:
+            self._listing.consider(row.stream)
+            context.recount(row)
+
+    def _note(self, forced: int, name: str, claims: _Claims) -> None:
+        self._heard.add((forced, name))
+        for key, count in claims.items():
+            self._context.claims.setdefault(key, {})[name] = count
+
+    # What is lost.
+
+    def expect(self, lane: Lane, place: Place) -> None:
+        """A batch has been delivered that follows this place, in an epoch that force has closed."""
+        dues = {each.order: (each, reported) for each, reported in self._dues.get(lane, ())}
+        before, reported = dues.get(place.order, (place, 0))
+        dues[place.order] = max(before, place), reported
+        self._dues[lane] = sorted(dues.values())[-_MOST_DUES:]
+        self._save(lane)
+        self._context.wake(self._context.now)
+
+    def _is_lost(self, lane: Lane, place: Place, reported: int) -> bool:
+        """Returns whether the slots below the place are settled, by a delivery or by a report."""
+        context, row, key = self._context, lane.rows.get(place.order), (lane, place.order)
+        done = max(row.at.done if row else 0, reported)
+        if done < place.slot:
+            if (row and self._is_coming(row)) or not context.hears_a_quorum():
+                self._given_up_at.pop(key, None)
+                return False
+            due = self._given_up_at.setdefault(key, context.now + 2 * context.limits.silence_seconds)
+            if context.now < due:
+                context.wake(due)
+                return False
+            first = version(place.order, row.at.counter if row else 0)
+            span = first, version(place.order, MAX_COUNT, urgent=True)
+            is_loss = place.order.epoch >= context.folder.since
+            self._log.add_missed(lane.name, min(place.slot - done, MAX_LINES), *span, is_loss=is_loss)
+        self._given_up_at.pop(key, None)
+        return True
+
+    def _is_coming(self, row: Row) -> bool:
+        at = row.at
+        return at.done < max(at.count, row.ahead) or self._context.salvageable(row) > at.count
+
+    def _save(self, lane: Lane) -> None:
+        key = rows.DUES + bytes([lane.urgent]) + lane.name.encode()
+        self._context.store.put(key, pack(self._dues[lane]))

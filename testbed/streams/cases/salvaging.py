@@ -1,0 +1,122 @@
+"""What the members that are left after a forced closing hand on, and what is reported as missed."""
+
+from rbfoundry.controller.streams import wire
+from testbed.streams import lies
+from testbed.streams.cases.stage import A_WHILE, CRAMPED, SHARE, is_confirmed, payloads, set_moods
+from testbed.streams.liar import payload_of
+from testbed.streams.tap import is_data, is_offer
+from testbed.streams.world import World
+
+
+def _force(world, roster="abef", gone="cd"):
+    world.kill(label for label in gone if not world[label].is_lying)
+    world.record.broken.add(1)
+    world.change(roster, gone=gone, force=True, via="ab")
+
+
+def _behind_b(size, count, **settings):
+    """Only a is left with what a and c have had confirmed while b was down."""
+    world = World.running("liar-4", **settings)
+    world.send("a", wait=1)
+    world.crash("b")
+    calls = [world.send(origin, size, wait=0.1) for _ in range(count) for origin in "ac"]
+    world.run(A_WHILE)
+    assert all(is_confirmed(world, call) for call in calls)
+    world.kill("cd")
+    world.start("b")
+    world.run(A_WHILE)
+    return world, calls
+
+
+def a_lone_holder_hands_on_after_a_forced_closing():
+    world, calls = _behind_b(2000, 150)
+    _force(world)
+    world.send("a")
+    world.rest()
+    world.run(3 * A_WHILE)
+    assert {world.who_has(call.payload) for call in calls} == {"abcdef"}
+    assert not any(map(world.missed, "abef"))
+
+
+def a_survivors_counts_cross_the_closing():
+    """b deletes the stream as empty at the closing, while a's first count in it is on its way."""
+    world = World.running("liar-4")
+    world.run(A_WHILE)
+    world.drop(lambda _sender, receiver, message: receiver == "b" and is_data(message))
+    call = world.send("a", confirm=True, wait=0.05)
+    assert is_confirmed(world, call)
+    world.network.drop = None
+    world.network.route(world["a"], world["b"]).latency = 0.1
+    world.kill("cd")
+    world.record.broken.add(1)
+    world.change("abef", gone="cd", force=True, via="ab")
+    world.crash("f")  # so that a quorum needs b
+    world.run(2 * A_WHILE)
+    assert world.who_has(call.payload) == "abcde"
+    world.rest()
+
+
+def a_lone_holder_hands_on_a_trimmed_history():
+    world, calls = _behind_b(SHARE // 8, 30, **CRAMPED)
+    _force(world)
+    world.rest()
+    assert {world.who_has(call.payload) for call in calls[-10:]} == {"abcdef"}
+    assert {event.origin for event in world.missed("b")} == {"a", "c"}
+
+
+def what_force_has_lost_is_reported_as_missed():
+    """a's next batch names its predecessor. Then a, the only holder, dies before it has handed that on."""
+    world, [lost, _] = _behind_b(0, 1)
+    old = world.tap.stream_of(lost)
+    world.drop(lambda _sender, _receiver, message: is_offer(message) and _is_of(world, message, old))
+    _force(world)
+    later = world.send("a", wait=3 * A_WHILE)
+    assert world.who_has(later.payload) == "abef" and not world.missed("b")
+    world.kill("a")
+    world.restart("b")
+    world.run(3 * A_WHILE)
+    world.restart("b")
+    world.rest()
+    world.run(3 * A_WHILE)
+    assert [(event.origin, event.count) for event in world.missed("b")] == [("a", 1)]
+
+
+def _is_of(world, message, stream):
+    return (world.tap.header_of(message) or message).stream == stream
+
+
+def a_lying_survivor_splits_nobody():
+    """It hands each member another batch of its own for one slot."""
+    world = World.running("liar-4", liars="a")
+    set_moods(world, lies.idle)
+    liar = world["a"]
+    stream = liar.open_stream()
+    rivals = {name: liar.forge(stream) for name in "bef"}
+
+    def bend(name, message):
+        if type(message) is wire.Complete and name in rivals:
+            liar.offer(name, rivals[name])
+        return lies.idle(liar, message)
+
+    liar.set_bend(bend)
+    world.run(1)
+    _force(world)
+    world.run(3 * A_WHILE)
+    assert all(payload_of(rivals[name]) in world[name].saved_bytes() for name in "bef")
+    assert not any(payloads(world, name) for name in "bef")
+
+
+def a_lying_survivor_adds_nothing_later():
+    """The key of a gone member is stolen after the closing."""
+    world = World.running("liar-4")
+    _force(world)
+    world.rest()
+    thief, liar = world.corrupt("c"), world.corrupt("a")
+    batch = thief.forge(thief.open_stream(1))
+    for _ in range(2):
+        world.restart("b")
+        world.run(2)
+        liar.offer("bef", batch)
+        world.run(A_WHILE)
+    assert not world.who_has(payload_of(batch))
+    world.rest()
