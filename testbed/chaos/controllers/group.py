@@ -16,6 +16,7 @@ from rbfoundry.controller.certificates.closing import Drained, closed_before
 from rbfoundry.controller.group import Group as Files
 from rbfoundry.controller.group import Member, make_group
 from rbfoundry.controller.keys import public_key
+from rbfoundry.controller.streams.epochs import Epoch
 from rbfoundry.system.durable import write_file
 from testbed.chaos.controllers.program import TICK_SECONDS, Program
 from testbed.chaos.controllers.subjects import Plans, Subject
@@ -107,6 +108,12 @@ class Group(Processes):
                 save_bundle(protocol_file, bundle, self._foundry)
             else:
                 protocol_file.write_text(bundle.source)
+
+    def is_strong(self, names: list[str]) -> bool:
+        """In the latest epoch."""
+        assert self._last is not None
+        certificate = self._last.certificate
+        return Epoch(certificate).is_strong(sum(1 << certificate.names.index(name) for name in names))
 
     def _closings(self, *names: str) -> list[Drained]:
         """The signatures that the members, or those named, have written into their group files."""

@@ -293,13 +293,15 @@ class _Striker:
     async def _shrink(
         self, without: str, leaver: str, running: list[str], restarts: bool = False, sleeper: str = ""
     ) -> None:
-        """A removed member runs until the closing. That waits for a `sleeper`, and confirmations may too."""
+        """A removed member runs until the closing. That waits for a `sleeper`, and broadcasts may too."""
         group, due = self._group, {Wait.CLOSING.value + sleeper} if sleeper else set()
-        allowed = {*due, Wait.RANKING.value + sleeper, OVERDUE} if sleeper else set()
+        waits = Wait.SENDING, Wait.RANKING
+        allowed = {*due, *(wait.value + sleeper for wait in waits), OVERDUE} if sleeper else set()
 
         def has_begun(program: Program) -> bool:
-            health = program.health
-            return health.get("epoch") == group.epoch and due <= set(health["warnings"]) <= allowed
+            health, new_starts = program.health, (Wait.ADMITTING.value,) if sleeper else ()
+            warnings = {each for each in health.get("warnings", ()) if not each.startswith(new_starts)}
+            return health.get("epoch") == group.epoch and due <= warnings <= allowed
 
         group.make_epoch(without=without)
         await self._reload(running, 0 if restarts else self._random.uniform(0.0, 2.0))
@@ -318,6 +320,7 @@ class _Striker:
         """The group is a member short, under another model and protocol. Mostly that member starts first.
 
         After each step the change stands still, until new lines have passed among the old members.
+        Where those are no strong set of the larger group, their lines may wait for the new one.
         """
         group, random = self._group, Random(f"{self._load.seed}/growth")
         *founders, newcomer = group.members
@@ -334,7 +337,8 @@ class _Striker:
             else:
                 group.reload(name)
             await asyncio.sleep(QUIET_SECONDS)
-            await self._new_lines_pass(programs, f"once {name} had the files of the larger group")
+            if group.is_running(newcomer) or group.is_strong(founders):
+                await self._new_lines_pass(programs, f"once {name} had the files of the larger group")
 
     async def _new_lines_pass(self, programs: list[Program], when: str) -> None:
         upcoming = {f"{program.name}/{program.given}" for program in programs}
