@@ -88,7 +88,7 @@ def test_a_study_survives_the_loss_of_its_coordinator(cluster, fault):
     """A coordinator that is only paused leaves its study's process running beside the next one."""
     cluster.held_up("s")
     other, lost = 1 - (active := cluster.active()), cluster.process(f"coordinator-{active + 1}")
-    assert lost.children(), "the active coordinator was not running the study"
+    until(lost.children, "the active coordinator ran the study")
     lost.send_signal(fault)
     try:
         cluster.signal_workers(signal.SIGCONT)
