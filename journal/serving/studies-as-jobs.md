@@ -35,6 +35,6 @@ Limits on a workbook's cells, characters and styles would each close one hole, a
 | Case | Before | After |
 |---|---|---|
 | Another engineer's longest wait, beside 4,040 variants | 9 to 13 s | 0.1 s |
-| A workbook with one long remark filled down 30,000 rows | 1.9 GiB | Refused at 768 MiB |
+| A workbook with one long remark filled down 30,000 rows | 1.9 GiB | Refused, after 883 MiB in all the coordinator's processes |
 
 **The costs.** A study starts two interpreters before it reads anything, and has four processes to compute in, where an engineer had seven. The ledger grows by each upload and its rows, and nothing deletes them. There is no limit over all engineers, so that none waits for another's study. Each may thus take 20 processes on the active coordinator's machine.

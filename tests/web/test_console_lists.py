@@ -13,7 +13,6 @@ from rbfoundry.explain.sites import site_map
 from rbfoundry.study.sent import StudyQuestion, designs_of
 from tests.study.sending import workbook
 from tests.web.browsing import console, go  # noqa: F401
-from tests.web.test_learning_page import LEARNING
 
 ROUTED = """lan = { price = 1, delay = 1 }
 links = [
@@ -54,8 +53,15 @@ def test_studies_bury_no_network_and_a_label_finds_one(console, service):  # noq
 
 
 def test_learning_says_what_was_shipped_off_and_what_is_undecided(console, service):  # noqa: F811
-    learning = replace(
-        LEARNING,
+    learning = api.Learning(
+        start="shipped",
+        version="0" * 16,
+        rounds=2,
+        notes=9,
+        stale=0,
+        unused=0,
+        examples=0,
+        heads=(),
         families=(api.PolicyFamily("threshold", False, 0, api.Advantage(0)),),
         curve=(
             api.CurvePoint(1, api.Advantage(6, 0.7, 0.1, 6.0)),
