@@ -8,7 +8,6 @@ import click
 from rbfoundry.api import PolicyStart
 from rbfoundry.cluster.training import Training
 from rbfoundry.core.errors import InputError
-from rbfoundry.search.policy.training import Trainer
 from rbfoundry.search.policy.weights import Policy
 
 _NAMED = ("shipped", "tuned", "none")
@@ -43,6 +42,6 @@ def read_training(policy: str, library: bool = True) -> Training:
         raise InputError(f"{expected} ({error.strerror})") from error
     except InputError as error:
         raise InputError(f"{expected} ({error})") from error
-    if start.tables and not Trainer(start).policy().tables:
+    if start.tables and not start.fitting():
         raise InputError(f"{expected} (all its tables are those of another release)")
     return Training("file", start.to_bytes(), library)

@@ -42,10 +42,7 @@ class Trainer:
     def __init__(self, start: Policy, heads: Sequence[Head] = HEADS) -> None:
         """A table that fits no head is left out, as a search would ignore it."""
         self._heads = {head.name: head for head in heads}
-        sizes = {head.name: head.contexts * head.features for head in heads}
-        self._state = _State(
-            {name: one for name, one in start.tables.items() if len(one.weights) == sizes.get(name)}
-        )
+        self._state = _State(start.fitting(heads))
 
     @classmethod
     def restore(cls, checkpoint: bytes, heads: Sequence[Head] = HEADS) -> "Trainer":

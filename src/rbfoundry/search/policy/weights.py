@@ -1,6 +1,7 @@
 """The policy's weights, in fixed point. They describe features of searches, and hold no protocol."""
 
 import hashlib
+from collections.abc import Sequence
 from functools import cache
 from pathlib import Path
 
@@ -9,6 +10,7 @@ from msgspec import UNSET, Struct, UnsetType, field
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.search.policy import threshold_heads
+from rbfoundry.search.policy.head import Head
 
 HEADS = threshold_heads.HEADS
 ONE = 1 << 14
@@ -39,6 +41,11 @@ class Policy(Struct, frozen=True):
     def lineage(self) -> str:
         """Rounds are counted within it, so a note from another one says nothing of these tables."""
         return self.source or Policy(self.tables).version
+
+    def fitting(self, heads: Sequence[Head] = HEADS) -> dict[str, Table]:
+        """Those of its tables that have the size of a head of their name."""
+        sizes = {head.name: head.contexts * head.features for head in heads}
+        return {name: table for name, table in self.tables.items() if len(table.weights) == sizes.get(name)}
 
     def rounds(self, head: str) -> int:
         return self.tables[head].rounds if head in self.tables else 0
