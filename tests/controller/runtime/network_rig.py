@@ -38,5 +38,6 @@ class NetworkRig(Rig):
 
 
 async def running_plans(rig):
-    """The rig's first epoch has no network, so this waits until that has closed."""
+    """The rig's first epoch has no network, so this waits until that has closed and every member may send."""
     await until(lambda: all(node.machine.closed == 2 for node in rig.nodes.values()))
+    await until(lambda: all(node.machine.past.is_known(urgent=False) for node in rig.nodes.values()))
