@@ -400,4 +400,6 @@ _add("a witness speaks for its earlier runs",
      _TESTIMONY + "_first_unshared", "self._meetings.first_new(row)", "0")
 _add("a restored position is trusted", "a_position_that_was_restored_with_its_folder_repeats_no_command",
      "reading.readers:Readers.doubt_positions", "", "return")
+_add("4 it votes before a quorum has saved that", "an_image_does_not_help_a_liar_to_split_a_large_group",
+     _VOTING + "is_saved", "", "return True")
 # fmt: on

@@ -29,6 +29,10 @@ class DisturbedVoting(Voting):
         self.crashers = 0  # as a set of nodes, if this node is one of them
         self._logged: set[str] = set()
 
+    def is_saved(self, instance: Instance, digest: bytes) -> bool:
+        """A run counts the protocol's own messages, and no quorum need be in reach."""
+        return True
+
     def log_faults(self, *faults: str) -> None:
         """Each kind is logged once, when it has happened."""
         self.lines += (Injected(fault) for fault in faults if fault not in self._logged)

@@ -28,6 +28,11 @@ class Faults(NamedTuple):
         sets = {b | c for b, c in self.placements}
         return not any(self.is_quorum(first | second) for first in sets for second in sets)
 
+    @property
+    def has_a_member_to_spare(self):
+        """Whether an image beside all the liars must not vote twice."""
+        return any(liars and crashers for liars, crashers in self.thresholds) and self.quorums_are_strong
+
     def allow(self, liars=(), crashers=()):
         """A member that is allowed to lie may crash instead."""
         liars, faulty = self.roster & {*liars}, self.roster & {*liars, *crashers}

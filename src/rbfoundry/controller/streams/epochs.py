@@ -76,6 +76,14 @@ class Epoch(Quorums):
         return self._n > 1 and self._n <= 2 * self._most_faults
 
     @cached_property
+    def saves_votes(self) -> bool:
+        """Whether an image is within the model beside all its liars, and a quorum could tell it its votes.
+
+        A network is left out, since the messages would cross links that its plans have not priced.
+        """
+        return any(model.liars and model.crashes for model in self._models) and self.has_strong_quorums
+
+    @cached_property
     def is_mixed(self) -> bool:
         return self.has_liars and self.has_mortal_witnesses
 

@@ -99,6 +99,7 @@ class SavedInstance(NamedTuple):
     candidates: list[tuple[Header, dict[int, bytes]]]  # each with the votes for it, and their tags
     cast: list[tuple[bytes, int, int]]  # this member's votes: the digest, the type and the receiving ranks
     recalled: list[bytes]  # the digests of votes that it had forgotten
+    intents: tuple[tuple[bytes, int, bytes], ...] = ()  # the digest, the rank and the tag of each
 
 
 class Owed(NamedTuple):

@@ -171,7 +171,9 @@ class Rules:
                 self.statuses.on_standing(link, message)
                 if peer.standing is None:
                     self.testimony.on_standing(link, message)
-                peer.standing, context.must_review = message, True
+                is_first, peer.standing, context.must_review = peer.standing is None, message, True
+                if is_first:
+                    self.voting.on_first_standing(link)
                 link.wake()
             case wire.HasDrained(key, number, signature):
                 self.changing.take_drained(Drained(key, number, signature))
@@ -184,6 +186,10 @@ class Rules:
             case wire.InRow():
                 if row := context.row(message.stream, message.urgent):
                     self._dispatch_for_row(link, row, message)
+            case wire.Intent():
+                self.voting.on_intent(link, message)
+            case wire.Noted(digest):
+                self.voting.on_noted(peer, digest)
             case wire.Piece():
                 self.pulling.on_piece(peer, message)
             case wire.Ping(nonce):

@@ -64,6 +64,7 @@ class Statuses:
             is_admitted,
             asks_testimony,
             met,
+            saves_intents=True,
         )
         if standing != self._standing:
             self._standing = standing

@@ -115,6 +115,19 @@ class Vote(_Message, frozen=True, tag=0):
     body: bytes = b""  # a small batch's body rides with its header
 
 
+class Intent(_Message, frozen=True, tag=26):
+    """The sender will vote for this batch once a quorum has saved this."""
+
+    header: Header
+    tag: Tag
+
+
+class Noted(_Message, frozen=True, tag=27):
+    """Answers an `Intent`, which is on disk, or whose slot is stable."""
+
+    digest: Hash
+
+
 class Again(InRow, frozen=True, tag=1):
     """Asks for the votes in these slots, for which the sender had no room."""
 
@@ -145,6 +158,7 @@ class Standing(_Message, frozen=True, tag=3):
     asks_testimony: bool = False  # an earlier process of its name may have handed batches over
     # The processes of the members that it is connected to, and that lack a connection to another of those.
     met: Annotated[tuple[Nonce, ...], Meta(max_length=MAX_NODES)] = ()
+    saves_intents: bool = False  # Release 0.8.0 does not know them.
 
 
 class HasDrained(_Message, frozen=True, tag=4):
@@ -293,6 +307,8 @@ class BundlePiece(_Message, frozen=True, tag=17):
 
 Message = (
     Vote
+    | Intent
+    | Noted
     | Again
     | Certified
     | Standing

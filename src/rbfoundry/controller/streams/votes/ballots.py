@@ -13,7 +13,7 @@ from rbfoundry.controller.streams.history import Cache, History
 from rbfoundry.controller.streams.peers import Frame, Link
 from rbfoundry.controller.streams.state import Row
 from rbfoundry.controller.streams.votes.instance import Candidate, Instance
-from rbfoundry.controller.streams.wire import Recalled, Vote, pack
+from rbfoundry.controller.streams.wire import Intent, Recalled, Vote, pack
 
 _TAG_BYTES = 10  # after the date
 _DIGEST, _HEADER, _WHOLE = range(3)  # how much of its batch a vote carries
@@ -22,6 +22,18 @@ _DIGEST, _HEADER, _WHOLE = range(3)  # how much of its batch a vote carries
 def _tag(secret: bytes, date: bytes, digest: bytes, kind: int) -> bytes:
     """`date` is a packed `Life`. Those sort as their numbers do."""
     return date + blake2s(digest + kind.to_bytes(4) + date, key=secret, digest_size=_TAG_BYTES).digest()
+
+
+def intend(context: Context, link: Link, instance: Instance, digest: bytes) -> None:
+    """Asks the peer to save that this member votes for the batch. Release 0.8.0 counts as having done so."""
+    if link.peer.standing is None:
+        return
+    if not link.peer.standing.saves_intents:
+        instance.noted[digest].add(link.peer)
+        return
+    secret, kind = context.folder.secrets[context.me.key], instance.slots.program.types
+    tag = _tag(secret, pack(context.folder.known), digest, kind)
+    link.say(Intent(instance.candidates[digest].header, tag))
 
 
 def owe(link: Link, instance: Instance) -> None:

@@ -66,6 +66,11 @@ class Slots:
             for candidate in instance.candidates.values()
             for vote, tag in candidate.votes.items()
             if vote // types == rank
+        ] + [
+            Recalled(signed, instance.candidates[digest].header, types, tag)
+            for instance in self.instances.values()
+            for (digest, voter), tag in instance.intents.items()
+            if voter == rank
         ]
 
     def drop_waiting_votes(self, peer: Peer) -> None:
@@ -95,11 +100,25 @@ class Candidate:
 
 
 class Instance:
-    __slots__ = ("begun", "candidates", "cast", "is_saved", "node", "recalled", "slot", "slots", "told")
+    __slots__ = (
+        "begun",
+        "candidates",
+        "cast",
+        "intents",
+        "is_saved",
+        "node",
+        "noted",
+        "recalled",
+        "slot",
+        "slots",
+        "told",
+    )
 
     def __init__(self, slots: Slots, slot: int) -> None:
         self.slots, self.slot = slots, slot
         self.is_saved = False
+        self.intents: dict[tuple[bytes, int], bytes] = {}  # the tags, by digest and rank
+        self.noted: dict[bytes, set[Peer]] = {}  # who has saved this process's intents
         self.begun = False  # until then it only collects votes
         self.node: Node[bytes] = Node(slots.program)
         self.candidates: dict[bytes, Candidate] = {}
@@ -119,12 +138,16 @@ class Instance:
 
     def saved(self) -> SavedInstance:
         return SavedInstance(
-            [(each.header, each.votes) for each in self.candidates.values()], self.cast, self.recalled
+            [(each.header, each.votes) for each in self.candidates.values()],
+            self.cast,
+            self.recalled,
+            tuple((*key, tag) for key, tag in self.intents.items()),
         )
 
     def restore(self, saved: SavedInstance) -> None:
         """The node gets the votes again when the instance begins."""
         self.cast, self.recalled, self.is_saved = saved.cast, saved.recalled, True
+        self.intents = {(digest, rank): tag for digest, rank, tag in saved.intents}
         for header, votes in saved.candidates:
             candidate = Candidate(self, digest_of(header), header)
             candidate.votes, self.candidates[candidate.digest] = votes, candidate

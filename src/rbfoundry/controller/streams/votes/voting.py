@@ -4,6 +4,7 @@ It keeps true what the proof assumes of a correct node, and knows nothing of off
 
 - *It never forgets.* An instance is saved whenever it acts, before its votes leave. A member that has lost
   its folder is handed its votes back, and then votes in that slot only for the batch that it had chosen.
+  An image may not hear the few that had its vote, so where `saves_votes` holds, a quorum saves it first.
 - *Its messages arrive.* The votes of open instances are sent again on each connection, and whenever a peer
   had no room for them. A row's lowest open slot always has room, so each slot gets its turn.
 - *A value is a batch that the origin has signed.* Under crash faults a voter also holds it.
@@ -22,7 +23,7 @@ from rbfoundry.controller.streams.epochs import HONEST, QUORUM
 from rbfoundry.controller.streams.history import Cache, History
 from rbfoundry.controller.streams.peers import Link, Peer
 from rbfoundry.controller.streams.state import Row, StreamState
-from rbfoundry.controller.streams.votes.ballots import owe
+from rbfoundry.controller.streams.votes.ballots import intend, owe
 from rbfoundry.controller.streams.votes.instance import (
     Candidate,
     Dropped,
@@ -32,7 +33,17 @@ from rbfoundry.controller.streams.votes.instance import (
     save_recalled,
 )
 from rbfoundry.controller.streams.votes.pacing import Pacing
-from rbfoundry.controller.streams.wire import MAX_COUNT, Again, Header, Malformed, Recalled, Vote, pack
+from rbfoundry.controller.streams.wire import (
+    MAX_COUNT,
+    Again,
+    Header,
+    Intent,
+    Malformed,
+    Noted,
+    Recalled,
+    Vote,
+    pack,
+)
 from rbfoundry.core.step import LocalRule
 
 WINDOWS_PER_KEY = 4  # of open instances in one lane of one key, beyond which a row gets only its lowest slot
@@ -143,6 +154,39 @@ class Voting:
             if instance.begun:
                 self.receive(instance, rank, vote.type, candidate.digest)
 
+    def on_intent(self, link: Link, intent: Intent) -> None:
+        header, row = intent.header, self.context.row(intent.header.stream, intent.header.urgent)
+        if candidate := self._admit(link.peer, header, b""):
+            instance = candidate.instance
+            rank = instance.slots.rank_of.get(link.peer)
+            if rank is not None and (candidate.digest, rank) not in instance.intents:
+                instance.intents[candidate.digest, rank], self._unsaved[instance] = intent.tag, None
+        if candidate or (row and header.slot < row.base):
+            link.say(Noted(digest_of(header)))
+
+    def on_noted(self, peer: Peer, digest: bytes) -> None:
+        if (candidate := self._candidates.get(digest)) and digest in (instance := candidate.instance).noted:
+            instance.noted[digest].add(peer)
+            self.act(instance, digest, instance.slots.program.rules)
+
+    def on_first_standing(self, link: Link) -> None:
+        for candidate in list(self._candidates.values()):
+            if (digest := candidate.digest) in (instance := candidate.instance).noted:
+                intend(self.context, link, instance, digest)
+                self.act(instance, digest, instance.slots.program.rules)
+
+    def is_saved(self, instance: Instance, digest: bytes) -> bool:
+        """Whether a quorum would hand this member's choice back to any later folder."""
+        context, epoch = self.context, instance.slots.epoch
+        if not epoch.saves_votes:
+            return True
+        if digest not in instance.noted:
+            instance.noted[digest], self._unsaved[instance] = {context.me}, None
+            instance.intents[digest, instance.slots.program.rank] = b""
+            for link in context.links:
+                intend(context, link, instance, digest)
+        return epoch.is_quorum(epoch.mask(instance.noted[digest]))
+
     def _admit(self, peer: Peer, header: Header, body: bytes) -> Candidate | None:
         context, digest = self.context, digest_of(header)
         if (candidate := self._candidates.get(digest)) is None:
@@ -196,6 +240,9 @@ class Voting:
         """Whether the folder has this vote of its own, or needs it no more."""
         slot, vote = recalled.header.slot, (digest_of(recalled.header), recalled.type)
         saved = load_instance(self.context.store, row, slot)
+        is_intent = row not in self.rows or recalled.type == self.rows[row].program.types
+        if is_intent and any((digest, tag) == (vote[0], b"") for digest, _, tag in saved.intents):
+            return True
         return (
             slot < row.at.stable or vote[0] in saved.recalled or any(cast[:2] == vote for cast in saved.cast)
         )
@@ -315,6 +362,8 @@ class Voting:
     def act(self, instance: Instance, digest: bytes, rules: tuple[LocalRule, ...]) -> None:
         if instance.recalled and instance.recalled != [digest]:
             return
+        if not self.is_saved(instance, digest):
+            return
         sends, decided = instance.node.run(rules, digest)
         if decided:
             self.decide(instance, digest)
@@ -404,3 +453,5 @@ class Voting:
         for slot in sorted(instances):
             if max(start, row.base) <= slot < stop:
                 owe(link, instances[slot])
+                for digest in instances[slot].noted:
+                    intend(self.context, link, instances[slot], digest)
