@@ -92,7 +92,7 @@ def _require_as_proven(before: Inventory, wanted: dict[str, Design], after: Inve
         """Of a group that cannot be read, no row of links may change."""
         rows = () if group.network else inventory.link_rows.get(fold(group.name), ())
         links = [[cell for cell in row.values if cell != "-"] for row in rows]
-        rents = [link.rent for link in group.links if link.exists]
+        spans = [link for link in group.links if link.exists]  # with those under the routes on offer
         return (
             group.n,
             group.faults,
@@ -101,7 +101,7 @@ def _require_as_proven(before: Inventory, wanted: dict[str, Design], after: Inve
             group.budget,
             group.max_steps,
             links,
-            rents,
+            spans,
         )
 
     now = {group.name: group for group in after.groups}

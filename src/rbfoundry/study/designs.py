@@ -149,7 +149,8 @@ def variant_of(design: Design, changes: Sequence[Change]) -> Variant:
         isinstance(change, Buy) and change.link.rent is None for change in changes
     )
     rent, shape = rent_of(after) if is_known else None, sha256(repr(facts).encode()).hexdigest()
-    proviso = "; ".join(filter(None, (_own_units(design, after), _idle_spans(design, changes))))
+    provisos = _own_units(design, after), _idle_spans(design, changes), *_carried_routes(after, changes)
+    proviso = "; ".join(filter(None, provisos))
     return Variant(tuple(changes), after, rent, shape, ranked.nodes, proviso=proviso)
 
 
@@ -202,6 +203,17 @@ def _idle_spans(design: Design, changes: Sequence[Change]) -> str:
     idle = [one.now for one in lines if one.written and one.now and one.now.rent and one.now not in used]
     spans = listed([" to ".join(link.ends) for link in idle])
     return f"its rent leaves out {spans}, which no route takes any more" if idle else ""
+
+
+def _carried_routes(after: Design, changes: Sequence[Change]) -> list[str]:
+    """A route that is bought with one of its spans may not have the figures that it is bought with."""
+    bought = {change.link.way: change.link for change in changes if isinstance(change, Buy)}
+    return [
+        f"over its new spans, {' to '.join(link.ends)} has price {link.price} and takes {link.delay} ms"
+        for link in after.links
+        if link.exists and (asked := bought.get(link.way))
+        if (link.price, link.delay) != (asked.price, asked.delay)
+    ]
 
 
 def _own_units(design: Design, after: Design) -> str:

@@ -50,9 +50,10 @@ def links_to_buy(design: Design) -> list[Buy]:
     links, spans = for_sale(design), spans_in(line.now for line in lines_after(design, ()))
     for ends in combinations(design.sites, 2):
         span = spans.get(frozenset(ends))
-        is_offered = any(link.pair == set(ends) and not link.via for link in links)
+        more = Link(ends, circuits=span.circuits + 1 if span else 1)
+        is_offered = any(link.way == more.way and link.circuits >= more.circuits for link in links)
         if not is_offered and (not span or "cut:" in "".join(design.faults)):
-            links.append(assumed(design, Link(ends, circuits=span.circuits + 1 if span else 1)))
+            links.append(assumed(design, more))
     links.sort(key=lambda link: _UNQUOTED if link.rent is None else link.rent)
     return list(dict.fromkeys(buying(design, link) for link in links))
 

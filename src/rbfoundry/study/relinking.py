@@ -1,13 +1,15 @@
 """What buying and dropping do to a group's links. A variant and its sheet's edits both come from here."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
+from operator import attrgetter
 from typing import Any, NamedTuple
 
 from rbfoundry.fleet.inventory.networks.link_tables import Link
 
 Entry = dict[str, Any]
 """One of a network file's `links`."""
+_Spans = Mapping[frozenset[str], Link]
 
 
 @dataclass(frozen=True)
@@ -71,13 +73,17 @@ def relinked(lines: Sequence[Line], changes: Iterable[Buy | Drop]) -> list[Line]
             ):
                 after[at] = after[at]._replace(now=None)
         if isinstance(change, Buy):
-            offer = next((line for line in after if line.now == change.link), None)
+            offers = [line for line in after if line.now and _completes(change.link, line.now)]
+            offer = min(offers, key=lambda line: line.now != change.link, default=None)
             after = [line for line in after if line is not offer]
             after.append(Line(offer and offer.was, replace(change.link, exists=True)))
     old, new = spans_in(line.was for line in lines), spans_in(line.now for line in after)
-    return [
-        line._replace(now=_carried(line.now, old, new)) if line.was and line.now else line for line in after
-    ]
+    return [line._replace(now=line.now and _carried(line.was, line.now, old, new)) for line in after]
+
+
+def _completes(link: Link, offer: Link) -> bool:
+    """Whether it is the offer, with any figures that the offer lacks."""
+    return replace(offer, price=offer.price or link.price, delay=offer.delay or link.delay) == link
 
 
 def spans_in(links: Iterable[Link | None]) -> dict[frozenset[str], Link]:
@@ -86,10 +92,19 @@ def spans_in(links: Iterable[Link | None]) -> dict[frozenset[str], Link]:
     return {link.pair: link for link in sorted(spans, key=lambda link: -(link.delay or 0))}
 
 
-def _carried(route: Link, old: Mapping[frozenset[str], Link], new: Mapping[frozenset[str], Link]) -> Link:
-    """A listed route's figures are for the spans as they were, so they change by as much as those do."""
-    spans = [(old[hop], new[hop]) for hop in route.hops if hop in old and hop in new]
-    dearer = sum((now.price or 0) - (was.price or 0) for was, now in spans)
-    slower = sum((now.delay or 0) - (was.delay or 0) for was, now in spans)
-    price, delay = route.price and max(1, route.price + dearer), route.delay and max(1, route.delay + slower)
-    return replace(route, price=price, delay=delay) if spans else route
+def _carried(listed: Link | None, route: Link, old: _Spans, new: _Spans) -> Link:
+    """The route over the new spans."""
+    if all(old.get(hop) == new.get(hop) for hop in route.hops):
+        return route
+
+    def carried(figure: Callable[[Link], int | None]) -> int | None:
+        if not (own := figure(route)):
+            return None
+        now = {hop: figure(new[hop]) or 0 for hop in route.hops if hop in new}
+        if not (listed and figure(listed)):
+            return max(own, sum(now.values()))
+        # A listed figure is for the spans as they were. One that is below their sum has nothing to gain.
+        rise = sum(now[hop] - (figure(old[hop]) or 0) for hop in now if hop in old)
+        return max(1, own + rise, min(own, sum(now.values())))
+
+    return replace(route, price=carried(attrgetter("price")), delay=carried(attrgetter("delay")))

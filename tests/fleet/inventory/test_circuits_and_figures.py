@@ -132,3 +132,61 @@ def test_a_route_passes_through_any_site_at_which_links_end(tmp_path, site):
 
 def test_a_site_may_be_called_na(tmp_path):
     assert book(tmp_path, "West,NA,10,5,-,400,exists", sites={"Moor": ["West", "NA"] * 2}).groups[0].network
+
+
+@pytest.mark.parametrize(
+    ("title", "cells"),
+    [
+        ("Monthly rent", ("416.250", "312.125", "500")),
+        ("Monthly rent", ("4.250", "3.125", "0")),
+        ("Delay (ms)", ("1,205", "1,300", "1,300")),
+    ],
+)
+def test_figures_that_make_sense_both_ways_are_asked_about(tmp_path, title, cells):
+    assert keys(column(tmp_path, title, cells)) == [("links", "decimals", title)]
+
+
+def test_no_later_cell_overrules_the_answer_about_decimals(tmp_path):
+    def found(third):
+        return column(tmp_path, "Monthly rent", ("4.250", "3.125", third), answers={key: "point"})
+
+    key = "links", "decimals", "Monthly rent"
+    assert read_as(found("400"), "rent") == [3.125, 4.25, 400]
+    assert keys(found("99,5")) == [key] and "contradict" in found("99,5").questions[0].text
+
+
+def test_a_number_with_a_unit_does_not_show_how_a_text_is_written(tmp_path):
+    def figures_and_text(workbook, sheet):
+        sheet.write_number("F2", 416.5, workbook.add_format({"num_format": '#,##0.00 "€"'}))
+        sheet.write_string("F3", "1.200 €")
+
+    assert keys(book(tmp_path, *SPANS, decorate=figures_and_text)) == [("links", "decimals", "Monthly rent")]
+
+
+@pytest.mark.parametrize("ids", [("0042", "42"), ("C-07", "C7")])
+def test_ids_that_may_be_one_are_asked_about(tmp_path, ids):
+    found = book(tmp_path, *(f"{SPANS[0]},{name}" for name in ids), header=f"{HEADER},Circuit ID", sites=PAIR)
+    assert ("links", "parallel", "Hub to West") in keys(found)
+
+
+def test_numbers_tell_rows_apart_unless_they_count_the_whole_table(tmp_path):
+    def found(*numbers):
+        return book(tmp_path, *map("{},{}".format, (SPANS[0], *SPANS), numbers), header=f"{HEADER},Line")
+
+    assert keys(found(1, 2, 1)) == [("links", "parallel", "Hub to West")]
+    assert not found(1, 2, 3).questions
+
+
+def test_one_of_two_circuits_may_be_retired(tmp_path):
+    def found(name):
+        rows = f"{SPANS[0]},C1", f"{SPANS[0].replace('exists', 'retired')},{name}"
+        return book(tmp_path, *rows, header=f"{HEADER},Circuit ID", sites=PAIR)
+
+    assert figures(found("C2")) == (10, 5, 1, 400)
+    assert "says that it is retired" in found("C1").groups[0].problem
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`ping` prints the same for links of 2 ms")
+def test_links_that_all_take_over_a_second_are_not_read_as_quick(tmp_path):
+    found = column(tmp_path, "Delay (ms)", ("1.205", "1.300", "1.300"))
+    assert found.questions or read_as(found, "delay") == [1205, 1300, 1300]

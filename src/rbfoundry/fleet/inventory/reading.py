@@ -53,7 +53,7 @@ class Table:
     breaks: list[int] = field(default_factory=list)  # the rows of the headings and totals between its parts
     repeats: list[int] = field(default_factory=list)  # the rows in which its header stands again
     site_column: int | None = None  # the one that puts its controllers at the ends of links
-    decimal_signs: dict[int, str | None] = field(default_factory=dict)  # as each column's cells show them
+    decimal_signs: dict[int, str | None] = field(default_factory=dict)  # of the columns that need one
     _filled: dict[int, list["Entry"]] = field(default_factory=dict)
 
     def title(self, column: int) -> str:
@@ -106,6 +106,14 @@ class Table:
     def ends(self) -> frozenset[str]:
         """The folded names at which the rows of a table of links end."""
         return frozenset(fold(entry[end]) for entry in self.entries for end in ("from", "to"))
+
+    @cached_property
+    def row_numbers(self) -> list[int]:
+        """The columns that only count its rows. Numbers that start again count something else."""
+        rows = [entry.row for entry in self.entries]
+        numbering = (column for column, sort in self.sorts.items() if sort == "numbering")
+        numbers = {column: list(filter(None, (row.cell(column) for row in rows))) for column in numbering}
+        return [column for column, cells in numbers.items() if len(set(cells)) == len(cells)]
 
     @cached_property
     def places(self) -> list[int]:

@@ -10,10 +10,10 @@ from pathlib import Path
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet.inventory.addresses import file_name
 from rbfoundry.fleet.inventory.kinds import failure_kind
-from rbfoundry.fleet.inventory.networks.circuits import Listed
-from rbfoundry.fleet.inventory.networks.decimals import DOUBTFUL, decimal_sign
+from rbfoundry.fleet.inventory.networks.circuits import Listed, have_own_ids
+from rbfoundry.fleet.inventory.networks.decimals import DOUBTFUL, shown_sign
 from rbfoundry.fleet.inventory.networks.files import site_key
-from rbfoundry.fleet.inventory.networks.link_tables import Link
+from rbfoundry.fleet.inventory.networks.link_tables import Link, written_via
 from rbfoundry.fleet.inventory.networks.links import site_name
 from rbfoundry.fleet.inventory.reader import Group, Inventory
 from rbfoundry.fleet.inventory.reading import OUT, Entry, Table
@@ -27,6 +27,10 @@ _TITLES = {
     "kind": "Must survive",
     "delay": "Max delay (ms)",
     "budget": "Message budget",
+}
+_LINK_TITLES = {
+    "price": "Price",
+    "delay": "Delay (ms)",
     "via": "Via",
     "circuits": "Circuits",
     "rent": "Monthly rent",
@@ -82,25 +86,27 @@ class Edits:
         return self.sheets.setdefault(table.sheet, SheetEdit(table.sheet))
 
     def _set(self, table: Table, number: int, column: int, value: Value) -> None:
-        if isinstance(value, Decimal) and table.sheet.separator:
+        sign = table.decimal_signs.get(column)
+        if isinstance(value, int) and sign and not shown_sign(table, column):
+            value = f"{value}{sign}000"  # as the other delays, whose form alone says what they mean
+        elif isinstance(value, Decimal) and table.sheet.separator:
             text = f"{value:f}" + "0" * bool(DOUBTFUL.fullmatch(f"{value:f}"))
-            value = text.replace(".", decimal_sign(table, column) or ".")
+            value = text.replace(".", sign or shown_sign(table, column) or ".")
         self._edit(table).cells[number, column] = value
 
     def _column(self, table: Table, role: str) -> list[int]:
         """A table that lacks the column gets it at its right."""
         if role not in table.roles and (table, role) not in self._columns:
+            title = (_LINK_TITLES if "from" in table.roles else _TITLES)[role]
             taken = [len(row.cells) for row in table.sheet.rows]
             self._columns[table, role] = max(*taken, *(1 + at for _, at in self._edit(table).cells), 0)
             self._edit(table).headers[self._columns[table, role]] = table.header.number
             where = table.sheet.place(table.header.number, self._columns[table, role])
-            self.said.append(f'{where} is a new column "{_TITLES[role]}", with "-" in each row')
+            self.said.append(f'{where} is a new column "{title}", with "-" in each row')
             for row in table.sheet.rows:
                 is_header = row.number in (table.header.number, *table.repeats)
                 if is_header or any(entry.row.number == row.number for entry in table.entries):
-                    self._set(
-                        table, row.number, self._columns[table, role], _TITLES[role] if is_header else "-"
-                    )
+                    self._set(table, row.number, self._columns[table, role], title if is_header else "-")
         return table.roles.get(role) or [self._columns[table, role]]
 
     def _replace(self, rows: Sequence[Entry], role: str, value: Value) -> bool:
@@ -153,7 +159,8 @@ class Edits:
         shared = [at for role in roles.keys() - own_roles for at in roles[role]]
         values: dict[int, Value] = {}
         for column in (*shared, *table.places, *table.locations, *self._edit(table).headers):
-            cell = like.row.cell(column)
+            is_needed = column in (*roles.get("group", ()), table.site_column)
+            cell = _at_or_above(like, column) if is_needed else like.row.cell(column)
             own = int(cell) if re.fullmatch("[1-9][0-9]{0,8}", cell) else cell
             values[column] = self._edit(table).cells.get((like.row.number, column), own)
         values |= dict.fromkeys(roles["controller"], change.name)
@@ -173,17 +180,34 @@ class Edits:
                     self._retire(entry, is_erased=was.way in kept)
             elif was and now:
                 if now.exists and not was.exists:
+                    self._erase_retired(now, group, listed[was][0])
                     self._replace(listed[was][:1], "status", _in_service(listed[was][0].table))
                 for role, old, new in (("price", was.price, now.price), ("delay", was.delay, now.delay)):
-                    if new and new != old:
+                    if new and not old:
+                        self._fill_in(listed[was][0], role, new)
+                    elif new and new != old:
                         self._replace(listed[was], role, new)
             elif now:
+                self._erase_retired(now, group)
                 self._add_link(now, listed, group)
+
+    def _fill_in(self, offer: Entry, role: str, value: int) -> None:
+        column = self._column(offer.table, role)[0]
+        self._set(offer.table, offer.row.number, column, value)
+        self.said.append(f"{offer.place(column)}: {value}. The offer gave no {role}, so check it.")
+
+    def _erase_retired(self, link: Link, group: str, offer: Entry | None = None) -> None:
+        """The rows which say that a link that is now bought is out of service."""
+        way = [site_key(site.removesuffix(".site")) for site in link.way]
+        for row in (row for row in self._inventory.link_rows[fold(group)] if row.fate == OUT):
+            its = [site_key(site_name(site)) for site in (row["from"], *written_via(row), row["to"])]
+            if way in (its, its[::-1]) and not (offer and have_own_ids(row, offer)):
+                self._retire(row, is_erased=True)
 
     def _retire(self, entry: Entry, is_erased: bool) -> None:
         self.retired.add(entry)
         if is_erased or not self._replace([entry], "status", "retired"):
-            for column in (at for at, cell in enumerate(entry.row.cells) if cell):
+            for column in filter(entry.row.cell, _own_columns(entry.table)):
                 self._set(entry.table, entry.row.number, column, "")
             self.said.append(f"{entry.place()} is emptied")
 
@@ -219,6 +243,23 @@ class Edits:
         self._append(_last_link(table) or table.entries[-1], cells)
         if link.rent is None:
             self.said.append("That link has no quote: fill in its rent, and check its price and delay.")
+
+
+def _own_columns(table: Table) -> range:
+    """Past a column with no title, the sheet may hold anything."""
+    read = [column for columns in table.roles.values() for column in columns]
+    first, last = min(read), max(read)
+    while first and table.header.cell(first - 1):
+        first -= 1
+    while table.header.cell(last + 1):
+        last += 1
+    return range(first, last + 1)
+
+
+def _at_or_above(entry: Entry, column: int) -> str:
+    """A blank may repeat the cell above it, but would repeat another at the foot of the sheet."""
+    above = (row for row in reversed(entry.table.entries) if row.row.number <= entry.row.number)
+    return next(filter(None, (row.row.cell(column) for row in above)), "")
 
 
 def _last_link(table: Table) -> Entry | None:

@@ -1,5 +1,6 @@
 """Deals with several rows for one pair of sites: a link listed twice, parallel circuits, or a conflict."""
 
+import re
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import replace
@@ -43,23 +44,28 @@ def merged(read: Iterable[tuple[Entry, Link]], reading: Reading) -> Listed:
 
 def _marks(entry: Entry) -> tuple[str, ...]:
     """The cells that give no figure, but may tell two circuits apart."""
-    return tuple(fold(entry.row.cell(at)) for at, sort in entry.table.sorts.items() if sort != "numbering")
+    return tuple(fold(entry.row.cell(at)) for at in entry.table.sorts if at not in entry.table.row_numbers)
+
+
+def have_own_ids(first: Entry, *others: Entry) -> bool:
+    """Any id but a circuit's may only name a row, and a link may have a row for each direction."""
+    table = first.table
+    if not all(row.table is table and fold(row["from"]) == fold(first["from"]) for row in others):
+        return False
+    for column in (at for at, sort in table.sorts.items() if sort == "id"):
+        ids = [fold(entry.row.cell(column)) for entry in (first, *others)]
+        is_circuits = "circuit" in title_words(table.title(column)).split()
+        # One id may be typed with other punctuation, and a spreadsheet drops its leading zeros.
+        distinct = {re.sub(r"(?<!\d)0+|[\W_]", "", name) for name in ids}
+        if is_circuits and len(distinct) == len(ids) and not any(map(NO_NAME.fullmatch, ids)):
+            return True
+    return False
 
 
 def _are_several(first: Entry, others: Sequence[Entry], circuits: int, reading: Reading) -> bool:
-    """Any id but a circuit's may only name a row, and a link may have a row for each direction.
-
-    A row with several `circuits` may count those of the others.
-    """
-    table, rows = first.table, (first, *others)
-    if circuits == 1 and all(
-        one.table is table and fold(one["from"]) == fold(first["from"]) for one in others
-    ):
-        for column in (at for at, sort in table.sorts.items() if sort == "id"):
-            ids = {fold(one.row.cell(column)) for one in rows}
-            is_circuits = "circuit" in title_words(table.title(column)).split()
-            if is_circuits and len(ids) == len(rows) and not any(map(NO_NAME.fullmatch, ids)):
-                return True
+    """A row with several `circuits` may count those of the others."""
+    if circuits == 1 and have_own_ids(first, *others):
+        return True
     text = (
         f"This row and {others[0].place()} both join {quoted(first['from'])} and {quoted(first['to'])}, "
         "and differ in a cell that gives no figure, so they may be one link or several circuits."

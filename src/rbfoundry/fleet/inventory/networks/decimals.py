@@ -12,21 +12,38 @@ OTHER_SIGN = {".": ",", ",": "."}
 _FIGURE = re.compile(r"\d[\d.,' \u2019]*\d|\d")
 
 
-def decimal_sign(table: Table, column: int, is_delay: bool = False) -> str | None:
+def shown_sign(table: Table, column: int) -> str | None:
     """The sign that marks fractions in a column of rents or delays, if its cells show just one."""
-    cells = table.columns[column] if column < len(table.columns) else ()
-    figures = [found[0] for cell in cells if (found := _FIGURE.search(fold(cell)))]
-    doubtful = [one for one in figures if DOUBTFUL.fullmatch(one)]
-    # A workbook's numbers are given with a point, however its user writes them.
-    numbers = set() if table.sheet.separator else {one for one in cells if re.fullmatch(r"\d+\.\d+", one)}
-    shown = {_shown_by(one) for one in {*figures} - {*doubtful} - numbers} - {""}
-    if is_delay:
-        # As `ping` prints them. With thousands, one would be past the limit, or all would take over a second.
-        are_all = len({*doubtful}) > 1 and {*figures} <= {*doubtful, *numbers}
-        shown |= {one[-4] for one in doubtful if not one.endswith("0") and (are_all or len(one) > 5)}
-    elif not shown and any(map(str.isdigit, figures)):  # A format that writes 400 ends no fraction with a 0.
-        shown |= {OTHER_SIGN[one[-4]] for one in doubtful if one.endswith("0")}
+    shown = _signs_in(table, _figures(table, column))
     return shown.pop() if len(shown) == 1 else None
+
+
+def likely_sign(table: Table, column: int, is_delay: bool) -> str | None:
+    """The one that the cells show, or else the only one with which the figures' sizes make sense."""
+    figures = _figures(table, column)
+    doubtful, signs = set(filter(DOUBTFUL.fullmatch, figures)), _signs_in(table, figures)
+    if is_delay:
+        # With thousands, it would be past the limit, or all would take over a second. `ping` prints a point.
+        fractions = {figure for figure in doubtful if not figure.endswith("0")}
+        signs |= {figure[-4] for figure in fractions if len(figure) > len("1.234")}
+        if len(doubtful) > 1 and doubtful == figures and any("." in figure for figure in fractions):
+            signs.add(".")
+    elif not signs and all(len(figure) == len("1.200") for figure in doubtful):
+        # Beside 400, nobody writes a rent of 1.2 as 1.200. But 416.250 may well be 416.25.
+        has_hundreds = any(re.fullmatch(r"[1-9]\d\d", figure) for figure in figures)
+        signs = {OTHER_SIGN[figure[-4]] for figure in doubtful if has_hundreds and figure.endswith("0")}
+    return signs.pop() if len(signs) == 1 else None
+
+
+def _figures(table: Table, column: int) -> set[str]:
+    cells = table.columns[column] if column < len(table.columns) else ()
+    return {found[0] for cell in cells if (found := _FIGURE.search(fold(cell)))}
+
+
+def _signs_in(table: Table, figures: set[str]) -> set[str]:
+    # A workbook's numbers are given with a point, in any format and however its user writes them.
+    typed = (figure for figure in figures if table.sheet.separator or not re.fullmatch(r"\d+\.\d+", figure))
+    return {_shown_by(figure) for figure in typed if not DOUBTFUL.fullmatch(figure)} - {""}
 
 
 def _shown_by(figure: str) -> str:

@@ -16,7 +16,7 @@ from rbfoundry.fleet.inventory.cells import Unreadable, Unsettled
 from rbfoundry.fleet.inventory.columns import check_read, check_unread
 from rbfoundry.fleet.inventory.headers import HEADER_SEARCH_ROWS, joined
 from rbfoundry.fleet.inventory.looks import check_looks
-from rbfoundry.fleet.inventory.networks.decimals import DOUBTFUL, OTHER_SIGN, decimal_sign
+from rbfoundry.fleet.inventory.networks.decimals import DOUBTFUL, OTHER_SIGN, likely_sign, shown_sign
 from rbfoundry.fleet.inventory.networks.files import site_key
 from rbfoundry.fleet.inventory.outside import Outside
 from rbfoundry.fleet.inventory.questions import Interview, Key
@@ -45,6 +45,7 @@ _TITLES = {
 }
 _AMOUNT = re.compile(r"(\d{1,12}|[1-9]\d{0,2}([,.' \u2019])\d{3}(?:\2\d{3}){0,2})(?:(?!\2)[.,](\d{1,20}))?")
 _SIGNS = {"point": "a point marks a fraction, as in 1,200.5", "comma": "a comma does, as in 1.200,5"}
+_SIGN_NAMED = {"point": ".", "comma": ","}
 _PLAIN_SORTS = ("numbering", "id", "owner", "person", "grade")
 _STATES = {
     "link": rf"{IN_SERVICE.pattern}|exists?|existing|built|owned|leased|rented",
@@ -191,8 +192,7 @@ def _check_ids(table: Table, column: int, reading: Reading) -> None:
     title, holders = table.title(column), dict[tuple[str, str], set[str]]()
     for entry in table.entries:
         name, ends = entry.row.cell(column), {site_key(entry["from"]), site_key(entry["to"])}
-        is_route = cells.reads(via := partial(_via, table.ends), entry["via"]) and via(entry["via"])
-        if is_route or is_retired(entry) or NO_NAME.fullmatch(fold(name)):
+        if written_via(entry) or is_retired(entry) or NO_NAME.fullmatch(fold(name)):
             continue
         is_shared = holders.setdefault((fold(entry["group"]), fold(name)), ends) != ends
         if is_shared or named_in(site_key(name), sites) - named_in(" ".join(ends), sites):
@@ -226,6 +226,12 @@ def read_via(entry: Entry, reading: Reading) -> tuple[str, ...]:
     return Values([entry], reading).agreed("via", partial(_via, entry.table.ends)) or ()
 
 
+def written_via(entry: Entry) -> tuple[str, ...]:
+    """Asks nothing, and so gives no sites if the cell cannot be read."""
+    via = partial(_via, entry.table.ends)
+    return via(entry["via"]) if cells.reads(via, entry["via"]) else ()
+
+
 def read_link(entry: Entry, reading: Reading) -> Link:
     values, exists = Values([entry], reading), entry.fate != "link to buy"
 
@@ -257,14 +263,27 @@ def _decimal_sign(entry: Entry, role: str, reading: Reading) -> str:
         if not DOUBTFUL.search(fold(cell)) or reading.interview.known("value", title, cell):
             continue
         if column not in signs:
-            signs[column] = decimal_sign(entry.table, column, role == "delay")
+            signs[column] = _sign_without_asking(entry.table, column, role, reading)
         if sign := signs[column]:
             return sign
         text = f"{quoted(cell)} under {quoted(title)} may have a fraction or thousands."
+        if shown_sign(entry.table, column):
+            text += " Other cells contradict the earlier answer: correct them, or the answer."
         if not (answer := reading.ask(("decimals", title), entry.place(column), text, _SIGNS)):
             raise Asked
-        return "." if answer == "point" else ","
+        signs[column] = _SIGN_NAMED[answer]
+        return _SIGN_NAMED[answer]
     return ""
+
+
+def _sign_without_asking(table: Table, column: int, role: str, reading: Reading) -> str | None:
+    """Nothing overrules an answer, which is asked for again if the cells contradict it."""
+    key, shown = ("decimals", table.title(column)), shown_sign(table, column)
+    if not (answer := reading.interview.known(*key)):
+        return likely_sign(table, column, role == "delay")
+    if shown and _SIGN_NAMED.get(answer.lower()) == OTHER_SIGN[shown]:
+        reading.interview.reopen(*key)
+    return None
 
 
 def _require_unit(entry: Entry, role: str, reading: Reading) -> None:

@@ -21,7 +21,7 @@ from rbfoundry.fleet.inventory.cells import Unsettled
 from rbfoundry.fleet.inventory.columns import check_read
 from rbfoundry.fleet.inventory.members import names_in
 from rbfoundry.fleet.inventory.networks import link_tables
-from rbfoundry.fleet.inventory.networks.circuits import Listed, conflicts, merged
+from rbfoundry.fleet.inventory.networks.circuits import Listed, conflicts, have_own_ids, merged
 from rbfoundry.fleet.inventory.networks.files import site_key
 from rbfoundry.fleet.inventory.networks.link_tables import (
     AboutLinks,
@@ -230,7 +230,7 @@ class Links:
         for old in (one for one in rows if one.fate == OUT):
             for entry in (one for one, link in links.items() if link.exists and _ends(one) == _ends(old)):
                 way = tuple(map(site_key, (old["from"], *read_via(old, self._reading), old["to"])))
-                if _way(links[entry]) in (way, way[::-1]):
+                if _way(links[entry]) in (way, way[::-1]) and not have_own_ids(old, entry):
                     raise Unsettled(
                         f"{entry.place()} has a link that exists, but {old.place()} says that it is "
                         "retired: remove the row that is out of date"
