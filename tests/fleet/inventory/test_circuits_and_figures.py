@@ -1,9 +1,12 @@
 """Several rows for one pair of sites, and figures whose sign may mark a fraction or thousands."""
 
 from decimal import Decimal
+from unittest.mock import Mock
 
 import pytest
 
+from rbfoundry.fleet.inventory.networks import links
+from rbfoundry.fleet.inventory.networks.files import site_key
 from tests.fleet.inventories import keys, lines
 from tests.fleet.links import HEADER, SPANS, book, files
 
@@ -190,3 +193,15 @@ def test_one_of_two_circuits_may_be_retired(tmp_path):
 def test_links_that_all_take_over_a_second_are_not_read_as_quick(tmp_path):
     found = column(tmp_path, "Delay (ms)", ("1.205", "1.300", "1.300"))
     assert found.questions or read_as(found, "delay") == [1205, 1300, 1300]
+
+
+def test_the_work_of_reading_routes_over_one_hub_grows_as_the_groups_do(tmp_path, monkeypatch):
+    def looks(groups):
+        sites = {f"G{at}": [f"S{at}A", f"S{at}B"] * 2 for at in range(groups)}
+        rows = [f"{site},Hub,10,5,-,4,exists" for its in sites.values() for site in its[:2]]
+        rows += [f"{first},{second},20,10,Hub,4,exists" for first, second, *_ in sites.values()]
+        monkeypatch.setattr(links, "site_key", counted := Mock(wraps=site_key))
+        assert all(group.network for group in files(tmp_path, lines(HEADER, *rows), sites=sites).groups)
+        return counted.call_count
+
+    assert looks(40) <= 4 * looks(10)

@@ -63,7 +63,8 @@ class Links:
         self._whole, self._asking = reading, AboutLinks(reading.interview)
         self._reading = Reading(ReadOptions(answers=reading.options.answers), self._asking, reading.claims)
         self._tables: dict[str, list[Table]] = defaultdict(list)  # by source
-        self._at: dict[tuple[str, str], list[Entry]] = defaultdict(list)  # by source and the key of an end
+        # by the source and the key of one end, and then by the key of the other
+        self._at: dict[tuple[str, str], dict[str, list[Entry]]] = defaultdict(dict)
         self._site_columns: dict[tuple[str, Table], int | None] = {}
         self._groups_at: dict[tuple[str, str], dict[str, str]] = defaultdict(dict)  # names by key
         self.rows: dict[str, list[Entry]] = defaultdict(list)  # those that each group uses
@@ -103,8 +104,9 @@ class Links:
                 raise InputError(f'{where}: a second column gives the links\' "{role}"; remove or rename one')
         self._tables[source].append(table)
         for entry in (one for one in table.entries if one.fate != OUT):  # An answer may have skipped some.
-            for end in _ends(entry):
-                self._at[source, end].append(entry)
+            ends = sorted(_ends(entry))
+            for end, other in zip(ends, reversed(ends), strict=True):
+                self._at[source, end].setdefault(other, []).append(entry)
 
     def _open(self, path: Path, source: str) -> None:
         sheets = read_sheets(path, lambda one: bool(find_table(one, self._asking)), self._contents)
@@ -203,8 +205,14 @@ class Links:
         return homes
 
     def _rows_within(self, source: str, group: str, sites: frozenset[str]) -> list[Entry]:
-        near = dict.fromkeys(entry for site in sorted(sites) for entry in self._at.get((source, site), ()))
-        return [one for one in near if _ends(one) <= sites and self._serves(one, group)]
+        """A hub may have a link to every group, so only the pairs of these sites are looked up."""
+        rows, tables = list[Entry](), self._tables[source]
+        for site in sorted(sites):
+            near = self._at.get((source, site), {})
+            within = (other for other in min(near, sites, key=len) if other in near and other in sites)
+            its = (entry for other in within if other >= site for entry in near[other])
+            rows += sorted(its, key=lambda entry: (tables.index(entry.table), entry.row.number))
+        return [entry for entry in rows if self._serves(entry, group)]
 
     def _serves(self, entry: Entry, group: str) -> bool:
         if "group" not in entry.table.roles:
