@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 1. Found by the written case below, while the origin's wait was rewritten.
+Rank 1. Found by the written case `a_slow_member_is_waited_for_after_it_has_been_away`, while the origin's wait was rewritten.
 
 **How it showed.** A member that was 27 batches behind missed 19, in a history that had room for 48.
 
@@ -10,4 +10,4 @@ Rank 1. Found by the written case below, while the origin's wait was rewritten.
 
 **Fix.** The deletion stops once the history fits.
 
-**Test.** `a_slow_member_is_waited_for_after_it_has_been_away` in `testbed/streams/cases/slow_members.py`, with its mutant.
+**Test.** `a_full_history_deletes_only_what_it_must` in `testbed/streams/cases/slow_members.py`, with its mutant.

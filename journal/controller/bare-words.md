@@ -16,7 +16,7 @@ The 20 s cannot be avoided. A correct holder that is silent for longer, beside l
 
 ## The origin's wait
 
-Pinning the oldest batch against deletion was considered, and not built. It needs no weights, but the slow member would then depend on the origin alone, with no margin for a reset. The origin instead keeps the weight before some slots of its stream, and estimates earlier streams from their rows. A peer that comes into step far behind is not waited for until it has caught up, which could take hours. It is only kept from falling back by more than a thirty-second of a share. The cost is that a member which catches up slowly limits a busy origin to its own rate, and a dead one holds up an origin that is at its limit for 3 s.
+Pinning the oldest batch against deletion was considered, and not built. It needs no weights, but the slow member would then depend on the origin alone, with no margin for a reset. The origin instead keeps the weight before some slots of its stream, and estimates earlier streams from their rows. A peer that comes into step far behind is not waited for until it has caught up, which could take hours. It is only kept from falling back by more than a thirty-second of a share. The cost is that a member which catches up slowly limits a busy origin to its own rate, and a dead one holds up an origin that is at its limit for 3 s, or its alarms for 0.2 s. Two of 1,200 seeds failed on the first version: alarms waited the whole 3 s, and a peer that had just connected was excused from a burst that came after it.
 
 The first version still lost broadcasts in a written case. The wait was right, and the [deletion took too much](../bugs/pruning-overshoots.md).
 

@@ -216,7 +216,7 @@ _add("8 slow peers are given up among liars", "a_member_waits_for_an_honest_set_
      _SKIPPING + "target", "context.is_honest(since, pending)", "False")
 _add("8 a lane grows while liars withhold their marks", "a_liar_withholds_its_marks_beside_an_absent_member",
      _FORGETTING + "_admits", "", "return True")
-_add("8 it deletes more than it must", "a_slow_member_is_waited_for_after_it_has_been_away",
+_add("8 it deletes more than it must", "a_full_history_deletes_only_what_it_must",
      _FORGETTING + "_prune", "history.kept <= goal", "False")
 _add("8 a reader may fill the disk", "a_slow_reader_does_not_fill_a_small_disk",
      _FORGETTING + "_is_overfull", "self._disk[1]", "self._disk[1] * _OVERFULL")

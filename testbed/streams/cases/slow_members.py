@@ -138,6 +138,14 @@ def a_member_starts_amid_more_votes_than_its_link_carries():
     assert "g" in world.who_has(alarms[0].payload)
 
 
+def a_full_history_deletes_only_what_it_must():
+    world = World.running("crash-3", share=SHARE, limits=replace(Limits(), history_bytes=6 * SHARE))
+    for sent in range(80):
+        world.send("a", FILE, wait=0.3)
+        assert sent < 48 or 5 * SHARE < world["a"].machine.history.kept <= 6 * SHARE
+    world.rest()
+
+
 def a_slow_reader_does_not_fill_a_small_disk():
     world = World.running("crash-3", share=SHARE)
     shrink_disk(world, "b", room := 8 * SHARE)

@@ -91,22 +91,25 @@ class Backlogs:
             )
             connected = [peer for peer in peers if peer.link]
             self._earlier = [each for each in others if any(_lacks(each, peer) for peer in connected)]
-        elif self._signed <= self._allowed:
+        elif self._signed <= self._allowed and all(self._is_in_step(peer) for peer in peers if peer.link):
             return
         # Where the origin is a quorum alone, its peers must also confirm a batch before it grows old.
         slack = 0 if epoch.has_brief_quorums else self._history.room // (4 * len(epoch.seats))
         self._allowed = min((self._follow(row, peer, slack) for peer in peers), default=self._signed)
 
+    def _is_in_step(self, peer: Peer) -> bool:
+        return peer in self._followers and self._context.now < self._followers[peer].moves_by
+
     def _follow(self, row: Row, peer: Peer, slack: int) -> int:
         """How much the origin may have signed before this peer's lag counts as a backlog."""
         context, follower = self._context, self._followers.setdefault(peer, _Follower())
-        was_in_step = context.now < follower.moves_by
+        was_in_step = self._is_in_step(peer)
         if peer.link and peer.answered:
             if context.now >= follower.returns_by:  # It has been away, and had no chance to move.
                 follower.counts = None
             self._measure(row, peer, follower)
         elif follower.returns_by == math.inf:
-            follower.returns_by = context.now + context.timing.stall
+            follower.returns_by = context.now + (context.timing.lag if row.urgent else context.timing.stall)
         if context.now >= (until := min(follower.moves_by, follower.returns_by)):
             follower.moves_by = -math.inf
             return self._signed + slack
