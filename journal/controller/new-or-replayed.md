@@ -30,4 +30,6 @@ A member could save each hand-over of a command at a quorum first, and read that
 
 The last two rows are known issues, and the second design is the fix that is left to try.
 
+**A plain restart can still fail.** Both ends dial after a start, and one connection may end before its first word. If the command's slot is still open, its votes have gone to a process that nobody can name. On a loaded machine the command then came as `replayed` in 2 of 6 runs. Sending no batch before a peer's first status made all 6 runs that ended pass. But it crashed 46 of 600 seeds, probably on votes that were owed to an idle link, and changed the staging of three cases. It was taken out, and is worth finishing.
+
 A command in doubt waits at most three seconds for witnesses, once for each start, and so do later broadcasts of its lane at that member. The timer chooses only between waiting and `replayed`, which is never false.

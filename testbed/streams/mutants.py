@@ -402,4 +402,7 @@ _add("a restored position is trusted", "a_position_that_was_restored_with_its_fo
      "reading.readers:Readers.doubt_positions", "", "return")
 _add("4 it votes before a quorum has saved that", "an_image_does_not_help_a_liar_to_split_a_large_group",
      _VOTING + "is_saved", "", "return True")
+_add("a silent connection has had everything",
+     "a_connection_that_ends_before_its_first_word_leaves_a_command_new",
+     _TESTIMONY + "on_disconnect", "idle.get(row) != slots", "True")
 # fmt: on

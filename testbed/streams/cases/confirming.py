@@ -64,7 +64,7 @@ def a_batch_of_a_closed_epoch_does_not_wait_for_a_strong_set_of_later_ones():
     assert world["c"].health().closed == 2 and not is_confirmed(world, call)
     world.change("aef", via="a")
     world.rest(away="e")
-    assert is_confirmed(world, call)
+    assert is_confirmed(world, call) and not call.run.attested
 
 
 def attest_confirms_without_the_members_of_an_earlier_epoch():

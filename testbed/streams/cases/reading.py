@@ -258,3 +258,16 @@ def a_new_key_leaves_its_names_unread_commands_as_they_were():
     world.renew("a")
     world.rest()
     assert _kinds(keeper, command) == [DELIVERY]
+
+
+def a_connection_that_ends_before_its_first_word_leaves_a_command_new():
+    """Both ends dial after a start, and one connection replaces the other."""
+    world = World.running("crash-4")
+    reader = world.add_reader("b", "bridge")
+    world.crash("b")
+    command = _command(world, wait=A_WHILE)
+    world["c"].machine.connect(world["b"].key.public)
+    world["c"].machine.disconnect(world["b"].key.public)
+    world.start("b")
+    world.run(A_WHILE)
+    assert _kinds(reader, command) == [DELIVERY]

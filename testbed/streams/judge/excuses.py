@@ -17,6 +17,7 @@ class Excuse(Enum):
     FORCED = "an epoch was closed by force before a broadcast was confirmed"
     WRITTEN_OFF = "the origin's key was written off while it ran"
     ATTESTED = "the operator has ended a start's wait, and too few holders were in reach"
+    FIRST_START = "with `--first-start`, half of a group has sent beside a second copy of its key"
     STOLEN = "a key of the origin's name lies, and can sign whatever it likes"
 
     # What no runtime can avoid.

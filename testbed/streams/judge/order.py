@@ -5,7 +5,7 @@ from itertools import combinations, pairwise
 from math import inf
 
 from testbed.streams.judge.excuses import Excuse
-from testbed.streams.judge.record import DELIVERY, need
+from testbed.streams.judge.record import DELIVERY, NEW, need
 
 TELLING_SECONDS = 3  # A count that rises on a standing connection waits for the heartbeat.
 
@@ -84,6 +84,10 @@ def _may_overtake(record, later, seen, earlier):
         peers = {label for label in peers if seen.reached_at[label] > earlier.confirmed_at}
     if is_own or _could_tell(record, earlier, peers):
         return False
+    faults = record.certificates[later.epoch].faults
+    is_alone = later.run.start == NEW and len(faults.roster) <= 2 * faults.most
+    if record.excuse(Excuse.FIRST_START, is_alone and not later.is_alarm and record.runs_twice(later.run)):
+        return True
     is_attested = any(at <= later.accepted_at for at in later.run.attested)
     return record.excuse(Excuse.ALARM_OVERTAKES, later.is_alarm or earlier.is_alarm) or record.excuse(
         Excuse.ATTESTED, is_attested

@@ -34,6 +34,7 @@ def _judge_closing(record, rest, members):
     awaited -= {run.label for run in record.runs if run.exited}
     is_lasting = newest.faults.is_lasting(present)
     can_drain = is_lasting and awaited <= present - _uncovered(record, rest)
+    can_drain = can_drain and not _leaving_runs(record, rest, closed)
     need(not (earlier and can_drain), "closing", f"epoch {closed} stays open")
     for run in members:
         known = rest.healths[run.label].closed
@@ -44,6 +45,20 @@ def _judge_closing(record, rest, members):
         can_be_told = any(member.label in known for member in members)
         is_done = run.label in newest.gone or (last.number < closed and is_lasting)
         need(not (is_done and can_be_told), "exits", f"{run.label} has been removed, and does not exit")
+
+
+def _leaving_runs(record, rest, closed):
+    """Removed members that await a verdict, whose holders are new starts that no strong set has answered."""
+    known = {run.label for run in rest.runs if run.has_met_a_strong_set or run.attested}
+    if has_a_strong_set(record, rest.runs, closed) or record.newest.faults.is_lasting(known):
+        return []
+    return [
+        run
+        for run in rest.runs
+        if run.label not in record.newest.roster | record.newest.gone and not _is_attested(record, rest, run)
+        if any(call.confirmed_at == call.unconfirmed_at == inf for call in run.folder.calls)
+        if record.excuse(Excuse.WAITS_FOR_NEW_STARTS)
+    ]
 
 
 def has_a_strong_set(record, runs, closed):
@@ -78,7 +93,7 @@ def waiting_runs(record, rest):
                 names = absent | {label[0] for label in new if lacks_holders}
                 need(_names_one(rest.healths[run.label], names), "health", f"{run.label} hides why it waits")
                 waiting.append(run)
-    return waiting
+    return waiting + _leaving_runs(record, rest, closed)
 
 
 def _is_attested(record, rest, run):

@@ -56,3 +56,16 @@ def test_a_position_that_is_restored_with_an_image_of_the_last_run_repeats_no_co
     world.restore("b", image)
     world.run(A_WHILE)
     assert [event.kind for event in keeper.facts.events] == [DELIVERY, DELIVERY, REPLAYED]
+
+
+def test_a_command_in_an_open_slot_is_new_though_a_connection_has_ended_before_its_first_word():
+    """Both ends dial after a start, and one connection replaces the other."""
+    world = World.running("crash-4")
+    reader = world.add_reader("b", "bridge")
+    world.crash("b")
+    world.send("a", urgent=True, lifetime=3600, wait=0.1)
+    world["c"].machine.connect(world["b"].key.public)
+    world["c"].machine.disconnect(world["b"].key.public)
+    world.start("b")
+    world.run(A_WHILE)
+    assert [event.kind for event in reader.facts.events] == [DELIVERY]

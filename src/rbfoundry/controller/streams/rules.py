@@ -142,6 +142,7 @@ class Rules:
         for part in self.voting, self.statuses, self.serving:
             part.on_connect(link)
         self.meetings.tell(link, self.opening.stream)
+        self.testimony.on_connect(peer)
 
     def close_link(self, link: Link) -> None:
         """What the peer has said still counts, like a message that was slow."""

@@ -22,18 +22,23 @@ class Testimony:
         self._context, self._meetings, self._voting = context, meetings, voting
         self._shared: dict[Row, int] = {}  # the slots that may have reached a process that is gone
         self._ended: dict[Peer, tuple[bytes, dict[Row, int]]] = {}  # the same for one that may come back
+        self._idle: dict[Peer, dict[Row, int]] = {}  # the rows with no open slot when its connection began
         self._given: dict[Peer, tuple[bytes, Unshared]] = {}  # each with its witness's process
         self._waiting: dict[Row, None] = {}
         self._patient_until = math.inf
 
     # As a witness.
 
+    def on_connect(self, peer: Peer) -> None:
+        self._idle[peer] = {row: row.at.held for row in self._latest_rows() if not row.instances}
+
     def on_disconnect(self, peer: Peer) -> None:
+        """A peer that has said nothing has been sent nothing of a row without open slots."""
         self._give_up_on(peer)
-        self._ended[peer] = (
-            peer.standing.process if peer.standing else b"",
-            {row: self._voting.slots_seen(row) for row in self._latest_rows()},
-        )
+        idle = {} if peer.standing else self._idle[peer]
+        seen = {row: self._voting.slots_seen(row) for row in self._latest_rows()}
+        shared = {row: slots for row, slots in seen.items() if idle.get(row) != slots}
+        self._ended[peer] = peer.standing.process if peer.standing else b"", shared
 
     def on_standing(self, link: Link, standing: Standing) -> None:
         """For the first of a connection."""
