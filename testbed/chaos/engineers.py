@@ -194,11 +194,11 @@ class Engineer:
         with self._making_a_case("shown the retraction of a protocol that was a plan too") as made:
             while not self._until.wait(SURVEY_SECONDS):
                 if not doubted:
-                    protocols, planned = self._answer(samples.DOUBTED), self._request(samples.DOUBTED_PLAN)
-                    twins = {twin for _, twin in threshold_twins(planned)} if planned else set()
-                    for found in [found for found in protocols if found.key in twins][:1]:
-                        doubted = self._jobs[-2:]
-                        dispute(found)
+                    for winner in self._answer(samples.DOUBTED)[:1]:
+                        planned = self._request(samples.doubted_plan_of(winner))
+                        if planned and winner.key in dict(threshold_twins(planned)).values():
+                            doubted = self._jobs[-2:]
+                            dispute(winner)
                     continue
                 read, plans = (self._call(job, "read").got for job in doubted)
                 self._answer(replace(samples.DOUBTED, seconds=self._random.choice([None, 0])))

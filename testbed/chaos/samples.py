@@ -34,8 +34,9 @@ _HOPELESS_BUDGET = 45
 ENDLESS = api.Question(10, ("byzantine:2",), _HOPELESS_BUDGET, seconds=api.MAX_SECONDS)
 """It stays open until it is cancelled."""
 DOUBTED = api.Question(7, ("crash:5",), 100)
-"""No other question has its fault model, but for the next, whose plan is made from that winner."""
-_ONE_SITE = f"lan = {{ price = 1, delay = 1 }}\n[sites]\na = {[f'a{number}' for number in range(7)]}\n"
+"""No other question has its fault model, but for the next."""
+_NODES = tuple(f"a{number}" for number in range(7))
+_ONE_SITE = f"lan = {{ price = 1, delay = 1 }}\n[sites]\na = {list(_NODES)}\n"
 DOUBTED_PLAN = api.Question(7, DOUBTED.faults, seconds=0, network=_ONE_SITE, origins=("a0",))
 REFUSED = api.Question(7, ("byzantine:1,uniform",), seconds=0, network=_ONE_SITE)
 STRIKERS_SIZES = (7, 7)
@@ -62,6 +63,11 @@ _NETWORKS = {
     "crash:1@site,uniform": ({"a": 2, "b": 2, "c": 1}, ["ab", "bc", "ca"]),
 }
 """For each fault model, the sizes of the sites, and the pairs of them that have links."""
+
+
+def doubted_plan_of(winner: api.Found) -> api.Question:
+    """The winner is installed, so it is the plan even if another protocol has the same price."""
+    return msgspec.structs.replace(DOUBTED_PLAN, installed=(api.InstalledPlan(winner.source, _NODES),))
 
 
 def default_question(random: Random, *, growing: bool = False) -> api.Question:

@@ -396,7 +396,7 @@ PLANTS += [
     Plant("cut-literal-owes-all", LITERAL, f"value, ~{UNSURE}, 0, sink", "value, choices->correct, 0, sink"),
     Plant("cut-left-out-of-the-accounts", SEARCH, "EACH (node, choices.severed)", "EACH (node, 0)"),
     Plant("cut-placements-merged", PLACEMENTS, "(uniform, cut, liars", "(uniform, bool(cut), liars"),
-    Plant("cut-circuits-count-once-more", ADVERSARY, "most + 1):", "most):"),
+    Plant("cut-circuits-count-once-more", ADVERSARY, "circuits <= most]", "circuits < most]"),
     Plant(
         "cut-terms-do-not-add-up",
         ADVERSARY,

@@ -1,4 +1,4 @@
-"""However long the conversion of old rows takes, the replicas keep their leader, and do it once."""
+"""However long the conversion of old rows takes, the replicas stay in touch, and each does it once."""
 
 import asyncio
 import tarfile
