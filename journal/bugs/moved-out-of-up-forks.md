@@ -11,6 +11,8 @@ Five current folders that move into `up` together keep their seats, as any five 
 
 The first fix had only the first rule. An independent test broke it by giving the other two replicas addresses as well: all five then seemed to have moved together.
 
-**What remains.** If three replicas leave `up` during one stop, none of their old folders knows it. Those three and two empty folders are a copy of the ledger, and can start.
+A second independent test moved two, and then three during a stop. So once any seat has an address, a cold start counts the other seats only for folders that `up` runs.
 
-**Test.** `test_the_folders_that_replicas_left_in_a_local_cluster_start_no_second_ledger` in `tests/ledger/membership/test_left_addresses.py`.
+**What remains.** If the first three replicas leave `up` during one stop, none of their old folders knows it. Those three and two empty folders are a copy of the ledger, and can start.
+
+**Tests.** The last two in `tests/ledger/membership/test_left_addresses.py`.

@@ -21,6 +21,7 @@ since the damage may be its own. A replica of another basis now also takes turns
 **A wrong guess.** Reading the rows does not visit the Bloom filters, and the first fix took that for harmless, since RocksDB does without a filter that fails its checksum. An independent test with 1.4 GB showed otherwise.
 That holds only for the 16 files that are opened with the table. Any other file reads its whole filter when it is first needed, and fails. So a flipped bit that a verification had not met still spread.
 A table that is opened to be verified now pins its filters, which makes RocksDB read them all, in refills, scrubs, backups and restores. Such tables share a cache of no size, since with the default one a sound copy's filter hid a damaged one's.
+A second independent test found that this covered only five files: a reading that does not fill the cache opens the later ones without their filters. The first test had one file, and the new one has 24.
 
 **Cost.** A refill takes about a third longer. A second, shorter copy after one that outlasted the log is read whole again, so the log must last as long as that reading: 4 GiB is kept.
 

@@ -110,6 +110,9 @@ def seated(roster: Roster, voters: Mapping[int, Voter]) -> set[int]:
     """Those that hold data, and their seats in the winner's `roster`."""
     seats = at_cold_start(roster, voters).seats
     holders = {i for i, voter in voters.items() if not voter.blank and voter.tenant.holds(seats[i])}
+    if any(seat.address for seat in seats):  # The seats with none are then in the folder that `up` runs.
+        moved = (i for i, voter in voters.items() if voter.tenant.address and not voter.tenant.is_vouched)
+        holders -= {i for i in moved if not seats[i].address}
     return holders - left_behind(voters)
 
 

@@ -214,3 +214,21 @@ async def test_the_folders_that_replicas_left_in_a_local_cluster_start_no_second
         await asyncio.gather(*(until_listening(rig, address) for address in rig.addresses))
         await assert_silent(local)
         assert "replicas 1, 2, 3 was left behind" in (await local.health()).summary
+
+
+@trial
+async def test_three_that_leave_a_local_cluster_at_once_hold_no_seats_beside_one_that_has_moved(rig, client):
+    await start_settled(rig, client, *ALL, prepare=on_any_free_port)
+    await fill(client, "before", 5)
+    for number in 1, 2:
+        rig.kill(number, signal_number=signal.SIGTERM)
+        listed = rig.addresses
+        copy_elsewhere(rig, number)
+        rig.start(number)
+        moved, rig.addresses = rig.addresses, listed
+        assert (await move(rig, number, moved[number - 1])).exit_code == 0
+        rig.addresses = moved
+        assert await client.settle(PATIENCE)
+    rig.kill(*ALL, signal_number=signal.SIGTERM)
+    copy_elsewhere(rig, 3, 4, 5)
+    await assert_no_start(rig, "replicas 3, 4, 5 has no seat")

@@ -137,3 +137,18 @@ def test_a_flipped_bit_in_any_block_of_a_table_file_is_refused(tmp_path, level):
             refill.verify(b"", 1 << 40)
         with pytest.raises(DiskUnusable):
             restore.verify(copy)
+
+
+def test_the_filter_of_every_file_is_verified_and_not_only_those_that_open_with_the_table(tmp_path):
+    random = Random(0)
+    with closing(RocksTable(sound := tmp_path / "sound")) as table:
+        for first in range(24):
+            table.write({bytes([first]) + random.randbytes(15): b"" for _ in range(3000)})
+            table._db.compact_range(bytes([first]), bytes([first + 1]))
+    files = list(sound.glob("*.sst"))
+    assert len(files) == 24
+    for file in files:
+        shutil.rmtree(copy := tmp_path / "copy", ignore_errors=True)
+        flip(shutil.copytree(sound, copy) / file.name, file.stat().st_size - 4000)  # Its filter has 6 kB.
+        with pytest.raises(DiskUnusable), closing(RocksTable(copy, read_only=True)) as table:
+            table.verify(b"", 1 << 40)

@@ -145,7 +145,7 @@ class RocksTable:
         """
         if str(folder) != str(folder).encode(errors="replace").decode():
             raise InputError(f"{str(folder)!r}: expected a path that is valid UTF-8")
-        self.folder = folder
+        self.folder, self._is_read_only = folder, read_only
         self._flusher = ThreadPoolExecutor(1)
         self._flush: Future[None] | None = None
         self._writing = rocksdict.WriteOptions()
@@ -209,7 +209,7 @@ class RocksTable:
     def verify(self, start: bytes, size: int) -> bytes | None:
         """Read about `size` bytes from `start`, which tests their checksums. Returns the next key, if any."""
         reading: Any = rocksdict.ReadOptions()
-        reading.fill_cache(False)
+        reading.fill_cache(self._is_read_only)  # Without that, a file that it opens reads no filter.
         try:
             cursor = self._db.iter(reading)
             cursor.seek(start)
