@@ -70,9 +70,17 @@ async def logged_as_if_all_had_stayed(node):
 
 
 def pruned_by(folder, member):
-    """The archive's broadcasts that are older than all that a pruned folder keeps of their lanes."""
-    contents, kept = contents_of(folder, member)
-    oldest = {(each.origin, each.urgent): each.version for each in reversed(kept)}
+    """The archive's broadcasts that are older than all that a pruned folder keeps of their lanes.
+
+    An origin whose broadcasts the member has ever skipped is no excuse.
+    """
+    with read_only(path := Path(folder, DATABASE)) as db:
+        contents = read_contents(db, path, member, "group")
+        kept = list(contents.delivered())
+        skipped = {each.event.origin for each in contents.log() if isinstance(each.event, Missed)}
+    oldest = {
+        (each.origin, each.urgent): each.version for each in reversed(kept) if each.origin not in skipped
+    }
     older = (
         each for each in ArchiveFile(ARCHIVE) if each.version < oldest.get((each.origin, each.urgent), "")
     )

@@ -142,6 +142,16 @@ async def test_a_folder_that_was_converted_without_the_file_says_that_it_has_mor
         assert not {HAS_SURPLUS, LACKS_ARCHIVE} & set(node.health().warnings)
 
 
+async def test_a_folder_with_unconfirmed_broadcasts_asks_for_the_file_before_a_second_archive():
+    group = Upgraded("0.7.0", "uneven")
+    await assert_refused(group.node("b"), "start it with the group's archive")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="without the file it cannot compare")
+async def test_a_folder_that_has_more_than_the_archive_is_not_converted_without_the_file():
+    await assert_refused(Upgraded("0.7.0", "level").node("a", "uneven/a"), "archive")
+
+
 async def test_what_the_archive_has_left_out_is_missed_until_a_second_one_brings_it():
     group = group_with(a="d1 d2", b="d1 d2", c="d1", d="d1 d2")
     group.sign(archive=group.make(ARCHIVE, "ac").digest)
@@ -268,3 +278,14 @@ async def test_a_member_that_is_level_in_every_archived_lane_reports_the_lane_th
     group = group_with(a="- b1", b="- b1", c="- b1", d="b1")
     group.sign(archive=group.make(ARCHIVE, "abcd").digest)
     assert "?" in await log_after_start(group, "d")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="only an old folder asks for the upgrade"
+)
+async def test_a_group_file_of_0_7_0_does_not_run_on_an_empty_folder():
+    group = Recorded("0.7.0")
+    group.keys = {"a": Keys.load(Path("now/a.keys"))}
+    with pytest.raises(InputError, match="archive"):
+        async with group.node("a", "empty"):
+            pass

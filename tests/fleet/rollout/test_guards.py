@@ -33,6 +33,7 @@ class Controllers:
 
     def __init__(self, folder):
         self.folder, self.epoch, self.dead, self.has_closed = folder, 1, (), True
+        self.recovering = ()
 
     def survey(self, group):
         survey, home = Survey(group), self.folder / f"north/epoch-{self.epoch}"
@@ -40,6 +41,7 @@ class Controllers:
         keys = [Keys.load(home / name / epochs.KEYS) for name in running.names]
         drained = [Drained.of(own, running.certificate) for own in keys] * self.has_closed
         states = {name: "unreachable" if name in self.dead else "up" for name in running.names}
+        states |= dict.fromkeys(self.recovering, "recovering")
         report = Report(self.epoch, self.epoch, states, [], drained=drained)
         for own in keys:
             answer = Answer(key=own.public, newest=self.epoch, certificates=running.signed, report=report)
@@ -67,6 +69,54 @@ def test_no_running_controller_loses_its_key_beside_a_dead_one(roll, north, orde
     state, _, why = roll(FIVE, "bracha", **order)["North"]
     assert (state, "n1 would stop while epoch 1 also lacks n5" in why) == ("blocked", True)
     assert new_key(roll, "n5")[0] == "changed"
+
+
+def test_a_recovering_controller_keeps_its_key_while_the_quorum_needs_it(roll, north):
+    north.dead, north.recovering = ["n5"], ["n1"]
+    assert "n1 would stop while epoch 1 also lacks n5" in new_key(roll, "n1")[2]
+    north.dead = []
+    assert new_key(roll, "n1")[0] == "changed"
+
+
+THREE = rows("North", 1, size=3)
+
+
+@pytest.mark.parametrize(
+    ("lines", "order", "state"),
+    [
+        (THREE, {"renew": ["North"]}, "blocked"),
+        (rows("North", 1, size=4), {}, "blocked"),  # The first epoch stays open.
+        (THREE, {"new_keys": [("North", "n3")]}, "changed"),
+        ([*THREE[:2], THREE[2].replace("1.3", "1.9")], {}, "changed"),
+        (THREE[:2], {"gone": [("North", "n3")]}, "changed"),
+    ],
+)
+def test_a_group_that_needs_every_member_changes_only_to_repair_a_dead_one(
+    roll, tmp_path, lines, order, state
+):
+    roll(THREE)
+    roll.ask = (north := Controllers(tmp_path / "out")).ask
+    north.dead = ["n3"]
+    got, _, why = roll(lines, **order)["North"]
+    assert (got, "without n3, it would send only alarms" in why) == (state, state == "blocked"), why
+
+
+def test_a_dead_controller_bars_only_the_changes_that_would_leave_too_many_faults(roll, north):
+    north.dead = ["n5"]
+    six = rows("North", 1, size=6, kind="1 liar", budget=100)
+    assert "n5, n6 would count as faults" in roll(six, "bracha")["North"][2]
+    assert roll(FIVE, "bracha", renew=["North"])["North"][0] == "changed"
+    assert roll([*FIVE[:4], six[5]], "bracha", gone=[("North", "n5")])["North"][0] == "changed"
+
+
+def test_a_pair_that_has_byzantine_faults_from_0_8_0_is_told_to_change(roll, monkeypatch):
+    pair = rows("North", 1, size=2, kind="1 liar")
+    with monkeypatch.context() as earlier:
+        earlier.setattr("rbfoundry.fleet.rollout.deciding.check_pair", lambda _: None)
+        assert roll(pair, "eager")["North"][0] == "new"
+    state, _, why = roll(pair, "eager")["North"]
+    assert (state, "give it crash:1 in the inventory" in why) == ("blocked", True)
+    assert roll(rows("North", 1, size=2), "eager")["North"][0] == "changed"
 
 
 @pytest.mark.parametrize("is_reported", [True, False])

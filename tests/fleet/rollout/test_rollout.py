@@ -157,6 +157,10 @@ def test_an_earlier_releases_rollout_opens_whole_and_is_upgraded_on_request(tmp_
     (tmp_path / "out/north" / epochs.ARCHIVE).unlink()
     assert "history.archive is not here" in roll(NORTH + SOUTH[:3])["North"][2]
     assert "--archive" not in (tmp_path / "out/north/epoch-5/n1/start").read_text()
+    (tmp_path / "out/north" / epochs.ARCHIVE).write_bytes(signed)
+    (home / epochs.ARCHIVE).write_bytes(signed[:-1])  # which damages the copy that the epochs share
+    assert roll(NORTH[:3] + SOUTH[:3])["North"][1] == "epoch-6"
+    assert (tmp_path / "out/north/epoch-6/n1" / epochs.ARCHIVE).read_bytes() == signed
 
 
 def test_a_key_is_replaced_and_its_epoch_closed_under_the_same_protocol(tmp_path, roll):

@@ -111,10 +111,11 @@ def _check_unconfirmed(contents: Contents, folder: Path, file: ArchiveFile | Non
         settled = (each for each in file.entries() if isinstance(each, Record) or each.is_final)
         unsaved.difference_update((each.origin, each.version) for each in settled)
     if unsaved:
+        remedy = _VOUCH if file else "start it with the group's archive, as --archive"
         raise InputError(
             f"{folder} is from rbfoundry 0.7.0 or earlier, and {len(unsaved):,} of its broadcasts are "
             "unconfirmed, so it has not been changed. Either run the group with that release until they are "
-            f"confirmed, or {_VOUCH}"
+            f"confirmed, or {remedy}"
         )
 
 

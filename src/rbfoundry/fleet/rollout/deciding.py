@@ -158,6 +158,8 @@ class Decider:
             others.append(f"it gets the archive {archive.hex()[:16]}, so restart each controller with it")
         rises = list(installed.rises(group.network, before, bundle)) if group.network and home else []
         if not (reasons or others or is_renewing or orders.new_keys or (orders.renew_keys and not due)):
+            if is_current(before):
+                _require_runnable(before.certificate)
             return joined([*rises, *_hints(result, before, choice, trusts, len(due), orders)])
         if not (is_current(before) or orders.upgrade):
             raise InputError(joined([*reasons, *others, f"{EARLIER_FILES}, so it needs --upgrade"]))
@@ -358,7 +360,7 @@ class Decider:
                 f"{error}. If controllers were only renamed, restore the names. Or move "
                 f"the folder {name} away to start a new group, and empty every controller's data folder"
             ) from None
-        check_pair(roster.certificate)
+        _require_runnable(roster.certificate)
         keys = [
             *made,
             *(epochs.kept_keys(self._folder, before, roster) if isinstance(before, Certified) else ()),
@@ -470,6 +472,17 @@ def _require_continuity(running: list[Path], before: Certified, roster: Certifie
         raise MustFollow(
             f"a run that was cut short wrote {running[-1]}, which the controllers need before "
             "their next change. Copy it out, and then run again"
+        ) from None
+
+
+def _require_runnable(certificate: Certificate) -> None:
+    """Release 0.8.0 signed Byzantine faults for a group of two."""
+    try:
+        check_pair(certificate)
+    except InputError:
+        raise InputError(
+            f"controllers cannot run {' or '.join(certificate.faults)} in a group of two: "
+            "give it crash:1 in the inventory, or at least four controllers"
         ) from None
 
 

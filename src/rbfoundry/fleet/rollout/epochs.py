@@ -287,9 +287,14 @@ def archive_in(folder: Path, name: str) -> ArchiveFile | None:
 
 
 def _kept_copy(archive: ArchiveFile) -> Path:
-    """The operator may write the next archive over this one, which must change no epoch."""
+    """The operator may write the next archive over this one, which must change no epoch.
+
+    A copy that has been damaged is made again.
+    """
     kept = archive.path.with_name(f"{archive.digest.hex()[:16]}.archive")
-    if not kept.exists():
+    try:
+        ArchiveFile(kept).check(archive.digest)
+    except InputError:
         draft = Path(shutil.copy(archive.path, kept.with_suffix(".tmp")))
         sync_path(draft)
         move(draft, kept)

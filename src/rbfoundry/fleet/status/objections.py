@@ -8,6 +8,7 @@ from rbfoundry.controller.certificates.closing import Drained
 from rbfoundry.controller.certificates.locked_keys import StoredKeys
 from rbfoundry.controller.certificates.quorums import Quorums
 from rbfoundry.controller.group import Group, Keys
+from rbfoundry.controller.streams.epochs import Epoch
 from rbfoundry.core.protocol import mask
 from rbfoundry.fleet.status.assessment import assess, possible_epochs
 from rbfoundry.fleet.status.exposed import check_changes_since, faults_in, may_be_away
@@ -130,14 +131,18 @@ def against_next(
                 f"its controllers may still run epoch {running.number}, from which this change could lose "
                 f"confirmed broadcasts. Wait until all are up in epoch {before.epoch}"
             )
-    return _against_stopping(heard, coming, before, min(closed, *heard.epochs))
+    given = heard, coming, before, min(closed, *heard.epochs)
+    return _against_stopping(*given) or _against_waiting(*given)
 
 
 def _against_stopping(heard: Heard, coming: Group, before: Group, first_open: int) -> str:
-    """A running controller stops once its key is written off, so its group must have a fault left."""
-    down = {*heard.silent, *heard.unwell, *heard.outdated}
-    gone = coming.certificate.gone
-    stopped = [one.name for one in before.certificate.members if one.key in gone and one.name not in down]
+    """A running controller stops once its key is written off, so its group must have a fault left.
+
+    One that is recovering counts as a fault, and may still be needed for a quorum.
+    """
+    idle, gone = {*heard.silent, *heard.outdated}, coming.certificate.gone
+    down = {*idle, *heard.unwell}
+    stopped = [one.name for one in before.certificate.members if one.key in gone and one.name not in idle]
     for epoch in reversed(before.chain.after(first_open - 1)) if stopped else ():
         faults = faults_in(epoch, coming.chain, down)
         if (others := [name for name in faults if name not in stopped]) and not may_be_away(epoch, faults):
@@ -146,4 +151,32 @@ def _against_stopping(heard: Heard, coming: Group, before: Group, first_open: in
                 "which is more than it survives. Replace a dead controller first, or wait until all are up "
                 f"and the earlier epochs have closed, {_OR_OFFLINE}"
             )
+    return ""
+
+
+def _against_waiting(heard: Heard, coming: Group, before: Group, first_open: int) -> str:
+    """A new epoch must be able to do without the silent controllers that it does nothing to bring back.
+
+    Every member waits for a strong set of each open epoch, and a new one is a fault until all have answered.
+    """
+    old, new = before.certificate, coming.certificate
+    kept = {(member.key, member.address) for member in new.members} if new.archive == old.archive else set()
+    dead = [
+        each.name for each in old.members if each.name in heard.silent and (each.key, each.address) in kept
+    ]
+    if not dead:
+        return ""
+    names = ", ".join(dead)
+    remedy = f"Repair or replace {names} first or in this change, {_OR_OFFLINE}"
+    for epoch in coming.chain.after(first_open - 1):
+        if not Epoch(epoch).is_strong(mask(at for at, name in enumerate(epoch.names) if name not in dead)):
+            return (
+                f"without {names}, it would send only alarms after any change, and confirm nothing. {remedy}"
+            )
+    faults = [name for name in new.names if name in heard.silent or name not in old.names]
+    if not may_be_away(new, faults):
+        return (
+            f"while {names} cannot be reached, {', '.join(faults)} would count as faults, "
+            f"which is more than it survives. {remedy}"
+        )
     return ""
