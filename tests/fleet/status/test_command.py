@@ -88,7 +88,8 @@ def test_a_dead_controller_holds_up_the_closing_and_new_keys_until_it_is_gone(ro
     assert "if it is dead, pass --gone west c" in rolled.run(*ONLINE, code=20)
     rolled.roll()
     install(devices, 2)
-    shows("warning", *(f"each of a, b warns that {wait.value}c" for wait in (Wait.RANKING, Wait.CLOSING)))
+    waits = Wait.SENDING, Wait.RANKING, Wait.CLOSING
+    shows("warning", *(f"each of a, b warns that {wait.value}c" for wait in waits))
     assert "trust the retired key of c" in rolled.run(*ONLINE, "--new-key", "West", "a", code=20)
     assert rolled.change("--gone", "West", "c")["West"]["why"] == "c is gone"
     install(devices, 3)
