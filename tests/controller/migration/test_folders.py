@@ -14,6 +14,7 @@ import pytest
 from rbfoundry.controller.certificates.certificate import Chain
 from rbfoundry.controller.events import Delivery, Missed, Replayed
 from rbfoundry.controller.storage.disk import DATABASE
+from rbfoundry.controller.streams.health import Wait
 from rbfoundry.controller.upgrade.archive_file import ArchiveFile
 from rbfoundry.controller.upgrade.contents import read_contents
 from rbfoundry.controller.upgrade.database import read_only
@@ -33,6 +34,7 @@ from tests.controller.migration.upgraded import (
     unpack,
     up_to,
 )
+from tests.controller.runtime.rig import until
 
 OF_0_7_0 = [("0.7.0", "level"), ("0.7.0", "uneven"), ("0.5.0-then-0.7.0", "level")]
 EVERY_GROUP = [*((release, ".") for release in RELEASES.values()), *OF_0_7_0]
@@ -223,3 +225,16 @@ def test_a_folder_offers_the_archive_what_it_holds_and_has_not_delivered():
     with read_only(path := Path("uneven/b", DATABASE)) as db:
         held = [each.payload for each in read_contents(db, path, "b", "group").undelivered()]
     assert held == [b"unconfirmed", b"ALARM unconfirmed"]
+
+
+async def test_converted_members_are_up_beside_one_that_is_down_and_an_emptied_one_is_not():
+    group = Upgraded("0.7.0", "level")
+    first, *others, _ = group.group.names
+    async with group.running(others, archive=ARCHIVE) as nodes:
+        async with group.node(first, alone=False, archive=ARCHIVE) as node:
+            await send(node, b"after the upgrade")
+            await until(lambda: node.health().faults_left == 0)
+            assert [node.health().members[name] for name in (first, *others)] == ["up"] * 3
+        async with group.node(first, "empty", alone=False, archive=ARCHIVE) as node:
+            await until(lambda: any(each.startswith(Wait.VOTING.value) for each in node.health().warnings))
+            await until(lambda: nodes[others[0]].health().members[first] == "recovering")

@@ -15,6 +15,7 @@ from rbfoundry.controller.streams.member import Machine
 from rbfoundry.controller.streams.reading.log import Line, Log, Place, write_note
 from rbfoundry.controller.streams.reading.positions import Doubt, Positions
 from rbfoundry.controller.streams.rows import FOLDER
+from rbfoundry.controller.streams.starting.opening import CONVERTED
 from rbfoundry.controller.upgrade.archive_file import ArchiveFile, Header, digest_of, hash_of, scratch_table
 from rbfoundry.controller.upgrade.contents import LAST_EARLIER_FORMAT, check_group, read_contents
 from rbfoundry.controller.upgrade.database import read_only
@@ -67,6 +68,7 @@ def migrate_folder(
                 machine.close()
                 # To the rules the folder is empty. As a copy, it would wait for every member of the group.
                 disk.put(FOLDER, None)
+                write_note(disk, CONVERTED, True)
                 disk.commit()
                 disk.sync()
         return True

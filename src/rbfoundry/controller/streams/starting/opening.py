@@ -18,12 +18,14 @@ from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.epochs import Epoch
 from rbfoundry.controller.streams.listing import Listing
 from rbfoundry.controller.streams.peers import Peer
+from rbfoundry.controller.streams.reading.log import read_note
 from rbfoundry.controller.streams.rows import Folder
 from rbfoundry.controller.streams.starting.witnesses import Witnesses
 from rbfoundry.controller.streams.state import StreamState
 from rbfoundry.controller.streams.wire import MAX_COUNT, NONCE_BYTES, NOWHERE, Stream
 from rbfoundry.core.errors import InputError
 
+CONVERTED = "converted"  # The note of an earlier release's folder, which explains why its name has no past.
 _FIRST_PAUSE = 0.05  # seconds
 MOST_REOPENINGS = 8  # for the blank folders of one peer, which may be Byzantine
 
@@ -171,7 +173,7 @@ class Opening:
             and not folder.is_copy
             and all(each.is_strong(each.mask(heard) | each.vacant) for each in epochs)
         ):
-            folder.blank, folder.is_new = b"", True
+            folder.blank, folder.is_new = b"", not read_note(context.store, CONVERTED, bool, False)
             context.recount_all()
 
     def _has_ended(self, stream: StreamState) -> bool:
