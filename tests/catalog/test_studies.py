@@ -115,3 +115,13 @@ def test_a_revoked_token_asks_for_nothing_more(bench):
     bench.do(c.Revoke("a" * 18))
     with pytest.raises(Rejected, match="has been revoked"):
         bench.do(asking(begin(bench, "s")))
+
+
+@pytest.mark.parametrize("error", [None, "spoiled"])
+def test_an_earlier_runs_build_counts_until_its_rows_are_replaced(bench, error):
+    send(bench, "s")
+    for build in ("check-old", "check-new"):
+        run = bench.do(c.BeginStudy("s", bench.epoch, build)).run
+    bench.do(c.EndStudy("s", run, error))
+    bench.do(c.Withdraw("check-old", "root"))
+    assert bench.ask(c.GetStudy("s")).is_withdrawn == bool(error)

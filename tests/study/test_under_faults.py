@@ -6,6 +6,7 @@ import signal
 import psutil
 import pytest
 
+from rbfoundry.check import build_id
 from rbfoundry.client import Client
 from tests.study.sending import QUICK, SLOW, call, ended, group, sent, until, workbook
 from tests.study.workbooks import assert_proven
@@ -164,3 +165,14 @@ def test_a_saved_row_loses_a_plan_whose_checker_is_withdrawn(cluster):
     (row,) = call(cluster, "GET", "studies/s")["rows"]
     assert (row["verdict"], row["plans"], row["price"]) == ("none-found", [], None)
     assert "disputed or withdrawn" in row["note"]
+
+
+def test_a_saved_row_is_no_longer_impossible_once_its_build_is_withdrawn(cluster):
+    """The coordinator applies the theorems itself, so no request stands behind such a row."""
+    hasty = QUICK | {"max_delay": 1}
+    study = ended(cluster, "s", {"groups": [hasty], "what_ifs": ["as it is"], "seconds": 0})
+    assert study["rows"][0]["verdict"] == "impossible"
+    call(cluster, "PUT", f"withdrawals/{build_id()}")
+    row = call(cluster, "GET", "studies/s")["rows"][0]
+    assert row["verdict"] == "none-found"
+    assert "has been withdrawn" in row["note"]

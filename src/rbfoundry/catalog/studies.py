@@ -14,6 +14,7 @@ from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import BatchRecord, StudyGroup, StudyRecord, encode
 from rbfoundry.catalog.requests import batches
 from rbfoundry.catalog.tables import Tables, place
+from rbfoundry.catalog.verdicts.batches import credit
 from rbfoundry.catalog.work import jobs
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.application import Wait
@@ -39,9 +40,10 @@ def apply(tables: Tables, command: c.StudyCommand) -> object:
             record = _in_run(tables, command.id, command.run)
             if command.error is not None and tables.batches[record.batch].cancelled:
                 _end(tables, replace(record, state="cancelled"))
-            else:
-                state = "done" if command.error is None else "failed"
-                _end(tables, replace(record, state=state, error=command.error))
+            elif command.error is not None:
+                _end(tables, replace(record, state="failed", error=command.error))
+            else:  # This run has replaced every row.
+                _end(tables, replace(record, state="done", builds=record.builds[-1:]))
         case c.CancelStudy():
             record = _load(tables, command.id)
             jobs.require_owner(command.by, record.engineer, f"study {record.id}")
@@ -89,6 +91,9 @@ def _begin(tables: Tables, command: c.BeginStudy) -> StudyRecord | None:
     if (record := _load(tables, command.id)).state != "running":
         _end(tables, record)
         return None
+    if build := command.build:
+        credit(tables, build)  # Only a known build can be withdrawn.
+        record = replace(record, builds=(*(other for other in record.builds if other != build), build))
     tables.studies.put(record.id, record := replace(record, run=record.run + 1))
     return record
 
@@ -125,7 +130,8 @@ def reply(tables: Tables, query: c.StudyQuery) -> bytes | Wait:
     match query:
         case c.GetStudy():
             record, notes = _load(tables, query.id), tables.study_notes.get(query.id) or ()
-            answer = encode(c.SavedStudy(record, notes, record.lineage != tables.meta.lineage))
+            is_withdrawn = not set(record.builds).isdisjoint(tables.meta.withdrawn)
+            answer = encode(c.SavedStudy(record, notes, record.lineage != tables.meta.lineage, is_withdrawn))
             is_running = record.state == "running"
             return Wait([tables.studies.prefix + query.id.encode()], answer) if is_running else answer
         case c.GetStudyQuestion():

@@ -56,7 +56,8 @@ async def _save_meanwhile(run: "_Run", study: Study, pool: Pool) -> list[Row]:
     saved = None
     while True:
         if (progress := study.progress) != saved:
-            await run.save(await study.changed_groups(), saved := progress)
+            await run.save(await study.changed_groups(), None if run.is_behind(progress) else progress)
+            saved = progress
         else:
             pool.end_idle()  # A search may take hours.
         await asyncio.sleep(SAVE_SECONDS)
@@ -68,6 +69,11 @@ class _Run:
     def __init__(self, catalog: CatalogClient, pool: Pool, record: StudyRecord) -> None:
         self._catalog, self._pool, self._record = catalog, pool, record
         self._sizes: dict[int, int] = {}
+
+    def is_behind(self, progress: Progress) -> bool:
+        """Whether an earlier run got further. The ledger still has that run's rows."""
+        earlier = Progress(**self._record.progress)
+        return (progress.variants_done, progress.variants) < (earlier.variants_done, earlier.variants)
 
     async def submit(self, questions: Sequence[api.Question], first: int) -> None:
         record = self._record

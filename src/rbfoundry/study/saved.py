@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog.records import StudyGroup
-from rbfoundry.catalog.requests.plan_answers import RETRACTED
+from rbfoundry.catalog.requests.plan_answers import RETRACTED, UNBOUNDED
 from rbfoundry.core.caveats import RELIES_ON_SIGNATURES
 from rbfoundry.study.running import Row
 
@@ -16,10 +16,22 @@ Standing = Mapping[str, Collection[str]]
 """By request, the keys of its plans that still count as proved."""
 
 
-def rows_of(group: StudyGroup, standing: Standing | None) -> list[Row]:
-    """`standing` is None if no proof has been put in doubt since the study was sent."""
+def rows_of(group: StudyGroup, standing: Standing | None, is_withdrawn: bool = False) -> list[Row]:
+    """`standing` is None if no proof has been put in doubt since the study was sent.
+
+    It `is_withdrawn` if the build that applied the theorems is.
+    """
     rows = json.decode(zstandard.decompress(group.rows), type=list[Row])
+    rows = list(map(_without_bounds, rows)) if is_withdrawn else rows
     return rows if standing is None else [_as_it_stands(row, standing) for row in rows]
+
+
+def _without_bounds(row: Row) -> Row:
+    """Advice and warnings rest on the theorems too."""
+    warning = f"This study rules nothing out, and its advice may not be the cheapest, since {UNBOUNDED}."
+    plans = tuple(replace(plan, optimal=False) for plan in row.plans)
+    row = replace(row, plans=plans, warnings=(*row.warnings, warning))
+    return replace(row, verdict="none-found", note=UNBOUNDED) if row.verdict == "impossible" else row
 
 
 def _as_it_stands(row: Row, standing: Standing) -> Row:

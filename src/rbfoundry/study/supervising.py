@@ -8,6 +8,7 @@ from functools import partial
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import StudyRecord
+from rbfoundry.check import build_id
 from rbfoundry.coordinator.process import Coordinator
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.seats import Seats
@@ -41,7 +42,7 @@ async def _run(coordinator: Coordinator, name: str) -> None:
     """If the study is still open when this returns, it is begun again."""
     catalog, epoch = coordinator.catalog, coordinator.scheduler.epoch if coordinator.scheduler else 0
     try:
-        if record := await catalog.submit(c.BeginStudy(name, epoch)):
+        if record := await catalog.submit(c.BeginStudy(name, epoch, build_id())):
             _log.info("running a study", extra={"study": name, "run": record.run})
             await catalog.submit(c.EndStudy(name, record.run, await _error_of_run(coordinator, record)))
     except (InputError, api.Unavailable, PoolFailed) as why:

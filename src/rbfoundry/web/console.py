@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog.atlas.pages import NETWORKS
 from rbfoundry.catalog.commands.queries import PlanPlace
+from rbfoundry.catalog.records import STUDIED
 from rbfoundry.core.errors import InputError
 from rbfoundry.language.tariff import Charges
 from rbfoundry.web import pages
@@ -77,7 +78,7 @@ async def _atlas(call: Call) -> pages.AtlasPage:
     if is_of_networks or not (asked.after or asked.faults):
         async for page in _atlas_pages(call, asked.after or NETWORKS):
             for design in (one for one in page.networks if _is_wanted(one, asked)):
-                if design.label.startswith(pages.STUDIED) and not asked.text:
+                if design.label.startswith(STUDIED) and not asked.text:
                     shown = shown._replace(has_studied=True)
                 else:
                     networks.append(design)

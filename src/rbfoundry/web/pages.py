@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, NamedTuple, get_args
 import msgspec
 
 from rbfoundry import api
+from rbfoundry.catalog.records import STUDIED
 from rbfoundry.core.adversary import Adversary, Faults
 from rbfoundry.core.model import MAX_NODES, Model
 from rbfoundry.core.network_file import parse_network
@@ -40,7 +41,6 @@ if TYPE_CHECKING:
     from jinja2 import Environment
 
 SILENCE_SECONDS = 5  # after this long without a heartbeat, a process is shown as silent
-STUDIED = "study:"  # how the label of a study's request begins
 
 _EXAMPLE = api.CheckQuestion(
     "protocol trusting\non broadcast: send INIT to all\non INIT from origin: send ECHO to all\n"

@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from aiohttp import web
 from msgspec import Raw, json
+from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog.records import StudyGroup, StudyRecord
@@ -31,6 +32,7 @@ class _Shown(NamedTuple):
     notes: tuple[str, ...]
     groups: list[StudyGroup]
     standing: "Standing | None"
+    is_withdrawn: bool
 
     @property
     def progress(self) -> "Progress":
@@ -41,7 +43,7 @@ class _Shown(NamedTuple):
     def rows(self, group: StudyGroup) -> "list[Row]":
         from rbfoundry.study.saved import rows_of
 
-        return rows_of(group, self.standing)
+        return rows_of(group, self.standing, self.is_withdrawn)
 
 
 class _Listing(NamedTuple):
@@ -68,7 +70,7 @@ async def _read(call: Call) -> _Shown:
     saved = await call.service.studies.read(call.name, call.query.wait)
     groups = [] if saved.record.state == "running" else await call.service.studies.groups(call.name)
     standing = await _standing(call, saved.record.batch) if groups and saved.is_doubted else None
-    return _Shown(saved.record, saved.notes, groups, standing)
+    return _Shown(saved.record, saved.notes, groups, standing, saved.is_withdrawn)
 
 
 async def _standing(call: Call, batch: str) -> "Standing":
@@ -152,11 +154,17 @@ def _page(asked: tuple[_Shown, int | None, int]) -> str:
             return pages.render("study_row", study=study, row=row, request=own, **pages.drawn_plans(own))
         raise api.NotFound(f"study {study.id} has no such row")
     rows, parts = list(chain.from_iterable(map(shown.rows, shown.groups))), {}
+    early = (
+        f"It ended early, with {shown.progress}. These rows are proven, but a whole study may find "
+        "lower prices and more advice. Groups with no answer are not shown."
+    )
     if rows:
+        warned = rows if study.state == "done" else [replace(r, warnings=(early, *r.warnings)) for r in rows]
         parts = {
+            "early": early,
             "summary": report.summary(rows),
             "tables": report.tables(rows, f"#/studies/{study.id}"),
-            "spreadsheet": b64encode(report.spreadsheet(rows, shown.notes)).decode(),
+            "spreadsheet": b64encode(report.spreadsheet(warned, shown.notes)).decode(),
         }
     return pages.render("study", study=study, progress=shown.progress, notes=shown.notes, parts=parts)
 

@@ -23,6 +23,7 @@ class BeginStudy(Command[StudyRecord | None], frozen=True):
 
     id: str
     epoch: int
+    build: str = ""
 
 
 class AskForStudy(Command[None], frozen=True):
@@ -55,11 +56,15 @@ class CancelStudy(Command[bool], frozen=True):
 
 
 class SavedStudy(Record, frozen=True):
-    """It `is_doubted` if any proof has been put in doubt since the study was sent."""
+    """It `is_doubted` if any proof has been put in doubt since the study was sent.
+
+    It `is_withdrawn` if one of its `builds` is.
+    """
 
     record: StudyRecord
     notes: tuple[str, ...]
     is_doubted: bool
+    is_withdrawn: bool
 
 
 class GetStudy(Query[SavedStudy], frozen=True):

@@ -8,12 +8,15 @@ from rbfoundry.catalog.records.encoding import Record
 
 StudyState = Literal["running", "done", "failed", "cancelled"]
 FINAL = 1 << 30
+STUDIED = "study:"
+"""How the label of a study's request begins."""
 
 
 class StudyRecord(Record, frozen=True):
     """`run` counts the times that it was begun, and only the latest run may write.
 
-    `token` is the id of the token that sent it, and `lineage` is the catalog's at that time.
+    `token` is the id of the token that sent it, and `lineage` is the catalog's at that time. `builds` are
+    those whose theorems its rows may rest on, with the latest run's last.
     """
 
     id: str
@@ -29,6 +32,7 @@ class StudyRecord(Record, frozen=True):
     run: int = 0
     progress: dict[str, int] = field(default_factory=dict)
     error: str | None = None
+    builds: tuple[str, ...] = ()
 
 
 class StudyGroup(Record, frozen=True):
