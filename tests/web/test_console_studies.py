@@ -3,6 +3,7 @@
 import json
 import re
 
+import openpyxl
 import pytest
 from playwright.sync_api import expect
 
@@ -156,3 +157,25 @@ def test_a_message_with_an_option_says_where_that_is_given(form):
     study(form, "", "failed")
     expect(form.locator("#page .notice.bad")).to_contain_text("--column")
     expect(form.locator("#options")).to_contain_text("belong to the command")
+
+
+def test_a_cancelled_study_claims_nothing_of_unanswered_groups(cluster, form, tmp_path):  # noqa: F811
+    call(cluster, "PUT", "studies/cut", {"groups": [SLOW], "what_ifs": ["survive 3 lie"], "seconds": 600})
+    until(lambda: call(cluster, "GET", "studies/cut")["progress"]["variants_done"], "a theorem answered")
+    assert call(cluster, "POST", "studies/cut/cancel")["rows"][0]["verdict"] == "cancelled"
+    shown = go(form, "studies/cut")
+    saved = download(shown.get_by_role("link", name="Save as a spreadsheet"), tmp_path)
+    header, *lines = openpyxl.load_workbook(saved).active.values
+    assert ["ended early" in (line[header.index("Warnings")] or "") for line in lines] == [True, True]
+    expect(shown).not_to_contain_text("Not served")
+
+
+def test_the_atlas_lists_a_studied_network_once_an_engineer_asks_for_it(cluster, form):  # noqa: F811
+    studied = group("Studied", [1, 1, 1, 1], "crash:1")
+    body = {"groups": [studied], "what_ifs": ["as it is"], "seconds": 0.5}
+    ended(cluster, "before", body)
+    question = {"network": studied["network"], "faults": studied["faults"], "seconds": 0, "live": False}
+    call(cluster, "PUT", "requests/own", question | {"label": "Northfield"})
+    ended(cluster, "after", body)
+    expect(shown := go(form, "atlas")).to_contain_text("The atlas holds")
+    assert "Northfield" in shown.text_content()

@@ -62,7 +62,7 @@ def by_group(rows: Sequence[Row]) -> list[list[Row]]:
 
 
 def summary(rows: Sequence[Row]) -> str:
-    unserved = [its for its in by_group(rows) if its[0].verdict != "found"]
+    unserved = [its for its in by_group(rows) if its[0].verdict not in ("found", "cancelled")]
     advised = sum(any(row.suggested for row in its) for its in unserved)
     said = f"{counted(len(rows), 'variant')} of {counted(len(by_group(rows)), 'group')}: "
     said += f"{tally(row.verdict for row in rows)}."

@@ -10,6 +10,7 @@ from rbfoundry.catalog.atlas import problems, proofs, repeats, starts
 from rbfoundry.catalog.atlas.fronts import Fronts, name_of, stands, still_stands
 from rbfoundry.catalog.atlas.preferences import chosen
 from rbfoundry.catalog.records import (
+    STUDIED,
     Indexed,
     LiveJob,
     Origin,
@@ -167,12 +168,18 @@ def order_pricing(tables: Tables, record: RequestRecord, origin: Origin, copy: I
 
 
 def note_asked(tables: Tables, record: RequestRecord) -> None:
-    """A network goes by its first request that has a label, and until then by its latest."""
+    """A network goes by its first request that has a label, and until then by its latest.
+
+    A study's request counts only until there is another kind.
+    """
     name = text_digest(
         " ".join(sorted(origin.problem_id for origin in record.origins.of_whole_network().each))
     )
     earlier = tables.designs.get(name)
-    if not (earlier and tables.requests[earlier].question.label):
+    label = tables.requests[earlier].question.label if earlier else ""
+    was_studied, is_studied = label.startswith(STUDIED), record.question.label.startswith(STUDIED)
+    is_of_another_kind = earlier and was_studied != is_studied and tables.format >= 9
+    if was_studied if is_of_another_kind else not label:
         tables.designs.put(name, record.id)
 
 
