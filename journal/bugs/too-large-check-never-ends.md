@@ -1,6 +1,6 @@
 # A check that is too large never ended if one worker could not take part in shards
 
-Status: fixed in part, by choice
+Status: open
 
 Rank 2. Found by the testing of the fix for [a shortage of hosts](shortage-of-hosts-is-the-verdict.md), which caused it.
 
@@ -16,3 +16,5 @@ the full shard is the result, which also says how many stayed.
 **Test.** `test_a_host_that_does_not_stay_is_waited_for_as_one_that_is_away` in [test_proving.py](../../tests/worker/test_proving.py)
 
 The limit of ten minutes was [later removed](shortage-of-hosts-is-the-verdict.md#no-time-limit), since it let a long cut decide the result. The check stays with one director, rests between tries and says why.
+
+So it can again wait without end, and `test_a_check_that_is_too_large_ends_although_a_host_never_stays` in [test_open_checkpoints.py](../../tests/worker/test_open_checkpoints.py) is expected to fail. A fix would spill to disk, or end `inconclusive`. The second goes against `test_a_host_that_does_not_stay_is_waited_for_however_long_that_takes`.

@@ -1,0 +1,13 @@
+# A worker that has moved to another check keeps the first one's checkpoints
+
+Status: open
+
+Rank 3. Found by the testing of checkpoints in release 0.8.0, on real processes.
+
+**How it showed.** A second check took one of the first one's three workers, and both were cancelled. That worker still had 84 MiB of checkpoints 15 s later. They go only once it lacks room, or has been up for an hour.
+
+**Cause.** `Hosting.to_drop` names only the subject of a worker's last shard.
+
+**A fix, not built.** Have a worker name the checks on its disk in its polls, and the coordinator answer with those that have ended.
+
+**Test.** `test_a_worker_that_has_moved_to_another_check_drops_the_checkpoints_of_both` in [test_open_checkpoints.py](../../tests/worker/test_open_checkpoints.py) is expected to fail.

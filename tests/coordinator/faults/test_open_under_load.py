@@ -1,0 +1,157 @@
+"""Open bugs of a cluster that has a backlog. Each test counts one cause, on a small scale."""
+
+import asyncio
+import time
+from collections import Counter
+from contextlib import suppress
+from types import SimpleNamespace
+from unittest.mock import DEFAULT, Mock, patch
+
+import msgspec
+
+from rbfoundry import api
+from rbfoundry.catalog import commands as c
+from rbfoundry.coordinator import process, timing
+from rbfoundry.coordinator.scheduler import Scheduler
+from rbfoundry.coordinator.serving import service
+from rbfoundry.core.model import Model
+from rbfoundry.ledger.service import READ_INDEX, Read
+from rbfoundry.ledger.state import Outcome
+from rbfoundry.net.scans import READER, Scans
+from rbfoundry.net.transport import _Outbox
+from rbfoundry.system import timeouts
+from rbfoundry.worker import pace, session
+from tests.catalog.bench import Bench, proved
+from tests.coordinator.for_networks import GOOD, UNEVEN, Networked
+from tests.coordinator.world import TICK
+from tests.ledger.steered import started
+from tests.open_bugs import expect, open_bug
+
+
+@open_bug("backlog-refuses-all-tokens", raises=api.Unavailable)
+async def test_a_token_is_tested_while_the_scheduler_takes_in_a_backlog(monkeypatch):
+    async def query(message, **_):
+        await asyncio.sleep(0)
+        return bench.ask(message)
+
+    async def healthy(*_, **__):
+        return Mock(lost=False)
+
+    def never_ending_page(*_):
+        is_behind.set()
+        while True:
+            yield
+
+    bench, is_behind = Bench(), asyncio.Event()
+    with patch.multiple(process, Credentials=DEFAULT, CatalogClient=DEFAULT):
+        coordinator = process.Coordinator(1, SimpleNamespace(credentials=None, coordinators=()))
+    with patch.multiple(service, Tokens=DEFAULT, CatalogClient=DEFAULT):
+        served = service.Service(coordinator)
+    coordinator.catalog.query, coordinator.catalog.ledger.health = query, healthy
+    coordinator.scheduler = Scheduler(bench.epoch, time.monotonic())
+    monkeypatch.setattr(Scheduler, "update", never_ending_page)
+    monkeypatch.setattr(timeouts, "LEDGER_CALL", 0.2)
+    following = asyncio.create_task(coordinator._follow())
+    try:
+        await asyncio.wait_for(is_behind.wait(), 60)
+        await served.catch_up()
+    finally:
+        following.cancel()
+
+
+@open_bug("batches-hold-up-others")
+def test_the_leader_answers_a_coordinator_before_a_backlog_of_workers():
+    (world, leader, _), answered = started(), []
+    for role in ["worker"] * 500 + ["coordinator"]:
+        read = Read(READ_INDEX, role, lambda outcome, role=role: answered.append((role, outcome)), False)
+        world.processes[leader].service.query(read)
+    world.run(60)
+    roles = [role for role, outcome in answered if outcome is not None]
+    assert len(roles) == 501
+    expect((ahead := roles.index("coordinator")) < 100, f"it waited for {ahead} workers' reads")
+
+
+@open_bug("waiting-tasks-are-doubled")
+async def test_a_task_does_not_stand_still_while_its_read_waits_at_a_ledger_that_answers(monkeypatch):
+    async def query(message, **_):
+        """Only the costly read waits."""
+        if isinstance(message, c.GetGroup):
+            is_queued.set()
+            await asyncio.Event().wait()
+
+    clock, is_queued, loop = Mock(monotonic=lambda: now), asyncio.Event(), asyncio.get_running_loop()
+    now = loop.time()
+    for module in pace, session:
+        monkeypatch.setattr(module, "time", clock)
+    pace.adopt(task_pace := pace.Pace())
+    worker = session.Session(Bench().stamp, SimpleNamespace(query=query), Counter())
+    with patch.object(loop, "time", clock.monotonic):
+        reading = asyncio.create_task(worker.query(c.GetGroup("r")))
+        await is_queued.wait()
+        for _ in range(round(2 * timing.LEASE / 0.01)):
+            now += 0.01
+            await asyncio.sleep(0)
+        _, still = task_pace.read()
+    assert not reading.done()
+    reading.cancel()
+    with suppress(asyncio.CancelledError):
+        await reading
+    expect(still < timing.LEASE, f"it reports {still:.0f} s without progress, so another worker gets it too")
+
+
+@open_bug("batch-readers-queue-singly")
+async def test_engineers_who_read_at_once_share_round_trips():
+    async def round_trip(reply):
+        """All that are under way end together."""
+        await trips[-1].wait()
+        return reply
+
+    async def read_as(engineer):
+        READER.set(engineer)
+        return await scans.query(engineer.encode())
+
+    follower = SimpleNamespace(call=lambda request, *_: round_trip(Outcome(b"page")))
+    scans = Scans(SimpleNamespace(leader=0, channels=[follower] * 5, query=lambda _: round_trip(b"page")))
+    trips, readers = [], asyncio.gather(*(read_as(f"engineer-{number}") for number in range(80)))
+    while not readers.done():
+        trips.append(asyncio.Event())
+        for _ in range(20):
+            await asyncio.sleep(0)
+        trips[-1].set()
+    assert readers.result() == [b"page"] * 80
+    expect(len(trips) < 80, f"80 pages took {len(trips)} round trips in a row")
+
+
+@open_bug("atlas-is-read-for-every-origin")
+def test_a_task_reads_a_protocol_of_the_atlas_once():
+    world = Networked(workers=0)
+    world.stamp = world.do(c.Join("w0", "life"))
+    assert world.offer(proved(GOOD, Model(8, liars=1))).proven
+    world.search("r", network=UNEVEN)
+    problems = tuple(world.ask(c.GetGroup("r")).record.origins.by_problem())
+    assert len(problems) > 2
+    reply = msgspec.msgpack.encode(world.ask(c.GetGroup("r", problems)))
+    expect((copies := reply.count(GOOD.encode())) <= 1, f"{copies} copies for {len(problems)} origins")
+
+
+@open_bug("replica-keeps-largest-reply")
+async def test_a_large_reply_reaches_tls_in_pieces():
+    """Its buffer grows to the largest write, and a connection keeps that memory."""
+    outbox = _Outbox(writer := Mock(is_closing=lambda: False))
+    outbox.put(bytes(5 << 20))
+    for _ in range(1000):
+        await asyncio.sleep(0)
+    sizes = [len(call.args[0]) for call in writer.write.mock_calls]
+    assert sum(sizes) == 5 << 20
+    expect(max(sizes) <= 256 << 10, f"one write has {max(sizes)} bytes")
+
+
+@open_bug("search-overruns-its-time")
+def test_a_lone_search_on_a_network_takes_its_time_once():
+    world = Networked(workers=1)
+    world.search("r", network=UNEVEN, seconds=8)
+    assert len(world.ask(c.GetGroup("r")).record.origins.by_problem()) > 2
+    while not world.request("r").closed:
+        assert world.now < 600
+        world.run(TICK)
+    expect(world.now <= 12, f"a search for 8 s took {world.now} s on the scripted clock")

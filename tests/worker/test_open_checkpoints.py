@@ -1,0 +1,122 @@
+"""Open bugs of sharded checks and their checkpoints."""
+
+import asyncio
+import logging
+import os
+import shutil
+from contextlib import closing
+from functools import partial
+from itertools import cycle
+from unittest.mock import Mock
+
+from rbfoundry.catalog import commands as c
+from rbfoundry.check import check
+from rbfoundry.cluster.messages import CountHosts
+from rbfoundry.core.accounts import Reduction
+from rbfoundry.core.model import Model
+from rbfoundry.core.verdict import Outcome, Reason
+from rbfoundry.language.parse import parse
+from rbfoundry.net.credentials import Credentials, Role, ensure_credentials
+from rbfoundry.shard.messages import Timing
+from rbfoundry.shard.progress import Progress
+from rbfoundry.worker import proving
+from rbfoundry.worker.offload import Offload
+from rbfoundry.worker.shards.disk import Folder
+from rbfoundry.worker.shards.host import ShardHost
+from testbed.known import source
+from testbed.shard.mortal import counted
+from testbed.shard.simulator import SAVING_OFTEN
+from testbed.shard.spaces import GRAPH
+from tests.coordinator.for_sizes import ADA, Lending
+from tests.open_bugs import expect, open_bug
+from tests.shard.runs import run_until
+
+
+@open_bug("frequent-losses-stall-a-check")
+def test_a_check_ends_although_a_worker_dies_in_silence_before_the_last_loss_is_noticed():
+    def strike():
+        world.kill(victim := next(victims))
+        world.after(1.2 * SAVING_OFTEN.silence, partial(world.restart, victim))
+        world.after(SAVING_OFTEN.silence / 2, strike)
+
+    calm, world = (counted(GRAPH, 6, slice_states=1, timing=SAVING_OFTEN) for _ in range(2))
+    states, victims = calm.run().states, cycle(world.addresses)
+    world.when(lambda: world.stored > states / 2, strike)
+    while world.director.ending is None and world.now < 4 * calm.now:
+        world.step()
+    assert world.director.progress().fenced > 5
+    expect(world.director.ending, f"no end in {world.now:.0f} s, after {world.expanded} of {states} states")
+    assert world.run().outcome is Outcome.VERIFIED
+
+
+@open_bug("too-large-check-never-ends")
+def test_a_check_that_is_too_large_ends_although_a_host_never_stays(monkeypatch):
+    class OneShort:
+        """Stands in for the coordinator and four hosts, of which the first has its shard port closed."""
+
+        tries = 0
+
+        async def call(self, ask, *_):
+            return 4 if isinstance(ask, CountHosts) else list("abcd"[: ask.most])
+
+        async def check(self, hosts, protocol, model, *, progress, **_):
+            self.tries += 1
+            expect(self.tries < 100, "it has filled the same three shards 99 times")
+            progress(Progress(shards=3, stayed=tuple("bcd")))
+            return verdict.doubted(Reason.MEMORY_LIMIT, "")
+
+    model, cluster = Model(4, liars=1), OneShort()
+    verdict = check(parse(source("bracha"), model), model)
+    monkeypatch.setattr(proving, "RETRY_SECONDS", 0)
+    prover = proving.Prover("worker", cluster, cluster, Offload())
+    assert asyncio.run(prover.evidence(source("bracha"), model, None, shards=4)).verdict.outcome != "failed"
+
+
+@open_bug("late-loss-restarts-the-check")
+def test_a_director_that_is_lost_before_it_saves_the_verdict_costs_no_second_search():
+    world = counted(GRAPH, 3, slice_states=2, timing=SAVING_OFTEN)
+    accounts = world.run().accounts
+    assert all(map(world.disk, world.addresses))
+    for message in world.director.dismiss():
+        world.post(*message)
+    run_until(world, 0.1)
+    world.kill(world.director_address)
+    world.expanded = 0
+    world.start_director()
+    assert world.run().states == accounts.states
+    expect(world.expanded < accounts.states / 2, f"{world.expanded} of {accounts.states} expanded again")
+
+
+@open_bug("checkpoints-outlive-their-check")
+def test_a_worker_that_has_moved_to_another_check_drops_the_checkpoints_of_both(tmp_path):
+    def run_and_obey():
+        for _ in range(10):
+            world.run(1)
+            host.drop(world.orders["w0"].drop_shard)
+
+    world, host = Lending(1), ShardHost(Mock(), folder=tmp_path)
+    world.check("first"), world.check("second")
+    for name in "first", "second":
+        Folder(tmp_path, 1000).open(name).write("0.body", 0, b"x")
+        world.shards["w0"] = name
+        run_and_obey()
+    for name in "first", "second":
+        world.do(c.CancelCheck(name, ADA))
+        run_and_obey()
+    left = os.listdir(tmp_path)
+    assert "second" not in left
+    expect(not left, f"it keeps {left}")
+
+
+@open_bug("checkpoints-fail-in-silence")
+async def test_a_worker_that_can_save_no_checkpoint_says_so(tmp_path, monkeypatch, caplog):
+    monkeypatch.setattr(shutil, "disk_usage", disk_usage := Mock(return_value=Mock(free=0)))
+    ensure_credentials(tmp_path / "credentials")
+    model, timing = Model(7, liars=1), Timing(gather=30.0, save=0.0)
+    credentials = Credentials(tmp_path / "credentials", Role.WORKER)
+    with closing(ShardHost(credentials, timing=timing, folder=tmp_path / "shards")) as host:
+        hosts = [await host.start()]
+        verdict = await host.check(hosts, parse(source("bracha"), model), model, reduce=Reduction.ORDER)
+    assert verdict.outcome is Outcome.VERIFIED and disk_usage.called
+    warnings = [record.getMessage() for record in caplog.records if record.levelno >= logging.WARNING]
+    expect(any("checkpoint" in warning for warning in warnings), f"its warnings are {warnings}")
