@@ -1,0 +1,227 @@
+"""Open bugs of the machine, which docs/known-issues.md lists. Each case passes without its trigger."""
+
+from unittest.mock import patch
+
+from rbfoundry.controller.streams import listing, wire
+from testbed.streams import lies
+from testbed.streams.cases.stage import (
+    A_WHILE,
+    CRAMPED,
+    INIT,
+    SHARE,
+    is_confirmed,
+    listed_stream,
+    set_moods,
+)
+from testbed.streams.designs import Design, mixed
+from testbed.streams.world import World
+from tests.controller.open_bugs import demand, with_control
+
+LONG = 12 * A_WHILE  # seconds, which outlast every timer of the machine
+
+
+def state_of(world, label):
+    return world[label].health().states[label[0]]
+
+
+def feign_a_blank_folder(world, liar):
+    """On the connections that it has, so that nothing else changes."""
+    bundles = ((1, world.files.bundle.digest),)
+    liar.say(world.roster, wire.Standing(1, 1, bundles, started=True, blank=b"feigned".ljust(16)))
+    world.run(1)
+
+
+def restart_often(world, label, times):
+    for _ in range(times):
+        world.restart(label)
+        world.run(1.1)
+
+
+@with_control("removed-member-delivers-alone")
+def test_what_a_member_delivers_after_it_was_written_off_reaches_the_others(trigger):
+    world = World.running("crash-4")
+    world.send("d", wait=1)
+    world.split("abce", "d")
+    if trigger:
+        world.change("abce", gone=["d"])
+        world.run(A_WHILE)
+        assert world["a"].health().closed == 2
+    command = world.send("d", urgent=True, lifetime=3600, wait=A_WHILE)
+    world.mend()
+    world.run(LONG)
+    holders = world.who_has(command.payload)
+    demand(not holders or {*"abc"} <= {*holders}, f"only {holders} has delivered the command")
+
+
+@with_control("half-down-site-stalls")
+def test_the_last_member_of_a_site_is_heard_beside_one_more_fault(trigger):
+    """The model allows a Byzantine member beside the outage of the whole site of a, b and c."""
+    world = World.running("mesh-12-outage")
+    world.kill("bcd" if trigger else "bc")
+    assert world.allows()
+    alarm, other = world.send("a", urgent=True), world.send("l", urgent=True, wait=LONG)
+    assert alarm.id and {*"aefghijkl"} <= {*world.who_has(other.payload)}
+    demand({*"aefghijkl"} <= {*world.who_has(alarm.payload)}, "the alarm of a does not reach its peers")
+
+
+@with_control("crash-loop-then-reset")
+def test_a_reset_after_a_crash_loop_does_not_stop_a_member_from_sending(trigger):
+    """The allowance is scaled, so that 10 starts stand for 275."""
+    with patch.object(listing, "BURST", 4):
+        world = World.running("liar-4")
+        restart_often(world, "a", 10)
+        alarm = world.send("a", urgent=True, wait=0.1)
+        if trigger:
+            world.network.reset(lambda pipe: pipe.sender is world["a"])
+        world.run(LONG)
+    assert world["a"].reach == {*"bcd"}
+    demand(alarm.id, "the alarm is never accepted")
+
+
+@with_control("crash-loop-then-reset")
+def test_the_empty_streams_of_a_long_crash_loop_do_not_crowd_out_the_running_one(trigger):
+    """The limits are scaled, so that 20 starts stand for 1,400."""
+    with patch.multiple(listing, BURST=4, MOST_HEARSAY=8 if trigger else 32):
+        world = World.running("liar-4")
+        restart_often(world, "a", 20)
+        alarm = world.send("a", urgent=True, wait=LONG)
+    assert world["a"].reach == {*"bcd"}
+    demand(alarm.id, "the alarm is never accepted")
+
+
+@with_control("restarts-delay-alarms")
+def test_an_alarm_does_not_wait_after_many_restarts(trigger):
+    """The allowance is scaled, so that 10 starts stand for 300."""
+    with patch.object(listing, "BURST", 8):
+        world = World.running("liar-4")
+        restart_often(world, "a", 10 if trigger else 3)
+        assert len(world["a"].links) == 3
+        alarm = world.send("a", urgent=True, wait=world.limits.timing.heartbeat)
+    demand(alarm.id, "the alarm waits, though every peer is up")
+
+
+@with_control("emptied-member-never-recovers")
+def test_an_emptied_member_recovers_beside_a_dead_peer(trigger):
+    world = World.running("two-liars-7")
+    setting = world.send("b", wait=A_WHILE)
+    world.kill("g" * trigger)
+    world.restore("a")
+    world.run(LONG)
+    assert "a" in world.who_has(setting.payload)
+    demand(state_of(world, "a") == "up", "a has the history, and is still a fault")
+
+
+@with_control("feigned-blank-stops-confirming")
+def test_two_liars_do_not_make_a_running_origin_wait_for_an_attestation(trigger):
+    """Three faults of nine. The six that are left can confirm in a stream that is ranked, but rank none."""
+    world = World()
+    world.design = Design(9, ("byzantine:2,crash:1",), (mixed(9, 2, 1),))
+    world.certify("abcdefghi")
+    for label in "hi":
+        world.corrupt(label)
+    world.rest()
+    assert is_confirmed(world, world.send("a", wait=A_WHILE))
+    world.kill("g")
+    world.run(A_WHILE)
+    world.drop(lambda sender, _, message: sender in "hi" and type(message) is wire.Listed)
+    if trigger:
+        feign_a_blank_folder(world, world["h"])
+    set_moods(world, lies.mute)
+    alarm = world.send("a", urgent=True, wait=LONG)
+    assert world.who_has(alarm.payload) == "abcdef"
+    demand(is_confirmed(world, alarm), "every correct member has the alarm, and it is not confirmed")
+
+
+@with_control("feigned-blank-refuses-lines")
+def test_a_liar_cannot_have_the_waiting_broadcasts_of_a_correct_origin_refused(trigger):
+    world = World.running("liar-4", liars="d", share=SHARE)
+    world.send("a", wait=1)
+    world.slow_down("a", "bcd", 3 * SHARE)
+    settings = [world.send("a", SHARE // 8) for _ in range(30)]
+    alarm = world.send("a", urgent=True, wait=0.2)
+    assert alarm.id and not settings[-1].id
+    if trigger:
+        feign_a_blank_folder(world, world["d"])
+    world.run(LONG)
+    refused = [call for call in settings if call.refused_at <= world.now]
+    assert all(call.id or call in refused for call in settings)
+    demand(not refused, f"{len(refused)} settings are refused")
+
+
+@with_control("wait-for-a-new-start-is-hidden")
+def test_health_names_whom_a_confirmation_waits_for_beside_a_liar_and_a_new_start(trigger):
+    """No strong set answers c, so it is no holder. The liar looks like one to b, and holds nothing."""
+    world = World.running("mixed-6", liars="d")
+    assert is_confirmed(world, world.send("b", wait=A_WHILE))
+    world.kill("f")
+    set_moods(world, lies.idle, c=lies.mute, b=lies.denying)
+    world.restart("c" * trigger)
+    world.run(A_WHILE)
+    call = world.send("b", wait=LONG)
+    assert world.who_has(call.payload) == "abce"
+    warnings = world["b"].health().warnings
+    named = {word.strip(",") for warning in warnings for word in warning.split()} & {*"cdf"}
+    demand(is_confirmed(world, call) or named, f"b waits, and only says {warnings}")
+
+
+@with_control("removed-member-is-unconfirmed")
+def test_the_last_alarm_of_a_removed_member_is_confirmed_if_every_member_has_it(trigger):
+    """After a's restart, c is away until a has drained."""
+    world = World.running("crash-3")
+    world.send("a", wait=1)
+    world.split("abd", "c")
+    world.restart("a" * trigger)
+    alarm = world.send("a", urgent=True, wait=A_WHILE)
+    world.change("bcd")
+    world.run(A_WHILE)
+    world.split("bcd", "a")
+    world.run(A_WHILE)
+    world.mend()
+    world.run(LONG)
+    assert world.who_has(alarm.payload) == "abcd" and world["a"].run.exited
+    assert min(alarm.confirmed_at, alarm.unconfirmed_at) <= world.now
+    demand(is_confirmed(world, alarm), "every member has the alarm, and it is `unconfirmed`")
+
+
+@with_control("streams-keep-rows-for-good")
+def test_a_folder_stops_growing_once_its_history_is_full(trigger):
+    """The Byzantine member sends the same either way, but opens a stream for each batch."""
+    world = World.running("liar-4", liars="d", **CRAMPED)
+
+    def rows_after_more_than_the_history():
+        for _ in range(24):
+            if trigger:
+                lies.restart(world["d"])
+            world.run(1.1)
+            payload = world["d"].broadcast(SHARE // 4)
+            world.run(0.1)
+            assert world.who_has(payload) == "abc"
+        world.run(A_WHILE)
+        return len(world["a"].store.rows)
+
+    before, after = rows_after_more_than_the_history(), rows_after_more_than_the_history()
+    demand(after - before < 12, f"the folder has grown from {before} rows to {after}")
+
+
+@with_control("up-beside-a-copys-vote")
+def test_a_member_that_is_up_after_a_copy_has_run_stays_up_when_its_key_is_renewed(trigger):
+    world = World.running("mixed-6", liars="f")
+    set_moods(world, lies.idle)
+    liar, stream = world["f"], listed_stream(world, world["f"])
+    image = world["a"].backup()
+    world.cut("a")
+    twin = world.start_twin("a", image)
+    world.run(A_WHILE)
+    assert len(twin.links) == 5
+    if trigger:
+        liar.vote("a", batch := liar.forge(stream), INIT)
+        world.run(1)
+        assert world.tap.voters(batch.digest) == "a"
+    world.end_twin("a")
+    world.mend()
+    world.run(LONG)
+    was_up = state_of(world, "a") == "up"
+    set_moods(world, lies.mute)  # so that the epoch stays open
+    world.renew("a", via="b")
+    world.run(LONG)
+    demand(not was_up or state_of(world, "a2") == "up", "a was up, and its new key is a fault")
