@@ -311,3 +311,22 @@ def test_an_old_answer_gets_its_live_run_when_a_new_request_brings_its_proof_bac
     world.search("new", seconds=0, live=False)
     world.run(2 * policy.OVERDUE)
     assert world.request("first").plans[0].proof.live
+
+
+@pytest.mark.parametrize("cause", ["other budgets", "restarts"])
+def test_a_timed_search_that_was_cut_into_pieces_finds_what_it_finds_alone(cause):
+    (world := Rivals(1)).findable = {None: [Findable(DEAR, 7.0)]}
+    budgets = range(9000, 9006 if cause == "other budgets" else 9001)
+    names = [world.send(f"r{most}", question(seconds=10, budget=most), f"e{most}") for most in budgets]
+    while world.request(names[0]).effort.seconds < 8:
+        world.run(2)
+        if cause == "restarts":
+            world.restart("w0")
+    assert not world.request(names[0]).plans
+    assert all(prices(world.answer_to(name)) == [price(DEAR)] for name in names)
+
+
+@pytest.mark.parametrize("seconds", [None, 5])
+def test_a_request_ends_although_each_of_its_searchers_ends_early_with_a_find_that_fails(seconds):
+    (world := Rivals(2)).findable = {None: [Findable(WRONG, 1.0, checked=False)]}
+    assert world.answer_to(world.send("r", question(seconds=seconds)), 100).answer.outcome == "none-found"

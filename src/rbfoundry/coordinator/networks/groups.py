@@ -272,7 +272,9 @@ class Groups:
         group.line.used += turn.effort.cpu_seconds
         if is_current:
             search.note_best(turn.best)
-            search.note_age(turn.age)
+            # A searcher with an unproven find is not kept, so it has lasted as long as any can.
+            has_find = turn.age and any(find.costs for find in turn.unproven)
+            search.note_age(policy.PATIENCE_CPU if has_find else turn.age)
         for find in turn.unproven:
             if find.costs and stake.question.seconds != 0:
                 problem.add_find(self._proof_of(group, stake, find), search)

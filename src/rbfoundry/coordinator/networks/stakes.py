@@ -18,6 +18,9 @@ from rbfoundry.coordinator.networks.proofs import TOO_LARGE, TOO_SLOW, Proof, Pr
 from rbfoundry.coordinator.networks.states import PRICING, TURNS, Event, Pricing, State, Turns
 from rbfoundry.coordinator.progress import unfinished
 
+AMPLE_SECONDS = 3600.0
+"""Only a turn that has a limit in seconds goes on with the searcher of a `--time`."""
+
 
 class Need(NamedTuple):
     """The limits of a request's next turn. More workers would help if it `is_open`."""
@@ -143,13 +146,9 @@ class Stake:
             return State.CONTENT
         if self.goal.is_timed:
             seconds, cpu_seconds = self._time_left()
-            return (
-                State.ON_THE_CLOCK
-                if seconds > 0
-                else State.SHORT_OF_CPU
-                if cpu_seconds > 0
-                else State.TIME_UP
-            )
+            if seconds > 0 or cpu_seconds > 0:
+                return State.ON_THE_CLOCK if seconds > 0 else State.SHORT_OF_CPU
+            return State.IN_PIECES if search.best is None and aim.oldest < self._lifetime else State.TIME_UP
         was_searched = aim.ripe or aim.cpu_seconds >= policy.PATIENCE_CPU
         if was_searched and not self.is_met and self.pricing is not Pricing.DONE and self.turns is Turns.NONE:
             return State.AWAITING_PRICES
@@ -159,7 +158,7 @@ class Stake:
             is_over = aim.ripe or not policy.for_better_plan(aim, search.worth).left(aim)
             return State.RIPE if is_over else State.IMPROVING
         if not patience.left(aim):
-            return State.IN_PIECES if aim.oldest < policy.PATIENCE_CPU else State.SPENT
+            return State.IN_PIECES if aim.oldest < self._lifetime else State.SPENT
         return State.AWAITING_PROOF if self.is_bulk and self._has_plan_in_proof() else State.LACKING
 
     def need(self, state: State) -> Need | None:
@@ -175,7 +174,8 @@ class Stake:
             case State.RECOVERING:
                 return Need(policy.TURN, self.left_for_lost())
             case State.IN_PIECES:
-                return Need(policy.PATIENCE_CPU, until_age=policy.PATIENCE_CPU)
+                seconds = AMPLE_SECONDS if self.goal.is_timed else math.inf
+                return Need(self._lifetime, seconds, until_age=self._lifetime)
             case State.LACKING if self.search.aim.cpu_seconds >= policy.TURN:
                 return Need(policy.TURN, is_open=True)
             case State.LACKING | State.IMPROVING if self.is_bulk:
@@ -184,6 +184,12 @@ class Stake:
             case State.LACKING | State.IMPROVING:
                 return Need(policy.TURN)
         return None
+
+    @property
+    def _lifetime(self) -> float:
+        """The CPU time that one searcher must have had, before the request may end without a plan."""
+        seconds = self.question.seconds
+        return min(policy.as_asked(seconds, False).cpu_seconds if seconds else math.inf, policy.PATIENCE_CPU)
 
     def _time_left(self) -> policy.Allowance:
         """Of its `--time`. CPU time from before a dispute is no ground for `none-found`.

@@ -55,7 +55,7 @@ TURNS = {
 
 
 class State(Enum):
-    """The first that fits holds. The search that they speak of is the one within the request's own limits."""
+    """The search that they speak of is the one within the request's own limits."""
 
     NOT_ASKED = auto()
     """Its `--time` is 0."""
@@ -63,6 +63,8 @@ class State(Enum):
     """Its own search was given up."""
     CONTENT = auto()
     """It has a plan that nothing could beat, or asked only for a first."""
+    IN_PIECES = auto()
+    """It has no plan and has had its time, but in pieces: no searcher lasted, so one gets a long turn."""
 
     # With a `--time`
     ON_THE_CLOCK = auto()
@@ -78,8 +80,6 @@ class State(Enum):
     RIPE = auto()
     """It has a plan, and the search has stopped gaining or has had its CPU time."""
     IMPROVING = auto()
-    IN_PIECES = auto()
-    """It has no plan and has had its time, but in pieces: no searcher lasted, so one gets a long turn."""
     SPENT = auto()
     """It has no plan, and the search has had all that the request would get if it were alone."""
     AWAITING_PROOF = auto()
