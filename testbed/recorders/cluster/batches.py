@@ -52,7 +52,7 @@ def family(rng):
 
     spans = [link(*pair) for pair in itertools.pairwise([*ring, ring[0]])]
     chords = [link("a", "c"), link("b", "d")] * (len(ring) == 4)
-    routes = [chord | {"via": [site], "delay": 60} for chord, site in zip(chords, "bc", strict=False)]
+    routes = [chord | {"via": [site], "delay": 110} for chord, site in zip(chords, "bc", strict=False)]
     names = rng.sample(nodes := [node for some in sites.values() for node in some], len(nodes))
     shuffled = {site: [names[nodes.index(node)] for node in sites[site]] for site in reversed(sites)}
     return nodes, [
