@@ -19,8 +19,8 @@ A key covers the cut pairs, so a changed problem has new keys and a new id, and 
 | Convert all requests at the upgrade | One write would have to read the whole ledger, for a case that few ledgers have |
 | **Test a record when it is read, and end only the open work at once** | Chosen. A replica reads the network of a request only if that is old and has a term with `@` |
 
-So an old answer reads `none-found` and says to ask again, an open request is cancelled with the same reason, and a check is made again. An `impossible` stands, since more faults make nothing possible.
+So an old answer reads `none-found` and says to ask again, an open request is cancelled with the same reason, a check is made again, and an offered file is `undecided`. An `impossible` stands, since more faults make nothing possible.
 The key's report says `unconfirmed`, the atlas leaves the network out, and an audit passes over the verdict, which it would otherwise dispute.
 
-Two corners remain. If another file with units of nodes shares such a text, it is not proved again by itself after a restore, and the atlas may leave that network out until it is asked for again.
+Some corners remain. If another file with units of nodes shares such a text, its key is verified for that file. But it is not audited, `export` takes it only with `--request`, it is not proved again by itself after a restore, and the atlas may leave that network out until it is asked for again.
 A running group keeps its certificate and plans, which cover what they did. Its next rollout finds that other links may now be cut.

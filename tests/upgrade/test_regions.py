@@ -4,10 +4,15 @@ import lzma
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
+from rbfoundry import api
 from rbfoundry.catalog import commands as c
+from rbfoundry.catalog.atlas.fronts import Fronts
 from rbfoundry.catalog.outdated import REASON
-from rbfoundry.catalog.records import CheckJob, LiveJob, ReproveJob
+from rbfoundry.catalog.records import CheckJob, LiveJob, ReproveJob, text_digest
+from rbfoundry.catalog.requests import batches, views
+from rbfoundry.catalog.tables import Tables
 from rbfoundry.worker.jobs import audit_verdict
 from tests.catalog.bench import Bench
 from tests.upgrade.recorded import DATA
@@ -49,6 +54,8 @@ def test_a_check_is_made_again_and_no_old_plan_is_run_or_proved_again(bench):
 def test_an_audit_raises_no_alarm_and_a_key_is_not_verified_for_the_changed_network(bench):
     verdicts = bench.ask(c.ReadVerdicts(0, 100, "trusted")).verdicts
     assert verdicts and not any((found := audit_verdict(*saved)) and found.flaw for saved in verdicts)
+    shared = f"{bench.request('hall').plans[0].key}/hall".encode()  # No other network is to hold the key.
+    bench.ledger.table.write({row: None for row, _ in bench.ledger.table.scan(b"") if row.endswith(shared)})
     reports = [bench.ask(c.ShowKey(record.key)) for _, record in verdicts]
     assert {report.standing for report in reports if report.fault == "outage:1@zone"} == {"unconfirmed"}
 
@@ -58,3 +65,29 @@ def test_a_refusal_that_names_no_build_stands_until_a_checker_is_withdrawn(bench
     assert bench.request("stingy").answer.outcome == "impossible"
     assert bench.do(c.Withdraw("check-1", "olga", installed=True)).requests == ("stingy",)
     assert bench.request("stingy").answer.outcome != "impossible"
+
+
+@pytest.mark.parametrize(("name", "outcome"), [("zone", "undecided"), ("hall", "proven")])
+def test_an_offered_file_is_not_proven_for_the_changed_network(bench, name, outcome):
+    tables = Tables(bench.ledger.table)
+    offers = api.OfferResult("good", "proven", "it is proven"), api.OfferResult("bad", "failed", "it fails")
+    request = views.view(tables, Fronts(tables), replace(tables.requests[name], offers=offers))
+    assert [offer.outcome for offer in request.offers] == [outcome, "failed"]
+
+
+def test_a_key_is_verified_for_an_unchanged_network_that_shares_it_with_a_changed_one(bench):
+    report = bench.ask(c.ShowKey(bench.request("hall").plans[0].key))
+    assert report.verdicts[0].problem.faults == ("outage:1@zone",)
+    assert (report.standing, report.problem.faults) == ("verified", ("outage:1@hall",))
+
+
+@pytest.mark.xfail(strict=True, reason="its only verdict names the network whose meaning has changed")
+def test_a_key_that_an_unchanged_network_shares_with_a_changed_one_is_audited(bench):
+    key = bench.request("hall").plans[0].key
+    verdicts = bench.ask(c.ReadVerdicts(0, 100, "trusted")).verdicts
+    assert any(audit_verdict(position, record) for position, record in verdicts if record.key == key)
+
+
+def test_a_batchs_cursor_from_before_the_upgrade_begins_again(bench):
+    tables = Tables(bench.ledger.table)
+    assert batches.position(tables, f"1-{text_digest(tables.meta.lineage)[:12]}") == 0

@@ -21,6 +21,7 @@ from rbfoundry.core.problem import Problem
 from rbfoundry.language.theorems import lower_bound
 
 CELLS_A_PAGE, NETWORKS_A_PAGE = 64, 16
+MOST_ANSWERS_READ = 256
 NETWORKS = "networks/"
 """The `after` that asks the atlas for its networks alone."""
 
@@ -92,6 +93,8 @@ def _design(tables: Tables, record: RequestRecord) -> api.Design:
 def report(tables: Tables, query: ShowKey) -> api.KeyReport:
     """A plan's report has the front of its latest answer, or that of the place that is asked for."""
     found = standing.report(tables, query.prefix)
+    if found.standing == "unconfirmed" and found.problem:
+        found = _as_served(tables, found)
     if query.place:
         return _placed(tables, found, query.place)
     if not (home := found.problem and tables.plan_homes.get(found.key)):
@@ -100,6 +103,24 @@ def report(tables: Tables, query: ShowKey) -> api.KeyReport:
     return replace(
         found, front=plan_answers.shown_front(tables, problem_id, Fronts(tables).front(problem_id), origin)
     )
+
+
+def _as_served(tables: Tables, report: api.KeyReport) -> api.KeyReport:
+    """A key whose verdict names an outdated network may be served on another with the same placements."""
+    for name in islice(tables.handed.values(f"{report.key}/"), MOST_ANSWERS_READ):
+        record = tables.requests.get(name)
+        if record is None or is_outdated_request(record):
+            continue
+        for origin in plan_answers.standing(tables, record):
+            if origin.plan and key_of_plan(tables, origin.plan.digest) == report.key:
+                return replace(
+                    report,
+                    standing="verified",
+                    source=tables.texts[origin.plan.digest].source,
+                    fault=" or ".join(record.question.faults),
+                    problem=plan_answers.ranked(record, origin.ranks),
+                )
+    return report
 
 
 def _placed(tables: Tables, report: api.KeyReport, place: PlanPlace) -> api.KeyReport:

@@ -197,7 +197,8 @@ def position(tables: Tables, after: str) -> int:
 
 
 def _lineage(tables: Tables) -> str:
-    return text_digest(tables.meta.lineage)[:12]
+    """No cursor of format 8 holds, since the upgrade takes some answers back (catalog/outdated.py)."""
+    return text_digest(f"9/{tables.meta.lineage}")[:12]
 
 
 def has_news(tables: Tables, name: str, after: str) -> bool:

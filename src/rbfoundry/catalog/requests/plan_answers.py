@@ -240,11 +240,17 @@ def _is_outdated(tables: Tables, record: RequestRecord) -> bool:
 
 
 def without_plans(record: RequestRecord) -> RequestRecord:
-    """An outdated request. More faults make nothing possible, so its bounds and any refusal stand."""
+    """An outdated request. More faults make nothing possible, so its bounds, refusal and failures stand."""
+    offers = tuple(
+        api.OfferResult(offer.name, "undecided", outdated.REASON)
+        if offer.outcome in ("proven", "beaten")
+        else offer
+        for offer in record.offers
+    )
     each = tuple(replace(origin, plan=None) for origin in record.origins.each)
     assumes = ranked(record, record.origins.nodes).assumption
     origins = replace(record.origins, each=each, run=None, assumes=assumes)
-    record = replace(record, origins=origins, fronts={}, history=(), given_up=())
+    record = replace(record, origins=origins, offers=offers, fronts={}, history=(), given_up=())
     if record.outcome == "impossible":
         return record
     return replace(record, outcome="none-found", reason=outdated.REASON)

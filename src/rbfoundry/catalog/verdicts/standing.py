@@ -137,9 +137,8 @@ def _standing(
         return verdict, "withdrawn"
     if verdict.outcome != "verified":
         return verdict, verdict.outcome
-    recheck = _agreeing(tables, rechecks)
-    is_current = recheck and not is_outdated(verdict.model, _problem(recheck))
-    return (recheck, "verified") if recheck and is_current else (verdict, "unconfirmed")
+    recheck = _agreeing(tables, [each for each in rechecks if not is_outdated(verdict.model, _problem(each))])
+    return (recheck, "verified") if recheck else (verdict, "unconfirmed")
 
 
 def _agreeing(tables: Tables, rechecks: list[RecheckRecord]) -> RecheckRecord | None:
