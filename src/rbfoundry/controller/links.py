@@ -216,8 +216,10 @@ class Links(Owner):
         if name == MONITOR:
             return key == self._machine.chain.latest.monitor
         is_member = self._machine.chain.name_of(key) == name
-        if is_member and self._dialled.get(channel, key) != key:
-            channel.close()  # While a key is being replaced, both are dialled at one address.
+        # While a key is being replaced, both are dialled at one address. Afterwards only the new one is,
+        # and the old one may never have heard of the closing.
+        if key in self._machine.peers and self._dialled.get(channel, key) != key:
+            channel.close()
         return is_member and not channel.closed.is_set()
 
     def report(self) -> Report:

@@ -16,6 +16,10 @@ _CLOCK_LAG, _CLOCK_SLACK = 2.0, 0.05  # A running member reads the setting of it
 _COUNTER_DIGITS = 16  # at the end of a version, after its stream
 
 
+def _is_alarm(line):
+    return line["urgent"] and not line.get("expires_in")
+
+
 class Judge:
     """`broken` has the cases of each broken promise, and `counts` what happened within the promises."""
 
@@ -118,8 +122,20 @@ class Judge:
                 self.counts["unconfirmed, a share later"] += 1
             elif "refused" in line and self.is_overtaken(line):
                 self.counts["refused, behind the other lane"] += 1
+            elif "refused" in line and self.makes_way(line):
+                self.counts["refused, to let an alarm pass"] += 1
             elif is_given_up and line["is_sound"] and line["name"] in self.logs:
                 self.broken["given up on a sound folder"].append(line)
+
+    def makes_way(self, line):
+        """Whether it is an urgent command that was still waiting when its member was sent an alarm."""
+        others = (
+            x for x in self.lines.values() if (x["name"], x["folder"]) == (line["name"], line["folder"])
+        )
+        is_waiting_command = line["urgent"] and not _is_alarm(line) and "accepted" not in line
+        return is_waiting_command and any(
+            _is_alarm(x) and line["sent"] <= x["sent"] < line["refused"]["at"] for x in others
+        )
 
     def is_overtaken(self, line):
         """Whether the other lane has accepted one while this one waited, in a stream that then ended."""
@@ -152,6 +168,7 @@ class Judge:
     def lanes_in_order(self, name, log, had):
         """A broadcast follows its folder's earlier ones, and confirmed ones that the folder had."""
         latest, highest = defaultdict(dict), defaultdict(str)  # by lane. The first is also by folder.
+        highest_command = defaultdict(str)  # An alarm makes nothing late that has an expiry.
         for each in (each for each in log if each["text"] in self.versions):
             line = self.lines[each["text"]]
             lane = line["name"], line["urgent"]
@@ -164,7 +181,9 @@ class Judge:
                         self.counts["late after a forced closing"] += 1
                     else:
                         self.broken["out of order"].append((name, later, line))
-            is_late = each["version"] < highest[lane]
+            is_late = each["version"] < (highest_command if line.get("expires_in") else highest)[lane]
+            if not _is_alarm(line):
+                highest_command[lane] = max(highest_command[lane], each["version"])
             if each.get("late", is_late) != is_late:
                 self.broken["`late` is wrong"].append((name, each))
             self.counts["confirmed, and late"] += is_late and "confirmed" in line

@@ -1,6 +1,8 @@
 """Members that are removed, or whose keys are replaced, on real sockets."""
 
+import asyncio
 from random import Random
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -79,6 +81,21 @@ async def test_a_replaced_key_that_cannot_dial_is_told_by_those_that_dial_its_su
         await until(lambda: rig.nodes["d"].machine.removed)
         with pytest.raises(Removed):
             await rig.readers.pop("d")
+
+
+async def test_a_replaced_key_that_answers_for_its_successor_after_the_closing_is_let_in(tmp_path):
+    async with Rig(tmp_path) as rig:
+        await rig.settle()
+        await rig.stop("d")
+        old_key, _ = rig.key("d"), rig.operator.replace_key("d")
+        rig.new_epoch("bracha", "abcd", gone=(old_key,))
+        await rig.start("d")
+        await until(lambda: all(node.machine.closed == 2 for node in rig.nodes.values()))
+        links, channel = rig.nodes["a"].links, Mock(peer="d", peer_key=old_key, closed=asyncio.Event())
+        channel.close = channel.closed.set
+        links._dialled[channel] = rig.key("d")
+        assert links.admits(channel)
+        del links._dialled[channel]
 
 
 async def test_a_removed_member_keeps_its_edited_address_when_new_files_leave_it_out(tmp_path):
