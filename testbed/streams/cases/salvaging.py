@@ -1,8 +1,19 @@
 """What the members that are left after a forced closing hand on, and what is reported as missed."""
 
+from msgspec.structs import replace
+
 from rbfoundry.controller.streams import wire
 from testbed.streams import lies
-from testbed.streams.cases.stage import A_WHILE, CRAMPED, SHARE, is_confirmed, payloads, set_moods
+from testbed.streams.cases.stage import (
+    A_WHILE,
+    CRAMPED,
+    SHARE,
+    all_vote,
+    is_confirmed,
+    listed_stream,
+    payloads,
+    set_moods,
+)
 from testbed.streams.liar import payload_of
 from testbed.streams.tap import is_data, is_offer
 from testbed.streams.world import World
@@ -120,3 +131,60 @@ def a_lying_survivor_adds_nothing_later():
         world.run(A_WHILE)
     assert not world.who_has(payload_of(batch))
     world.rest()
+
+
+def a_lying_survivor_makes_nobody_skip():
+    """It says that a's old stream goes on far beyond its end, and that it has deleted all of that."""
+    world = World.running("liar-4", liars="b")
+    calls = [world.send("a", confirm=True, wait=1) for _ in range(3)]
+    old = world.tap.stream_of(calls[0])
+
+    def bend(_name, message):
+        is_old = type(message) is wire.Counts and message.stream == old
+        return replace(message, count=1000, low=1000, tip=b"") if is_old else message
+
+    world["b"].set_bend(bend)
+    _force(world)
+    world.run(3 * A_WHILE)
+    calls.append(world.send("a", wait=3 * A_WHILE))
+    assert all(payloads(world, name) == [call.payload for call in calls] for name in "aef")
+    assert not any(map(world.missed, "aef"))
+
+
+def _beside_claimed_junk():
+    """The lying survivor b has e alone hold megabytes of the closed epoch."""
+    world = World.running("liar-4", liars="b", **CRAMPED)
+    set_moods(world, lies.idle)
+    liar = world["b"]
+    stream = liar.open_stream()
+    junk = [liar.forge(stream, slot, size=500_000) for slot in range(8)]
+
+    def bend(name, message):
+        for batch in junk if type(message) is wire.Complete and name == "e" else ():
+            liar.offer(name, batch)
+        return lies.idle(liar, message)
+
+    liar.set_bend(bend)
+    _force(world)
+    world.run(3 * A_WHILE)
+    return world
+
+
+def what_a_lying_survivor_has_claimed_bars_no_later_batch():
+    world = _beside_claimed_junk()
+    assert world["e"].machine.history.kept > 2 * (SHARE + wire.MAX_BODY_BYTES)
+    all_vote(world, batch := world["b"].forge(listed_stream(world, world["b"])), *["aef"] * 3)
+    world.run(A_WHILE)
+    assert world.who_has(payload_of(batch)) == "aef"
+
+
+def false_predecessors_cost_bounded_memory():
+    world = World.running("liar-4", liars="b")
+    _force(world)
+    world.run(A_WHILE)
+    liar = world["b"]
+    stream = listed_stream(world, liar, rank=9)
+    for slot in range(20):
+        ghost = wire.Place(wire.Order(1, 10 + slot, bytes(wire.STREAM_ID_BYTES)), 1)
+        all_vote(world, liar.forge(stream, slot, after=ghost), *["aef"] * 3)
+    assert len(payloads(world, "a")) == 20 and len(world["a"].machine.salvaging._given_up_at) <= 8

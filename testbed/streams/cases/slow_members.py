@@ -157,3 +157,30 @@ def a_slow_reader_does_not_fill_a_small_disk():
             assert reader.read(1)
         assert world["b"].machine.history.kept <= room + 2 * FILE
     world.rest()
+
+
+def a_slow_member_is_waited_for_while_urgent_files_fill_its_link():
+    """Its count of the ordinary lane stands still for as long as they last."""
+    world = _with_a_slow_member(**CRAMPED)
+    calls = [world.send("a", 300_000, urgent=True) for _ in range(3)]
+    calls += [world.send("a", FILE) for _ in range(80)]
+    world.run(6 * A_WHILE)
+    _has_all(world, calls)
+
+
+def a_full_disk_keeps_what_it_has_fetched_for_a_prompt_reader():
+    """The batches are old when they arrive, and the reader has had nothing to read for a while."""
+    world = World.running("crash-3", share=SHARE)
+    shrink_disk(world, "c", 0)
+    reader = world["c"].machine.open_reader(None, from_oldest=True)
+    world.send("a", wait=1)
+    assert reader.read()
+    world.cut("c")
+    calls = [world.send("a", FILE, wait=0.3) for _ in range(40)]
+    world.mend()
+    events = []
+    for _ in range(A_WHILE):
+        world.run(1)
+        events += reader.read()
+    assert [getattr(event, "payload", None) for event in events] == [call.payload for call in calls]
+    assert world["c"].machine.history.kept < 2 * SHARE

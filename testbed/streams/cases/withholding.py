@@ -285,3 +285,28 @@ def a_liar_withholds_its_marks_beside_an_absent_member():
 def a_liar_calls_nothing_stable_beside_an_absent_member():
     for machine in _beside_an_absent_member(lies.unstable, 0, 400):
         assert sum(len(slots.instances) for slots in machine.voting.rows.values()) <= 257
+
+
+def a_liar_that_serves_slowly_is_not_the_source_for_long():
+    """It sends all that was asked for in one answer, just fast enough to count as progress."""
+    world = World.running("liar-4", liars="d")
+    world.crash("c")
+    calls = [world.send("a", 500_000, wait=1) for _ in range(24)]
+    set_moods(world, lies.true, c=lies.bare)
+    world.drop(lambda sender, _receiver, message: sender in "ab" and is_offer(message))
+    world.start("c")
+    gaps = world["c"].machine.pulling._gaps
+    while not any(gap.source and gap.source.name == "d" for gap in gaps.values()):
+        assert world.now < 12 * A_WHILE
+        world.run(0.1)
+    world.network.drop = None
+    kept, row = (
+        world["d"].machine.history,
+        world["d"].machine.context.row(world.tap.stream_of(calls[0]), False),
+    )
+    for slot in range(12):
+        header, body = kept.held(row, slot).header, kept.body(row, slot)
+        for at in range(0, len(body), 16_000):
+            world["d"].say("c", wire.Piece(None if at else header, at, body[at : at + 16_000]))
+            world.run(0.2)
+    assert payloads(world, "c") == [call.payload for call in calls]

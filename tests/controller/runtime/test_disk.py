@@ -328,3 +328,14 @@ def test_damaged_files_give_up_their_room_on_a_full_disk(tmp_path, monkeypatch, 
         (note := disk.set_aside / "note.txt").write_text("the operator's")
         save(disk, {b"row": bytes(CAPACITY)})
         assert list(disk.set_aside.iterdir()) == [note]
+
+
+def test_damaged_files_that_were_packed_or_moved_are_left_alone(tmp_path, monkeypatch):
+    (elsewhere := tmp_path / "elsewhere").mkdir()
+    (moved := elsewhere / "history.db").write_bytes(b"damaged")
+    (tmp_path / "damaged-1").symlink_to(elsewhere)
+    (packed := tmp_path / "damaged-2.tgz").write_bytes(b"packed")
+    usage = shutil.disk_usage(tmp_path)._replace(free=35 << 20)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
+    Disk(tmp_path).close()
+    assert moved.exists() and packed.exists()

@@ -188,7 +188,8 @@ class Disk:
 
     def _drop_damaged_files(self) -> None:
         for folder in sorted(self._folder.glob(f"{_DAMAGED}-[0-9]*")):
-            for name in _FILES if shutil.disk_usage(self._folder).free < _TIGHT_BYTES else ():
+            is_ours = folder.is_dir() and not folder.is_symlink()  # An operator may have packed or moved it.
+            for name in _FILES if is_ours and shutil.disk_usage(self._folder).free < _TIGHT_BYTES else ():
                 (folder / name).unlink(missing_ok=True)
 
     def _check_format(self, path: Path) -> None:

@@ -13,6 +13,7 @@ _INFLATION = 3  # a batch takes less than so many times its weight on disk
 _AT_ONCE = 64  # batches that are deleted in a tick
 _SLACK = 64  # a full history shrinks by this part of its limit, so that it is seldom searched
 _OVERFULL = 1.5  # times its limit, or what the disk can take. Up to there, the deletion may be held up.
+_UNREAD_BYTES = RESERVE_BYTES // 4  # by which an overfull history may grow while a prompt reader is at work
 CRAMPED = "the disk is nearly full, so this member keeps less history than it was told to"
 
 
@@ -27,6 +28,7 @@ class Forgetting:
         self._is_pruning = False
         self._stuck_at = -1  # the history's weight when nothing in it could be deleted
         self._refused: dict[Row, None] = {}  # those that wait for a deletion
+        self._read_at = history.kept  # its weight when it was last not overfull, or all had been read
 
     # Marks.
 
@@ -86,13 +88,13 @@ class Forgetting:
         """The lane that holds the most loses its oldest batches."""
         context, kept = self._context, self._history.kept
         room = self._history.room = self._room()
-        for row in [row for row in self._refused if self._admits(row.lane)]:
+        for row in [row for row in self._refused if self._admits(row)]:
             del self._refused[row]
             context.mark_dirty_at(row, context.now)
         self._is_pruning = kept > (room - room // _SLACK if self._is_pruning else room)
+        last_read = self._last_read()
         if not self._is_pruning or (not beats and 0 <= self._stuck_at >= kept - room // _SLACK):
             return
-        last_read = self._readers.log.last if self._is_overfull() else self._readers.slowest()
         lanes = (lane for both in context.lanes.values() for lane in both if lane.kept)
         if any(
             self._prune(lane, last_read, room - room // _SLACK)
@@ -100,8 +102,24 @@ class Forgetting:
         ):
             self._stuck_at = -1
             context.wake(context.now)
+        elif kept > self._read_at:  # The reader's progress causes no tick.
+            context.wake(context.now + context.timing.save)
         else:
             self._stuck_at = kept
+
+    def _last_read(self) -> int:
+        """What a member fetches late is old already. Even on a full disk, a prompt reader gets that first."""
+        readers, kept = self._readers, self._history.kept
+        if not self._is_pruning:
+            self._read_at = kept
+            return 0
+        prompt = readers.slowest_prompt()
+        if not self._is_overfull():
+            self._read_at = kept
+            return min(prompt, readers.slowest())
+        if prompt >= readers.log.durable:
+            self._read_at = kept
+        return prompt if kept <= self._read_at + _UNREAD_BYTES else readers.log.last
 
     def has_room(self, row: Row) -> bool:
         """Whether the row may take another batch. If not, it runs again once it may.
@@ -109,12 +127,21 @@ class Forgetting:
         Byzantine members can give a quorum their counts and withhold their marks. The lane then waits as it
         would if they were silent. Two shares are enough for the marks of correct members to move.
         """
-        if not (admits := self._admits(row.lane)):
+        if not (admits := self._admits(row)):
             self._refused[row] = None
         return admits
 
-    def _admits(self, lane: Lane) -> bool:
-        return lane.kept <= 2 * (self._context.share + MAX_BODY_BYTES) or not self._is_overfull()
+    def _admits(self, row: Row) -> bool:
+        """What a survivor has made the member hold may never be deleted, so it bars only more of its kind."""
+        if not self._is_overfull():
+            return True
+        context, lane, held = self._context, row.lane, row.at.held
+        if self._history.kept > self._read_at + _UNREAD_BYTES // 2 and self.old_slots(row, held + 1) > held:
+            context.wake(context.now + context.timing.save)
+            return False
+        others = lane.rows.values() if context.claims and row.key not in context.claims else ()
+        claimed = sum(each.at.kept for each in others if each.key in context.claims)
+        return lane.kept - claimed <= 2 * (context.share + MAX_BODY_BYTES)
 
     def _is_overfull(self) -> bool:
         return self._history.kept > min(self._disk[1], self._context.limits.history_bytes * _OVERFULL)

@@ -74,7 +74,10 @@ class Salvaging:
         dues = {each.order: (each, reported) for each, reported in self._dues.get(lane, ())}
         before, reported = dues.get(place.order, (place, 0))
         dues[place.order] = max(before, place), reported
-        self._dues[lane] = sorted(dues.values())[-_MOST_DUES:]
+        for order in sorted(dues)[:-_MOST_DUES]:
+            del dues[order]
+            self._given_up_at.pop((lane, order), None)
+        self._dues[lane] = sorted(dues.values())
         self._save(lane)
         self._context.wake(self._context.now)
 
@@ -98,8 +101,9 @@ class Salvaging:
         return True
 
     def _is_coming(self, row: Row) -> bool:
-        at = row.at
-        return at.done < max(at.count, row.ahead) or self._context.salvageable(row) > at.count
+        at, claims = row.at, self._context.claimants(row)
+        is_kept = (count > at.count and count > row.said[peer].low for peer, count in claims.items())
+        return at.done < max(at.count, row.ahead) or any(is_kept)
 
     def _save(self, lane: Lane) -> None:
         key = rows.DUES + bytes([lane.urgent]) + lane.name.encode()

@@ -8,6 +8,7 @@ from collections import defaultdict
 
 from rbfoundry.controller.streams.batches import Batch, digest_of
 from rbfoundry.controller.streams.bodies.pieces import Joiner
+from rbfoundry.controller.streams.bodies.serving import ANSWER_BYTES
 from rbfoundry.controller.streams.bodies.skipping import Skipping
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.forgetting import Forgetting
@@ -15,10 +16,11 @@ from rbfoundry.controller.streams.history import Cache
 from rbfoundry.controller.streams.peers import Link, Peer
 from rbfoundry.controller.streams.state import Lane, Row, StreamState
 from rbfoundry.controller.streams.votes.voting import Voting
-from rbfoundry.controller.streams.wire import MAX_PULL, Header, Holds, Offers, Piece, Pull
+from rbfoundry.controller.streams.wire import MAX_BODY_BYTES, MAX_PULL, Header, Holds, Offers, Piece, Pull
 
 _MOST_PATIENCE = 64  # times as long as a source gets at first
 _REST = 20  # a source that has been slow is passed over for so many times as long as it took
+_LONGEST_ANSWER = ANSWER_BYTES + 2 * MAX_BODY_BYTES  # with a body that was on its way, and its last
 
 
 class _Gap:
@@ -32,6 +34,7 @@ class _Gap:
         self.asked_at = -math.inf
         self.asked_from = -1, -1  # the row's count and held slots at that time
         self.credited = -1, 0  # the slot whose body has last earned time, and how many of its bytes
+        self.served = 0  # the bytes that have earned the source time
         self.failures = 0  # since it last made progress
         self.lone_source = -1, math.inf  # a slot that only its origin has had, and since when
 
@@ -93,6 +96,7 @@ class Pulling:
             self._allow_for(row, gap, peer, header, piece)
         if body is not None:
             context.check_header(row, digest := digest_of(header), header)
+            self._skipping.on_header(row, header)
             self._cache.add(row, Batch(digest, header, body), digest == self.offered(row, header.slot))
 
     def _allow_for(self, row: Row, gap: _Gap, peer: Peer, header: Header, piece: Piece) -> None:
@@ -104,13 +108,15 @@ class Pulling:
         is_push = gap.source is None and peer.key == row.stream.origin.key and slot <= row.at.held
         if not (is_push or peer is gap.source) or slot >= row.at.count + MAX_PULL:
             return
+        if not is_push and gap.served > _LONGEST_ANSWER and context.entered.has_liars:
+            return
         if slot > gap.credited[0] and slot == self._first_lacking(row, slot + 1):
             if len(piece.data) < header.size:  # A whole body is about to be checked.
                 context.check_header(row, digest_of(header), header)
             gap.credited = slot, piece.offset
         stop = piece.offset + len(piece.data)
         if slot == gap.credited[0] and (size := min(stop - gap.credited[1], len(piece.data))) > 0:
-            gap.credited = slot, stop
+            gap.credited, gap.served = (slot, stop), gap.served + size
             self._skipping.on_bytes(row, peer, stop)
             seconds = size * patience / context.limits.progress_bytes
             seconds *= context.entered.certificate.n if is_push else 1
@@ -141,6 +147,7 @@ class Pulling:
     def forget(self, stream: StreamState) -> None:
         for row in stream.rows:
             self._close(row)
+            self._skipping.proven.pop(row, None)
 
     def _close(self, row: Row) -> None:
         self._gaps.pop(row, None)
@@ -221,8 +228,10 @@ class Pulling:
         if has_served and gap.asked and not context.entered.has_liars:
             sources = [gap.asked]  # Its link's window has grown.
         gap.asked_at, gap.asked_from, gap.credited = context.now, (at.count, at.held), (-1, 0)
+        gap.served = 0
         gap.asked = gap.source = min(sources, key=lambda peer: self._turns.get(peer, -math.inf), default=None)
         if gap.source is None:
+            self._ask_for_proof(row)
             gap.due = context.now + context.timing.retry
             return
         gap.due = context.now + context.timing.stall * self._patience.get(row.lane, 1)
@@ -240,6 +249,13 @@ class Pulling:
         for peer in dict.fromkeys([origin, *(() if is_enough and not gap.failures else asked)]):
             if peer.link and peer is not gap.source:
                 peer.link.say(Pull(stream.id, row.urgent, at.count, *span, 0, is_claimed))
+
+    def _ask_for_proof(self, row: Row) -> None:
+        """The first batch that a survivor has kept shows how far the member may skip."""
+        proven = max(self._skipping.proven.get(row, 0), row.at.count)
+        for peer, count in self._context.claimants(row).items():
+            if peer.link and count and proven < (low := row.said[peer].low) < count:
+                peer.link.say(Pull(row.stream.id, row.urgent, low, low, low + 1))
 
     def _has_large(self, row: Row, slot: int) -> bool:
         """Whether it has a body for the slot that came in pieces, and so should not come again."""

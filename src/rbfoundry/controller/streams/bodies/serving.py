@@ -24,7 +24,7 @@ from rbfoundry.controller.streams.wire import (
 )
 
 _TICK_BYTES = 2 << 20  # for all links together, since they stay in memory until the sockets take them
-_ANSWER_BYTES = 2 << 20  # of bodies, after which an answer takes no more batches
+ANSWER_BYTES = 2 << 20  # of bodies, after which an answer takes no more batches
 
 
 @dataclass(slots=True)
@@ -32,7 +32,7 @@ class _Range:
     bodies: int  # the next slot whose body is owed
     stop: int
     offset: int = 0  # in that body
-    room: int = _ANSWER_BYTES
+    room: int = ANSWER_BYTES
 
 
 @dataclass(slots=True)

@@ -12,6 +12,7 @@ from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.forgetting import Forgetting
 from rbfoundry.controller.streams.peers import Peer
 from rbfoundry.controller.streams.state import Lane, Row
+from rbfoundry.controller.streams.wire import Header
 
 SLOWEST_PEER = 4096  # bytes a second
 _PATIENCE = 2  # times the silence after which a connection is made again
@@ -27,6 +28,9 @@ class Skipping:
     def __init__(self, context: Context, forgetting: Forgetting) -> None:
         self._context, self._forgetting = context, forgetting
         self._waits: dict[Lane, dict[Peer, _Wait]] = {}  # They last until the lane is served again.
+        self.proven: dict[
+            Row, int
+        ] = {}  # after a forced closing: slots that the origin is known to have signed
 
     def on_passed(self, row: Row) -> None:
         """A peer that stays away is waited for only once."""
@@ -36,6 +40,12 @@ class Skipping:
     def on_bytes(self, row: Row, peer: Peer, served: int) -> None:
         if wait := self._waits.get(row.lane, {}).get(peer):
             wait.served = max(wait.served, served)
+
+    def on_header(self, row: Row, header: Header) -> None:
+        """The caller has checked its signature."""
+        for order, slot in row.place(header.slot), *header.afters:
+            if (named := row.lane.rows.get(order)) and named.key in self._context.claims:
+                self.proven[named] = max(self.proven.get(named, 0), slot)
 
     def on_disconnect(self) -> None:
         """A member that is cut off cannot blame its peers for their silence."""
@@ -68,14 +78,18 @@ class Skipping:
         return next(served, limit)
 
     def _salvage_from(self, row: Row) -> int:
-        """After a forced closing too few may be left to show marks. The history begins where theirs do."""
+        """After a forced closing too few may be left to show marks. The history begins where theirs do.
+
+        A survivor may be Byzantine, so only the origin's signature shows that the stream goes on so far.
+        """
         context, count = self._context, row.at.count
-        if context.servers(row, count):
+        if context.servers(row, count) or max(row.at.done, row.at.low) < count:
             return 0
         others = (peer for peer in context.survivors if peer is not context.me)
         if [peer for peer in others if not (peer.link and peer.answered) and self._has_time(row, peer)]:
             return 0
-        return min([context.salvageable(row), *(said.low for said in row.said.values() if said.low > count)])
+        low = min([context.salvageable(row), *(said.low for said in row.said.values() if said.low > count)])
+        return low if low <= self.proven.get(row, 0) else 0
 
     def _has_time(self, row: Row, peer: Peer) -> bool:
         context = self._context
