@@ -266,6 +266,20 @@ _add("9 a trimmed history is not handed on", "a_lone_holder_hands_on_a_trimmed_h
      _SKIPPING + "_salvage_from", "", "return 0")
 _add("9 what force has lost is not reported", "what_force_has_lost_is_reported_as_missed",
      "salvaging:Salvaging.expect", "", "return")
+_add("9 a survivor's word proves a stream's length", "a_lying_survivor_makes_nobody_skip",
+     _SKIPPING + "_salvage_from", "low <= self.proven.get(row, 0)", "True")
+_add("9 nobody is asked for that proof", "a_lone_holder_hands_on_a_trimmed_history",
+     _PULLING + "_ask_for_proof", "", "return")
+_add("9 what is claimed bars its lane", "what_a_lying_survivor_has_claimed_bars_no_later_batch",
+     _FORGETTING + "_admits", "lane.kept - claimed", "lane.kept")
+_add("9 false predecessors are kept", "false_predecessors_cost_bounded_memory",
+     "salvaging:Salvaging.expect", "self._given_up_at.pop((lane, order), None)", "pass")
+_add("3 each lane must move by itself", "a_slow_member_is_waited_for_while_urgent_files_fill_its_link",
+     _BACKLOGS + "_measure", "first.is_loaded", "False")
+_add("8 a full disk waits for no reader", "a_full_disk_keeps_what_it_has_fetched_for_a_prompt_reader",
+     _FORGETTING + "_last_read", "readers.slowest_prompt()", "readers.log.last")
+_add("5 an answer may be of any length", "a_liar_that_serves_slowly_is_not_the_source_for_long",
+     _PULLING + "_allow_for", "gap.served > _LONGEST_ANSWER", "False")
 
 _add("9 it enters before a quorum has the certificate",
      "the_old_epoch_runs_until_a_quorum_of_the_new_is_ready",

@@ -82,7 +82,8 @@ class Signing:
         self._context, self._history, self._opening, self._confirming = context, history, opening, confirming
         self._room = min(context.limits.window_bytes, context.share // 4)  # for each lane's backlog
         self._log, self._meetings, self._past = log, meetings, past
-        self._queues = [_Queue(Backlogs(context, history, self._room)) for _ in range(2)]
+        urgent = Backlogs(context, history, self._room)
+        self._queues = [_Queue(Backlogs(context, history, self._room, urgent)), _Queue(urgent)]
         self._tickets = 0  # the highest that has been given out
         self._last_urgent = self._last_alarm = 0
         self._holding_since = math.inf

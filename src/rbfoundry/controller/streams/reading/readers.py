@@ -36,7 +36,8 @@ class Readers:
         self.log, self.surroundings, self.positions = log, surroundings, Positions(store)
         self._store, self._timing = store, timing
         self.deadline = math.inf  # by which `save` should be called again
-        self._logged_at_start = log.last
+        self._logged_at_start = self._aged = log.last
+        self._aging = -math.inf, log.last  # a time, and the last event by then, which is `_aged` next
         self.offered: dict[str, int] = {}  # the last event that each name has been given in this start
         self._unsaved: dict[str, int] = {}  # the last event that each name has handled
         self._open: WeakKeyDictionary[Reader, None] = WeakKeyDictionary()
@@ -94,6 +95,10 @@ class Readers:
         since = self.surroundings.monotonic() - self._timing.stall
         return min((reader.done for reader in self._open if reader.read_at >= since), default=self.log.last)
 
+    def slowest_prompt(self) -> int:
+        """The same for those that have read all but the last few seconds' events, however long ago."""
+        return min((reader.done for reader in self._open if reader.done >= self._aged), default=self.log.last)
+
     def deny_first_start(self) -> None:
         """A peer has shown an earlier run. Folders of release 0.8.0 all gave out the positions from 1."""
         if self.log.began_at_first_start and (first := self.positions.find(0)):
@@ -111,6 +116,8 @@ class Readers:
         """Before each commit. An event is committed together with every open reader's position for it."""
         log = self.log
         log.save()
+        if (now := self.surroundings.monotonic()) >= self._aging[0] + self._timing.stall:
+            self._aged, self._aging = self._aging[1], (now, log.last)
         if log.last >= self._covered:
             for reader in self._open:
                 reader.tail = self.positions.cover(reader.tail, log.last)
