@@ -15,7 +15,7 @@ describes the code as it was when the entry was written. The [manual](../docs/RE
 | [serving](serving) | HTTP, commands and starting processes | [A plain start](serving/plain-start.md) |
 | [testing](testing) | Fault tests, and timings of releases | [Testing the promises from outside](testing/chaos.md) |
 
-[bugs](bugs) has a note on each bug that was found, under a name that describes it. The scripts that showed them are no longer in the tree: a note cites its script with the last commit that has it, and `git show COMMIT:PATH` prints it. [What 0.8.0 leaves open](open-in-0.8.md) lists the goals that were not reached. [Why the source has 108,000 lines](size-of-the-source.md) says what each package is for, and what a smaller one would cost.
+[bugs](bugs) has a note on each bug that was found, under a name that describes it. The scripts that showed them are no longer in the tree: a note cites its script with the last commit that has it, and `git show COMMIT:PATH` prints it. [What 0.9.0 leaves open](open-in-0.9.md) lists unfinished work, leads, and tests that nobody has read a second time. [The list for 0.8.0](open-in-0.8.md) has the goals for speed and size, which are still not reached. [Why the source has 108,000 lines](size-of-the-source.md) says what each package is for, and what a smaller one would cost.
 
 ## Requests
 
@@ -49,6 +49,7 @@ describes the code as it was when the entry was written. The [manual](../docs/RE
 - [One pipeline for sizes and networks](requests/one-pipeline.md)
 - [Handing out whole groups as tasks](requests/whole-groups.md)
 - [When and where a winner is run](requests/winners-live-run.md)
+- [Who owns what in a search on a network](requests/owners-and-states.md)
 
 ## Search
 
@@ -124,6 +125,9 @@ describes the code as it was when the entry was written. The [manual](../docs/RE
 - [Requests on networks, in one scheduler and one ledger](networks/requests.md)
 - [Lower bounds and refusals on a network](networks/theorems.md)
 - [Studies, advice, and the approver's page](networks/studies.md)
+- [Regions take their routes](networks/regions.md)
+- [Advice that is the cheapest](networks/cheapest-purchase.md)
+- [Accepting a variant without losing an edit](networks/accepting.md)
 
 ## Ledger
 
@@ -192,6 +196,14 @@ describes the code as it was when the entry was written. The [manual](../docs/RE
 - [An exhaustive model of the stream rules](controller/streams-model.md)
 - [The real runtime on the machine with streams, and the switch](controller/streams-runtime.md)
 - [The speed of the machine with streams, and large bodies on slow links](controller/streams-speed.md)
+- [Trusting no start](controller/trusting-no-start.md)
+- [Telling a new command from a replayed one](controller/new-or-replayed.md)
+- [An image votes twice](controller/images-vote-twice.md)
+- [What a peer's word may cost, and when a member skips](controller/bare-words.md)
+- [Handing on after a forced closing](controller/salvaging.md)
+- [When a program has handled an event](controller/handing-over.md)
+- [The order of one process's calls](controller/order-of-calls.md)
+- [The archive's seal](controller/archive-seal.md)
 
 ## Live
 
@@ -218,6 +230,7 @@ describes the code as it was when the entry was written. The [manual](../docs/RE
 - [A passphrase for every key in a rollout](live/locked-keys.md)
 - [One storm for each fault model](live/one-storm-for-each-model.md)
 - [Propose, then apply](live/proposals.md)
+- [The guard on a rollout's changes](live/guard-on-changes.md)
 
 ## Serving
 
@@ -231,6 +244,7 @@ describes the code as it was when the entry was written. The [manual](../docs/RE
 - [Shortening the import chains](serving/import-chains.md)
 - [A plain start, and one way to fork](serving/plain-start.md)
 - [Starting forty processes for a tenth of a second of search](serving/start-up.md)
+- [A study is a job](serving/studies-as-jobs.md)
 
 ## Testing
 
@@ -268,3 +282,4 @@ describes the code as it was when the entry was written. The [manual](../docs/RE
 - [A second review of the judges and the changed tests](testing/second-review-of-the-judges.md)
 - [A simulator and a judge for the controller on hash chains](testing/simulator-for-hash-chains.md)
 - [A third reading of the tests for 0.6.0](testing/third-reading-of-the-tests.md)
+- [Fault tests that script their cases](testing/no-luck.md)

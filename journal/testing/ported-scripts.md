@@ -61,3 +61,17 @@ The one that does not behave is `backlog_idles_workers`. With its port, it shows
 | ad3b774f | 372 ms, and once no verdict | 33 s |
 | a9f881e2 | 176 and 212 ms | 26 and 28 s |
 | a9f881e2, with 60 requests as the control | 4 ms | 13 s |
+
+## Ports to 0.9.0
+
+The originals have taken in most of the ports above, so the patch now holds only the rest, and these.
+
+| Change | Scripts | The port |
+|---|---|---|
+| A start waits for a strong set | `controller/rig`, `growth_blocks_new_members`, `after_gives_replayed`, `skip_breaks_order` | The origin is attested beside absent members, and the new warning is no fault |
+| A pair under Byzantine faults is refused | `pair_with_liar_model_stalls` | It expects the refusal |
+| A body that nests too deeply convicts its origin | `liar_lib` | The liar finds its depth with a copy of the earlier decoder, and does not wait for ever for a confirmation |
+| A closing waits for enough new members | `closed_slot_blocks_lane` | The new members start after 20 s. The old ones must still leave, and the liars must be alive at the end |
+| A dossier names the digest that health shows | `dossier_hash_differs_on_device` | It compares that digest, and the bundle's hash |
+| Modules have moved | `doubts_lib`, `dispute_lib` and the stand-ins | They import the new names |
+| A run that was stopped passed | `hub_makes_links_quadratic` | A run that is stopped at the CPU limit now shows the bug |

@@ -1,6 +1,6 @@
 # Ports of the scripts that show old bugs
 
-Testers of earlier releases wrote 250 scripts, each of which shows one bug on real processes. They are kept outside this repository. `ports.patch` adapts them to 0.8.0, and [this entry](../../testing/ported-scripts.md) explains each port.
+Testers of earlier releases wrote several hundred scripts, each of which shows one bug on real processes. They are kept outside this repository. `ports.patch` adapts them to 0.9.0, and [this entry](../../testing/ported-scripts.md) explains each port.
 
 Apply the patch to a copy of their folder, and run them from the root of a built checkout:
 
@@ -14,5 +14,5 @@ mkdir /tmp/bug-logs
 
 - Words after the options pick the scripts whose paths contain them. `--control` leaves each trigger out, so every script must then pass.
 - Each script ends as `behaves`, `SHOWS` or `NOT RUN`. A Python error also counts as `SHOWS`, so read the log before you believe it.
-- A run takes about 20 minutes. `pause_loses_redone_proof` alone takes over ten.
+- `pause_loses_redone_proof` alone takes over ten.
 - The scripts need `unshare`, `ip`, a C compiler and libfaketime. The runner installs releases 0.3.0, 0.5.0 and 0.6.0 from the checkout's history into the temporary folder. The control of `newest_python` needs the package index.

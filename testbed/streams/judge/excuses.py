@@ -1,6 +1,7 @@
 """Each case in which the judge demands less than the plain promise. A sweep counts the seeds that use it.
 
-docs/internals/controller-limits.md argues for the limits, and controller-choices.md lists the rest.
+docs/internals/controller-limits.md argues for the limits, and controller-choices.md and docs/known-issues.md
+list the rest.
 The judge of `missed` and the test of an alarm's delay have a few more, which are not counted.
 """
 
