@@ -397,12 +397,15 @@ _add("7 a start that no quorum lists is a holder",
      _PAST + "advance", "self._has_been_answered and opening.is_listed", "self._has_been_answered")
 _add("1 a folder that seems new is up",
      "a_folder_that_only_the_origin_and_a_liar_knew_is_not_taken_for_a_new_members",
-     _OPENING + "_find_no_past", "True", "False")
+     _OPENING + "_find_no_past", "not read_note(context.store, CONVERTED, bool, False)", "False")
 _TESTIMONY = "reading.testimony:Testimony."
 _add("a batch names no process", "a_command_is_new_though_an_honest_set_has_it_when_it_first_answers",
      "reading.meetings:Meetings.heard_of", "", "return set()")
 _add("no process is passed on", "a_command_is_new_to_a_start_that_cannot_reach_its_origin",
      "reading.meetings:Meetings.unmet", "", "return ()")
+_add("no absent process is passed on",
+     "a_command_is_new_to_members_that_are_cut_off_from_all_when_its_origin_starts",
+     "reading.meetings:Meetings.unmet", "now.names_but(context.connected())", "()")
 _add("a start waits for no witness", "a_command_that_was_sent_during_a_restart_is_new",
      _TESTIMONY + "is_new", "context.now >= self._patient_until", "True")
 _add("a witness forgets its connections", "a_command_that_a_peer_has_passed_to_a_lost_run_is_not_new",

@@ -172,6 +172,23 @@ def a_command_is_new_to_a_start_that_cannot_reach_its_origin():
         assert all(_kinds(reader, call) == [DELIVERY] for call in calls)
 
 
+def a_command_is_new_to_members_that_are_cut_off_from_all_when_its_origin_starts():
+    """The origin has lost its folder, or was down when they started."""
+    for is_emptied in False, True:
+        world = World.running("two-liars-7")
+        if not is_emptied:
+            world.crash("a")
+        world.restart("fg")
+        reader = world.add_reader("g", "bridge")
+        world.run(A_WHILE)
+        world.split("abcde", "fg")
+        world.restore("a") if is_emptied else world.start("a")
+        world.run(A_WHILE)
+        command = _command(world)
+        world.rest()
+        assert _kinds(reader, command) == [DELIVERY]
+
+
 def _sent_during_a_restart(world, label):
     reader = world.add_reader(label, "bridge")
     world.crash(label)

@@ -45,6 +45,17 @@ def test_a_command_that_was_sent_during_a_restart_is_new_though_its_origin_has_d
     assert [event.kind for event in reader.facts.events] == [DELIVERY]
 
 
+def test_among_liars_a_command_that_was_sent_while_a_disk_was_replaced_is_new():
+    world = World.running("liar-4")
+    reader = world.add_reader("b", "bridge")
+    world.crash("b")
+    world.run(1)
+    world.send("a", urgent=True, lifetime=3600, wait=1)
+    world.restore("b")
+    world.run(A_WHILE)
+    assert [event.kind for event in reader.facts.events] == [DELIVERY]
+
+
 def test_a_position_that_is_restored_with_an_image_of_the_last_run_repeats_no_command():
     world = World.running("crash-4")
     keeper = world.add_reader("b")

@@ -157,6 +157,7 @@ class Standing(_Message, frozen=True, tag=3):
     is_admitted: bool = True  # a strong set has answered this process, so its counts may confirm
     asks_testimony: bool = False  # an earlier process of its name may have handed batches over
     # The processes of the members that it is connected to, and that lack a connection to another of those.
+    # Also the last that it has met of each member to which it has no connection.
     met: Annotated[tuple[Nonce, ...], Meta(max_length=MAX_NODES)] = ()
     saves_intents: bool = False  # Release 0.8.0 does not know them.
 
