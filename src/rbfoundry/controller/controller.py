@@ -92,6 +92,10 @@ class Controller(Driver):
         else:
             broadcast.on_answer(broadcast, self._stopped())
 
+    def is_held_up(self) -> bool:
+        """Whether `make_way` would refuse anything."""
+        return self._running and self.machine.is_held_up()
+
     def make_way(self, writers: Container[object]) -> None:
         """For a caller of `offer` that can take no more. See `Sending.make_way`."""
         if self._running:

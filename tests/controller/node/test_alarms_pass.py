@@ -6,6 +6,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from rbfoundry.controller.node import messages
+from rbfoundry.controller.node.client import NodeClient
 from rbfoundry.controller.node.feed import Marks
 from rbfoundry.controller.node.intake import Intake
 from rbfoundry.controller.streams.signing import HELD_UP, PASSED
@@ -58,3 +59,46 @@ async def test_an_alarm_passes_more_lines_than_standard_input_may_have_waiting(t
             await intake.take([line])
         await until(lambda: rig.payloads("b") == [b"ALARM"])
         assert {call.args[0].error for call in printer.reply.call_args_list} == {HELD_UP}
+
+
+async def write_on_a_new_connection(path, request):
+    reader, writer = await asyncio.open_unix_connection(path)
+    writer.write(messages.prefixed(messages.encode(request)))
+    return reader, writer
+
+
+@pytest.mark.parametrize("confirms", [False, True])
+async def test_an_alarm_takes_the_place_of_a_client_that_waits_for_peers(tmp_path, monkeypatch, confirms):
+    monkeypatch.setattr("rbfoundry.controller.node.listener.MAX_CLIENTS", 3)
+    monkeypatch.setattr("rbfoundry.controller.node.listener._PATIENT_SECONDS", 1)
+    async with Rig(tmp_path, "eager", "abc", "crash:1") as rig, asyncio.timeout(PATIENCE_SECONDS):
+        node = await restart_beside_an_absent_peer(rig)
+        async with socket_of(node) as path:
+            waiting = messages.Send("waiting", urgent=confirms, confirm=confirms)
+            requests = messages.Follow(), waiting, waiting
+            clients = [await write_on_a_new_connection(path, request) for request in requests]
+            await until(lambda: node.health().unconfirmed == 2 if confirms else node.is_held_up())
+            await asyncio.sleep(1)
+            await asyncio.to_thread(NodeClient(path, timeout=PATIENCE_SECONDS).send, b"alarm", urgent=True)
+            replies = await clients[1][0].read()
+            assert (b"accepted" if confirms else b"refused") in replies
+            assert b'"busy":true' in replies
+            await rig.start("c")
+            await until(lambda: sorted(rig.payloads("b")) == [b"alarm", *[b"waiting"] * (1 + confirms)])
+            for _, writer in clients:
+                writer.close()
+
+
+async def test_an_alarm_passes_what_closed_connections_have_left_waiting(tmp_path, monkeypatch):
+    monkeypatch.setattr("rbfoundry.controller.node.listener.MAX_CLIENTS", 4)
+    monkeypatch.setattr("rbfoundry.controller.node.listener._LEFT_BYTES", 4000)
+    async with Rig(tmp_path, "eager", "abc", "crash:1") as rig, asyncio.timeout(PATIENCE_SECONDS):
+        node = await restart_beside_an_absent_peer(rig)
+        async with socket_of(node) as path:
+            for _ in range(5):
+                _, writer = await write_on_a_new_connection(path, messages.Send("x" * 1000))
+                writer.close()
+                await writer.wait_closed()
+            await asyncio.to_thread(NodeClient(path, timeout=PATIENCE_SECONDS).send, b"alarm", urgent=True)
+            await until(lambda: rig.payloads("b") == [b"alarm"])
+            assert any("have left were refused" in alarm for alarm in rig.alarms["a"])

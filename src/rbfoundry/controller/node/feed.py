@@ -59,7 +59,7 @@ class Feed:
         self._ahead_bytes, self.unanswered_bytes = ahead_bytes, 0
         self._payload_room, self._in_order = payload_bytes, in_order
         self._room = asyncio.Event()
-        self._writers = self._answer, self._answer if in_order else partial(self._answer)  # by lane
+        self.writers = self._answer, self._answer if in_order else partial(self._answer)  # by lane
 
     @property
     def is_empty(self) -> bool:
@@ -94,7 +94,7 @@ class Feed:
         made_ns = None if made is None else round(made * 1e9)
         try:
             broadcast = self._controller.prepare(
-                payload, urgent, expires_in, confirm, self._writers[urgent], self.lines + 1, made_ns
+                payload, urgent, expires_in, confirm, self.writers[urgent], self.lines + 1, made_ns
             )
         except InputError as error:
             self.refuse(str(error))
@@ -123,7 +123,7 @@ class Feed:
         while self.unanswered_bytes > most_bytes() or self._payload_room < 0:
             self._room.clear()
             if not self._in_order or self._marks.urgent is not None:  # An alarm may be next in line.
-                self._controller.make_way(self._writers)
+                self._controller.make_way(self.writers)
             with suppress(TimeoutError):
                 async with asyncio.timeout(_LOOK_SECONDS):
                     await self._room.wait()

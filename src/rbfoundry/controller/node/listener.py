@@ -52,8 +52,11 @@ _KERNEL_BYTES = 512 << 10  # more than a client can have written and the node no
 _REQUESTS_AT_ONCE, _ACCEPTED_AT_ONCE = 256, 128
 _MOST_HELD_REPLIES = 10_000  # behind an event that the client is slow to take
 _HANG_UP_SECONDS = 0.5  # between looks at a client that has finished writing
+_PATIENT_SECONDS = 3.0  # for which a client that waits for absent peers is sure of its place
 _LAST_READING_SECONDS = 10.0
 _PARTING_SECONDS = 2.0  # for clients to take their last answers
+_DISMISSED = "the node has too many clients, and this one has been waiting for its peers"
+_DROPPED = "broadcasts of writers that have left were refused: too many were waiting for peers after a start"
 _PAUSED = "the socket lets no client in, until there is room for the broadcasts of writers that have left"
 
 
@@ -190,6 +193,7 @@ class Listener:
         """Clients that have hung up give up their places, and their broadcasts wait on.
 
         While too many of those wait, nobody is let in. Later clients then wait in the kernel's queue.
+        The next may bring an alarm, so what waits for a strong set does not keep it out.
         """
         has_warned = False
         while len(self._clients) >= self._places:
@@ -202,20 +206,32 @@ class Listener:
                     self._clients.pop(client, None)
                     task.cancel()
                     client.abort()
+                if len(self._clients) >= self._places:
+                    await self._dismiss_one()
                 return
-            if not has_warned:
+            if self._controller.is_held_up():
+                older = feeds[: len(feeds) // 2 + 1]
+                self._controller.make_way({writer for feed in older for writer in feed.writers})
+                self._controller.alarm(_DROPPED)
+            elif not has_warned:
                 has_warned = True
                 self._controller.alarm(_PAUSED)
             await asyncio.sleep(_HANG_UP_SECONDS)
+
+    async def _dismiss_one(self) -> None:
+        """The oldest client that only waits for peers. Its broadcasts that still wait are refused."""
+        if client := next((each for each in self._clients if each.waits_for_peers()), None):
+            with suppress(TimeoutError):
+                await asyncio.wait_for(client.feed.wait_until_empty(), _PATIENT_SECONDS)
+            if client.feed.is_empty and client.is_silent() and (task := self._clients.pop(client, None)):
+                task.cancel()
+                client.turn_away(_DISMISSED)
 
     def _admit(self, stream: _Stream, writer: asyncio.StreamWriter, left: list["_Client"]) -> None:
         """`left` has the earlier clients that have hung up with requests unread. This one may join them."""
         client = _Client(self._shared, stream, writer)
         if len(self._clients) >= self._places and not client.has_hung_up():  # or it would never know
-            client.reply(Error(f"the node has {self._places} clients already", busy=True))
-            client.flush()
-            client.leave_order()
-            writer.close()
+            client.turn_away(f"the node has {self._places} clients already")
         else:
             self._clients[client] = asyncio.create_task(self._serve(client, left.copy()))
             left += [client] * client.has_left_requests()
@@ -249,7 +265,7 @@ class _Client:
         self._written_after, self._looked_at, self._seen_bytes = -math.inf, -math.inf, 0
         self._unwritten: list[bytes] = []
         self._is_spooling = False
-        self._owed = 0  # answers and confirmations
+        self._owed, self._sent_at = 0, math.inf  # answers and confirmations; when the last was asked for
         self._settled, self.is_read = asyncio.Event(), asyncio.Event()
         self.following: asyncio.Task[None] | None = None
         self._reader_name: str | None = None
@@ -355,7 +371,7 @@ class _Client:
             payload = request.base64 if request.text is None else request.text.encode()
             if payload is None or None not in (request.text, request.base64):
                 raise InputError('expected a request to send either "text" or "base64"')
-            self._owed += 1
+            self._owed, self._sent_at = self._owed + 1, time.monotonic()
             is_urgent = request.urgent or self._shared.marks.is_urgent(payload)
             self._order.add(self._sender, Request(request, payload, is_urgent, self._time_of(request)))
         else:
@@ -469,6 +485,22 @@ class _Client:
 
     def has_left_requests(self) -> bool:
         return not self.is_read.is_set() and self.has_hung_up()
+
+    def is_silent(self) -> bool:
+        """Whether it follows nothing, and has sent nothing for a while."""
+        is_active = self.following or self._sender.waiting or self._has_unread()
+        return not is_active and time.monotonic() >= self._sent_at + _PATIENT_SECONDS
+
+    def waits_for_peers(self) -> bool:
+        """For confirmations, or with broadcasts that need a strong set."""
+        is_waiting = bool(self._owed) and self.is_silent()
+        return is_waiting and (self.feed.is_empty or self._controller.is_held_up())
+
+    def turn_away(self, why: str) -> None:
+        self.reply(Error(why, busy=True))
+        self.flush()
+        self.leave_order()
+        self._writer.close()
 
     def abort(self) -> None:
         self._writer.transport.abort()
