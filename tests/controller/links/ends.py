@@ -1,10 +1,11 @@
 """The two ends of a channel, and a rig whose links can be cut."""
 
+import asyncio
 import socket
 from functools import cache
 
 from rbfoundry.controller.bundle import OriginPlan
-from rbfoundry.controller.channel import Owner
+from rbfoundry.controller.channel import Channel, Owner
 from rbfoundry.controller.keys import Keys
 from rbfoundry.controller.proving import prove_plans
 from rbfoundry.core.problem import Problem
@@ -83,3 +84,12 @@ class CuttingRig(NetworkRig):
                 arrival.transport.abort()
             for peer in self.nodes:
                 self.nodes[name].links.drop(peer)
+
+
+async def join(dialler, listener, peer="b"):
+    channels, loop = (Channel(dialler, peer), Channel(listener)), asyncio.get_running_loop()
+    for channel, end in zip(channels, socket.socketpair(), strict=True):
+        await loop.create_connection(lambda channel=channel: channel, sock=end)
+    for channel in channels:
+        await channel.greeted.wait()
+    return channels

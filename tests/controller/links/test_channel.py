@@ -1,7 +1,5 @@
 """The handshake lets in only the holder of a member's key, and no frame can be changed, repeated or moved."""
 
-import asyncio
-import socket
 from types import SimpleNamespace
 
 import msgspec
@@ -10,16 +8,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from rbfoundry.controller.channel import VERSION, Channel, framed
-from tests.controller.links.ends import Side, friends
-
-
-async def join(dialler, listener, peer="b"):
-    channels, loop = (Channel(dialler, peer), Channel(listener)), asyncio.get_running_loop()
-    for channel, end in zip(channels, socket.socketpair(), strict=True):
-        await loop.create_connection(lambda channel=channel: channel, sock=end)
-    for channel in channels:
-        await channel.greeted.wait()
-    return channels
+from tests.controller.links.ends import Side, friends, join
 
 
 async def test_frames_arrive_in_order_and_cost_twenty_bytes_more():

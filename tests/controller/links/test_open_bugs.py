@@ -10,8 +10,7 @@ from testbed.streams import lies
 from testbed.streams.cases.stage import A_WHILE, set_moods
 from testbed.streams.designs import Design
 from testbed.streams.world import World
-from tests.controller.links.ends import Side, friends
-from tests.controller.links.test_channel import join
+from tests.controller.links.ends import Side, friends, join
 from tests.controller.open_bugs import demand, open_bug, with_control
 
 SILENT = "protocol silent\non broadcast: send M to origin\nat origin on M from origin: deliver\n"
