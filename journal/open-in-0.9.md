@@ -9,17 +9,16 @@
 - The fault tests have not yet passed ten times in a row, and no recorder has run on separate machines.
 - Nothing was timed against 0.8.0 on a quiet machine. The changelog's costs are counts, or times on a busy one.
 - The figures in `docs/figures.md` are from before these fixes.
+- No second tester has tried the last fixes, which answer the second testers' finds in the controllers, rollouts, inventories and requests.
 - Rollouts were not tried beside real Byzantine members, on networks, with passphrases or through power losses.
 
 ## Tests and judges that need a second reading or more strictness
 
 | Where | Why |
 |---|---|
-| `testbed/recorders/controllers/judge.py` | It now accepts a command that is refused to let an alarm pass, and an alarm that does not make a command late. Only its author has read that |
 | `testbed/streams/judge` | The excuse `FIRST_START` (seed 44002658) and the wait for a removed member's verdict (44001084) were added after seeds failed. `ALARM_OVERTAKES` also covers a confirmed alarm. `_judge_labels` demands no `delivery` from an origin that has lost a folder. `_is_cut_off_by_force` returns before it checks the count |
 | `testbed/chaos/controllers/trial.py` | `_grow` skips its check where the founders are no strong set, though alarms must still pass. `_shrink` allows the new warnings beside any sleeper |
 | `tests/coordinator/faults/test_deposed.py` | It covers only workers of 0.8.0. Nothing tests that older ones get no work |
-| `tests/upgrade/test_regions.py`, `tests/fleet/status/test_command.py` | One test in each was restaged, and only its author has read that |
 | `testbed/recorders/cluster/reference.py` | It knows no regions, and the recorders' routes are now always slow |
 | `tests/controller/traffic/test_slow_links.py` | The shared queue passes on its own seed, but peaks above 0.5 s on 4 of 8 others |
 

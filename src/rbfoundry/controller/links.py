@@ -218,7 +218,7 @@ class Links(Owner):
         is_member = self._machine.chain.name_of(key) == name
         # While a key is being replaced, both are dialled at one address. Afterwards only the new one is,
         # and the old one may never have heard of the closing.
-        if key in self._machine.peers and self._dialled.get(channel, key) != key:
+        if is_member and key in self._machine.peers and self._dialled.get(channel, key) != key:
             channel.close()
         return is_member and not channel.closed.is_set()
 

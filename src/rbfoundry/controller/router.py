@@ -240,7 +240,7 @@ class Router:
             async with asyncio.timeout(self._limits.silence_seconds):
                 channel = await names.connect(host, attempt)
             await channel.greeted.wait()
-            if channel.is_open:
+            if channel.is_open and channel.peer_key == key:  # A replaced key may answer for it.
                 self.routes[key] = route
                 return True
         return False

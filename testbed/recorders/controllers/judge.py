@@ -133,8 +133,11 @@ class Judge:
             x for x in self.lines.values() if (x["name"], x["folder"]) == (line["name"], line["folder"])
         )
         is_waiting_command = line["urgent"] and not _is_alarm(line) and "accepted" not in line
-        return is_waiting_command and any(
-            _is_alarm(x) and line["sent"] <= x["sent"] < line["refused"]["at"] for x in others
+        says_so = "without an expiry has passed it" in line["refused"]["error"]
+        return (
+            is_waiting_command
+            and says_so
+            and any(_is_alarm(x) and line["sent"] <= x["sent"] < line["refused"]["at"] for x in others)
         )
 
     def is_overtaken(self, line):
