@@ -4,6 +4,7 @@
 
 ## Checks that were not run
 
+- The fixes' testers tried no Byzantine members with disk images, and no groups on networks, on real processes.
 - No sweep of 100,000 seeds has run on the new rules, of the controllers or of the ledger. The ledger's simulator injects no damage into a refill.
 - The exhaustive model in `testbed/streams/model` still has the earlier strong set and the earlier rule for `uniform`.
 - The fault tests have not yet passed ten times in a row, and no recorder has run on separate machines.
