@@ -114,11 +114,11 @@ class Cluster:
     pids: Path | None = None
     frozen: list[int] = field(default_factory=list)
 
-    def clients(self, count: int) -> list[Client]:
+    def clients(self, count: int, name: str = "engineer") -> list[Client]:
         ca_file = self.credentials / "authority.pem" if self.addresses[0].startswith("https") else None
 
         def one(number: int) -> Client:
-            token = command("token", f"engineer-{number}", "--credentials", self.credentials)
+            token = command("token", f"{name}-{number}", "--credentials", self.credentials)
             return Client(self.addresses, token, ca_file, patience=600)
 
         with ThreadPoolExecutor(8) as pool:

@@ -23,6 +23,7 @@ class Sample(msgspec.Struct):
     """Totals so far. `machine` has the kernel's CPU seconds by state, over all cores.
 
     A role's `own` CPU seconds are those of its first process, and its `family`'s include all that it started.
+    Its `memory` is the first process's, in MiB.
     """
 
     time: float
@@ -30,23 +31,25 @@ class Sample(msgspec.Struct):
     sent_bytes: int
     own: dict[str, float]
     family: dict[str, float]
+    memory: dict[str, int]
 
 
 def sample(root: psutil.Process) -> Sample:
-    own, family, roles = {}, Counter[str](), dict[int, str | None]()
+    own, memory, family, roles = {}, {}, Counter[str](), dict[int, str | None]()
     for process in [root, *root.children(recursive=True)]:
         with suppress(psutil.Error), process.oneshot():
             role, times = roles.get(process.ppid()), process.cpu_times()
             named = role in (None, *_COMMANDS) and _ROLE.search(" ".join(process.cmdline()))
             if named and (name := named[1].replace(" ", "-")) != role:
                 role, own[name] = name, times.user + times.system
+                memory[name] = process.memory_info().rss >> 20
             roles[process.pid] = role
             if role in _COMMANDS:  # One that started the cluster inherits its roles, as they end.
                 family[role] = own[role]
             elif role:
                 family[role] += sum(times[:4])
     sent = psutil.net_io_counters().bytes_sent
-    return Sample(time.time(), psutil.cpu_times()._asdict(), sent, own, family)
+    return Sample(time.time(), psutil.cpu_times()._asdict(), sent, own, family, memory)
 
 
 def record(root: psutil.Process, file: Path) -> Iterator[None]:

@@ -1,7 +1,7 @@
 """Shows where the time of one batch of requests went: its phases, its long tail, and what the workers did.
 
-FOLDER has `batch.json`, which `benchmarks.network_fleet --timeline` writes. It or its subfolders have each
-machine's `samples.jsonl` from `benchmarks.timeline.sampler`, beside that machine's logs.
+FOLDER has `batch.json` from `benchmarks.network_fleet --timeline` or `benchmarks.timeline.planners`.
+It or its subfolders have each machine's `samples.jsonl` from `benchmarks.timeline.sampler`, and its logs.
 """
 
 import json
@@ -51,6 +51,7 @@ class Batch(msgspec.Struct):
     began: float
     ended: float
     requests: list[Asked]
+    received: list[float] = []
 
 
 def table(folder: Path) -> str:
@@ -64,6 +65,7 @@ def table(folder: Path) -> str:
             *_phases(folder, batch),
             *_use(machines, batch.began, most_done),
             _roles(machines, batch),
+            _memory(machines, batch),
             *_tail(batch, most_done),
         ]
     )
@@ -87,6 +89,8 @@ def _phases(folder: Path, batch: Batch) -> Iterator[str]:
     for kind, ends in sorted(last.items(), key=lambda item: median(item[1].values())):
         yield row(f"{len(ends)} workers end {kind} ({counts[kind]} in {seconds[kind]:.0f} s)", ends.values())
     yield row("requests answered", (one.finished for one in batch.requests))
+    if batch.received:
+        yield row("answers received", batch.received)
 
 
 def _stages(folder: Path) -> Iterator[tuple[tuple[Path, str], str, float, float]]:
@@ -145,6 +149,16 @@ def _roles(machines: list[list[Sample]], batch: Batch) -> str:
                 )
     each = (f"{role} {family[role]:.1f} ({own[role]:.1f})" for role in sorted(family))
     return f"CPU seconds, {family.total():.0f} in all (in the first process): {', '.join(each)}."
+
+
+def _memory(machines: list[list[Sample]], batch: Batch) -> str:
+    peaks = Counter[str]()
+    for one in (one for samples in machines for one in samples if batch.began < one.time < batch.ended):
+        for role, size in one.memory.items():
+            peaks |= Counter({role.partition("-")[0]: size})
+    return (
+        f"Most MiB in a first process: {', '.join(f'{role} {size}' for role, size in sorted(peaks.items()))}."
+    )
 
 
 def _tail(batch: Batch, most_done: float) -> Iterator[str]:

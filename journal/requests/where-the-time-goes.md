@@ -12,6 +12,9 @@ the active coordinator and a tenth of the workers die.
 The third and fourth times ask what the second left open. With slow proofs bounded, cheaper writes and fewer of them, is the tail gone, do the workers still wait for the ledger, and do other engineers now pass?
 Both use a fleet that nothing was tuned on (`--seed 7`). The third leaves time to mend what it finds, and the fourth confirms the release.
 
+The times after release 0.9.0 ask about 4,000 requests from 50 engineers' batches, which no command paces. Where does their time go before the centre is changed, and after? Does an aged ledger on slow disks
+still collapse, and is anything lost when the leader, the active coordinator and a tenth of the workers lose power at the peak? The cluster is the same, with replicas and coordinators of 4 cores.
+
 ## The method
 
 `benchmarks.timeline.sampler` runs on every machine, and reads the kernel's accounts twice a second. `benchmarks.network_fleet --timeline` records when each
