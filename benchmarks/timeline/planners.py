@@ -104,8 +104,8 @@ def check(folder: Path) -> None:
     if wrong:
         raise click.ClickException("; ".join(wrong))
     click.echo(
-        f"All {sum(len(one.plans) for one in answers)} plans were proved again. {prices.count(None)} requests "
-        f"have none, and the others' geometric mean price is {geometric_mean(filter(None, prices)):.2f}."
+        f"All {sum(len(one.plans) for one in answers)} plans were proved again. {prices.count(None)} "
+        f"requests have none, and the others' geometric mean price is {geometric_mean(filter(None, prices)):.2f}."
     )
 
 
@@ -114,7 +114,7 @@ def flaws(question: api.Question, request: api.Request) -> list[str]:
     found = [flaw(msgspec.structs.asdict(plan), problem, question.max_delay) for plan in plans]
     if plans and tuple(plan.origin for plan in plans) != problem.ranks:
         found.append("an origin has no plan")
-    if plans and not (request.live and request.live.outcome == "confirmed"):
+    if plans and not (plans[0].proof.live and plans[0].proof.live.outcome == "confirmed"):
         found.append("its live run is not confirmed")
     return [f"{request.id}: {one}" for one in found if one]
 
