@@ -1,6 +1,6 @@
 """Times other engineers' requests beside a batch: each asks for a new network, under a token of their own.
 
-Start it together with `benchmarks.network_fleet --cluster`. It prints when each request began, and its wait.
+Start it together with the batch, on the same cluster. It prints when each request began, and its wait.
 """
 
 import time
@@ -23,11 +23,12 @@ FIRST_NETWORK = 9_000_000
 @click.option("--credentials", required=True, type=click.Path(path_type=Path, exists=True))
 @click.option("--requests", "count", default=20, show_default=True)
 @click.option("--every", default=4.0, show_default=True, help="Seconds between two requests.")
-def main(addresses: str, credentials: Path, count: int, every: float) -> None:
+@click.option("--first", default=0, help="Skip this many networks, which the cluster has already seen.")
+def main(addresses: str, credentials: Path, count: int, every: float, first: int) -> None:
     clients, began = Cluster(addresses.split(","), credentials).clients(count), time.monotonic()
 
     def visit(number: int, client: Client) -> float:
-        problem = drawn_network(FIRST_NETWORK + number)
+        problem = drawn_network(FIRST_NETWORK + first + number)
         time.sleep(max(0, began + number * every - time.monotonic()))
         asked = time.monotonic()
         request = client.search(api.Question(faults=problem.faults, network=problem.network_text))
