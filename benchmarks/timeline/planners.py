@@ -103,10 +103,9 @@ def check(folder: Path) -> None:
     (folder / "prices.json").write_bytes(msgspec.json.encode(prices))
     if wrong:
         raise click.ClickException("; ".join(wrong))
-    click.echo(
-        f"All {sum(len(one.plans) for one in answers)} plans were proved again. {prices.count(None)} "
-        f"requests have none, and the others' geometric mean price is {geometric_mean(filter(None, prices)):.2f}."
-    )
+    click.echo(f"All {sum(len(one.plans) for one in answers)} plans were proved again.")
+    mean = geometric_mean(filter(None, prices))
+    click.echo(f"{prices.count(None)} requests have none. The others' geometric mean price is {mean:.2f}.")
 
 
 def flaws(question: api.Question, request: api.Request) -> list[str]:
