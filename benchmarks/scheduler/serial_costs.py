@@ -1,9 +1,8 @@
 """The CPU time that one group of a fleet costs each central part, with no network and no waiting.
 
-    python -m benchmarks.scheduler.serial_costs FOLDER recording.pickle --groups 400
+    python -m benchmarks.scheduler.serial_costs recording.pickle --groups 400
 
-One process plays every role, on a real table. FOLDER is one that `benchmarks.network_fleet` has written, and
-FILE is `benchmarks.scheduler.replayed_fleet`'s.
+One process plays every role, on a real table. FILE is `benchmarks.scheduler.full_size`'s.
 The first group that has a problem hands in its recorded plans, and the others only read them.
 """
 
@@ -20,7 +19,6 @@ from types import SimpleNamespace
 import click
 import msgspec
 
-from benchmarks.network_fleet import Group
 from benchmarks.scheduler.recording import plan_in, recording
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
@@ -139,16 +137,12 @@ def play(accounts: Accounts, questions: list[api.Question], recorded: dict, fold
 
 
 @click.command(help=__doc__)
-@click.argument("folder", type=click.Path(path_type=Path))
 @click.argument("file", type=click.Path(path_type=Path))
 @click.option("--groups", default=400, help="At most as many as FILE was recorded for.")
 @click.option("--profile", default="", help="Profile the stages whose names hold this.")
-def main(folder: Path, file: Path, groups: int, profile: str) -> None:
+def main(file: Path, groups: int, profile: str) -> None:
     with tempfile.TemporaryDirectory() as name:
-        questions = [
-            api.Question(faults=one.faults, network=one.network, max_delay=one.max_delay)
-            for one in msgspec.json.decode((folder / "groups.json").read_bytes(), type=list[Group])[:groups]
-        ]
+        questions = list(recording(file, groups, None).designs[:groups])
         accounts = Accounts(Path(name, "table"), profile)
         play(accounts, questions, recording(file, groups, None).plans, Path(name, "live"))
     click.echo("| A group's | CPU ms | KB |")

@@ -81,13 +81,15 @@ class SearchOrder(Struct, array_like=True, frozen=True):
 class JobOrder(Struct, array_like=True, frozen=True):
     """`handed` tells one try of the job from the next. It is `awaited` if it holds up a request.
 
-    With a reason to `give_up`, the job is not tried again, and that reason becomes its result.
+    With a reason to `give_up`, the job is not tried again, and that reason becomes its result. A job `yields`
+    if only batches wait for it: its reads, writes and computing then go behind all others.
     """
 
     job: AnyJob
     handed: int
     give_up: str = ""
     awaited: bool = False
+    yields: bool = False
 
 
 class Turn(Struct, array_like=True, frozen=True):

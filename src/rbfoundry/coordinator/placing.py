@@ -9,6 +9,8 @@ import math
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from itertools import chain, count, islice
 
+from msgspec.structs import replace
+
 from rbfoundry.catalog.records import AnyJob, ProblemJob, is_background, may_be_given_up
 from rbfoundry.cluster.messages import JobOrder, JobReport
 from rbfoundry.coordinator import policy, timing
@@ -302,7 +304,7 @@ class Placing:
         self._backlog.start(job.id)
 
     def _give(self, worker: WorkerRecord, order: JobOrder) -> None:
-        worker.jobs[order.job.id] = order
+        worker.jobs[order.job.id] = replace(order, yields=self._backlog.is_bulk(order.job.id))
         self.holders.setdefault(order.job.id, []).append(worker)
         self._workers.changed(worker)
 

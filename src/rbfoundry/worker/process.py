@@ -322,7 +322,7 @@ class _Shift:
         held, self._jobs = self._jobs, {}
         for job_id, (earlier, task, its_pace) in held.items():
             order = ordered.get(job_id)
-            same = order and replace(order, handed=earlier.handed) == earlier
+            same = order and replace(order, handed=earlier.handed, yields=earlier.yields) == earlier
             if order and same and (order.handed == earlier.handed or not task.done()):
                 its_pace.handed = order.handed
                 self._jobs[job_id] = _Job(ordered.pop(job_id), task, its_pace)
