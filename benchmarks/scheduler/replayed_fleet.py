@@ -83,7 +83,7 @@ def replay(file: Path, search_seconds: float, live_seconds: float, report: dict)
             return recorded.plans[problem_id, self._question.limits.max_delay]
 
         async def _price(self, origins: list) -> None:
-            await self._offload.spend(PRICE_SECONDS * sum(any(one.plans for one in o.pages) for o in origins))
+            await self._offload.spend(PRICE_SECONDS * sum(bool(one.starts.plans) for one in origins))
 
         async def _slice(self, searcher: OriginSearcher) -> Slice:
             name = searcher._part.problem_id

@@ -88,9 +88,9 @@ ON_NETWORKS = {
         "it was taken",
     ),
     "forgetting the other tariffs": Bug(
-        "catalog/atlas/starts.py",
-        "yield from _plans(tables, query, first, known)",
-        "pass",
+        "worker/starts.py",
+        "for name in sorted(found) if",
+        "for name in () if",
         "kill",
         17,
         "has lost a plan",

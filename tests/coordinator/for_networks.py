@@ -58,7 +58,7 @@ class Networked(World):
         self.release = {"ledger_format": 7}
         self.proofs, self.build, self.endless = 0, None, set()
         self.under_way, self.kept, self.searchers, self.priced, self.chosen = {}, {}, {}, [], []
-        self.starts, self.is_vetting = [], False
+        self.groups, self.held, self.is_vetting = [], {}, False
         super().__init__(workers, quick=(ProveJob, LiveJob, Pricing, ReproveJob))
 
     def search(self, name, network=PAIR, engineer="ada", faults=FAULTS, **fields):

@@ -10,6 +10,7 @@ from rbfoundry.worker.plans import listing
 from rbfoundry.worker.pricing import Pricing
 from rbfoundry.worker.races import Races
 from rbfoundry.worker.shelves import HeldShelves
+from rbfoundry.worker.starts import HeldStarts
 from rbfoundry.worker.tasks import Task
 from rbfoundry.worker.turns import Slice
 
@@ -29,6 +30,7 @@ class ScriptedTask(Task):
         self.world, self.worker, self.tally, self.turns = world, worker, Counter(), None
         self._cpu_seconds = self._given = 0.0
         self.is_saving, self.shelves, self.races = False, None, Races(HeldShelves())
+        self.starts = world.held.setdefault(world.stamps[worker], HeldStarts())
         super().__init__(job, self, self, world.kept.setdefault(world.stamps[worker], {}))
         self._steps = self.run()
 
@@ -40,10 +42,9 @@ class ScriptedTask(Task):
         except StopIteration as end:
             self.turns = end.value
 
-    async def _read(self, part):
-        origin = await super()._read(part)
-        self.world.starts += origin.pages
-        return origin
+    async def _read(self, query):
+        self.world.groups.append(group := await super()._read(query))
+        return group
 
     def _note_saving(self):
         self.is_saving = True

@@ -1,7 +1,7 @@
 """An earlier release's entry writes today the rows that it wrote then, since it may have been acknowledged.
 
 testbed/upgrade/record_logs.py recorded the logs from 0.4.0 (4f8a40f), 0.5.0 (b61f0fd), 0.6.0 (e3a7204a),
-0.7.0 (da520680) and 0.8.0 (ad3b774f). They are never recorded again.
+0.7.0 (da520680), 0.8.0 (ad3b774f) and 0.9.0 (cc80bdd0). They are never recorded again.
 """
 
 import msgspec
@@ -11,14 +11,15 @@ from rbfoundry import api
 from rbfoundry.api import Rigour
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import encode
+from rbfoundry.catalog.tables import Tables
+from rbfoundry.core.network import MAX_NETWORK_NODES
+from rbfoundry.core.problem import Problem, is_on_network
 from rbfoundry.ledger.disk import Entry
 from rbfoundry.ledger.state import Outcome, State
 from rbfoundry.upgrade import UpgradingCatalog
-from testbed.ledger.memory import MemoryTable
+from testbed.ledger.memory import MemoryLedger, MemoryTable
 from testbed.upgrade import record_answers
 from tests.upgrade.recorded import as_converted, is_settled_by_the_upgrade, unpacked, without_new_fields
-
-"""A `reason` is not stored, but put into words at each read."""
 
 
 def acknowledged(outcome: Outcome) -> list[dict]:
@@ -52,7 +53,7 @@ def table_of(key: bytes) -> bytes:
     return key.partition(b"/")[0]
 
 
-@pytest.mark.parametrize("version", [4, 5, 6, 7, 8])
+@pytest.mark.parametrize("version", [4, 5, 6, 7, 8, 9])
 def test_the_logs_of_an_earlier_format_replay_to_the_same_answers_and_rows(version):
     logs = record_answers.logs(version)
     old_tables = {table_of(key) for *_, rows in logs for key in rows}
@@ -74,3 +75,23 @@ def test_the_logs_of_an_earlier_format_replay_to_the_same_answers_and_rows(versi
                     key,
                 )
     assert compared >= 40
+
+
+@pytest.mark.parametrize("version", [7, 9])
+def test_the_protocols_of_an_earlier_ledger_become_starts_on_networks(version):
+    listed = 0
+    for *_, rows in record_answers.logs(version)[:150]:
+        ledger = MemoryLedger(UpgradingCatalog())
+        ledger.table.write({key: row for key, row in rows.items() if not key.startswith(b"\0")})
+        for _ in range(2):
+            ledger.submit(encode(c.Join("new", "life")), "worker", time=1.0)
+        tables, held = Tables(ledger.table), []
+        for name, entry in tables.fronts.items():
+            if (
+                not is_on_network(name)
+                and (problem := Problem.named(name.rsplit("/", 2)[0])).n <= MAX_NETWORK_NODES
+            ):
+                held.append((tables.texts[entry.digest].source, problem.thresholds))
+        assert sorted((one.source, one.models) for one in tables.sized.values()) == sorted(held)
+        listed += len(held)
+    assert listed > 30

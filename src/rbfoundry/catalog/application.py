@@ -81,8 +81,7 @@ class Catalog:
             if context.role not in (("worker",) if isinstance(message, _FromWorker) else _SUPERVISORS):
                 kind = c.SaveVerdicts if isinstance(message, Vetted) else type(message)
                 raise InputError(f"a {context.role} may not send {kind.__name__}")
-            if tables.meta.upgraded_at is None and tables.format >= 9:
-                upgrading.begin_format(tables)
+            upgrading.begin_format(tables)
             result = _apply(tables, message)
             tables.finish()
             return encode(result)
@@ -93,7 +92,7 @@ class Catalog:
             if isinstance(message, c.StudyQuery):
                 return studies.reply(tables, message)
             answer = encode(result := _answer(tables, message))
-        if isinstance(message, c.GetGroup | c.GetStarts | c.GetBatch):  # These repeat long texts many times.
+        if isinstance(message, c.GetGroup | c.GetBatch):  # These repeat long texts many times.
             return packed(answer)
         match result:  # A caller may wait for any of these to end.
             case api.Request(closed=False, id=name):
@@ -272,10 +271,8 @@ def _answer(tables: Tables, query: c.AnyQuery) -> object:
             return [proofs.teaches(tables, digest) for digest in query.digests]
         case c.IsProven():
             return proofs.proof_of(tables, query.digest) is not None
-        case c.GetStarts():
-            return starts.read(tables, query)
         case c.GetGroup():
-            return starts.group(tables, lifecycle.load(tables, query.request), query.priced)
+            return starts.group(tables, lifecycle.load(tables, query.request), query)
         case c.FindTask():
             return cancels.find(tables, query)
         case c.GetAtlas():

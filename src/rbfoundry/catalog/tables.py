@@ -19,7 +19,9 @@ from rbfoundry.catalog.records import (
     KeyEntry,
     Lease,
     Meta,
+    PlanText,
     Prepared,
+    ProtocolStart,
     RecheckRecord,
     RequestRecord,
     SearchRecord,
@@ -127,9 +129,11 @@ class Tables:
     disputes = Declared[list[int]]("dispute")  # key: its alarms' numbers
     alarms = Declared[api.Alarm]("alarm")  # by number
     texts = Declared[Text]("text")  # by digest
+    plan_texts = Declared[PlanText]("text")  # the same rows, only for reading
+    sized = Declared[ProtocolStart]("sized")  # n/revision/family/digest, for the sizes that networks have
     fronts = Declared[Indexed]("front")  # problem/digest/order
     latest_plans = Declared[list[tuple[str, Bearings]]]("latest-plan")  # family: plans' digests, newest first
-    latest_plans_unread = Declared[list[Raw]]("latest-plan")
+    latest_plans_unread = Declared[list[tuple[str, Raw]]]("latest-plan")
     shown_plans = Declared[list[tuple[str, tuple[str, ...]]]](
         "shown-plan"
     )  # family/origin/a digest of the nodes' names: the digests and ranks in its answers, newest first

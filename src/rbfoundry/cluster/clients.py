@@ -27,7 +27,6 @@ HEDGE_SECONDS = 1.0
 _SCANS = (
     c.GetBatch,
     c.GetGroup,
-    c.GetStarts,
     c.GetStudyGroups,
     c.GetAtlas,
     c.GetDoubts,

@@ -22,6 +22,7 @@ from rbfoundry.cluster.clients import CatalogClient
 from rbfoundry.worker import pace
 from rbfoundry.worker.races import Races
 from rbfoundry.worker.shelves import HeldShelves
+from rbfoundry.worker.starts import HeldStarts
 
 BATCH_SECONDS = 0.5
 """A verdict waits about this long for others."""
@@ -50,6 +51,7 @@ class Session:
     def __init__(self, stamp: Stamp, catalog: CatalogClient, tally: Counter[str]) -> None:
         self.stamp, self.catalog, self.tally = stamp, catalog, tally
         self.shelves = HeldShelves()
+        self.starts = HeldStarts()
         self.races = Races(self.shelves)
         self.overruns: Counter[str] = Counter()
         """By key, the live runs that used up their time here. Each doubles that of the next."""

@@ -36,9 +36,10 @@ from rbfoundry.core.problem import Problem, ProblemId
 from rbfoundry.worker import pace
 from rbfoundry.worker.offload import ChildFailed, Offload, Unable, setback_of
 from rbfoundry.worker.plans import listed, listing
-from rbfoundry.worker.pricing import Pricing, best_start
+from rbfoundry.worker.pricing import Priced, Pricing, best_starts
 from rbfoundry.worker.proving import is_decided, local_evidence
 from rbfoundry.worker.session import Session
+from rbfoundry.worker.starts import Starts
 from rbfoundry.worker.turns import SLICE_SECONDS, OriginSearcher, Slice, Start
 
 MOST_KEPT = 16
@@ -76,7 +77,7 @@ class _Origin:
     alike: list[Origin]
     problem: Problem
     front: list[c.Proven]
-    pages: list[c.Starts] = field(default_factory=list)
+    starts: Starts = field(default_factory=lambda: Starts({}, []))
     candidates: list[_Candidate] = field(default_factory=list)
     rejected: list[str] = field(default_factory=list)
     unproven: list[Find] = field(default_factory=list)
@@ -95,9 +96,9 @@ class Task:
         job = self._job
         with self._stage("wait"):
             priced = tuple(part.problem_id for part in job.parts if part.prices)
-            self._group = await self._session.query(c.GetGroup(job.request, priced))
-            self._question, self._alike = self._group.record.question, self._group.record.origins.by_problem()
-            self._origins = {part.problem_id: await self._read(part) for part in job.parts}
+            self._group, self._texts = await self._session.starts.read(self._read, job.request, priced)
+        self._question, self._alike = self._group.record.question, self._group.record.origins.by_problem()
+        self._origins = {part.problem_id: self._origin(part) for part in job.parts}
         origins = list(self._origins.values())
         await self._price(origins)
         searched = [origin for origin in origins if origin.part.cpu_seconds]
@@ -131,15 +132,15 @@ class Task:
 
     # What is known
 
-    async def _read(self, part: Part) -> _Origin:
+    async def _read(self, query: c.GetGroup) -> c.Group:
+        return await self._session.query(query)
+
+    def _origin(self, part: Part) -> _Origin:
         alike, group = self._alike[name := part.problem_id], self._group
         origin = _Origin(part, alike, ranked(group.record, alike[0].nodes), list(group.fronts[name]))
         if not part.prices:
             return origin
-        origin.pages.append(group.starts[name])
-        while start := origin.pages[-1].next:
-            query = c.GetStarts(name, alike[0].nodes, tuple(one.name for one in alike), start)
-            origin.pages.append(await self._session.query(query))
+        origin.starts = self._texts.starts(group, name)
         sources = {plan.ranks[0]: plan.source for plan in self._question.installed or ()}
         held = {(proven.entry.digest, proven.entry.order) for proven in origin.front}
         installed = {one.installed: sources[one.name] for one in alike if one.installed}
@@ -176,13 +177,13 @@ class Task:
     # Pricing
 
     async def _price(self, origins: list[_Origin]) -> None:
-        origins = [one for one in origins if any(page.plans or page.protocols for page in one.pages)]
+        origins = [one for one in origins if any(one.starts)]
         if not origins:
             return
-        pricings = list(map(self._pricing, origins))
+        compute = partial(best_starts, list(map(self._pricing, origins)), self._texts.readings)
         with self._stage("price"):
-            kind = list[tuple[Find, str] | None]
-            starts = await self._offload.in_child("pricing", lambda: list(map(best_start, pricings)), kind)
+            starts, readings = await self._offload.in_child("pricing", compute, Priced)
+        self._texts.readings |= readings
         for origin, start in zip(origins, starts, strict=True):
             if start:
                 find, key = start
@@ -199,7 +200,7 @@ class Task:
         )
         entries = (proven.entry for proven in origin.front if question.in_time(*proven.entry.costs[1:]))
         bar = min((rank_of(question, entry.costs, entry.lines) for entry in entries), default=None)
-        return Pricing(origin.problem, question, rotations, origin.pages, bar, origin.rejected)
+        return Pricing(origin.problem, question, rotations, origin.starts, bar, origin.rejected)
 
     # Searching
 
@@ -242,7 +243,7 @@ class Task:
             return searcher
         least_delay = max(one.least_delay for one in origin.alike)
         searcher = OriginSearcher(origin.problem, question, least_delay, origin.part, self._session.shelves)
-        searcher.starts, searcher.disputed = starts, self._group.disputed
+        searcher.starts, searcher.disputed = starts, self._texts.disputed
         if leading:
             searcher.note(leading.costs)
         else:
@@ -290,7 +291,7 @@ class Task:
 
     async def _drop_beaten(self, origins: list[_Origin]) -> None:
         """Other seeds may have saved better plans by now, and a read costs far less than a write."""
-        fronts = (await self._session.query(c.GetGroup(self._job.request, ()))).fronts
+        fronts = (await self._read(c.GetGroup(self._job.request, (), self._texts.lineage))).fronts
         for origin in origins:
             if self._hopeful(origin) and not self._hopeful(origin, fronts[origin.part.problem_id]):
                 origin.rejected += (candidate.find.source for candidate in self._hopeful(origin))
@@ -348,11 +349,13 @@ class Task:
         return zip(offers, receipt.each, strict=True)
 
     async def _prove(self, chosen: list[tuple[_Origin, _Candidate]]) -> list[Proved]:
-        plans = []
-        for origin, candidate in chosen:
-            has_proof = bool(candidate.digest) and await self._session.query(c.IsProven(candidate.digest))
-            plans.append((origin.problem, candidate.find, has_proof))
+        plans = [(origin.problem, one.find, await self._has_proof(one.digest)) for origin, one in chosen]
         return await self._offload.in_child("proof", partial(prove_all, plans), list[Proved])
+
+    async def _has_proof(self, digest: str) -> bool:
+        if (held := self._texts.plans.get(digest)) and held.is_proven:
+            return True
+        return bool(digest) and await self._session.query(c.IsProven(digest))
 
     def _turn(self, origin: _Origin) -> Turn:
         best, unchecked = self._best(origin.front), self._hopeful(origin)[:MOST_UNPROVEN]

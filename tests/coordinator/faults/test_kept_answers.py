@@ -178,9 +178,9 @@ def test_long_plans_come_in_small_pages():
     for text in (texts := {f"# {number} {chr(0x1F50C) * 250_000}\n{GOOD}" for number in range(6)}):
         hold(world, text, ranks=SPREAD)
     world.search("r", tariff(30), seconds=0)
-    pages = world.starts
+    pages = world.groups
     assert max(len(encode(page)) for page in pages) < 4 << 20
-    assert sorted(plan.source for page in pages for plan in page.plans) == sorted(texts)
+    assert sorted(plan.source for page in pages for plan in page.plans.values()) == sorted(texts)
 
 
 def test_the_next_start_is_tried_if_the_best_gets_no_proof():

@@ -7,22 +7,19 @@ from contextlib import suppress
 from types import SimpleNamespace
 from unittest.mock import DEFAULT, Mock, patch
 
-import msgspec
-
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.coordinator import process, timing
 from rbfoundry.coordinator.scheduler import Scheduler
 from rbfoundry.coordinator.serving import service
-from rbfoundry.core.model import Model
 from rbfoundry.ledger.service import READ_INDEX, Read
 from rbfoundry.ledger.state import Outcome
 from rbfoundry.net.scans import READER, Scans
 from rbfoundry.net.transport import _Outbox
 from rbfoundry.system import timeouts
 from rbfoundry.worker import pace, session
-from tests.catalog.bench import Bench, proved
-from tests.coordinator.for_networks import GOOD, UNEVEN, Networked
+from tests.catalog.bench import Bench
+from tests.coordinator.for_networks import UNEVEN, Networked
 from tests.coordinator.world import TICK
 from tests.ledger.steered import started
 from tests.open_bugs import expect, open_bug
@@ -120,18 +117,6 @@ async def test_engineers_who_read_at_once_share_round_trips():
         trips[-1].set()
     assert readers.result() == [b"page"] * 80
     expect(len(trips) < 80, f"80 pages took {len(trips)} round trips in a row")
-
-
-@open_bug("atlas-is-read-for-every-origin")
-def test_a_task_reads_a_protocol_of_the_atlas_once():
-    world = Networked(workers=0)
-    world.stamp = world.do(c.Join("w0", "life"))
-    assert world.offer(proved(GOOD, Model(8, liars=1))).proven
-    world.search("r", network=UNEVEN)
-    problems = tuple(world.ask(c.GetGroup("r")).record.origins.by_problem())
-    assert len(problems) > 2
-    reply = msgspec.msgpack.encode(world.ask(c.GetGroup("r", problems)))
-    expect((copies := reply.count(GOOD.encode())) <= 1, f"{copies} copies for {len(problems)} origins")
 
 
 @open_bug("replica-keeps-largest-reply")

@@ -10,7 +10,7 @@ from msgspec import Raw, msgpack
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog.atlas import fronts, proofs, repeats
+from rbfoundry.catalog.atlas import fronts, proofs, repeats, starts
 from rbfoundry.catalog.commands import Offer, PlanListing
 from rbfoundry.catalog.records import Indexed, ProofRecord, Text, costs_of, plan_digest, text_digest
 from rbfoundry.catalog.tables import Tables
@@ -96,7 +96,7 @@ def _index_plan(tables: Tables, entry: Indexed, plan: PlanListing, made: Sequenc
         return False
     name = fronts.name_of(plan.problem_id, entry.digest, plan.order)
     if (earlier := tables.fronts.get(name)) is None:
-        family, latest = family_of(plan.problem_id), Raw(msgpack.encode((entry.digest, plan.bearings)))
+        family, latest = family_of(plan.problem_id), (entry.digest, Raw(msgpack.encode(plan.bearings)))
         others = (other for other in tables.latest_plans_unread.get(family) or () if other != latest)
         tables.latest_plans_unread.put(family, [latest, *others][:LATEST_PLANS])
         repeats.note_plan(tables, plan.problem_id)
@@ -120,6 +120,8 @@ def _index(tables: Tables, problem_id: ProblemId, entry: Indexed) -> None:
         search = tables.searches.get(problem_id)
         arrival = entry.arrival or (search.effort.seconds if search else 0.0)
         entry = replace(entry, number=tables.meta.revision, arrival=arrival)
+        if tables.meta.lists_sizes and not is_on_network(problem_id):
+            starts.note_protocol(tables, Problem.named(problem_id), entry.digest)
     elif fronts.stands(tables, problem_id, earlier):
         return
     else:

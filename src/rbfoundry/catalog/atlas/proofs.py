@@ -7,7 +7,7 @@ Whether a proof still stands is asked at every read, so a dispute, a withdrawal 
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog.records import Evidence, ProofRecord, Text
+from rbfoundry.catalog.records import Evidence, PlanProof, ProofRecord, Text
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.catalog.verdicts import batches, standing
 from rbfoundry.catalog.verdicts.disputes import is_disputed
@@ -33,36 +33,36 @@ def save_evidence(tables: Tables, worker: str, evidence: Evidence) -> ProofRecor
 
 def as_first_saved(tables: Tables, evidence: Evidence) -> Evidence:
     """A text of the atlas that is proved again does not become the search's own by that."""
-    if not _is_discovered(tables, evidence.verdict.key):
+    if not is_discovered(tables, evidence.verdict.key):
         return replace(evidence, verdict=replace(evidence.verdict, note=None))
     return evidence
 
 
 def teaches(tables: Tables, digest: str) -> bool:
-    text = tables.texts.get(digest)
-    return text is None or _is_discovered(tables, text.proofs[0].key)
+    text = tables.plan_texts.get(digest)
+    return text is None or is_discovered(tables, text.proofs[0].key)
 
 
-def _is_discovered(tables: Tables, key: str) -> bool:
+def is_discovered(tables: Tables, key: str) -> bool:
     entries = tables.keys.get(key)
     return not entries or any(entry.discovered for entry in entries)
 
 
-def proof_stands(tables: Tables, proof: ProofRecord) -> bool:
+def proof_stands(tables: Tables, proof: ProofRecord | PlanProof) -> bool:
     trusted = {proof.checker_build, proof.rechecker_build}.isdisjoint(tables.meta.withdrawn)
     return trusted and proof.era == tables.meta.restored_at and not is_disputed(tables, proof.key)
 
 
-def proof_of(tables: Tables, digest: str) -> ProofRecord | None:
+def proof_of(tables: Tables, digest: str) -> PlanProof | None:
     """The first that stands. A plan needs only one, since its digest names its faults too."""
-    text = tables.texts.get(digest) or Text("", ())
-    return next((proof for proof in text.proofs if proof_stands(tables, proof)), None)
+    text = tables.plan_texts.get(digest)
+    return next((proof for proof in text.proofs if proof_stands(tables, proof)), None) if text else None
 
 
 def sources(tables: Tables, digests: tuple[str, ...]) -> list[str]:
     page = list[str]()
     for digest in digests:
-        if (text := tables.texts.get(digest)) is None:
+        if (text := tables.plan_texts.get(digest)) is None:
             raise api.NotFound(f"there is no text {digest[:64]!r}")
         page.append(text.source)
         if sum(map(len, page)) >= PAGE_CHARACTERS:
@@ -71,7 +71,7 @@ def sources(tables: Tables, digests: tuple[str, ...]) -> list[str]:
 
 
 def key_of_plan(tables: Tables, digest: str) -> str:
-    return tables.texts[digest].proofs[0].key
+    return tables.plan_texts[digest].proofs[0].key
 
 
 def found(tables: Tables, digest: str, models: tuple[Faults, ...]) -> api.Found | None:

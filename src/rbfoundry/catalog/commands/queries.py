@@ -2,7 +2,7 @@
 
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from rbfoundry import api
 from rbfoundry.catalog.commands.kinds import Query
@@ -12,6 +12,7 @@ from rbfoundry.catalog.records import (
     Indexed,
     Leader,
     Order,
+    ProtocolStart,
     Record,
     RequestRecord,
     SearchRecord,
@@ -19,7 +20,6 @@ from rbfoundry.catalog.records import (
     Stamp,
     VerdictRecord,
 )
-from rbfoundry.core.model import Model
 from rbfoundry.core.problem import FamilyId, ProblemId
 from rbfoundry.language.tariff import Charges
 
@@ -73,37 +73,6 @@ class IsProven(Query[bool], frozen=True):
     """Whether a proof stands of the plan with this `plan_digest`."""
 
     digest: str
-
-
-class PlanStart(Record, frozen=True):
-    """A plan with its key, and hints at its ranks: its `bearings`, and the `names` that answers gave it.
-
-    `orders` are its ranks in this very problem, where it awaits a new proof or price.
-    """
-
-    source: str
-    key: str
-    bearings: list[Bearings]
-    names: list[tuple[str, ...]]
-    orders: list[Order]
-    teaches: bool
-
-
-class Starts(Record, frozen=True):
-    """Texts that are proven, or await a new proof. A protocol has its models, and whether it teaches."""
-
-    plans: list[PlanStart]
-    protocols: list[tuple[str, tuple[Model, ...], bool]]
-    next: tuple[str | None, str] | None
-
-
-class GetStarts(Query[Starts], frozen=True):
-    """A page of what may serve some alike `origins` on a network. `start` is the last page's `next`."""
-
-    problem_id: ProblemId
-    nodes: tuple[str, ...]
-    origins: tuple[str, ...]
-    start: tuple[str | None, str] = None, ""
 
 
 class TaskPage(Record, frozen=True):
@@ -248,19 +217,50 @@ class Proven(Record, frozen=True):
 KEY_START = 16
 
 
-class Group(Record, frozen=True):
-    """All that a task reads: a request, its problems' fronts, and the first page of some problems' starts."""
+class PlanStart(Record, frozen=True):
+    """A plan that `is_proven`, or awaits a new proof. It `teaches` if the learner may have it."""
+
+    source: str
+    key: str
+    teaches: bool
+    is_proven: bool
+
+
+class Hints(Record, frozen=True):
+    """Plans' digests for one problem, with their ranks as the `names` in an answer, or as `orders`."""
+
+    names: list[tuple[str, tuple[str, ...]]]
+    orders: list[tuple[str, Order]]
+
+
+class Group(Struct, array_like=True):
+    """All that a task reads: a request, its problems' fronts, and what may serve those that it prices.
+
+    That is their families' `latest` plans, those of the `hints`, and the protocols of their size. It has
+    only the texts that the worker lacks, and if it `has_more`, only some. None is a plan that is ruled out.
+    """
 
     record: RequestRecord
     fronts: dict[ProblemId, tuple[Proven, ...]]
-    starts: dict[ProblemId, Starts]
+    lineage: str
     disputed: frozenset[str] = frozenset()
-    """The starts of all disputed keys, of `KEY_START` digits. Such a plan passes a check, and is no find."""
+    """If the lineage is new to the worker, the first `KEY_START` digits of each disputed key."""
+    latest: dict[FamilyId, list[tuple[str, Bearings]]] = {}
+    hints: dict[ProblemId, Hints] = {}
+    plans: dict[str, PlanStart | None] = {}
+    protocols: list[ProtocolStart] = []
+    last_protocol: str = ""
+    has_more: bool = False
 
 
 class GetGroup(Query[Group], frozen=True):
+    """As of a `lineage`, the worker has some `plans`, and each size's `protocols` up to a `last_protocol`."""
+
     request: str
     priced: tuple[ProblemId, ...] = ()
+    lineage: str = ""
+    plans: frozenset[str] = frozenset()
+    protocols: dict[int, str] = field(default_factory=dict)
 
 
 class ProblemState(Record, frozen=True):
@@ -346,7 +346,6 @@ AnyQuery = (
     | GetTexts
     | WhichTeach
     | IsProven
-    | GetStarts
     | GetGroup
     | FindTask
     | GetAtlas

@@ -66,6 +66,8 @@ class Meta(Struct):
     is_reading: bool = False
     upgraded_at: tuple[int, int] | None = None
     """The counts of requests and of withdrawals at the first command of format 9."""
+    lists_sizes: bool = False
+    """Whether the protocols are listed by size, as they are from the first command of format 10."""
 
     def review_again(self) -> None:
         """Have the answers' live runs reviewed from the start, once no proof is being redone."""

@@ -3,6 +3,8 @@
 from dataclasses import replace
 from typing import Literal
 
+from msgspec import Raw
+
 from rbfoundry.catalog.records.encoding import Record, unpack_verdict
 from rbfoundry.core.adversary import Faults
 from rbfoundry.core.model import Model
@@ -104,6 +106,37 @@ class Text(Record, frozen=True):
     source: str
     proofs: tuple[ProofRecord, ...]
     offered: bool = False
+
+
+class PlanProof(Record, frozen=True):
+    """The start of a `ProofRecord`. A plan's faults and network take most of the time to read it."""
+
+    key: str
+    unread_model: Raw
+    messages: int
+    steps: int
+    states: int
+    checker_build: str
+    rechecker_build: str
+    body: bytes
+    era: float = 0.0
+
+
+class PlanText(Record, frozen=True):
+    """A `Text` as most readers of a plan need it."""
+
+    source: str
+    proofs: tuple[PlanProof, ...]
+    offered: bool = False
+
+
+class ProtocolStart(Record, frozen=True):
+    """A protocol with its keys under the models of one problem. It `teaches` if the learner may have it."""
+
+    source: str
+    models: Models
+    keys: tuple[str, ...]
+    teaches: bool
 
 
 class Indexed(Record, frozen=True):

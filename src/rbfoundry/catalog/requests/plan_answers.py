@@ -163,7 +163,7 @@ def order_pricing(tables: Tables, record: RequestRecord, origin: Origin, copy: I
     is_settled = tables.jobs.get(job_id) or tables.cancelled.get(task_id(job_id))
     if proofs.proof_of(tables, copy.digest) and not is_settled:
         problem = ranked(record, replace(origin, plan=copy).ranks)
-        enqueue(tables, ReproveJob(job_id, tables.texts[copy.digest].source, problem, copy.order))
+        enqueue(tables, ReproveJob(job_id, tables.plan_texts[copy.digest].source, problem, copy.order))
         tables.meta.review_again()
 
 
@@ -192,7 +192,7 @@ def view(tables: Tables, fronts: Fronts, record: RequestRecord, request: api.Req
     origins, proven = record.origins, standing(tables, record)
     live = proofs.latest_run(tables, runs.key_of_plans(proven), record.rigour)
     names = {origin.name for origin in proven}
-    text_of, proof_of = cache(tables.texts.__getitem__), cache(partial(proofs.proof_of, tables))
+    text_of, proof_of = cache(tables.plan_texts.__getitem__), cache(partial(proofs.proof_of, tables))
     shown, retracted = list[api.Plan](), dict[str, None]()
     for origin, entry in ((origin, origin.plan) for origin in origins.each if origin.plan):
         text = text_of(entry.digest)
@@ -277,7 +277,7 @@ def shown_front(
 ) -> api.PlanFront:
     points = []
     for entry in (entry for entry in entries if still_stands(tables, problem_id, entry)):
-        text, (price, delay, sends) = tables.texts[entry.digest], entry.costs
+        text, (price, delay, sends) = tables.plan_texts[entry.digest], entry.costs
         points.append(api.PlanPoint(text.proofs[0].key, price, delay, sends, is_signed(text.source)))
     return api.PlanFront(origins, tuple(points))
 

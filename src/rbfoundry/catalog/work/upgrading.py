@@ -1,8 +1,9 @@
-"""The first command of format 9 ends or repeats the work that is outdated (catalog/outdated.py)."""
+"""What the first command of a format does to the rows of earlier ones."""
 
 from msgspec.structs import replace
 
 from rbfoundry.catalog import outdated
+from rbfoundry.catalog.atlas import fronts, starts
 from rbfoundry.catalog.records import LiveJob, ReproveJob
 from rbfoundry.catalog.requests import lifecycle, plan_answers
 from rbfoundry.catalog.tables import Tables
@@ -10,7 +11,17 @@ from rbfoundry.catalog.work import checks, jobs
 
 
 def begin_format(tables: Tables) -> None:
-    """Closed requests are left as they are, since each read tests them."""
+    if tables.format >= 9 and tables.meta.upgraded_at is None:
+        _end_outdated_work(tables)
+    if tables.format >= 10 and not tables.meta.lists_sizes:
+        tables.meta.lists_sizes = True
+        for problem in fronts.problems_after(tables, ""):
+            for entry in tables.fronts.values(f"{problem.id}/"):
+                starts.note_protocol(tables, problem, entry.digest)
+
+
+def _end_outdated_work(tables: Tables) -> None:
+    """Or repeat it (catalog/outdated.py). Closed requests stay as they are, since each read tests them."""
     tables.meta.upgraded_at = outdated.upgraded_at(tables.meta)
     waiting = (tables.requests[name] for name in tables.open.values(f"{plan_answers.SHELF}/"))
     for record in list(filter(outdated.is_outdated_request, waiting)):
