@@ -29,11 +29,11 @@ def die_inside_a_reply():
 def leading(save) -> SimpleNamespace:
     return SimpleNamespace(
         machine=SimpleNamespace(index=0, leadership=True),
-        has_room=lambda needed: True,
+        has_room=lambda needed, lane: True,
         locate=AsyncMock(return_value=wire.Redirect(0)),
-        wait_for_followers=AsyncMock(),
         failure=Mock(done=lambda: False),
-        save=save,
+        save=lambda command, lane, is_wanted: save(command),
+        saving=save,
     )
 
 

@@ -13,8 +13,10 @@ from rbfoundry.cluster import timing
 from rbfoundry.cluster.messages import AWAIT_LEAD_SECONDS, AwaitLead, Hello, Poll, ToCoordinator
 from rbfoundry.ledger.application import Rejected
 from rbfoundry.ledger.health import Health
+from rbfoundry.ledger.lanes import Lane
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.directory import Directory
+from rbfoundry.net.followers import YIELDS
 from rbfoundry.net.layout import Layout
 from rbfoundry.net.ledger_client import LedgerClient, LedgerUnavailable
 from rbfoundry.net.scans import Scans
@@ -46,18 +48,29 @@ class CatalogClient:
 
     def __init__(self, layout: Layout, credentials: Credentials, directory: Directory | None = None) -> None:
         self.ledger = LedgerClient(layout.replicas, credentials, directory)
-        self._scans = Scans(self.ledger)
+        self._role = credentials.role
+        self._scans = {lane: Scans(self.ledger, lane) for lane in (Lane.SINGLE, Lane.BATCH)}
 
     async def submit(self, command: Command[R], timeout: float | None = None) -> R:
-        bulk = isinstance(command, SaveVerdicts)
-        yields = isinstance(command, c.OfferAll) and command.yields
+        bulk, at_follower = isinstance(command, SaveVerdicts), self._role is Role.WORKER
         payload = encode(command) if bulk else packed(encode(command))  # Bulk is packed where it is vetted.
-        return await _outcome(self.ledger.submit(payload, timeout, bulk=bulk, yields=yields), command)
+        saving = self.ledger.submit(
+            payload, timeout, bulk=bulk, yields=_yields(command), at_follower=at_follower
+        )
+        return await _outcome(saving, command)
 
     async def query(self, query: Query[R], wait: float = 0.0, timeout: float | None = None) -> R:
-        if type(query) in _SCANS:
-            return await _outcome(self._scans.query(encode(query), timeout), query)
-        return await _outcome(self.ledger.query(encode(query), wait=wait, timeout=timeout), query)
+        lane, is_worker = Lane.BATCH if _yields(query) else Lane.SINGLE, self._role is Role.WORKER
+        if type(query) in _SCANS and not is_worker:
+            return await _outcome(self._scans[lane].query(encode(query), timeout), query)
+        if isinstance(query, c.GetChanges) and self._role is Role.COORDINATOR:
+            lane = Lane.FIRST
+        reading = self.ledger.query(encode(query), wait, timeout, lane=lane, at_follower=is_worker)
+        return await _outcome(reading, query)
+
+
+def _yields(message: object) -> bool:
+    return YIELDS.get() or isinstance(message, c.GetBatch) or getattr(message, "yields", False)
 
 
 def replica_statuses(health: Health) -> tuple[api.ReplicaStatus, ...]:

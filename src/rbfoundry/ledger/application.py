@@ -91,9 +91,10 @@ class Vetting(Protocol):
     """An application with costly tests that need no state. It is pickled for other processes."""
 
     def vet(self, command: bytes) -> bytes:
-        """Runs once, at the leader, on a thread or in another process, before the command enters the log.
+        """Runs before the command enters the log, at any replica that has the leader's code.
 
-        Bulk is logged as these findings alone, so `apply` gets an empty command for it.
+        It sees no state, so it does not matter which. If it returns findings, they are logged in place of the
+        command, and `apply` gets an empty one.
         """
 
 

@@ -6,7 +6,7 @@ all that the leader had when the query began. Like the machine, this has no sock
 that it is given to share out its turns.
 """
 
-from collections import deque
+from collections import OrderedDict
 from collections.abc import Callable
 from itertools import takewhile
 
@@ -14,22 +14,21 @@ import msgspec
 
 from rbfoundry.ledger.application import Converting, Wait
 from rbfoundry.ledger.disk import Entry, Identity, Position
+from rbfoundry.ledger.lanes import MOST_AHEAD, Lane, Line, Respond, Write
 from rbfoundry.ledger.leadership import Leadership
 from rbfoundry.ledger.machine import Machine
 from rbfoundry.ledger.messages import Status
+from rbfoundry.ledger.space import Room
 from rbfoundry.ledger.state import Command, Outcome, State, is_of_earlier_format
-from rbfoundry.ledger.timing import READ_SECONDS
+from rbfoundry.ledger.timing import PATIENCE_TICKS, TURN_SECONDS
 
-APPLY_BYTES = 24 << 10
-"""How much log one call of `advance` applies, so that heartbeats and queries are not held up."""
+APPLY_BYTES = 64 << 10
+"""How much log one call of `advance` applies at most, so that heartbeats and queries are not held up."""
 READS_AT_ONCE = 32
 """How many queries it answers at most. One command may wake thousands."""
 
 READ_INDEX = b"\x00"
 """The query that the leader answers with a `ReadIndex`."""
-
-Respond = Callable[[Outcome | None], None]
-"""Gets None when this replica does not lead, and the client must try again."""
 
 
 class ReadIndex(msgspec.Struct, array_like=True, frozen=True):
@@ -44,6 +43,9 @@ class Read(msgspec.Struct, eq=False):
     role: str
     respond: Respond
     may_wait: bool
+    lane: Lane = Lane.SINGLE
+    index: ReadIndex | None = None
+    """What the leader said after the query came. With this, any replica may answer it."""
     beat: int = 0
     commit: int = 0
     """A follower may have applied this much, and told a client, before the query came."""
@@ -56,22 +58,61 @@ class Service:
         self.machine = machine
         self.state = state
         self._leadership: Leadership | None = None
-        self._commands: dict[int, Respond] = {}
-        self._reads: deque[Read] = deque()
+        self._commands: dict[int, Write] = {}
+        self._lines = {lane: Line(most) for lane, most in MOST_AHEAD.items()}
+        self._reads = {lane: OrderedDict[Read, None]() for lane in Lane}
         self._watchers: dict[bytes, dict[Read, None]] = {}
 
-    def submit(self, command: Command, respond: Respond) -> None:
+    def submit(
+        self,
+        command: Command,
+        respond: Respond,
+        lane: Lane = Lane.SINGLE,
+        is_wanted: Callable[[], bool] = lambda: True,
+    ) -> None:
+        """A command of a batch, or of bulk, waits for `admit`."""
         if self._current_leadership() is None:
             respond(None)
+        elif lane in self._lines:
+            self._lines[lane].waiting.append(Write(command, respond, is_wanted))
         else:
-            self._commands[self.machine.propose(command.body())] = respond
+            self._propose([Write(command, respond, is_wanted)])
+
+    def admit(self) -> None:
+        """Log the commands whose turn has come, unless too many followers are behind in applying."""
+        if (leadership := self._current_leadership()) is None or not self.is_holding_back:
+            return
+        if self._lines[Lane.BULK].waiting and self.machine.quorum_room < Room.BULK:
+            self._lines[Lane.BULK].turn_away()
+        if not leadership.outruns(PATIENCE_TICKS):
+            self._propose([write for line in self._lines.values() for write in line.admit()])
+
+    def _propose(self, writes: list[Write]) -> None:
+        if writes:
+            last = self.machine.propose(*(write.command.body() for write in writes))
+            self._commands.update(enumerate(writes, last - len(writes) + 1))
+
+    @property
+    def is_holding_back(self) -> bool:
+        return any(line.waiting for line in self._lines.values())
+
+    @property
+    def has_reads(self) -> bool:
+        return any(self._reads.values())
 
     def query(self, read: Read) -> None:
-        if (leadership := self._current_leadership()) is None:
-            read.respond(None)
-            return
-        read.beat, read.commit = leadership.call_roll(), self.machine.commit
-        self._reads.append(read)
+        leadership = self._current_leadership()
+        if read.index is None:
+            if leadership is None:
+                read.respond(None)
+                return
+            read.beat, read.commit = leadership.call_roll(), self.machine.commit
+        self._reads[read.lane][read] = None
+
+    def drop(self, read: Read) -> None:
+        """Nobody waits for its answer any more."""
+        self._reads[read.lane].pop(read, None)
+        self._unwatch(read)
 
     def has_reached(self, index: ReadIndex) -> bool:
         """A state that has an entry of the leader's view has that leader's basis too."""
@@ -93,29 +134,51 @@ class Service:
     def advance(self) -> bool:
         """Apply some committed entries and answer whoever can be. Returns whether more are waiting."""
         leadership = self._current_leadership()
-        machine, state = self.machine, self.state
         if entries := self._next_entries():
-            first = state.applied.op + 1
-            outcomes, changed = state.apply(*entries)
-            for op, outcome in enumerate(outcomes, first):
-                if (respond := self._commands.pop(op, None)) is not None:
-                    respond(outcome)
-            woken = dict.fromkeys(read for key in changed for read in self._watchers.get(key, ()))
-            for read in reversed(woken):  # They have been confirmed, so they go ahead of the others.
-                self._unwatch(read)
-                self._reads.appendleft(read)
-        if state.has_old_rows:
+            self._apply(entries)
+        if self.state.has_old_rows:
             return bool(entries)
-        # Whatever a client has been told, a leader had committed: this one, or one before its opening.
-        if self._reads and leadership is not None and state.applied.op >= leadership.opening:
-            beat, last_turn = leadership.confirmed_beat(), len(self._reads) - READS_AT_ONCE
-            until = self._clock() + READ_SECONDS
-            while self._reads and self._reads[0].beat <= beat and self._reads[0].commit <= state.applied.op:
-                if len(self._reads) == last_turn or self._clock() > until:
+        is_behind = self.state.applied.op < self.machine.commit
+        answered, until = 0, self._clock() + TURN_SECONDS
+        for lane, reads in self._reads.items():
+            while reads and self._is_ready(read := next(iter(reads)), leadership):
+                # Every later query waits for the entries, so a batch's queries leave them most of the time.
+                most = 1 if is_behind and lane >= Lane.BATCH else READS_AT_ONCE
+                if answered >= most or self._clock() > until:
                     return True
-                self._run(self._reads[0])
-                self._reads.popleft()
-        return state.applied.op < machine.commit
+                self._run(read)
+                reads.pop(read, None)
+                answered += 1
+        return is_behind
+
+    def _apply(self, entries: list[Entry]) -> None:
+        first, times = self.state.applied.op + 1, [self._clock()]
+
+        def goes_on() -> bool:
+            times.append(self._clock())
+            return times[-1] < times[0] + TURN_SECONDS
+
+        outcomes, changed = self.state.apply(*entries, goes_on=goes_on)
+        for place, outcome in enumerate(outcomes):
+            if (write := self._commands.pop(first + place, None)) is not None:
+                if write.line is not None:
+                    write.line.note_applied(write, times[place + 1] - times[place])
+                write.respond(outcome)
+        woken = dict.fromkeys(read for key in changed for read in self._watchers.get(key, ()))
+        for read in reversed(woken):  # They have been confirmed, so they go ahead of the others.
+            self._unwatch(read)
+            self._reads[read.lane][read] = None
+            self._reads[read.lane].move_to_end(read, last=False)
+
+    def _is_ready(self, read: Read, leadership: Leadership | None) -> bool:
+        """Whatever a client has been told, a leader had committed: this one, or one before its opening."""
+        if read.index is not None:
+            return self.has_reached(read.index) or self._is_of_other_era(read)
+        return (
+            leadership is not None
+            and max(read.commit, leadership.opening) <= self.state.applied.op
+            and read.beat <= leadership.confirmed_beat()
+        )
 
     def _next_entries(self) -> list[Entry]:
         first, commit = self.state.applied.op + 1, self.machine.commit
@@ -132,11 +195,17 @@ class Service:
         is_due = not self._next_entries() if applied.op < machine.commit else applied.view == machine.view
         return self.state.converter if is_due else None
 
-    @property
-    def backlog(self) -> int:
-        return len(self._commands) + len(self._reads)
+    def backlog(self, lane: Lane) -> int:
+        line = self._lines.get(lane)
+        return len(self._commands if line is None else line.waiting) + len(self._reads[lane])
+
+    def _is_of_other_era(self, read: Read) -> bool:
+        return read.index is not None and read.index.identity != self.machine.disk.meta.identity
 
     def _run(self, read: Read) -> None:
+        if self._is_of_other_era(read):
+            read.respond(None)
+            return
         if read.query == READ_INDEX:
             index = ReadIndex(self.machine.disk.meta.identity, self.state.applied)
             read.respond(Outcome(msgspec.msgpack.encode(index)))
@@ -169,8 +238,16 @@ class Service:
         watching = {read: None for reads in self._watchers.values() for read in reads}
         for read in watching:
             self._unwatch(read)
-        responders = [*self._commands.values(), *(read.respond for read in (*self._reads, *watching))]
+        reads = [*(read for some in self._reads.values() for read in some), *watching]
+        responders = [
+            *(write.respond for write in self._commands.values()),
+            *(read.respond for read in reads),
+        ]
         self._commands.clear()
-        self._reads.clear()
+        for some in self._reads.values():
+            some.clear()
+        for lane, line in self._lines.items():
+            line.turn_away()
+            self._lines[lane] = Line(MOST_AHEAD[lane])
         for respond in responders:
             respond(None)

@@ -8,7 +8,7 @@ import itertools
 import logging
 import struct
 import zlib
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from typing import Any, Protocol
 
 import msgspec
@@ -59,7 +59,7 @@ class Command(msgspec.Struct, array_like=True, frozen=True, gc=False):
     time: float
     role: str
     payload: bytes | None
-    """None for bulk, whose findings stand for it."""
+    """None if there are findings, which stand for it."""
     findings: bytes = b""
 
     def body(self) -> bytes:
@@ -191,13 +191,22 @@ class State:
     def has_old_rows(self) -> bool:
         return self.converter is not None and self.converter.has_old_rows(self._table)
 
-    def apply(self, *entries: Entry) -> tuple[list[Outcome], Collection[bytes]]:
-        """Apply the entries after `applied` in one write. Returns their outcomes and the changed keys."""
-        batch = Transaction(self._table)
-        outcomes = [
-            self._once(*_logged(entry.body), op, batch) if entry.is_command else _keep_roster(entry, batch)
-            for op, entry in enumerate(entries, self.applied.op + 1)
-        ]
+    def apply(
+        self, *entries: Entry, goes_on: Callable[[], bool] = lambda: True
+    ) -> tuple[list[Outcome], Collection[bytes]]:
+        """Apply the entries after `applied` in one write. Returns their outcomes and the changed keys.
+
+        `goes_on` is asked after each, and may leave the rest for another call.
+        """
+        batch, outcomes = Transaction(self._table), []
+        for op, entry in enumerate(entries, self.applied.op + 1):
+            is_command = entry.is_command
+            outcomes.append(
+                self._once(*_logged(entry.body), op, batch) if is_command else _keep_roster(entry, batch)
+            )
+            if not goes_on():
+                break
+        entries = entries[: len(outcomes)]
         position = Position(entries[-1].view, self.applied.op + len(entries))
         batch.put(_POSITION_KEY, _encode(position))
         self._table.write(batch.changes)

@@ -41,12 +41,18 @@ SILENT_SECONDS = 4
 """A connection whose peer's machine has acknowledged nothing for this long is closed."""
 VET_SECONDS = 10.0
 """How long a vetting process may take for one command before it is replaced. The next gets twice as long."""
-SHARED_VET_SECONDS, YIELDING_VET_SECONDS = 2.0, 5.0
-"""How long the leader waits for a follower that vets a command, or one that yields, before it does so."""
+SHARED_VET_SECONDS = 5.0
+"""How long a follower waits for a leader that vets some of its backlog, before it takes that back."""
 ATTEMPT_SECONDS = 20.0
 """How long a client waits for one replica to save a command or answer a query."""
-READ_SECONDS = 0.01
-"""How long the leader goes on answering queries before heartbeats and commands get a turn."""
+TURN_SECONDS = 0.01
+"""How long a replica goes on applying entries, or answering queries, before heartbeats get a turn."""
+AHEAD_SECONDS = 0.1
+"""A batch's commands in the log take at most this long to apply, and so does bulk. Others wait for them."""
+GATHER_SECONDS, PATIENT_GATHER_SECONDS = 0.005, 0.03
+"""While one of its groups is with the leader, a follower gathers the next for so long."""
+HOME_SECONDS = 20.0
+"""A client draws its follower anew about this often, so that one which has come back gets its share."""
 MOVES_WAIT_SECONDS, MOVES_RETRY_SECONDS = 20.0, 1.0
 """How long a replica holds a call for news of moves, and the shortest pause after one that fails."""
 PEER_MOVES_RETRY_SECONDS = 0.25
@@ -78,7 +84,7 @@ _RELATIONS = {
         PATIENCE_TICKS * TICK_SECONDS < DETOUR_SECONDS
     ),
     "a leader is replaced before its connections are closed": GIVE_UP_TICKS * TICK_SECONDS < SILENT_SECONDS,
-    "a client outwaits a vetting process that hangs": YIELDING_VET_SECONDS + VET_SECONDS < ATTEMPT_SECONDS,
+    "a client outwaits a vetting process that hangs": VET_SECONDS < ATTEMPT_SECONDS,
     "a snapshot outlasts its borrower's patience": TRANSFER_SECONDS < IDLE_LOAN_SECONDS,
 }
 if _broken := [relation for relation, holds in _RELATIONS.items() if not holds]:

@@ -19,6 +19,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.application import FORMAT_VERSION, Rejected
 from rbfoundry.ledger.disk import REPLICAS
 from rbfoundry.ledger.health import Health, ReplicaStatus, Restarts, assess, named
+from rbfoundry.ledger.lanes import Lane
 from rbfoundry.ledger.state import Outcome
 from rbfoundry.ledger.timing import (
     ATTEMPT_SECONDS,
@@ -31,13 +32,12 @@ from rbfoundry.ledger.timing import (
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Credentials
 from rbfoundry.net.directory import Directory
+from rbfoundry.net.followers import Call, Followers, pause
 from rbfoundry.net.layout import Address
 from rbfoundry.net.transport import MAX_CALLS_A_CONNECTION, Channel, Refused, Unreachable
 
-MAX_PAUSE_SECONDS = 0.1
-MAX_BULK_CALLS = 512
-
-_Call = wire.Submit | wire.Query
+MOST_CALLS = {Lane.FIRST: 512, Lane.SINGLE: MAX_CALLS_A_CONNECTION // 2, Lane.BATCH: 4096, Lane.BULK: 512}
+"""Bulk can wait long for disk space, and no lane may keep another's calls out."""
 
 
 class LedgerUnavailable(Exception):
@@ -76,9 +76,8 @@ class LedgerClient:
         self._target = 0
         self.leader: int | None = None
         """The replica that last answered as the leader."""
-        self._room = asyncio.Semaphore(MAX_CALLS_A_CONNECTION // 2)
-        self._bulk_room = asyncio.Semaphore(MAX_BULK_CALLS)
-        """Bulk can wait long for disk space, and must not keep other calls out meanwhile."""
+        self.followers = Followers(self.directory, self.channels)
+        self._rooms = {lane: asyncio.Semaphore(most) for lane, most in MOST_CALLS.items()}
         self._attempts: set[asyncio.Timeout] = set()
         self._calls = self._patient_calls = 0
         self._answers = 0
@@ -88,12 +87,19 @@ class LedgerClient:
         self._detour: asyncio.Task[None] | None = None
 
     async def submit(
-        self, command: bytes, timeout: float | None = None, *, bulk: bool = False, yields: bool = False
+        self,
+        command: bytes,
+        timeout: float | None = None,
+        *,
+        bulk: bool = False,
+        yields: bool = False,
+        at_follower: bool = False,
     ) -> bytes:
         """Save a command on 3 of 5 replicas, and return the application's answer. Raises Rejected.
 
         `bulk` is for the many that nobody waits for. They go last, and stop first when disks fill.
-        A command that `yields` lets others be vetted before it. Both are slower to doubt a silent leader.
+        A command that `yields` lets others pass it. Both are slower to doubt a silent replica.
+        One that is vetted `at_follower` reaches the leader in a group, and costs it far less.
         """
         number = next(self._numbers)
         self._open[number] = None
@@ -112,14 +118,22 @@ class LedgerClient:
             )
 
         try:
-            return await self._call(request, self._bulk_room if bulk else self._room, timeout, 0.0)
+            return await self._call(request, timeout, 0.0, at_follower)
         finally:
             del self._open[number]
 
-    async def query(self, query: bytes, wait: float = 0.0, timeout: float | None = None) -> bytes:
+    async def query(
+        self,
+        query: bytes,
+        wait: float = 0.0,
+        timeout: float | None = None,
+        *,
+        lane: Lane = Lane.SINGLE,
+        at_follower: bool = False,
+    ) -> bytes:
         """A linearizable read. If the application has nothing yet, the leader holds it up to `wait` seconds.
 
-        `timeout` is on top of `wait`. Raises Rejected.
+        `timeout` is on top of `wait`. One that waits is never answered `at_follower`. Raises Rejected.
         """
         clock = asyncio.get_running_loop().time
         wait = min(max(wait, 0.0), wire.MAX_WAIT_SECONDS)
@@ -131,9 +145,10 @@ class LedgerClient:
                 min(max(until - clock(), 0.0), wait),
                 ledger=self.directory.ledger,
                 format=FORMAT_VERSION,
+                lane=lane,
             )
 
-        return await self._call(request, self._room, timeout, wait)
+        return await self._call(request, timeout, wait, at_follower and not wait)
 
     async def health(self, timeout: float = INSPECT_SECONDS) -> Health:
         """Ask every replica how it is. This needs no quorum."""
@@ -185,7 +200,7 @@ class LedgerClient:
                         return True
                     if health.lost:
                         break
-                    await _pause(attempt + 2)
+                    await pause(attempt + 2)
         return False
 
     def aim(self, index: int) -> None:
@@ -200,24 +215,27 @@ class LedgerClient:
         for task in filter(None, (self._watchdog, self._following_moves)):
             task.cancel()
         self._end_detour()
+        self.followers.close()
         for channel in self.channels:
             channel.close()
 
     async def _call(
-        self, request: Callable[[], _Call], room: asyncio.Semaphore, timeout: float | None, wait: float
+        self, request: Callable[[], Call], timeout: float | None, wait: float, at_follower: bool
     ) -> bytes:
-        try:
-            async with within(timeout, wait), room:
-                return (await self._ask(request, wait)).unwrap()
-        except Refused as error:
-            raise Rejected(str(error)) from error
-
-    async def _ask(self, request: Callable[[], _Call], wait: float) -> Outcome:
-        self._watchdog = _kept_running(self._watchdog, self._watch)
         self._following_moves = _kept_running(
             self._following_moves, partial(self.directory.follow, self.channels)
         )
-        is_patient = isinstance(first := request(), wire.Submit) and (first.bulk or first.yields)
+        try:
+            async with within(timeout, wait), self._rooms[request().lane]:
+                return (
+                    await (self.followers.ask(request) if at_follower else self._ask(request, wait))
+                ).unwrap()
+        except Refused as error:
+            raise Rejected(str(error)) from error
+
+    async def _ask(self, request: Callable[[], Call], wait: float) -> Outcome:
+        self._watchdog = _kept_running(self._watchdog, self._watch)
+        is_patient = request().lane >= Lane.BATCH
         self._calls, self._patient_calls = self._calls + 1, self._patient_calls + is_patient
         try:
             attempt = 0
@@ -250,7 +268,7 @@ class LedgerClient:
         question = wire.Locate(suspect, ledger=self.directory.ledger)
         return await _ask_for_leader(self.channels[index], question, timeout)
 
-    async def _attempt(self, index: int, request: _Call, timeout: float) -> wire.Answer | None:
+    async def _attempt(self, index: int, request: Call, timeout: float) -> wire.Answer | None:
         sent = request if self._cut_off is None else wire.PassOn(request)
         try:
             async with asyncio.timeout(None) as interruption:
@@ -271,7 +289,7 @@ class LedgerClient:
             elif leader != self._cut_off:
                 self._end_detour()
                 self.aim(leader)
-        await _pause(attempt)
+        await pause(attempt)
         return leader is not None
 
     def _next_after(self, index: int) -> int:
@@ -425,8 +443,3 @@ def _holds(replica: ReplicaStatus, op: int, health: Health) -> bool:
         and replica.identity == leader.identity
         and replica.matched >= op
     )
-
-
-async def _pause(attempt: int) -> None:
-    if attempt >= 2:
-        await asyncio.sleep(min(0.001 * 2 ** min(attempt - 2, 10), MAX_PAUSE_SECONDS))

@@ -5,6 +5,7 @@ from typing import Annotated
 import msgspec
 
 from rbfoundry.ledger.disk import REPLICAS, History, Identity, Position
+from rbfoundry.ledger.lanes import Lane
 from rbfoundry.ledger.messages import Message
 from rbfoundry.ledger.seats import FIRST_SEATS, Seats
 from rbfoundry.ledger.state import Outcome
@@ -38,19 +39,22 @@ class Submit(Addressed, frozen=True):
     bulk: bool = False
     yields: bool = False
 
+    @property
+    def lane(self) -> Lane:
+        return Lane.BULK if self.bulk else Lane.BATCH if self.yields else Lane.SINGLE
 
-class Query(Addressed, frozen=True):
+
+class _InLane(Addressed, frozen=True, kw_only=True):
+    """Such fields are sent after all others, so a call from a release that lacks them is understood."""
+
+    lane: Lane = Lane.SINGLE
+
+
+class Query(_InLane, frozen=True):
     """Answered with an Outcome or a Redirect."""
 
     payload: bytes
     wait: Annotated[float, msgspec.Meta(ge=0, le=MAX_WAIT_SECONDS)]
-
-
-class QueryAt(_Wire, frozen=True):
-    """A query for any replica that has reached the leader's read index. Answered with an Outcome."""
-
-    payload: bytes
-    read_index: bytes
 
 
 class Locate(Addressed, frozen=True):
@@ -75,6 +79,11 @@ class PassOn(_Wire, frozen=True):
     """From a client that cannot reach the leader, to a follower that can. Answered as `call` is."""
 
     call: Submit | Query | Locate | Inspect
+    here: bool = False
+    """The follower is to vet the command or answer the query itself, and the leader only names itself.
+
+    For a Locate it gives an empty Outcome if it is fit for that, and names the leader if it is only behind.
+    """
 
 
 class Passed(_Wire, frozen=True):
@@ -84,11 +93,35 @@ class Passed(_Wire, frozen=True):
     role: Role
 
 
-class Vet(_Wire, frozen=True):
-    """From a leader that has more commands to vet than processes. Answered with an Outcome."""
+class Vetted(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """A command that has passed, with the role in its client's certificate. The leader adds the time."""
 
-    payload: bytes
-    format: int
+    client: Client
+    number: Count
+    oldest_open: Count
+    role: Role
+    payload: bytes | None
+    findings: bytes
+
+
+class Group(_InLane, frozen=True):
+    """From a follower to the leader. Answered with Saved or a Redirect."""
+
+    commands: list[Vetted]
+    code: str
+    """The digest of the source that vetted them. A leader with another refuses them."""
+
+
+class Saved(_Wire, frozen=True):
+    outcomes: list[Outcome | None]
+    """None for a command that must be sent again."""
+
+
+class VetAll(_Wire, frozen=True):
+    """From a follower that has more commands to vet than processes. Answered with an Outcome for each."""
+
+    commands: list[bytes]
+    code: str
 
 
 class Attest(_Wire, frozen=True):
@@ -164,12 +197,12 @@ Request = (
     Message
     | Submit
     | Query
-    | QueryAt
     | Locate
     | Inspect
     | PassOn
     | Passed
-    | Vet
+    | Group
+    | VetAll
     | Attest
     | Invite
     | ShareMoves

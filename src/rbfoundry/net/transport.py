@@ -30,6 +30,8 @@ from rbfoundry.system.gate import Entrant, Gate, notice_silent_peer
 MAX_FRAME_BYTES = 32 << 20
 MAX_UNSENT_BYTES = 32 << 20
 MAX_CORKED_BYTES = 16 << 10
+PIECE_BYTES = 32 << 10
+"""The buffer of TLS grows to the largest write, and its connection keeps that memory."""
 MAX_CALLS_A_CONNECTION = 32768
 """A coordinator has one under way at the ledger for each engineer's call that waits."""
 MAX_HANDSHAKES = 2048
@@ -67,9 +69,16 @@ class Refused(Exception):
     """The call was turned down, and sending it again will not help. A handler raises it to say why."""
 
 
+class Droppable(NamedTuple):
+    """A handler's work that is cancelled once its caller has stopped waiting, or has gone."""
+
+    work: Awaitable[object]
+
+
 class _Kind(enum.IntEnum):
     MESSAGE = 1
     CALL = 2
+    """An empty one says that nobody waits any more for the call of that number."""
     REPLY = 3
     REFUSAL = 4
 
@@ -127,7 +136,8 @@ class _Outbox:
         self._is_corked = corked
         if self._waiting and self.writer and not self.writer.is_closing():
             frames, self._waiting = self._waiting, bytearray()
-            self.writer.write(frames)
+            for start in range(0, len(frames), PIECE_BYTES):
+                self.writer.write(frames[start : start + PIECE_BYTES])
 
     def abort(self, reason: object = None) -> None:
         self.flush()
@@ -189,16 +199,30 @@ class Server:
 
     async def _serve(self, peer: Peer, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         running: set[asyncio.Task[None]] = set()
+        droppable: dict[int, asyncio.Task[None]] = {}
         outbox = _Outbox(writer)
+
+        def take(frame: _Frame) -> None:
+            """No frame or reply outlasts this call, so an idle connection holds none."""
+            if frame.kind == _Kind.CALL and not frame.payload:
+                if abandoned := droppable.get(frame.number):
+                    abandoned.cancel()
+                return
+            result, head = self._handle(frame, peer), frame._replace(payload=b"")
+            work = result.work if isinstance(result, Droppable) else result
+            if not inspect.isawaitable(work):
+                _reply(outbox, head, work)
+                return
+            running.add(task := self._spawn(_reply_later(outbox, head, work)))
+            task.add_done_callback(running.discard)
+            if work is not result:
+                droppable[head.number] = task
+                task.add_done_callback(partial(_forget, droppable, head.number, work))
+
         try:
             while len(running) <= MAX_CALLS_A_CONNECTION:
                 await writer.drain()  # A peer that takes no replies gets to send no more calls.
-                frame = await _read_frame(reader, _Kind.MESSAGE, _Kind.CALL)
-                if inspect.isawaitable(result := self._handle(frame, peer)):
-                    running.add(task := self._spawn(_reply_later(outbox, frame, result)))
-                    task.add_done_callback(running.discard)
-                else:
-                    _reply(outbox, frame, result)
+                take(await _read_frame(reader, _Kind.MESSAGE, _Kind.CALL))
             raise Refused(f"over {MAX_CALLS_A_CONNECTION} calls at once")
         except Refused as error:
             outbox.abort(error)
@@ -207,6 +231,8 @@ class Server:
         finally:
             outbox.abort()
             peer.is_connected = False
+            for task in droppable.values():
+                task.cancel()
             # Not before the handlers of its last frames have started.
             asyncio.get_running_loop().call_soon(self._on_disconnect, peer)
 
@@ -215,6 +241,12 @@ class Server:
             return self._handler(_decoded(frame, self._request_type), peer)
         except Exception as error:
             return error
+
+
+def _forget(calls: dict[int, asyncio.Task[None]], number: int, work: object, _: object) -> None:
+    calls.pop(number, None)
+    if inspect.iscoroutine(work):
+        work.close()  # It may have been dropped before it began.
 
 
 async def _reply_later(outbox: _Outbox, frame: _Frame, pending: Awaitable[object]) -> None:
@@ -269,7 +301,7 @@ class Channel:
         self.is_refused = False
         """Whether the last attempt to connect that has ended found nothing listening."""
 
-    async def call(self, request: object, reply_type: type[Reply] | Any, timeout: float) -> Reply:
+    async def call(self, request: object, reply_type: type[Reply] | Any, timeout: float | None) -> Reply:
         """Send a request once and return its reply. Raises Unreachable or Refused."""
         number = next(self._numbers)
         frame = _framed(_Kind.CALL, number, request)
@@ -283,6 +315,8 @@ class Channel:
             answer = f"no answer in {timeout:g} s"
         finally:
             del self._calls[number]
+            if answered.cancelled() and self._connection is not None:
+                self._write(_HEADER.pack(0, _Kind.CALL, number))
         if isinstance(answer, str):
             raise Unreachable(f"{self.address}: {answer}")
         if answer.kind == _Kind.REFUSAL:
@@ -317,9 +351,8 @@ class Channel:
             reader, outbox.writer = await self._connect()
             self.is_refused = False
             outbox.flush()
-            while frame := await _read_frame(reader, _Kind.REPLY, _Kind.REFUSAL):
-                if (call := self._calls.get(frame.number)) and not call.done():
-                    call.set_result(frame)
+            while True:
+                self._answer(await _read_frame(reader, _Kind.REPLY, _Kind.REFUSAL))
         except Unreachable as error:
             problem, self.is_refused = str(error), isinstance(error.__context__, ConnectionRefusedError)
         except (EOFError, OSError, Refused):
@@ -327,6 +360,10 @@ class Channel:
         finally:
             if outbox is self._outbox:  # Otherwise it was closed, and may have a successor already.
                 self.close(problem)
+
+    def _answer(self, frame: _Frame) -> None:
+        if (call := self._calls.get(frame.number)) and not call.done():
+            call.set_result(frame)
 
     async def _connect(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
         logged, self.distrust = self.distrust, ""

@@ -14,15 +14,14 @@ from collections.abc import Callable, Coroutine, Iterator
 from functools import partial
 from typing import Any
 
-import msgspec
-
 from rbfoundry.ledger.application import FORMAT_VERSION, Application, Converting
 from rbfoundry.ledger.disk import REPLICAS, DiskUnusable
 from rbfoundry.ledger.health import ReplicaStatus
+from rbfoundry.ledger.lanes import Lane, Respond
 from rbfoundry.ledger.machine import Lag, Machine
 from rbfoundry.ledger.memory import Memory
 from rbfoundry.ledger.messages import Message, Status
-from rbfoundry.ledger.service import Read, ReadIndex, Service
+from rbfoundry.ledger.service import Service
 from rbfoundry.ledger.space import Room, bulk_reserve
 from rbfoundry.ledger.state import Command, Outcome, State, basis
 from rbfoundry.ledger.storage.full import Overflow
@@ -54,11 +53,16 @@ SCRUB_SECONDS = 24 * 3600
 MOST_FILES_A_LEADER_COPIES = 1000
 """For a scrub. Copying and opening so many stops it for 25 ms."""
 MAX_BACKLOG = 20_000
+"""Of the commands and queries in one lane."""
 LAG_BYTES = {Lag.SOME: 1 << 20, Lag.MUCH: 8 << 20, Lag.HOPELESS: 256 << 20}
 """Where each begins. The last also takes a quarter of the state's size, and disk space for a second copy."""
 MAX_DEFERRED = 16
 
 _log = logging.getLogger(__name__)
+
+
+def responder(answer: asyncio.Future[Outcome | None]) -> Respond:
+    return lambda outcome: None if answer.done() else answer.set_result(outcome)
 
 
 class Incarnation:
@@ -84,7 +88,7 @@ class Incarnation:
         self.machine.load(volume.table)
         if stopped is not None:
             self.machine.resume(stopped)
-        self._service = Service(self.machine, state, time.monotonic)
+        self.service = Service(self.machine, state, time.monotonic)
         self.lender = Lender(volume, self.fail)
         self._measure_space()
         self._ended = False
@@ -118,51 +122,37 @@ class Incarnation:
         with self._step():
             self.machine.suspect(index)
 
-    def has_room(self, needed: Room) -> bool:
-        return self.machine.quorum_room >= needed and self._service.backlog < MAX_BACKLOG
+    def has_room(self, needed: Room, lane: Lane) -> bool:
+        return self.machine.quorum_room >= needed and self.service.backlog(lane) < MAX_BACKLOG
 
-    async def wait_for_followers(self) -> None:
-        while not self._ended and (leading := self.machine.leadership) and leading.outruns(PATIENCE_TICKS):
-            await asyncio.sleep(TICK_SECONDS / 2)
+    def save(
+        self, command: Command, lane: Lane, is_wanted: Callable[[], bool]
+    ) -> asyncio.Future[Outcome | None]:
+        """If the future is cancelled while the command waits for its turn, that is not logged."""
+        respond = responder(outcome := self._loop.create_future())
+        submit = partial(
+            self.service.submit, command, respond, lane, lambda: not outcome.done() and is_wanted()
+        )
+        self.serve(submit, respond)
+        return outcome
 
-    async def save(self, command: Command) -> wire.Answer:
-        return await self._serve(partial(self._service.submit, command))
-
-    async def query(self, query: wire.Query, role: Role) -> wire.Answer:
-        await self.locate()
-        with contextlib.ExitStack() as timers:
-
-            def begin(respond: Callable[[Outcome | None], None]) -> None:
-                read = Read(query.payload, role, respond, may_wait=query.wait > 0)
-                self._service.query(read)
-                if read.may_wait:
-                    timers.callback(
-                        self._loop.call_later(query.wait, self._service.stop_waiting, read).cancel
-                    )
-
-            return await self._serve(begin)
-
-    async def query_at(self, query: wire.QueryAt, role: Role) -> Outcome:
-        try:
-            index = msgspec.msgpack.decode(query.read_index, type=ReadIndex)
-        except msgspec.DecodeError as error:
-            raise Refused(f"expected a read index: {error}") from None
-        until = time.monotonic() + HOLD_SECONDS
-        while not self._service.has_reached(index):
-            if time.monotonic() > until:
-                raise Refused(f"replica {self.machine.index + 1} is behind")
-            await asyncio.sleep(TICK_SECONDS / 50)
+    def serve(self, begin: Callable[[], None], respond: Respond) -> None:
         if not self._ended:
             with self._step():
-                result = self._service.state.query(query.payload, role)
-                return result if isinstance(result, Outcome) else Outcome(result.answer)
-        raise Refused("the replica's disk failed")
+                begin()
+        if self._ended:
+            respond(None)
+
+    @property
+    def leader(self) -> int | None:
+        """The one to whom it sends clients."""
+        return None if self._ended or self._leader is None else self.machine.leader
 
     async def locate(self, suspect: int | None = None) -> wire.Redirect:
         until = time.monotonic() + HOLD_SECONDS
         while self._leader in (None, suspect) and (left := until - time.monotonic()) > 0:
             await asyncio.wait([self.leader_changed], timeout=left)
-        return self._redirect()
+        return wire.Redirect(self.leader)
 
     def attest(self, attest: wire.Attest | wire.Invite) -> None:
         if attest.incarnation != self.machine.incarnation or self._ended:
@@ -191,7 +181,7 @@ class Incarnation:
         if self._table.error is not None:
             raise Refused(f"the disk of replica {self.machine.index + 1} is too full to make a snapshot")
         until = time.monotonic() + INSPECT_SECONDS
-        while self._service.state.applied.op < borrow.through and time.monotonic() < until:
+        while self.service.state.applied.op < borrow.through and time.monotonic() < until:
             await asyncio.sleep(TICK_SECONDS / 5)
         is_full = False
         try:
@@ -202,7 +192,7 @@ class Incarnation:
                 raise Refused(f"the disk of replica {self.machine.index + 1} is too full to make a snapshot")
         except (OSError, DiskUnusable) as error:
             self.fail(error)
-        identity, applied = self.volume.meta.identity, self._service.state.applied
+        identity, applied = self.volume.meta.identity, self.service.state.applied
         if identity is not None and applied.op >= borrow.through and not (self._ended or self._table.error):
             self._scrub_at = 0  # If the borrower would find damage, so will this replica.
             with self._step():
@@ -228,7 +218,7 @@ class Incarnation:
             head_view=machine.log.last.view,
             matched=machine.held,
             commit=machine.commit,
-            applied=self._service.state.applied.op,
+            applied=self.service.state.applied.op,
             free_bytes=self._free_bytes,
             bulk_reserve=self._bulk_reserve,
             quorum_room=machine.quorum_room,
@@ -259,7 +249,7 @@ class Incarnation:
     async def close(self) -> None:
         self._ended = True
         self._syncer.stop()
-        self._service.dismiss()
+        self.service.dismiss()
         self.leader_changed.set_result(None)
         self.leader_changed = self._loop.create_future()
         for channel in self._channels:
@@ -297,6 +287,7 @@ class Incarnation:
             return
         machine = self.machine
         try:
+            self.service.admit()
             messages = machine.flush()
             if self._settle_due and machine.status is Status.RECOVERED:
                 self._settle_due = False
@@ -330,37 +321,26 @@ class Incarnation:
             _log.info("replica %d is %s in view %d", machine.index + 1, *shown)
 
     def _apply(self) -> None:
-        """The leader waits for a follower's acknowledgement, and nobody for its state, which comes second."""
+        """The leader waits for a follower's acknowledgement, so its state comes second if nobody reads."""
         machine = self.machine
         if self._converting:
             return
         if machine.leader not in (None, machine.index):
-            if self._syncing and machine.commit - self._service.state.applied.op < MAX_DEFERRED:
+            is_near = machine.commit - self.service.state.applied.op < MAX_DEFERRED
+            if self._syncing and is_near and not self.service.has_reads:
                 return
             if machine.diverged or (self._refill.is_downloading and machine.snapshot_source is not None):
                 return  # This state is about to be replaced.
         try:
-            if not self._ended and self._service.advance():
+            applied = self.service.state.applied
+            is_more = not self._ended and self.service.advance()
+            if is_more or (self.service.state.applied != applied and self.service.is_holding_back):
                 self._ask_for_turn()
-            elif not (self._ended or self._table.error) and (converter := self._service.due_conversion()):
+            elif not (self._ended or self._table.error) and (converter := self.service.due_conversion()):
                 self._converting = True
                 self._spawn(self._convert(converter))
         except Exception as error:
             self.fail(error)
-
-    async def _serve(self, begin: Callable[[Callable[[Outcome | None], None]], None]) -> wire.Answer:
-        answer: asyncio.Future[Outcome | None] = self._loop.create_future()
-
-        def respond(outcome: Outcome | None) -> None:
-            if not answer.done():
-                answer.set_result(outcome)
-
-        if not self._ended:
-            with self._step():
-                begin(respond)
-        if self._ended:
-            respond(None)
-        return await answer or self._redirect()
 
     def _synced(self, job: SyncJob, error: Exception | None) -> None:
         if error is not None:
@@ -407,7 +387,7 @@ class Incarnation:
 
     def _lag(self) -> Lag:
         log = self.volume.log
-        backlog = log.bytes_after(self._service.state.applied.op) - log.bytes_after(self.machine.commit)
+        backlog = log.bytes_after(self.service.state.applied.op) - log.bytes_after(self.machine.commit)
         if backlog < LAG_BYTES[Lag.MUCH]:
             return Lag.LITTLE if backlog < LAG_BYTES[Lag.SOME] else Lag.SOME
         size = self.volume.table.size_bytes
@@ -421,7 +401,7 @@ class Incarnation:
         self.machine.room = Room.left(disk.free, self._bulk_reserve)
 
     def _checkpoint(self) -> None:
-        machine, position = self.machine, self._service.state.applied
+        machine, position = self.machine, self.service.state.applied
         has_caught_up = (
             machine.is_current and position.view == machine.view and machine.snapshot_source is None
         )
@@ -445,7 +425,7 @@ class Incarnation:
             if source is None:
                 await self._refill.give_up()
             else:
-                await self._refill.fetch(source, self._service.state.applied.op)
+                await self._refill.fetch(source, self.service.state.applied.op)
         finally:
             self._fetching = False
 
@@ -453,7 +433,7 @@ class Incarnation:
         return Channel(self._channels[index].address, self._credentials, Role.REPLICA, SILENT_SECONDS)
 
     def _install(self, loan: wire.Loan, table: RocksTable) -> bool:
-        machine, applied = self.machine, self._service.state.applied.op
+        machine, applied = self.machine, self.service.state.applied.op
         if self._ended or not machine.accepts_snapshot(
             loan.identity, loan.view, loan.position.op, applied, basis(table)
         ):
@@ -467,12 +447,12 @@ class Incarnation:
 
     async def _convert(self, converter: Converting) -> None:
         """It applies nothing meanwhile. A snapshot may still take the place of the state."""
-        state = self._service.state
+        state = self.service.state
         try:
             await self._flush()
             if not self._ended:
                 copy = await converted_copy(self.volume, converter)
-                if not self._ended and self._service.state is state:
+                if not self._ended and self.service.state is state:
                     self._switch_to(RocksTable(self.volume.take(copy)))
                 shutil.rmtree(copy, ignore_errors=True)
         except PoolFailed as error:
@@ -484,7 +464,7 @@ class Incarnation:
     def _switch_to(self, table: RocksTable) -> None:
         self.volume.install(table)
         self._table = Overflow(table)
-        self._service.state = State(self._table, self._application)
+        self.service.state = State(self._table, self._application)
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
         def finished(task: asyncio.Task[None]) -> None:
@@ -495,9 +475,6 @@ class Incarnation:
         task = self._loop.create_task(work)
         self._tasks.add(task)
         task.add_done_callback(finished)
-
-    def _redirect(self) -> wire.Redirect:
-        return wire.Redirect(None if self._ended or self._leader is None else self.machine.leader)
 
     def _state_name(self) -> str:
         if self.machine.status is Status.RECOVERED and not self.machine.is_behind:

@@ -32,13 +32,14 @@ from rbfoundry.ledger.memory import Memory
 from rbfoundry.ledger.messages import Append, Status
 from rbfoundry.ledger.storage.folder import last_set_aside, lock, set_aside
 from rbfoundry.ledger.storage.volume import COPY_BYTES, Volume
-from rbfoundry.ledger.timing import IN_TOUCH_TICKS, PEER_MOVES_RETRY_SECONDS, SILENT_SECONDS
+from rbfoundry.ledger.timing import PEER_MOVES_RETRY_SECONDS, SILENT_SECONDS
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.directory import Directory
 from rbfoundry.net.layout import Address, listen_as
 from rbfoundry.net.telemetry import READY, READY_MEANS, Sample, serve_metrics
-from rbfoundry.net.transport import Channel, Peer, Refused, Server
+from rbfoundry.net.transport import Channel, Droppable, Peer, Refused, Server
+from rbfoundry.replica import reads
 from rbfoundry.replica.admission import Admission
 from rbfoundry.replica.ballast import Ballast
 from rbfoundry.replica.incarnation import Incarnation
@@ -53,6 +54,7 @@ SUPERSEDED_SECONDS = 10.0
 """It then starts anew, since the other process may be gone."""
 STRANGER_SECONDS = 10.0
 """For this long a call from another ledger's replica is reported."""
+_ClientCall = wire.Submit | wire.Query | wire.Locate | wire.PassOn | wire.Group
 _PASSING = errno.EIO, errno.ENOSPC, errno.EDQUOT
 
 _log = logging.getLogger(__name__)
@@ -75,8 +77,8 @@ class _Replica:
         self._admission = Admission(folder, self._directory, credentials)
         self.has_tried = asyncio.Event()
         """Set once the folder has been opened, or cannot be yet."""
-        self.relay = Relay(self._directory, credentials)
-        self.intake = Intake(application, self._followers)
+        self.relay = Relay(self._directory, credentials, lambda: self._incarnation)
+        self.intake = Intake(application, self.relay.to_leader)
         self.starts = Starts(folder)
         self._ballast = Ballast(folder)
         self._surroundings = self._directory, credentials, application
@@ -282,10 +284,10 @@ class _Replica:
             ),
         ]
 
-    def handle(self, request: wire.Request, peer: Peer) -> object:
+    def handle(self, request: wire.Request, peer: Peer, here: bool = False) -> object:
         incarnation = self._incarnation
         match request:
-            case wire.Submit() | wire.Query() | wire.QueryAt() if len(request.payload) > MAX_COMMAND_BYTES:
+            case wire.Submit() | wire.Query() if len(request.payload) > MAX_COMMAND_BYTES:
                 raise Refused(f"{len(request.payload)} bytes: expected at most {MAX_COMMAND_BYTES}")
             case wire.Addressed(ledger=str(ledger)) if ledger != self._directory.ledger:
                 return wire.Redirect(None)
@@ -293,33 +295,18 @@ class _Replica:
                 peer.role is Role.COORDINATOR and request.format < FORMAT_VERSION
             ):
                 raise Refused("the ledger runs a later release than this process: upgrade it")
-            case wire.Submit():
-                return (
-                    self.intake.submit(incarnation, request, peer.role, peer)
-                    if incarnation
-                    else wire.Redirect(None)
-                )
-            case wire.Query():
-                return incarnation.query(request, peer.role) if incarnation else wire.Redirect(None)
-            case wire.QueryAt():
-                return self._allow(peer, *Role).query_at(request, peer.role)
-            case wire.Locate():
-                return incarnation.locate(request.suspect) if incarnation else wire.Redirect(None)
             case wire.Inspect():
                 return self._status() if request.peer is None else self.relay.inspect(request.peer)
-            case wire.PassOn():
-                return (
-                    self.relay.pass_on(incarnation, wire.Passed(request.call, peer.role))
-                    if incarnation
-                    else wire.Redirect(None)
-                )
-            case wire.Passed() if peer.role is Role.REPLICA:
-                return self.handle(request.call, Peer(request.role))
+            case wire.PassOn(here=True):
+                return self.handle(request.call, peer, here=True)
+            case wire.Passed() | wire.Group() | wire.VetAll() if peer.role is not Role.REPLICA:
+                raise Refused(f"a {peer.role} may not speak for another role, or vouch for a command")
             case wire.Passed():
-                raise Refused(f"a {peer.role} may not speak for another role")
-            case wire.Vet():
-                self._allow(peer, Role.REPLICA)
-                return self.intake.vetters.for_leader(request)
+                return self.handle(request.call, Peer(request.role))
+            case wire.VetAll():
+                return Droppable(self.intake.vetters.for_follower(request))
+            case wire.Submit() | wire.Query() | wire.Locate() | wire.PassOn() | wire.Group():
+                return self._serve(incarnation, request, peer, here) if incarnation else wire.Redirect(None)
             case wire.Attest() | wire.Invite():
                 self._allow(peer, Role.OPERATOR).attest(request)
                 return self._status()
@@ -352,11 +339,22 @@ class _Replica:
             incarnation.receive(request)
         return None
 
-    def _followers(self) -> list[Channel]:
-        """Those that this replica hears from, if it leads."""
-        leading = self._incarnation and self._incarnation.machine.leadership
-        heard = leading.in_touch(IN_TOUCH_TICKS) if leading else ()
-        return [self.relay.channels[index] for index in heard if index != self._number - 1]
+    def _serve(self, incarnation: Incarnation, call: _ClientCall, peer: Peer, here: bool) -> object:
+        """A command that comes straight to the leader keeps its place when its client sends it again."""
+        match call:
+            case wire.Submit() if here:
+                return Droppable(self.intake.forward(incarnation, self.relay, call, peer.role))
+            case wire.Submit():
+                return self.intake.submit(incarnation, call, peer.role, peer)
+            case wire.Group():
+                return Droppable(self.intake.take(incarnation, call))
+            case wire.Query() if here:
+                return Droppable(reads.at_follower(incarnation, self.relay, call, peer.role))
+            case wire.Query():
+                return Droppable(reads.at_leader(incarnation, call, peer.role))
+            case wire.Locate():
+                return reads.fitness(incarnation, self.relay) if here else incarnation.locate(call.suspect)
+        return Droppable(self.relay.pass_on(incarnation, wire.Passed(call.call, peer.role)))
 
     def disconnected(self, peer: Peer) -> None:
         sender = self._senders.pop(peer, None)

@@ -6,7 +6,7 @@ import os
 import signal
 import threading
 import time
-from contextlib import suppress
+from contextlib import closing, suppress
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -15,13 +15,12 @@ import pytest
 import uvloop
 from msgspec.structs import replace
 
-from rbfoundry.ledger.state import Command, Outcome
+from rbfoundry.ledger.state import Outcome
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.transport import Peer, Unreachable
-from rbfoundry.replica import intake as replica_intake
 from rbfoundry.replica import vetters
-from rbfoundry.replica.intake import BULK_AT_ONCE, YIELDING_AT_ONCE, Intake
-from testbed.ledger.rig import WriteOnce
+from rbfoundry.replica.intake import Intake
+from rbfoundry.replica.vetters import Vetters
 from tests.system.pooled import Measuring, leading, vetted
 
 
@@ -99,31 +98,6 @@ def test_commands_that_are_costly_in_numbers_go_to_processes_only_when_many_come
     uvloop.run(main())
 
 
-def test_followers_vet_what_the_leader_has_no_process_for_and_may_fail(monkeypatch):
-    monkeypatch.setattr(vetters, "usable_cores", lambda: 1)
-    monkeypatch.setattr(replica_intake, "BUSY_URGENT_BYTES", -1)
-
-    async def main():
-        follower = Intake(Weighed())
-
-        async def serve(request, *_):
-            return await follower.vetters.for_leader(request)
-
-        channels = Mock(call=serve), Mock(call=AsyncMock(side_effect=Unreachable("it is paused")))
-        intake = Intake(Weighed(), lambda: channels)
-        leader = leading(AsyncMock(side_effect=lambda command: Outcome(command.findings)))
-        payloads = [bytes(1000 + size) for size in range(9)] + [b"bad" * 999] * 3
-        calls = (wire.Submit(b"", 0, 0, payload, False) for payload in payloads)
-        outcomes = await asyncio.gather(*(intake.submit(leader, call, "worker") for call in calls))
-        intake.close(), follower.close()
-        assert [outcome.rejection for outcome in outcomes[9:]] == ["it is bad"] * 3
-        sizes, processes = zip(*(map(int, outcome.answer.split()) for outcome in outcomes[:9]), strict=True)
-        assert sizes == tuple(range(1000, 1009)) and len(set(processes) - {os.getpid()}) == 2
-        assert channels[1].call.called
-
-    uvloop.run(main())
-
-
 class Slow(Weighed):
     def vet(self, command: bytes) -> bytes:
         time.sleep(0.1)
@@ -148,7 +122,7 @@ def test_a_backlog_only_queues_and_a_command_that_is_sent_again_keeps_its_place(
         intake.close()
         processes = [int(outcome.answer.split()[1]) for outcome in outcomes]
         assert os.getpid() not in processes and len(set(processes)) <= 2  # A busy machine may time one out.
-        assert leader.save.call_count == len(calls)
+        assert leader.saving.call_count == len(calls)
 
     uvloop.run(main())
 
@@ -168,25 +142,39 @@ def test_a_command_passes_a_backlog_that_yields(monkeypatch):
     uvloop.run(main())
 
 
-def test_a_backlog_that_yields_keeps_followers_fed_and_leaves_the_leaders_processes_to_others(monkeypatch):
+@pytest.mark.parametrize("leader_is", ["well", "paused", "of other code"])
+def test_a_follower_shares_its_backlog_with_the_leaders_processes_which_may_fail(monkeypatch, leader_is):
     monkeypatch.setattr(vetters, "usable_cores", lambda: 1)
-    held, released = [], asyncio.Event()
-
-    async def follower(request, *_):
-        held.append(request)
-        await released.wait()
-        return Outcome()
 
     async def main():
-        channels = [Mock(call=follower) for _ in range(4)]
-        intake, leader = Intake(Slow(), lambda: channels), leading(AsyncMock(return_value=Outcome()))
-        calls = (wire.Submit(b"", number, 0, bytes(999), yields=True) for number in range(50))
-        backlog = asyncio.gather(*(intake.submit(leader, call, "worker") for call in calls))
-        assert (await vetted(intake, bytes(777))).answer.startswith(b"777 ")
-        assert len(held) == 2 * len(channels) and not leader.save.called
-        released.set()
-        assert await backlog == [Outcome()] * 50
-        intake.close()
+        leader = Vetters(Measuring(), lambda: None)
+
+        async def serve(request, *_):
+            if leader_is == "paused":
+                raise Unreachable("it is paused")
+            return await leader.for_follower(
+                request if leader_is == "well" else replace(request, code="other")
+            )
+
+        follower = Vetters(Measuring(), lambda: Mock(call=serve))
+        commands = [bytes(size) for size in range(30)] + [b"bad"] * 3
+        outcomes = await asyncio.gather(
+            *(follower.vet(one, lambda: True, is_urgent=False) for one in commands)
+        )
+        leader.close(), follower.close()
+        assert [outcome.rejection for outcome in outcomes[30:]] == ["it is bad"] * 3
+        sizes, processes = zip(*(map(int, outcome.answer.split()) for outcome in outcomes[:30]), strict=True)
+        assert sizes == tuple(range(30)) and len(set(processes)) == 1 + (leader_is == "well")
+
+    uvloop.run(main())
+
+
+def test_a_process_that_starts_with_other_code_than_its_replica_has_vets_nothing(monkeypatch):
+    monkeypatch.setattr(vetters, "code_digest", lambda: "of the release before")
+
+    async def main():
+        with closing(Vetters(Measuring(), lambda: None)) as own:
+            assert (await own.vet(b"", lambda: True, is_urgent=True)).answer == b"0 %d" % os.getpid()
 
     uvloop.run(main())
 
@@ -203,10 +191,10 @@ def test_a_backlog_is_dropped_when_nobody_can_use_it(monkeypatch, lost):
             )
             return Outcome()
 
-        leader.save.side_effect = save
+        leader.saving.side_effect = save
         answers = await asyncio.gather(*(intake.submit(leader, call, "worker", peer) for call in calls))
         intake.close()
-        assert sum(isinstance(answer, Outcome) for answer in answers) == leader.save.call_count <= 2
+        assert sum(isinstance(answer, Outcome) for answer in answers) == leader.saving.call_count <= 2
 
     uvloop.run(main())
 
@@ -238,37 +226,5 @@ def test_the_event_loop_goes_on_while_a_command_is_vetted():
     async def main():
         asyncio.get_running_loop().call_soon(loop_ran.set)
         assert await vetted(Intake(slow), bytes(897)) == Outcome(b"1")
-
-    uvloop.run(main())
-
-
-@pytest.mark.parametrize(("mode", "most"), [("bulk", BULK_AT_ONCE), ("yields", YIELDING_AT_ONCE)])
-def test_bulk_enters_the_log_in_order_and_a_few_at_a_time_while_other_commands_pass_it(mode, most):
-    logged = []
-
-    async def main():
-        intake, applied = Intake(WriteOnce()), asyncio.Semaphore(0)
-
-        async def save(command: Command) -> Outcome:
-            logged.append(command.number)
-            await applied.acquire()
-            return Outcome()
-
-        async def submit(number: int, bulk: bool) -> asyncio.Task:
-            call = asyncio.create_task(
-                intake.submit(leader, wire.Submit(b"", number, 0, b"", **{mode: bulk}), "worker")
-            )
-            await asyncio.sleep(0)
-            return call
-
-        leader = leading(save)
-        calls = [await submit(number, bulk=True) for number in range(most + 3)]
-        calls.pop(most + 1).cancel()
-        calls.append(await submit(999, bulk=False))
-        assert logged == [*range(most), 999]
-        for _ in calls:
-            applied.release()
-        await asyncio.gather(*calls)
-        assert logged[most + 1 :] == [most, most + 2]
 
     uvloop.run(main())

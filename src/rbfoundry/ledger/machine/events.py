@@ -116,11 +116,11 @@ class Machine(Claiming, Electing, Replicating):
         if index == election.leader_of(self.view) != self.index and not self._leaderless():
             self._give_up()
 
-    def propose(self, body: bytes) -> int:
-        """Append a command as the leader. It is saved if `commit` reaches the returned op in this view."""
-        if self.leadership is None or not body:
+    def propose(self, *bodies: bytes) -> int:
+        """Append commands as the leader. They are saved if `commit` reaches the returned op in this view."""
+        if self.leadership is None or not all(bodies):
             raise RuntimeError("only a leader proposes, and never an empty command")
-        self.log.append([Entry(self.view, body)])
+        self.log.append([Entry(self.view, body) for body in bodies])
         return self.log.last.op
 
     def accepts_snapshot(self, identity: Identity, view: int, op: int, applied: int, theirs: bytes) -> bool:
