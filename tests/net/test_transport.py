@@ -16,9 +16,18 @@ import pytest
 import uvloop
 
 from rbfoundry.core.errors import InputError
+from rbfoundry.net import transport
 from rbfoundry.net.credentials import Credentials, Role, ensure_credentials
 from rbfoundry.net.layout import Address, listen
-from rbfoundry.net.transport import MAX_FRAME_BYTES, MAX_UNSENT_BYTES, Channel, Refused, Server, Unreachable
+from rbfoundry.net.transport import (
+    MAX_FRAME_BYTES,
+    MAX_UNSENT_BYTES,
+    Channel,
+    Droppable,
+    Refused,
+    Server,
+    Unreachable,
+)
 
 PATIENCE = 60
 
@@ -63,6 +72,47 @@ async def test_calls_overlap_and_fail_separately(folder, channel):
     ]
     silent, refused, large = await asyncio.gather(*calls, return_exceptions=True)
     assert (type(silent), type(refused), len(large)) == (Unreachable, Refused, 10**7 + 14)
+
+
+@served
+async def test_work_that_may_be_dropped_ends_when_its_caller_stops_waiting_or_leaves(folder, channel):
+    began, dropped = asyncio.Queue(), asyncio.Queue()
+
+    async def work(name: str) -> None:
+        try:
+            await began.put(name)
+            await asyncio.Future()
+        finally:
+            dropped.put_nowait(name)
+
+    def handle(echo: Echo, peer) -> object:
+        return work(echo.text) if echo.text == "kept" else Droppable(work(echo.text))
+
+    server = Server(Credentials(folder, Role.COORDINATOR), Echo, handle)
+    await server.start(listener := listen(Address("127.0.0.1", 0)))
+    own = Channel(Address.of(listener), channel.credentials, Role.COORDINATOR)
+    calls = [asyncio.create_task(own.call(Echo(name), str, None)) for name in ("kept", "given up", "left")]
+    async with asyncio.timeout(PATIENCE):
+        for _ in calls:
+            await began.get()
+        calls[0].cancel(), calls[1].cancel()
+        assert await dropped.get() == "given up"
+        own.close()
+        assert await dropped.get() == "left" and dropped.empty()
+    await asyncio.gather(*calls, return_exceptions=True)
+    server.close()
+
+
+def test_a_large_reply_reaches_tls_in_pieces():
+    """Its buffer grows to the largest write, and a connection keeps that memory."""
+
+    async def main():
+        transport._Outbox(writer).put(bytes(5 << 20))
+
+    writer = mock.Mock(is_closing=lambda: False)
+    uvloop.run(main())
+    sizes = [len(call.args[0]) for call in writer.write.mock_calls]
+    assert sum(sizes) == 5 << 20 and max(sizes) <= 256 << 10
 
 
 @served

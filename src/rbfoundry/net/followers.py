@@ -10,6 +10,7 @@ import asyncio
 import contextlib
 import enum
 import itertools
+import math
 import random
 import time
 from collections.abc import Callable, Sequence
@@ -47,7 +48,7 @@ class Followers:
     def __init__(self, directory: Directory, channels: Sequence[Channel]) -> None:
         self._directory, self._channels = directory, channels
         self.home: int | None = None
-        self._home_leads, self._home_until = False, 0.0
+        self._home_leads, self._home_until = False, math.inf
         self._finding: asyncio.Task[None] | None = None
         self._probes: dict[int, asyncio.Task[_Is]] = {}
         self._calls = 0

@@ -166,7 +166,7 @@ class Intake:
 
     async def _vetted(
         self, incarnation: Incarnation, request: wire.Submit, role: Role, is_wanted: Callable[[], bool]
-    ) -> wire.Vetted | Outcome | None:
+    ) -> wire.Vetted | wire.Answer | None:
         """An Outcome is a rejection."""
         try:
             found = await self._vet(request.payload, request.lane, is_wanted)
@@ -174,7 +174,7 @@ class Intake:
             return None
         except MACHINE_FAILURES as error:  # It says nothing of the command, which another replica will take.
             incarnation.fail(error)
-            return None
+            return wire.Redirect(None)
         if found.rejection is not None:
             return found
         payload = None if found.answer else request.payload

@@ -12,16 +12,11 @@ from rbfoundry.catalog import commands as c
 from rbfoundry.coordinator import process, timing
 from rbfoundry.coordinator.scheduler import Scheduler
 from rbfoundry.coordinator.serving import service
-from rbfoundry.ledger.service import READ_INDEX, Read
-from rbfoundry.ledger.state import Outcome
-from rbfoundry.net.scans import READER, Scans
-from rbfoundry.net.transport import _Outbox
 from rbfoundry.system import timeouts
 from rbfoundry.worker import pace, session
 from tests.catalog.bench import Bench
 from tests.coordinator.for_networks import UNEVEN, Networked
 from tests.coordinator.world import TICK
-from tests.ledger.steered import started
 from tests.open_bugs import expect, open_bug
 
 
@@ -56,18 +51,6 @@ async def test_a_token_is_tested_while_the_scheduler_takes_in_a_backlog(monkeypa
         following.cancel()
 
 
-@open_bug("batches-hold-up-others")
-def test_the_leader_answers_a_coordinator_before_a_backlog_of_workers():
-    (world, leader, _), answered = started(), []
-    for role in ["worker"] * 500 + ["coordinator"]:
-        read = Read(READ_INDEX, role, lambda outcome, role=role: answered.append((role, outcome)), False)
-        world.processes[leader].service.query(read)
-    world.run(60)
-    roles = [role for role, outcome in answered if outcome is not None]
-    assert len(roles) == 501
-    expect((ahead := roles.index("coordinator")) < 100, f"it waited for {ahead} workers' reads")
-
-
 @open_bug("waiting-tasks-are-doubled")
 async def test_a_task_does_not_stand_still_while_its_read_waits_at_a_ledger_that_answers(monkeypatch):
     async def query(message, **_):
@@ -94,41 +77,6 @@ async def test_a_task_does_not_stand_still_while_its_read_waits_at_a_ledger_that
     with suppress(asyncio.CancelledError):
         await reading
     expect(still < timing.LEASE, f"it reports {still:.0f} s without progress, so another worker gets it too")
-
-
-@open_bug("batch-readers-queue-singly")
-async def test_engineers_who_read_at_once_share_round_trips():
-    async def round_trip(reply):
-        """All that are under way end together."""
-        await trips[-1].wait()
-        return reply
-
-    async def read_as(engineer):
-        READER.set(engineer)
-        return await scans.query(engineer.encode())
-
-    follower = SimpleNamespace(call=lambda request, *_: round_trip(Outcome(b"page")))
-    scans = Scans(SimpleNamespace(leader=0, channels=[follower] * 5, query=lambda _: round_trip(b"page")))
-    trips, readers = [], asyncio.gather(*(read_as(f"engineer-{number}") for number in range(80)))
-    while not readers.done():
-        trips.append(asyncio.Event())
-        for _ in range(20):
-            await asyncio.sleep(0)
-        trips[-1].set()
-    assert readers.result() == [b"page"] * 80
-    expect(len(trips) < 80, f"80 pages took {len(trips)} round trips in a row")
-
-
-@open_bug("replica-keeps-largest-reply")
-async def test_a_large_reply_reaches_tls_in_pieces():
-    """Its buffer grows to the largest write, and a connection keeps that memory."""
-    outbox = _Outbox(writer := Mock(is_closing=lambda: False))
-    outbox.put(bytes(5 << 20))
-    for _ in range(1000):
-        await asyncio.sleep(0)
-    sizes = [len(call.args[0]) for call in writer.write.mock_calls]
-    assert sum(sizes) == 5 << 20
-    expect(max(sizes) <= 256 << 10, f"one write has {max(sizes)} bytes")
 
 
 @open_bug("search-overruns-its-time")

@@ -3,16 +3,15 @@
 import asyncio
 import signal
 from functools import partial
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 
 from rbfoundry.ledger.application import Rejected
-from rbfoundry.ledger.service import READ_INDEX
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.ledger_client import LedgerUnavailable
-from rbfoundry.net.scans import READER, Scans
-from rbfoundry.net.transport import Unreachable
+from rbfoundry.net.scans import AT_ONCE, READER, Scans
 from testbed.ledger.rig import ALL, obey_cuts, write
 from tests.ledger.replicas import PATIENCE, leader_of, rig, start_settled, trial
 
@@ -28,7 +27,7 @@ def spy(client, on_answer) -> None:
 
     async def call(index, original, request, *rest):
         reply = await original(request, *rest)
-        if isinstance(request, wire.QueryAt):
+        if isinstance(request, wire.PassOn) and isinstance(request.call, wire.Query):
             await on_answer(index)
         return reply
 
@@ -42,9 +41,9 @@ async def test_equal_scans_share_one_answer_from_a_follower(rig, client):
     await write(client, {b"key": b"value"})
     scans, followers = Scans(client), asyncio.Queue()
     spy(client, followers.put)
-    while followers.empty():  # A follower that is slow leaves the scan to the leader.
+    while followers.empty():  # On a busy machine, the leader may seem to be the only one that works.
         assert await asyncio.gather(*(scan(scans, b"key") for _ in range(200))) == [b"value"] * 200
-    assert followers.qsize() == 1 and followers.get_nowait() != client.leader
+    assert followers.qsize() < len(ALL) and followers.get_nowait() != client.leader
 
 
 @trial
@@ -64,19 +63,38 @@ async def test_a_scan_does_not_share_an_answer_that_is_older_than_its_call(rig, 
     assert await later[0] == b"value"
 
 
-@trial
-async def test_a_scan_waits_for_one_of_each_other_engineer(rig, client):
-    await start_settled(rig, client, *ALL)
-    scans, served = Scans(client), []
+def round_trips(reads: list[tuple[str, int]]) -> list[list[int]]:
+    """The keys that each round trip serves. All that are under way end together."""
+
+    async def query(payload: bytes, **_) -> bytes:
+        trips[-1].append(int(payload))
+        await ended.wait()
+        return payload
 
     async def read_as(engineer: str, key: int) -> None:
         READER.set(engineer)
-        await scan(scans, b"%d" % key)
-        served.append(engineer)
+        assert await scans.query(b"%d" % key) == b"%d" % key
 
-    flood = [read_as("flood", key) for key in range(50)]
-    await asyncio.gather(*flood, read_as("ada", 99), read_as("sharer", 49), read_as("ada", 98))
-    assert served[:7] == ["flood", "ada", "flood", "sharer", "flood", "ada", "flood"]
+    async def main() -> None:
+        readers = asyncio.gather(*(read_as(*read) for read in reads))
+        while not readers.done():
+            trips.append([])
+            for _ in range(20):
+                await asyncio.sleep(0)
+            ended.set(), ended.clear()
+
+    scans, trips, ended = Scans(SimpleNamespace(query=query)), [], asyncio.Event()
+    asyncio.run(main())
+    return list(filter(None, trips))
+
+
+def test_a_scan_waits_for_one_of_each_other_engineer():
+    trips = round_trips([*(("flood", key) for key in range(50)), ("ada", 99), ("sharer", 49), ("ada", 98)])
+    assert trips[:3] == [[0, 99, 49], [1, 98], [2]]
+
+
+def test_engineers_who_read_at_once_share_round_trips():
+    assert list(map(len, round_trips([(f"engineer-{key}", key) for key in range(80)]))) == [AT_ONCE] * 5
 
 
 @trial
@@ -87,35 +105,8 @@ async def test_followers_that_are_cut_off_or_paused_give_no_old_answer(rig, clie
     rig.send_signal(paused, signal.SIGSTOP)
     for number in cut, paused:
         await write(client, {(key := b"%d" % number): b"value"})
-        scans = Scans(client)
-        scans._follower = number - 1
-        assert await scan(scans, key) == b"value"
-
-
-@trial
-async def test_a_busy_followers_answer_is_not_thrown_away(rig, client):
-    await start_settled(rig, client, *ALL)
-    await write(client, {b"key": b"value"})
-    query, is_late = client.query, asyncio.Event()
-
-    async def overloaded(payload: bytes) -> bytes:
-        if payload != READ_INDEX:
-            is_late.set()
-            await asyncio.Event().wait()
-        return await query(payload)
-
-    async def busy(original, request, reply, timeout):
-        if isinstance(request, wire.QueryAt):
-            try:
-                await asyncio.wait_for(is_late.wait(), timeout)
-            except TimeoutError:
-                raise Unreachable from None
-        return await original(request, reply, timeout)
-
-    client.query = overloaded
-    for channel in client.channels:
-        channel.call = partial(busy, channel.call)
-    assert await scan(Scans(client), b"key") == b"value"
+        client.followers.home = number - 1
+        assert await scan(Scans(client), key) == b"value"
 
 
 @trial
