@@ -78,23 +78,27 @@ class Service:
         else:
             self._propose([Write(command, respond, is_wanted)])
 
-    def admit(self) -> None:
-        """Log the commands whose turn has come, unless too many followers are behind in applying."""
-        if (leadership := self._current_leadership()) is None or not self.is_holding_back:
+    def admit(self, lane: Lane) -> None:
+        """Log the commands whose turn has come, unless too many followers are behind in applying.
+
+        A batch's queries get their beat with its commands, so that one round of messages serves all.
+        """
+        if (leadership := self._current_leadership()) is None:
             return
-        if self._lines[Lane.BULK].waiting and self.machine.quorum_room < Room.BULK:
-            self._lines[Lane.BULK].turn_away()
+        if lane is Lane.BULK and self.machine.quorum_room < Room.BULK:
+            self._lines[lane].turn_away()
+        if lane is Lane.BATCH and self._reads[lane]:
+            leadership.call_roll()
         if not leadership.outruns(PATIENCE_TICKS):
-            self._propose([write for line in self._lines.values() for write in line.admit()])
+            self._propose(self._lines[lane].admit())
 
     def _propose(self, writes: list[Write]) -> None:
         if writes:
             last = self.machine.propose(*(write.command.body() for write in writes))
             self._commands.update(enumerate(writes, last - len(writes) + 1))
 
-    @property
-    def is_holding_back(self) -> bool:
-        return any(line.waiting for line in self._lines.values())
+    def awaits_admission(self, lane: Lane) -> bool:
+        return self._leadership is not None and bool(self._lines[lane].waiting or self._reads[lane])
 
     @property
     def has_reads(self) -> bool:
@@ -106,7 +110,8 @@ class Service:
             if leadership is None:
                 read.respond(None)
                 return
-            read.beat, read.commit = leadership.call_roll(), self.machine.commit
+            read.beat = leadership.beat + 1 if read.lane is Lane.BATCH else leadership.call_roll()
+            read.commit = self.machine.commit
         self._reads[read.lane][read] = None
 
     def drop(self, read: Read) -> None:

@@ -49,7 +49,9 @@ TURN_SECONDS = 0.01
 """How long a replica goes on applying entries, or answering queries, before heartbeats get a turn."""
 AHEAD_SECONDS = 0.1
 """A batch's commands in the log take at most this long to apply, and so does bulk. Others wait for them."""
-GATHER_SECONDS, PATIENT_GATHER_SECONDS = 0.005, 0.03
+ROUND_SECONDS = 0.025
+"""The leader logs the commands of batches, and confirms their queries, no more often than this."""
+GATHER_SECONDS, PATIENT_GATHER_SECONDS = 0.005, 0.05
 """While one of its groups is with the leader, a follower gathers the next for so long."""
 HOME_SECONDS = 20.0
 """A client draws its follower anew about this often, so that one which has come back gets its share."""

@@ -34,6 +34,7 @@ from rbfoundry.ledger.timing import (
     IN_TOUCH_TICKS,
     INSPECT_SECONDS,
     PATIENCE_TICKS,
+    ROUND_SECONDS,
     SILENT_SECONDS,
     TICK_SECONDS,
 )
@@ -94,7 +95,7 @@ class Incarnation:
         self._ended = False
         self.failure: asyncio.Future[Exception] = self._loop.create_future()
         self._tasks: set[asyncio.Task[None]] = set()
-        self._turn_due = self._syncing = self._fetching = self._converting = False
+        self._turn_due = self._is_in_round = self._syncing = self._fetching = self._converting = False
         self._refill = Refill(self.machine, volume, self._connect, self._install)
         self._scrub_at = time.monotonic() + SCRUB_SECONDS
         self._settle_due = True
@@ -287,7 +288,7 @@ class Incarnation:
             return
         machine = self.machine
         try:
-            self.service.admit()
+            self._admit()
             messages = machine.flush()
             if self._settle_due and machine.status is Status.RECOVERED:
                 self._settle_due = False
@@ -317,8 +318,24 @@ class Incarnation:
             self.leader_changed.set_result(None)
             self.leader_changed = self._loop.create_future()
         if (shown := (self._state_name(), machine.view)) != self._shown:
+            if self._shown and self._shown[0] == "leader":
+                _log.warning("replica %d stops leading: %s", machine.index + 1, machine.why_deposed)
             self._shown = shown
             _log.info("replica %d is %s in view %d", machine.index + 1, *shown)
+
+    def _admit(self) -> None:
+        """A round of messages and syncs costs as much as several commands, so batches share few rounds."""
+
+        def end_round() -> None:
+            self._is_in_round = False
+            self._ask_for_turn()
+
+        if self.service.awaits_admission(Lane.BULK):
+            self.service.admit(Lane.BULK)
+        if not self._is_in_round and self.service.awaits_admission(Lane.BATCH):
+            self._is_in_round = True
+            self._loop.call_later(ROUND_SECONDS, end_round)
+            self.service.admit(Lane.BATCH)
 
     def _apply(self) -> None:
         """The leader waits for a follower's acknowledgement, so its state comes second if nobody reads."""
@@ -334,7 +351,9 @@ class Incarnation:
         try:
             applied = self.service.state.applied
             is_more = not self._ended and self.service.advance()
-            if is_more or (self.service.state.applied != applied and self.service.is_holding_back):
+            if is_more or (
+                self.service.state.applied != applied and self.service.awaits_admission(Lane.BULK)
+            ):
                 self._ask_for_turn()
             elif not (self._ended or self._table.error) and (converter := self.service.due_conversion()):
                 self._converting = True

@@ -51,7 +51,8 @@ class Relay:
         paces = {lane: patient if lane >= Lane.BATCH else urgent for lane in Lane}
         self._writes = {lane: Gathering(partial(self._save_all, lane), *paces[lane]) for lane in Lane}
         self._reads = {
-            lane: Gathering(self._index_for_all, *paces[lane]) for lane in (Lane.SINGLE, Lane.BATCH)
+            lane: Gathering(partial(self._index_for_all, lane), *paces[lane])
+            for lane in (Lane.FIRST, Lane.BATCH)
         }
         self.indexed_at = 0.0
         """When the leader last gave a read index."""
@@ -63,7 +64,7 @@ class Relay:
 
     def read_index(self, lane: Lane) -> asyncio.Future[ReadIndex | None]:
         """One that the leader is asked for after this call."""
-        return self._reads[Lane.BATCH if lane >= Lane.BATCH else Lane.SINGLE].ask(None)
+        return self._reads[Lane.BATCH if lane >= Lane.BATCH else Lane.FIRST].ask(None)
 
     def to_leader(self) -> Channel | None:
         """For a backlog, if another replica leads."""
@@ -90,10 +91,8 @@ class Relay:
         reply: object = await self._call_leader(channels, group, wire.Saved | wire.Redirect, ATTEMPT_SECONDS)
         return reply.outcomes if isinstance(reply, wire.Saved) else [None] * len(commands)
 
-    async def _index_for_all(self, askers: list[None]) -> Sequence[ReadIndex | None]:
-        query = wire.Query(
-            READ_INDEX, 0, ledger=self._directory.ledger, format=FORMAT_VERSION, lane=Lane.FIRST
-        )
+    async def _index_for_all(self, lane: Lane, askers: list[None]) -> Sequence[ReadIndex | None]:
+        query = wire.Query(READ_INDEX, 0, ledger=self._directory.ledger, format=FORMAT_VERSION, lane=lane)
         with contextlib.suppress(Refused):
             reply: object = await self._call_leader(self.channels, query, wire.Answer, ATTEMPT_SECONDS)
             if isinstance(reply, Outcome):

@@ -33,9 +33,9 @@ def submit(service, numbers, lane, answered, role="worker", **more) -> None:
         )
 
 
-def admitted(service) -> int:
+def admitted(service, lane=Lane.BATCH) -> int:
     before = service.machine.log.last.op
-    service.admit()
+    service.admit(lane)
     return service.machine.log.last.op - before
 
 
@@ -48,6 +48,16 @@ def test_a_read_passes_the_backlogs_of_later_lanes():
         world.processes[leader].service.query(read)
     world.run(60)
     assert len(answered) == 601 and answered == sorted(answered)
+
+
+def test_a_batchs_reads_and_commands_share_one_round_of_messages(quiet):
+    quiet.machine.flush()
+    for number in range(5):
+        quiet.query(Read(READ_INDEX, "replica", print, False, Lane.BATCH))
+        submit(quiet, [number], Lane.BATCH, [])
+        assert not quiet.machine.flush()
+    quiet.admit(Lane.BATCH)
+    assert sum(len(append.entries) for _, append in quiet.machine.flush()) == 5 * 4
 
 
 def test_a_read_that_is_dropped_does_not_run():
@@ -85,10 +95,10 @@ def test_a_backlog_enters_the_log_in_order_and_many_in_one_write_while_others_pa
     )
     submit(quiet, range(1000), lane, answered)
     submit(quiet, [1000], lane, gone := [], is_wanted=lambda: False)
-    first = admitted(quiet)
+    first = admitted(quiet, lane)
     submit(quiet, [9999], Lane.SINGLE, answered)
-    while save_all(quiet) or admitted(quiet):
-        assert not admitted(quiet)
+    while save_all(quiet) or admitted(quiet, lane):
+        assert not admitted(quiet, lane)
     assert answered == [*range(first), 9999, *range(first, 1000)] and gone == [None]
     assert max(writes) == MOST_AHEAD[lane] and len(writes) < 50
 
@@ -115,6 +125,6 @@ def test_costly_commands_enter_few_at_a_time_though_another_roles_were_cheap(qui
 
 def test_a_leader_that_steps_down_turns_its_backlog_away(quiet):
     submit(quiet, range(100), Lane.BATCH, answered := [])
-    quiet.admit()
+    quiet.admit(Lane.BATCH)
     quiet.machine._give_up()
     assert not admitted(quiet) and answered == [None] * 100

@@ -92,10 +92,12 @@ class Machine(Claiming, Electing, Replicating):
                 self.leadership.call_roll()
                 self._write(self.seating.with_coordinators())
             self.leadership.caretaker &= self.lag > Lag.LITTLE
-            relieved = self.leadership.caretaker and self.leadership.has_heir()
-            relieved |= self._pace.is_slow and self.leadership.is_outpaced(self._pace.slowness)
-            if relieved or not self.leadership.has_support(GIVE_UP_TICKS):
-                self._give_up()
+            if self.leadership.caretaker and self.leadership.has_heir():
+                self._give_up("it has much left to apply, and another replica now has its log")
+            elif self._pace.is_slow and self.leadership.is_outpaced(self._pace.slowness):
+                self._give_up("it waits long for its disk or for a core, and three followers are much faster")
+            elif not self.leadership.has_support(GIVE_UP_TICKS):
+                self._give_up("too few followers have answered it")
         elif self._leaderless():
             if self.leader is not None:
                 self._patience.leader_lost()

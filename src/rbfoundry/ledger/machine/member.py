@@ -29,6 +29,8 @@ from rbfoundry.ledger.timing import (
 )
 from rbfoundry.ledger.tips import Tips
 
+_LATER_VIEW = "the others have gone on to a later view or era"
+
 
 class Lag(enum.IntEnum):
     """How much saved log a replica has yet to apply."""
@@ -59,6 +61,8 @@ class Member:
         self.leadership: Leadership | None = None
         self.leader: int | None = None
         """Who leads the current view, if it has been heard from lately."""
+        self.why_deposed = ""
+        """Why it last stopped leading. It is for the log, and no rule rests on it."""
         self.snapshot_source: int | None = None
         """The caller should fetch this replica's state, and then call `load`."""
         self.room = Room.BULK
@@ -147,10 +151,10 @@ class Member:
             self.seating.note(self.log.last.op, entries)
         return is_new
 
-    def _give_up(self) -> None:
+    def _give_up(self, why: str = _LATER_VIEW) -> None:
         """Stop leading, standing or waiting for the leader, and look for a new one."""
         if self.leadership is not None:
-            self._target = None
+            self._target, self.why_deposed = None, why
         self.leadership = self._campaign = self.leader = None
         self._patience.wait(0)
         self._detours.end()
@@ -166,6 +170,7 @@ class Member:
             self._outbox = [sent for sent in self._outbox if not isinstance(sent[1], Report)]
         if self.leadership is not None or self._campaign is not None:
             self._patience.wait(0)
+            self.why_deposed = _LATER_VIEW
         self.leadership = self._campaign = self.leader = self.snapshot_source = None
         self._voted_for = self._target = self._cold_since = None
         self.disputed_by = []
