@@ -7,6 +7,7 @@ and rebuilt from the others, and a full or failing one is tried again until it w
 import asyncio
 import contextlib
 import errno
+import gc
 import itertools
 import logging
 import os
@@ -54,6 +55,7 @@ SUPERSEDED_SECONDS = 10.0
 """It then starts anew, since the other process may be gone."""
 STRANGER_SECONDS = 10.0
 """For this long a call from another ledger's replica is reported."""
+GARBAGE_THRESHOLDS = 5000, 5, 10
 _ClientCall = wire.Submit | wire.Query | wire.Locate | wire.PassOn | wire.Group
 _PASSING = errno.EIO, errno.ENOSPC, errno.EDQUOT
 
@@ -434,4 +436,7 @@ def run_replica(
     serve_metrics(metrics, replica.samples, credentials.folder)
     # The loop and the threads that sync and vet would otherwise wait 5 ms for each other.
     sys.setswitchinterval(0.0005)
+    # The collector counts objects, and not the texts that they hold. A command's thresholds would keep those.
+    gc.freeze()
+    gc.set_threshold(*GARBAGE_THRESHOLDS)
     uvloop.run(main())
