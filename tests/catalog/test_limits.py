@@ -4,11 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import changes
+from rbfoundry.catalog import changes, tables
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import CheckJob, ReproveJob, encode
-from rbfoundry.catalog.requests import views
-from rbfoundry.catalog.tables import CHANGES_KEPT
+from rbfoundry.catalog.requests import batches, views
 from rbfoundry.catalog.verdicts import standing
 from rbfoundry.catalog.work import withdrawals
 from rbfoundry.core.errors import InputError
@@ -37,7 +36,7 @@ def test_a_full_backlog_is_read_in_small_pages(bench, reader, monkeypatch):
     cursor = None if reader == "new" else bench.ask(c.GetChanges(None)).cursor
     fill(bench, api.MAX_OPEN_REQUESTS - 140, 140)
     pages = list(bench.pages(cursor))
-    assert max(len(encode(page)) for page in pages) < (2 if reader == "new" else 3) * changes.PAGE_BYTES
+    assert max(len(encode(page)) for page in pages) < 2 * changes.PAGE_BYTES
     assert sum(len(page.requests) + len(page.jobs) for page in pages) == api.MAX_OPEN_REQUESTS
     assert len(encode(bench.ask(c.ListRequests(None, True, 10**6, None)))) < 2 * views.PAGE_BYTES
 
@@ -46,22 +45,53 @@ def test_what_changes_during_a_listing_is_not_missed(bench, monkeypatch):
     monkeypatch.setattr(changes, "PAGE_BYTES", 4 * changes.ITEM_BYTES)
     for name in "bcdefgh":
         bench.submit(name)
-    known = {}
+    known = set()
     for number, page in enumerate(bench.pages()):
-        known |= page.requests
+        known = known.union(page.requests).difference(page.closed)
         if number == 1:
             bench.submit("a")
             for name in "bh":
                 bench.do(c.Cancel(name, api.Engineer("ada")))
-    assert sorted(name for name, record in known.items() if not record.closed) == list("acdefg")
+    assert sorted(known) == list("acdefg")
 
 
-def test_a_coordinator_that_is_far_behind_starts_afresh(bench):
+def test_a_listing_ends_however_much_changes_meanwhile(bench, monkeypatch):
+    monkeypatch.setattr(changes, "PAGE_BYTES", 4 * changes.ITEM_BYTES)
+    monkeypatch.setattr(tables, "CHANGES_KEPT", 8)
+    for number in range(40):
+        bench.submit(f"r{number}")
+    pages = [bench.ask(c.GetChanges(None))]
+    while pages[-1].cursor.listing and len(pages) < 40:
+        for _ in range(4):
+            bench.do(c.Revoke("0" * 12))
+        pages.append(bench.ask(c.GetChanges(pages[-1].cursor)))
+    assert sum(page.fresh for page in pages) == 1
+    assert len({name for page in pages for name in page.requests}) == 40
+
+
+def test_a_single_request_passes_the_changes_of_a_batch(bench, monkeypatch):
+    monkeypatch.setattr(changes, "PAGE_BYTES", 4 * changes.ITEM_BYTES)
+    cursor = bench.ask(c.GetChanges(None)).cursor
+    questions = tuple(api.Question(7, ("byzantine:1",), 200 + number) for number in range(30))
+    bench.do(batches.submission("b", "bob", api.BatchPart(questions)))
+    bench.submit("single")
+    first = bench.ask(c.GetChanges(cursor))
+    assert "single" in first.requests and len(first.requests) <= 5
+    bench.do(c.Cancel("single", api.Engineer("ada")))
+    bench.do(c.Cancel("b.0", api.Engineer("bob")))
+    second, *rest = bench.pages(first.cursor)
+    assert second.closed == ["single"] and second.cursor.urgent == rest[-1].cursor.version
+    assert len({name for page in (first, second, *rest) for name in page.requests}) == 31
+    assert rest[-1].closed == ["b.0"]
+
+
+def test_a_coordinator_that_is_far_behind_starts_afresh(bench, monkeypatch):
+    monkeypatch.setattr(tables, "CHANGES_KEPT", 8)
     bench.submit("r")
     cursor = bench.ask(c.GetChanges(None)).cursor
     bench.submit("s")
     assert list(bench.ask(c.GetChanges(cursor)).requests) == ["s"]
-    for _ in range(CHANGES_KEPT):
+    for _ in range(tables.CHANGES_KEPT):
         bench.do(c.Revoke("0" * 12))
     page = bench.ask(c.GetChanges(cursor))
     assert (page.fresh, list(page.requests)) == (True, ["r", "s"])

@@ -1,36 +1,49 @@
-"""What a coordinator must know, a page at a time: first all open work, then whatever has changed since.
+"""What a coordinator must know, a page at a time: all open work, and whatever has changed since it began.
 
-A page ends when it has reached `PAGE_BYTES`, however much is open. Each item on it is as it is now, so
-hearing of one twice does no harm.
+The log of changes is read in two lanes. What only batches wait for is in the second, so a coordinator that
+is far behind with a batch still hears of all else on its next page. Each lane has its own room on a page,
+and so has the listing of open work. Each item is as it is now, so hearing of one twice does no harm.
 """
 
-from collections.abc import Iterator
 from typing import Any
 
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from rbfoundry.api import OfferedProtocol, Question
+from rbfoundry.api import OfferedProtocol
 from rbfoundry.catalog.atlas import problems
 from rbfoundry.catalog.atlas.fronts import Fronts
 from rbfoundry.catalog.commands import Changes, Cursor, GetChanges, ProblemState, Proven
-from rbfoundry.catalog.records import BACKGROUND_AUDIT, CheckJob, Indexed, LiveJob, Origins, Staff, encode
+from rbfoundry.catalog.records import (
+    BACKGROUND_AUDIT,
+    CheckJob,
+    Indexed,
+    LiveJob,
+    Origin,
+    Origins,
+    RequestRecord,
+    Staff,
+    encode,
+)
 from rbfoundry.catalog.requests import runs
-from rbfoundry.catalog.tables import CHANGES_KEPT, Table, Tables, place
+from rbfoundry.catalog.tables import BULK, Table, Tables, place
 from rbfoundry.catalog.work import audits
 from rbfoundry.core.problem import FamilyId, Problem, ProblemId, is_on_network
 
 PAGE_BYTES = 1 << 20
-ITEM_BYTES, PROBLEM_BYTES = 1 << 10, 8 << 10
-"""Each item, or size, counts for at least this much, so that a page is also quick to make."""
-NEWS_PAGES = 2
-"""A page of changes may be so many times as large. It must hold more than the ledger applies in one round
-trip, or a fleet's changes would queue, and everybody's behind them."""
+"""The room of each lane, and of the listing."""
+ITEM_BYTES, PROBLEM_BYTES, END_BYTES = 1 << 10, 8 << 10, 1 << 8
+"""Each item, size, or mere end of something counts for this much at least, so a page is quick to make."""
+
+_Position = tuple[int, int]
+"""A version whose changes have been read, and how many items of the next."""
 
 
 def read(tables: Tables, query: GetChanges) -> Changes:
     meta, cursor = tables.meta, query.cursor
-    fresh = cursor is None or not 0 <= meta.version - cursor.version < CHANGES_KEPT
+    fresh = cursor is None or not (
+        cursor.version == meta.version or tables.changes.has(place(cursor.version + 1))
+    )
     if cursor is None or fresh:
         cursor = Cursor(meta.version, listing=(0, ""))
     changes = Changes(
@@ -61,38 +74,42 @@ def read(tables: Tables, query: GetChanges) -> Changes:
     for family in query.families:
         if page.size < PAGE_BYTES // 2:
             page.add_family(family)
-    for position, subject, name in _listing(tables, cursor) if cursor.listing else _log(tables, cursor):
-        if page.size >= PAGE_BYTES * (1 if cursor.listing else NEWS_PAGES):
-            changes.cursor = position
-            return changes
-        page.add(subject, name)
-    changes.cursor = Cursor(cursor.version if cursor.listing else meta.version)
+    behind = cursor.version, cursor.done
+    ahead = _follow(tables, page, cursor.ahead or behind, meta.version, is_bulk=False)
+    behind = _follow(tables, page, behind, ahead[0], is_bulk=True)
+    listing = cursor.listing and _list(tables, page, *cursor.listing)
+    changes.cursor = Cursor(*behind, listing, None if ahead == behind == (meta.version, 0) else ahead)
     return changes
 
 
-def _listing(tables: Tables, cursor: Cursor) -> Iterator[tuple[Cursor, str, str]]:
-    """Each item comes with the cursor that would start at it."""
-    first, start = cursor.listing or (0, "")
+def _follow(tables: Tables, page: "_Page", start: _Position, last: int, is_bulk: bool) -> _Position:
+    """Put one lane's changes on the page, up to the `last` version if there is room. Returns its position."""
+    (version, done), full = start, page.size + PAGE_BYTES
+    while version < last:
+        for index, (subject, name) in enumerate(tables.changes[place(version + 1)][done:], done):
+            if page.size >= full:
+                return version, index
+            if (subject in BULK) == is_bulk:
+                page.add(BULK.get(subject, subject), name)
+        version, done, page.size = version + 1, 0, page.size + END_BYTES
+    return version, done
+
+
+def _list(tables: Tables, page: "_Page", first: int, start: str) -> tuple[int, str] | None:
+    """Put open work on the page. Returns the table and the key at which to go on, if any."""
     listed: list[tuple[str, Table[Any]]] = [
         ("lease", tables.leases),
         ("request", tables.open),
         ("job", tables.jobs),
         ("cancelled", tables.cancelled),
     ]
+    full = page.size + PAGE_BYTES
     for number, (subject, table) in enumerate(listed[first:], first):
         for key, value in table.items(start=start if number == first else None):
-            yield (
-                Cursor(cursor.version, listing=(number, key)),
-                subject,
-                value if subject == "request" else key,
-            )
-
-
-def _log(tables: Tables, cursor: Cursor) -> Iterator[tuple[Cursor, str, str]]:
-    for version in range(cursor.version + 1, tables.meta.version + 1):
-        done = cursor.done if version == cursor.version + 1 else 0
-        for index, (subject, name) in enumerate(tables.changes[place(version)][done:], done):
-            yield Cursor(version - 1, index), subject, name
+            if page.size >= full:
+                return number, key
+            page.add(subject, value if subject == "request" else key)
+    return None
 
 
 class _Page:
@@ -117,36 +134,42 @@ class _Page:
                 self._changes.families.append(family)
 
     def add(self, subject: str, name: str) -> None:
-        """Only workers read the plans of a problem on a network."""
+        """Only earlier formats logged a problem on a network. Workers alone read its plans."""
         if (subject, name) not in self._added and not (subject == "cell" and is_on_network(ProblemId(name))):
             self._added.add((subject, name))
             least = PROBLEM_BYTES if subject == "cell" else ITEM_BYTES
-            self.size += max(least, len(encode(self._describe(subject, name))))
+            described = self._describe(subject, name)
+            self.size += END_BYTES if described is None else max(least, len(encode(described)))
+
+    def _add_request(self, record: RequestRecord) -> None:
+        """With no more than the scheduler reads. Its jobs come with it, so that none outlasts it there."""
+        changes, question, origins = self._changes, record.question, record.origins
+        for job_id in filter(None, (origins.run, record.offers_job)):
+            self.add("job", job_id)
+        if record.closed:
+            return self.add("closed", record.id)
+        if question.offered:  # Only the worker that proves them needs their texts.
+            bare = replace(question, offered=(OfferedProtocol(""),))
+            record = replace(record, question=bare, offers=record.offers[:1])
+        if not question.is_on_network:
+            self._add_if_new(question.problem().family)
+        elif record.state == "searching":
+            for problem_id in origins.by_problem().keys() - changes.searches.keys():
+                changes.searches[problem_id] = problems.load(self._tables, problem_id)
+        else:
+            each = tuple(Origin(origin.problem_id) for origin in origins.each)
+            record = replace(record, origins=Origins(each, run=origins.run))
+        changes.requests[record.id] = record
 
     def _describe(self, subject: str, name: str) -> object:
         """Put an item on the page. Returns what had to be read for it."""
         tables, changes = self._tables, self._changes
         match subject:
             case "request":
-                record = changes.requests[name] = tables.requests[name]
-                if record.closed:  # The scheduler only forgets it.
-                    changes.requests[name] = replace(
-                        record, question=Question(), origins=Origins(()), fronts={}
-                    )
-                    return record
-                if record.question.offered:  # Only the worker that proves them needs their texts.
-                    bare = replace(record.question, offered=(OfferedProtocol(""),))
-                    changes.requests[name] = replace(record, question=bare, offers=record.offers[:1])
-                if not record.question.is_on_network:
-                    self._add_if_new(record.question.problem().family)
-                if record.state == "searching" and record.question.is_on_network:
-                    for problem_id in record.origins.by_problem():
-                        changes.searches[problem_id] = problems.load(tables, problem_id)
-                if record.origins.run:
-                    self.add("job", record.origins.run)
-                if record.offers_job:
-                    self.add("job", record.offers_job)
+                self._add_request(record := tables.requests[name])
                 return record
+            case "closed":
+                changes.closed.append(name)
             case "audit":
                 return changes.audits.setdefault(name, audits.load(tables, name))
             case "job":
@@ -155,11 +178,12 @@ class _Page:
                     changes.jobs[name] = replace(
                         job, question=replace(job.question, source="", network=UNSET)
                     )
-                elif isinstance(job, LiveJob):
+                elif isinstance(job, LiveJob) and job.problem.is_threshold:
                     self.add("live", job.key)
                 return job
             case "lease":
-                changes.leases.append(tables.leases[name].stamp)
+                changes.leases.append(stamp := tables.leases[name].stamp)
+                return stamp
             case "cancelled":
                 changes.cancelled[name] = tables.cancelled.get(name) is not None
             case "live":

@@ -39,13 +39,17 @@ from rbfoundry.ledger.application import FORMAT_VERSION, Reader, Store
 META_KEY = b"meta"
 VERSION_KEY = b"version"
 """Written with every change to open work, and not with verdicts, so that coordinators can wait on it."""
-CHANGES_KEPT = 4096
+CHANGES_KEPT = 1 << 16
 EVERYONE = "*"
 """In an index by engineer, the name under which all are listed."""
 
 T = TypeVar("T")
-Subject = Literal["request", "job", "audit", "cell", "live", "cluster", "cancelled", "plans"]
+Subject = Literal[
+    "request", "job", "audit", "cell", "live", "cluster", "cancelled", "plans", "bulk", "bulk-job", "closed"
+]
 """These words are stored. "cell" is the one for a problem, and only earlier formats wrote "plans"."""
+BULK: dict[Subject, Subject] = {"bulk": "request", "bulk-job": "job", "closed": "closed"}
+"""The subjects for the requests of batches, their jobs and their ends, and what a reader is told of each."""
 
 
 def place(number: int) -> str:
@@ -68,6 +72,9 @@ class Table(Generic[T]):
     def get(self, key: str) -> T | None:
         data = self._reader.get(self.prefix + key.encode())
         return None if data is None else decode(data, self._kind)
+
+    def has(self, key: str) -> bool:
+        return self._reader.get(self.prefix + key.encode()) is not None
 
     def __getitem__(self, key: str) -> T:
         value = self.get(key)
@@ -212,11 +219,17 @@ class Tables:
         rows = ((plan, ties.others + ties.covering) for plan, ties in self.ties.items())
         return [plan for plan, twins in rows if twin in twins and key in keys_in(twins)]
 
-    def touch(self, subject: Subject, name: str = "") -> None:
-        """Tell the coordinators that something changed."""
-        self._touched[subject, name] = None
+    def touch(self, subject: Subject, name: str = "", is_news: bool = True) -> None:
+        """Tell the coordinators that something changed, unless that is no news to them."""
         if subject in ("cell", "live", "cluster"):
             self.meta.revision += 1
+        if self.format < 10:
+            self._touched["request" if subject == "closed" else BULK.get(subject, subject), name] = None
+        elif is_news:
+            self._touched[subject, name] = None
+
+    def touch_request(self, record: RequestRecord) -> None:
+        self.touch(("closed" if record.closed else "bulk") if record.bulk else "request", record.id)
 
     def touched(self, subject: Subject) -> list[str]:
         return [name for about, name in self._touched if about == subject]

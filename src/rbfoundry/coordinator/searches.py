@@ -90,10 +90,14 @@ class Searches:
             if is_doubted or not search.waiters:
                 self.stir(search)
         inherited, self._is_listing = changes.fresh or self._is_listing, changes.cursor.listing is not None
+        for request_id in changes.closed:
+            if request_id in self.requests:
+                self._leave(request_id)
+                yield
         for record in changes.requests.values():
             if record.id in self.requests and record != self.requests[record.id].record:
                 self._leave(record.id)
-            if not (record.closed or record.id in self.requests):
+            if record.id not in self.requests:
                 self._join(Request(record), changes, inherited)
             yield
         for searches in self.atlas.learn(changes):

@@ -111,7 +111,7 @@ def _index_plan(tables: Tables, entry: Indexed, plan: PlanListing, made: Sequenc
 
 def _index(tables: Tables, problem_id: ProblemId, entry: Indexed) -> None:
     """An entry that stands is left alone. One that does not gets the new costs, and keeps the rest."""
-    tables.touch("cell", problem_id)
+    tables.touch("cell", problem_id, not is_on_network(problem_id))
     twin = signed_twin(problem_id)
     if not is_on_network(twin) and next(tables.asked.items(f"{family_of(twin)}/"), None):
         tables.touch("cell", twin)

@@ -277,14 +277,21 @@ class ProblemState(Record, frozen=True):
 
 
 class Cursor(Record, frozen=True):
-    """How far a coordinator has read: the changes up to `version`, and `done` items of the next.
+    """How far a coordinator has read: all changes up to `version`, and `done` items of the next.
 
-    While it is still being told of the work that was open then, `listing` is the next table and key.
+    While it is still being told of the open work, `listing` is the next table and key. While it is behind
+    with batches, it may be `ahead` with the rest, by the same two numbers.
     """
 
     version: int
     done: int = 0
     listing: tuple[int, str] | None = None
+    ahead: tuple[int, int] | None = None
+
+    @property
+    def urgent(self) -> int:
+        """The version up to which it has read all but the changes of batches' requests and their jobs."""
+        return self.ahead[0] if self.ahead else self.version
 
 
 class Changes(Struct):
@@ -292,7 +299,7 @@ class Changes(Struct):
 
     If it is `fresh`, the reader forgets all that it knew, and this page begins a listing of all open work.
     `families` have had all their problems sent, and `recent` ones are worth asking for. `attempts` gives, by
-    key, the number of the next live run, or 0 if none is needed. A check comes without its texts.
+    a protocol's key, the number of its next live run, or 0 if it needs none. A check comes without its texts.
     `ledger` tells this ledger from any other. `staff` is as it was last reported.
     `cancelled` says, by the id of background work, whether that is cancelled now.
     """
@@ -306,6 +313,8 @@ class Changes(Struct):
     revoked: list[str]
     restored_as: str
     requests: dict[str, RequestRecord] = {}
+    """Open ones. One that is `confirming` comes without its plans."""
+    closed: list[str] = []
     jobs: dict[str, AnyJob | None] = {}
     audits: dict[str, api.Audit] = {}
     leases: list[Stamp] = []

@@ -107,9 +107,8 @@ def _order_preparing(
 ) -> None:
     for start in range(0, len(questions), each):
         some = tuple(questions[start : start + each])
-        jobs.enqueue(
-            tables, PrepareJob(f"prepare/{batch}/{place(some[0][0])}/{len(some)}", batch, engineer, some)
-        )
+        job = PrepareJob(f"prepare/{batch}/{place(some[0][0])}/{len(some)}", batch, engineer, some)
+        jobs.enqueue(tables, job, is_bulk=True)
 
 
 def save_prepared(tables: Tables, command: SavePrepared) -> None:
@@ -118,7 +117,7 @@ def save_prepared(tables: Tables, command: SavePrepared) -> None:
         job := tables.jobs.get(command.job), PrepareJob
     ):
         return
-    jobs.dequeue(tables, job.id)
+    jobs.dequeue(tables, job.id, is_bulk=True)
     if command.given_up and len(job.questions) > 1:
         return _order_preparing(tables, job.batch, job.engineer, list(job.questions), 1)
     results = (f"it could not be prepared: {command.given_up}",) if command.given_up else command.results
@@ -174,7 +173,7 @@ def cancel(tables: Tables, command: CancelBatch) -> api.Batch:
     unprepared = list(islice(tables.jobs.values(f"prepare/{name}/"), CANCELLED_AT_ONCE))
     for job in unprepared:
         if isinstance(job, PrepareJob):
-            jobs.dequeue(tables, job.id)
+            jobs.dequeue(tables, job.id, is_bulk=True)
             _end_preparing(tables, job, [CANCELLED] * len(job.questions))
     served = lifecycle.Requests(tables, Fronts.remembered(tables))
     for request_id in list(islice(tables.batch_open.values(f"{name}/"), CANCELLED_AT_ONCE)):

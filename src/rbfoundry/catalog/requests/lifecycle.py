@@ -105,7 +105,7 @@ def save_ended(tables: Tables, record: RequestRecord) -> None:
     for name in places(record):
         tables.waiting.delete(name)
     jobs.free_slot(tables, record.engineer)
-    tables.touch("request", record.id)
+    tables.touch_request(record)
     if record.batch:
         tables.batch_open.delete(f"{record.batch}/{record.id}")
         note_end(tables, record.batch, _index_in_batch(record))
@@ -128,7 +128,7 @@ def save_offers(tables: Tables, command: SaveOffers) -> None:
     if len(command.results) != len(record.question.offered or ()):
         raise InputError("expected one result for each offered protocol")
     if record.offers_job:
-        tables.touch("request", record.id)
+        tables.touch_request(record)
         jobs.dequeue(tables, record.offers_job)
         origins = problems.begun(tables, record.origins)
         tables.requests.put(record.id, replace(record, origins=origins, offers=command.results))
@@ -201,7 +201,7 @@ class Requests:
         self._tables.open.put(_open_name(record), record.id)
         if record.offers_job:
             jobs.enqueue(self._tables, OffersJob(record.offers_job, record.id))
-        self._tables.touch("request", record.id)
+        self._tables.touch_request(record)
         return record
 
     def decide(self, request_id: str, given_up: tuple[str, ...] = ()) -> None:
@@ -296,5 +296,5 @@ class Requests:
         record, keys = answers_for(record.question).handed_out(tables, fronts, record)
         for key in dict.fromkeys(keys):
             tables.handed.put(f"{key}/{record.id}", record.id)
-        runs.order(tables, lacking)
+        runs.order(tables, lacking, record.bulk and record.question.is_on_network)
         return record

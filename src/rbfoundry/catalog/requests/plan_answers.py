@@ -115,14 +115,14 @@ def stays_open(tables: Tables, answer: RequestRecord, awaited: list[LiveJob]) ->
     if answer.state == "confirming" and (without_plans := _reopened(tables, answer)):
         record = replace(answer, state="searching", outcome=None, origins=without_plans, given_up=())
     elif awaited:
-        runs.order(tables, awaited)
+        runs.order(tables, awaited, answer.bulk)
         resume(tables, awaited[0].id)
         record = replace(answer, state="confirming", origins=replace(answer.origins, run=awaited[0].id))
     else:
         return False
     if record != tables.requests[record.id]:
         tables.requests.put(record.id, record)
-        tables.touch("request", record.id)
+        tables.touch_request(record)
     return True
 
 

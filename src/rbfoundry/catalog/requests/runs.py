@@ -43,10 +43,10 @@ def next_attempt(tables: Tables, key: str) -> int:
     return 0 if any(run.outcome != "inconclusive" for run in runs) else len(runs) + 1
 
 
-def order(tables: Tables, lacking: Sequence[LiveJob]) -> None:
+def order(tables: Tables, lacking: Sequence[LiveJob], is_bulk: bool = False) -> None:
     for job in lacking:
-        if tables.jobs.get(job.id) is None:
-            enqueue(tables, replace(job, attempt=next_attempt(tables, job.key)))
+        if not tables.jobs.has(job.id):
+            enqueue(tables, replace(job, attempt=next_attempt(tables, job.key)), is_bulk)
 
 
 def save(tables: Tables, command: SaveLive) -> str:
@@ -64,7 +64,7 @@ def save(tables: Tables, command: SaveLive) -> str:
         name = live_name(tables, key)
         tables.live.put(name, [*(tables.live.get(name) or ()), run])
         tables.counts.live_runs += 1
-        tables.touch("live", key)
+        tables.touch("live", key, is_news=key in keys)
     if is_violated:
         logs = f"its logs are in {run.folder} on {run.worker}"
         for broken in command.broken or keys:
@@ -76,8 +76,9 @@ def save(tables: Tables, command: SaveLive) -> str:
             tables.plan_runs.put(plan, [*listed, key])
     if not isinstance(job := tables.jobs.get(live_job_id(key)), LiveJob):
         return ""
+    is_bulk = tables.batch_open.has(f"{job.request.rpartition('.')[0]}/{job.request}")
     if attempt := next_attempt(tables, key):
-        enqueue(tables, replace(job, attempt=attempt))
+        enqueue(tables, replace(job, attempt=attempt), is_bulk)
     else:
-        dequeue(tables, job.id)
+        dequeue(tables, job.id, is_bulk)
     return job.request

@@ -11,14 +11,15 @@ from rbfoundry.catalog.records import (
 from rbfoundry.catalog.tables import Tables
 
 
-def enqueue(tables: Tables, job: AnyJob) -> None:
+def enqueue(tables: Tables, job: AnyJob, is_bulk: bool = False) -> None:
+    """It `is_bulk` if it is for a batch."""
     tables.jobs.put(job.id, job)
-    tables.touch("job", job.id)
+    tables.touch("bulk-job" if is_bulk else "job", job.id)
 
 
-def dequeue(tables: Tables, job_id: str) -> None:
+def dequeue(tables: Tables, job_id: str, is_bulk: bool = False) -> None:
     tables.jobs.delete(job_id)
-    tables.touch("job", job_id)
+    tables.touch("bulk-job" if is_bulk else "job", job_id)
 
 
 def resume(tables: Tables, *subjects: str) -> None:
