@@ -148,6 +148,11 @@ class Question(Struct, frozen=True, forbid_unknown_fields=True):
         require_within("budget", self.most_messages, 0, MAX_BUDGET)
         require_within("max_steps", self.max_steps, 0, MAX_BUDGET)
         self._require_search_options()
+        return self.saved_models
+
+    @property
+    def saved_models(self) -> tuple[Model, ...]:
+        """As `models`, for a question that has passed its tests."""
         return _models(self.n, tuple(self.faults))
 
     def _require_search_options(self) -> None:
@@ -183,12 +188,16 @@ class Question(Struct, frozen=True, forbid_unknown_fields=True):
         """Its limit on each cost: on messages and steps, or on a network on price, delay and sends."""
         return (self.budget, self.max_steps) if self.network is UNSET else self.limits
 
-    def admits(self, *costs: int) -> bool:
-        return all(most is None or cost <= most for cost, most in zip(costs, self.ceilings, strict=True))
+    def admits(self, cost: int, time: int, sends: int = 0) -> bool:
+        """Whether these costs are within its `ceilings`."""
+        return (self.budget is None or cost <= self.budget) and self.in_time(time, sends)
 
-    def in_time(self, *others: int) -> bool:
+    def in_time(self, time: int, sends: int = 0) -> bool:
         """Whether the costs that follow the first are within their limits, whatever the budget."""
-        return self.admits(0, *others)
+        if self.network is UNSET:
+            return self.max_steps is None or time <= self.max_steps
+        delay, most = self.max_delay, self.max_sends
+        return (not isinstance(delay, int) or time <= delay) and (not isinstance(most, int) or sends <= most)
 
     def require_askable(self) -> None:
         """The test of a new question. One that is already in the ledger need only pass `models`."""
@@ -209,12 +218,15 @@ class Question(Struct, frozen=True, forbid_unknown_fields=True):
             raise InputError("only a request on a network can do without its live run")
         for fault in self.faults:
             require_within("the fault model's length", len(fault), 0, MAX_FAULT)
+        self.models()
         if refusal := self.refusal:
             raise InputError(refusal)
 
     @property
     def refusal(self) -> str | None:
         """Why a saved question, which an earlier release took, has no answer. It reads no network."""
+        if not any("uniform" in fault.lower() for fault in self.faults):
+            return None
         return uniform_refusal(
             self.faults if self.is_on_network else tuple(one.fault for one in self.models())
         )

@@ -11,7 +11,7 @@ from rbfoundry.catalog import changes, leases, studies
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.atlas import offers, pages, proofs, starts
 from rbfoundry.catalog.atlas.fronts import Fronts
-from rbfoundry.catalog.records import Evidence, RequestRecord, decode, encode, packed
+from rbfoundry.catalog.records import Evidence, RequestRecord, decode, encode, kind_of, packed
 from rbfoundry.catalog.requests import batches, lifecycle, runs, views
 from rbfoundry.catalog.requests.lifecycle import Requests
 from rbfoundry.catalog.tables import META_KEY, VERSION_KEY, Tables
@@ -30,7 +30,7 @@ _QUERIES = c.AnyQuery | c.StudyQuery
 _Write = (
     Vetted | c.Offer | c.OfferAll | c.SaveOffers | c.SavePrepared | c.SaveLive | c.SaveCheck | c.SaveAudit
 )
-_WITH_EVIDENCE = c.Offer | c.OfferAll | c.SaveCheck | c.SaveVerdicts
+_WITH_EVIDENCE = {kind.__name__ for kind in (c.Offer, c.OfferAll, c.SaveCheck, c.SaveVerdicts)}
 _FromWorker = c.Join | _Write
 _Logged = _FromWorker | c.CoordinatorCommand | c.StudyCommand
 
@@ -55,9 +55,7 @@ class Catalog:
             return b""
 
     def is_trifling(self, command: bytes) -> bool:
-        with suppress(InputError):
-            return not isinstance(decode(command, _COMMANDS), _WITH_EVIDENCE)
-        return True
+        return kind_of(command) not in _WITH_EVIDENCE
 
     def is_costly(self, command: bytes, is_busy: bool) -> bool:
         """Whether `vet` belongs in another process. Any plan takes 10 ms, and many placements far more."""
@@ -76,7 +74,7 @@ class Catalog:
 
     def apply(self, store: Store, command: bytes, context: Context) -> bytes:
         with rejecting():
-            tables = Tables(store, context.time, context.memory, context.format)
+            tables = Tables(store, context.time, context.memory, context.format, read={})
             message = decode(context.findings, Vetted) if context.findings else decode(command, _COMMANDS)
             if context.role not in (("worker",) if isinstance(message, _FromWorker) else _SUPERVISORS):
                 kind = c.SaveVerdicts if isinstance(message, Vetted) else type(message)
@@ -88,7 +86,7 @@ class Catalog:
 
     def query(self, store: Reader, query: bytes, role: str) -> bytes | Wait:
         with rejecting():
-            tables, message = Tables(store), decode(query, _QUERIES)
+            tables, message = Tables(store, read={}), decode(query, _QUERIES)
             if isinstance(message, c.StudyQuery):
                 return studies.reply(tables, message)
             answer = encode(result := _answer(tables, message))

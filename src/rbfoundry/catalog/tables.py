@@ -4,6 +4,7 @@ Knows where each record lives, and nothing of when it may be written.
 """
 
 from collections.abc import Iterator
+from itertools import islice
 from typing import Any, Generic, Literal, TypeVar, cast, get_args
 
 from msgspec import Raw
@@ -44,6 +45,8 @@ EVERYONE = "*"
 """In an index by engineer, the name under which all are listed."""
 
 T = TypeVar("T")
+_Read = dict[str, tuple[object, Any]]
+"""By key, the type as which a row was read, and its value."""
 Subject = Literal[
     "request", "job", "audit", "cell", "live", "cluster", "cancelled", "plans", "bulk", "bulk-job", "closed"
 ]
@@ -62,16 +65,25 @@ def keys_in(packed: bytes) -> list[str]:
 
 
 class Table(Generic[T]):
-    """Values of one type under text keys. Writing needs a Store, which only commands are given."""
+    """Values of one type under text keys. Writing needs a Store, which only commands are given.
 
-    def __init__(self, reader: Reader, prefix: bytes, kind: Any) -> None:
+    What it has `read` it does not read again until that is written, so callers must not change a value.
+    """
+
+    def __init__(self, reader: Reader, prefix: bytes, kind: Any, read: _Read | None = None) -> None:
         self._reader = reader
         self.prefix = prefix
-        self._kind = kind
+        self._kind, self._read = kind, read
+        self._listed: dict[tuple[str, int], list[tuple[str, T]]] = {}
 
     def get(self, key: str) -> T | None:
+        if (read := self._read) and (known := read.get(key)) and known[0] is self._kind:
+            return known[1]  # type: ignore[no-any-return]
         data = self._reader.get(self.prefix + key.encode())
-        return None if data is None else decode(data, self._kind)
+        value: T | None = None if data is None else decode(data, self._kind)
+        if read is not None:
+            read[key] = self._kind, value
+        return value
 
     def has(self, key: str) -> bool:
         return self._reader.get(self.prefix + key.encode()) is not None
@@ -89,6 +101,12 @@ class Table(Generic[T]):
         for key, data in self._reader.scan(self.prefix + prefix.encode(), start=first, reverse=reverse):
             yield key[len(self.prefix) :].decode(), decode(data, self._kind)
 
+    def first(self, prefix: str, most: int) -> list[tuple[str, T]]:
+        """Its first items under a prefix, for a command that may want them for each of many requests."""
+        if self._read is None or (prefix, most) not in self._listed:
+            self._listed[prefix, most] = list(islice(self.items(prefix), most))
+        return self._listed[prefix, most]
+
     def values(self, prefix: str = "", start: str | None = None, reverse: bool = False) -> Iterator[T]:
         return (value for _, value in self.items(prefix, start, reverse))
 
@@ -103,10 +121,16 @@ class Table(Generic[T]):
         return values, None
 
     def put(self, key: str, value: T) -> None:
-        cast(Store, self._reader).put(self.prefix + key.encode(), encode(value))
+        self._changing(key).put(self.prefix + key.encode(), encode(value))
 
     def delete(self, key: str) -> None:
-        cast(Store, self._reader).delete(self.prefix + key.encode())
+        self._changing(key).delete(self.prefix + key.encode())
+
+    def _changing(self, key: str) -> Store:
+        if self._read:
+            self._read.pop(key, None)
+        self._listed.clear()
+        return self._reader  # type: ignore[return-value]
 
 
 class Declared(Generic[T]):
@@ -121,7 +145,8 @@ class Declared(Generic[T]):
         self._attribute, (self._kind,) = attribute, get_args(self.__orig_class__)
 
     def __get__(self, tables: "Tables", owner: type) -> Table[T]:
-        table: Table[T] = Table(tables.reader, self.prefix, self._kind)
+        read = None if tables.read is None else tables.read.setdefault(self.prefix, {})
+        table: Table[T] = Table(tables.reader, self.prefix, self._kind, read)
         setattr(tables, self._attribute, table)
         return table
 
@@ -200,7 +225,10 @@ class Tables:
         now: float = 0.0,
         memory: dict[type, Any] | None = None,
         format: int = FORMAT_VERSION,
+        read: dict[bytes, _Read] | None = None,
     ) -> None:
+        """With somewhere to keep what is `read`, nothing else may write to the store while it is in use."""
+        self.read = read
         self.reader = reader
         self.format = format
         """That of the command being applied, which must do now what it did when it was acknowledged."""

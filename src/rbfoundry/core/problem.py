@@ -140,9 +140,9 @@ class Problem:
     @property
     def id(self) -> ProblemId:
         """Problems with one id share one search. On a network it takes some milliseconds the first time."""
-        return ProblemId(
-            f"{self.family}/{self.n:02}" if self.is_threshold else f"{self.family}/{self.digest}"
-        )
+        if self.network_text:
+            return ProblemId(f"{self.family}/{self.digest}")
+        return ProblemId(f"{'+'.join(self.faults)}{_SIGNED * self.signed}/{self.n:02}")
 
     def id_in(self, order: Sequence[int], proof_order: Sequence[int]) -> ProblemId:
         """Its id, if those ranks are the orders of `identity` and `proof_identity`. `id` is slower."""

@@ -2,7 +2,7 @@
 
 from typing import TYPE_CHECKING, Protocol
 
-from rbfoundry.core.verdict import Outcome, Verdict
+from rbfoundry.core.verdict import Outcome
 from rbfoundry.language.tariff import Charges
 
 if TYPE_CHECKING:  # Replicas and coordinators start without the solver, which takes 15 ms to load.
@@ -10,7 +10,7 @@ if TYPE_CHECKING:  # Replicas and coordinators start without the solver, which t
 
 
 class Opinion(Protocol):
-    """What the re-checker said of a text, whether fresh or as the ledger stores it."""
+    """What a checker said of a text, whether fresh or as the ledger stores it."""
 
     @property
     def outcome(self) -> str: ...
@@ -22,13 +22,13 @@ class Opinion(Protocol):
     def build(self) -> str: ...
 
 
-def agree(verdict: Verdict, second: Opinion) -> bool:
+def agree(verdict: Opinion, second: Opinion) -> bool:
     """Whether both decided one text, and alike: the same outcome, messages and steps."""
     first = (verdict.outcome, verdict.messages, verdict.steps)
     return _both_decided(verdict, second) and first == (second.outcome, second.messages, second.steps)
 
 
-def conflict(verdict: Verdict, second: Opinion) -> str | None:
+def conflict(verdict: Opinion, second: Opinion) -> str | None:
     """How the two contradict each other. None if they agree, and also if either did not decide."""
     if agree(verdict, second) or not _both_decided(verdict, second):
         return None
@@ -57,5 +57,5 @@ def conflict_on_charges(
     return f"the checker ({build}) says {one}, but the re-checker ({second.build}) says {other}"
 
 
-def _both_decided(verdict: Verdict, second: Opinion) -> bool:
+def _both_decided(verdict: Opinion, second: Opinion) -> bool:
     return Outcome.INCONCLUSIVE not in (verdict.outcome, second.outcome)

@@ -4,8 +4,8 @@ An unsigned protocol is right for the signed problem too, so a signed size is re
 twin. Plans are priced into each index that they serve (starts.py).
 """
 
-from collections.abc import Iterator
-from functools import cache
+from collections.abc import Callable, Iterator
+from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from msgspec.structs import replace
 
@@ -18,7 +18,10 @@ from rbfoundry.catalog.tables import Tables
 from rbfoundry.catalog.verdicts.disputes import is_disputed
 from rbfoundry.core.problem import FamilyId, Problem, ProblemId, is_on_network, serving
 
-MOST_REMEMBERED = 4096
+MOST_REMEMBERED = 8192
+
+P = ParamSpec("P")
+R = TypeVar("R")
 
 
 def name_of(problem_id: ProblemId, digest: str, order: Order = ()) -> str:
@@ -58,35 +61,42 @@ def problems_after(tables: Tables, prefix: str, after: str = "") -> Iterator[Pro
         yield Problem.named(after)
 
 
+def _once(work: Callable[Concatenate["Fronts", P], R]) -> Callable[Concatenate["Fronts", P], R]:
+    """Unlike `functools.cache` on each instance, it makes no cycle and costs nothing until it is used."""
+
+    def remembered(fronts: "Fronts", /, *arguments: P.args, **_: P.kwargs) -> R:
+        try:
+            return fronts.known[work, arguments]  # type: ignore[no-any-return]
+        except KeyError:
+            pass
+        result = fronts.known[work, arguments] = work(fronts, *arguments, **_)
+        return result
+
+    return remembered
+
+
 class Fronts:
     """What is proven, as of one revision of the catalog. Each thing is worked out once."""
 
     def __init__(self, tables: Tables) -> None:
         self._tables, self._revision = tables, tables.meta.revision
-        self.found = cache(self._found)
-        self.indexed = cache(self._indexed)
-        self.standing = cache(self._standing)
-        self.front = cache(self._front)
-        self.sizes = cache(self._sizes)
-        self.resizes = cache(self._resizes)
+        self.known: dict[object, Any] = {}
 
     @classmethod
     def remembered(cls, tables: Tables) -> "Fronts":
         """Those that the last command left. Call it before the revision changes, which could be undone."""
         kept: Fronts | None = tables.memory.get(cls)
-        if kept is None or kept._revision != tables.meta.revision or kept._size > MOST_REMEMBERED:
+        if kept is None or kept._revision != tables.meta.revision or len(kept.known) > MOST_REMEMBERED:
             kept = tables.memory[cls] = cls(tables)
         kept._tables = tables
         return kept
 
-    @property
-    def _size(self) -> int:
-        return self.found.cache_info().currsize + self.indexed.cache_info().currsize
-
-    def _found(self, digest: str, models: Models) -> api.Found | None:
+    @_once
+    def found(self, digest: str, models: Models) -> api.Found | None:
         return proofs.found(self._tables, digest, models)
 
-    def _indexed(self, problem_id: ProblemId) -> list[Indexed]:
+    @_once
+    def indexed(self, problem_id: ProblemId) -> list[Indexed]:
         """All of a problem's entries, cheapest first, whether or not they stand.
 
         Of equal protocols the shortest comes first. Of equal plans the eldest does, so that a group keeps its
@@ -97,10 +107,12 @@ class Fronts:
             entries += (replace(entry, arrival=0.0) for entry in self._tables.fronts.values(f"{twin}/"))
         return sorted(entries, key=lambda e: (e.cost, e.time, 0 if e.order else e.lines, e.number))
 
-    def _standing(self, problem_id: ProblemId) -> list[Indexed]:
+    @_once
+    def standing(self, problem_id: ProblemId) -> list[Indexed]:
         return [entry for entry in self.indexed(problem_id) if stands(self._tables, problem_id, entry)]
 
-    def _front(self, problem_id: ProblemId) -> list[Indexed]:
+    @_once
+    def front(self, problem_id: ProblemId) -> list[Indexed]:
         return pareto(self.standing(problem_id))
 
     def is_disputed(self, digest: str, problem: Problem) -> bool:
@@ -108,11 +120,13 @@ class Fronts:
         made = tables.texts[digest].proofs if tables.counts.disputes else ()
         return any(is_disputed(tables, proof.key) for proof in made if proof.model in models)
 
-    def _sizes(self, family: FamilyId) -> dict[int, Problem]:
+    @_once
+    def sizes(self, family: FamilyId) -> dict[int, Problem]:
         held = {problem.n for one in serving(family) for problem in problems_after(self._tables, f"{one}/")}
         return {n: Problem.named(f"{family}/{n}") for n in sorted(held)}
 
-    def _resizes(self, problem: Problem) -> list[Resize]:
+    @_once
+    def resizes(self, problem: Problem) -> list[Resize]:
         sizes = self.sizes(problem.family)
         held = {n: self.indexed(other.id) for n, other in sizes.items()}
         hopeful = resizes(problem, self.front(problem.id), held)

@@ -43,8 +43,11 @@ def rank_of(question: Question, costs: Costs, lines: int = 0) -> tuple[int, ...]
 
 def winner_of(question: Question, entries: Iterable[Entry]) -> Entry | None:
     """The one that it prefers within its limits. Of equals, that is the first."""
-    admitted = (entry for entry in entries if question.admits(*entry.costs))
-    return min(admitted, key=lambda entry: rank_of(question, entry.costs, entry.lines), default=None)
+    admitted = [entry for entry in entries if question.admits(*entry.costs)]
+    if len(admitted) < 2:
+        return admitted[0] if admitted else None
+    is_simplest = question.prefer == "simplest"
+    return min(admitted, key=lambda one: rank_of(question, one.costs, one.lines if is_simplest else 0))
 
 
 def chosen(question: Question, entries: list[Indexed], own: tuple[str, Order] | None) -> Indexed | None:

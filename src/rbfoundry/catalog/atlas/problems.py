@@ -8,6 +8,7 @@ from rbfoundry.catalog.tables import Tables
 from rbfoundry.core.problem import FamilyId, ProblemId
 
 RECENT_FAMILIES = 64
+_NONE = api.Effort()
 
 
 def load(tables: Tables, problem_id: ProblemId) -> SearchRecord:
@@ -29,12 +30,12 @@ def current(record: SearchRecord, generation: int) -> SearchRecord:
 
 def begun(tables: Tables, origins: Origins) -> Origins:
     """For a request whose search begins now. What others have spent on its problems is not its own."""
-    searches = {name: load(tables, name) for name in origins.by_problem()}
-    each = (
-        replace(origin, began=search.effort, aim_began=search.efforts.get(origins.aim or 0, api.Effort()))
-        for origin in origins.each
-        for search in [searches[origin.problem_id]]
-    )
+    each = []
+    for origin in origins.each:
+        search = load(tables, origin.problem_id)
+        each.append(
+            replace(origin, began=search.effort, aim_began=search.efforts.get(origins.aim or 0, _NONE))
+        )
     return replace(origins, each=tuple(each), generation=tables.meta.generation)
 
 

@@ -8,10 +8,11 @@ from msgspec import to_builtins
 from msgspec.structs import replace
 
 from rbfoundry.api import Question
+from rbfoundry.catalog.atlas.starts import families_for
 from rbfoundry.catalog.records import Origins, RequestRecord, encode, text_digest
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.core.network import MAX_NETWORK_NODES
-from rbfoundry.core.problem import FamilyId, ProblemId, family_of, serving, signed_twin
+from rbfoundry.core.problem import FamilyId, ProblemId, family_of
 
 
 def note_protocol(tables: Tables, size: int) -> None:
@@ -50,7 +51,7 @@ def is_repeat(tables: Tables, record: RequestRecord) -> bool:
 def _families(origins: Origins) -> list[FamilyId]:
     """Those whose plans are priced for a request."""
     return sorted(
-        {family for one in origins.each for family in serving(family_of(signed_twin(one.problem_id)))}
+        {family for name in {one.problem_id for one in origins.each} for family in families_for(name)}
     )
 
 

@@ -9,6 +9,7 @@ signed or unsigned twin.
 """
 
 from collections.abc import Iterable, Iterator
+from functools import lru_cache
 from itertools import chain
 
 from rbfoundry.catalog.atlas import fronts, proofs
@@ -72,6 +73,7 @@ def group(tables: Tables, record: RequestRecord, query: GetGroup) -> Group:
     return reply
 
 
+@lru_cache(maxsize=1024)
 def families_for(problem_id: ProblemId) -> tuple[FamilyId, ...]:
     """Those whose plans are priced for it."""
     return serving(family_of(signed_twin(problem_id)))

@@ -3,8 +3,9 @@
 import hashlib
 import re
 import zlib
+from collections.abc import Callable
 from functools import cache
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 import zstandard
@@ -15,6 +16,7 @@ from rbfoundry.core.verdict import Verdict
 from rbfoundry.ledger.application import MAX_COMMAND_BYTES
 
 FORMAT = 1
+_T = TypeVar("_T")
 _HEX = re.compile(r"[0-9a-f]{1,64}")
 _MAX_BODY = 16 << 20
 _LARGE_BODY = 16 << 10
@@ -67,6 +69,19 @@ def decode(data: bytes, kind: Any) -> Any:
         raise InputError(f"a record is malformed: {error}") from None
 
 
+class _Tagged(Struct, array_like=True, gc=False):
+    tag: str
+
+
+def kind_of(command: bytes) -> str:
+    """The name of its type, without reading the rest. Empty if it is malformed."""
+    try:
+        tagged: _Tagged = decode(command, _Tagged)
+    except InputError:
+        return ""
+    return tagged.tag
+
+
 def pack_body(verdict: dict[str, Any]) -> bytes:
     """A verdict's JSON form. A small one is left plain: it compresses far better among its neighbours."""
     text = msgspec.json.encode(verdict)
@@ -74,16 +89,35 @@ def pack_body(verdict: dict[str, Any]) -> bytes:
 
 
 def unpack_body(body: bytes) -> dict[str, Any]:
+    return _unpacked_body(body, _decode_body)
+
+
+def _unpacked_body(body: bytes, read: Callable[[bytes], _T]) -> _T:
     try:
-        return _decode_body(
-            body if body.startswith(b"{") else zlib.decompressobj().decompress(body, _MAX_BODY)
-        )
+        return read(body if body.startswith(b"{") else zlib.decompressobj().decompress(body, _MAX_BODY))
     except (zlib.error, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InputError(f"a verdict's body is malformed: {error}") from None
 
 
 def unpack_verdict(body: bytes) -> Verdict:
     return Verdict.from_json(unpack_body(body))
+
+
+class Figures(Struct, frozen=True, gc=False):
+    """What the two checkers must agree on, and the states. The rest of a body takes far longer to read."""
+
+    outcome: str = msgspec.field(name="verdict")
+    messages: int
+    steps: int | None
+    states: int
+    build: str
+
+
+_decode_figures = msgspec.json.Decoder(Figures).decode
+
+
+def unpack_figures(body: bytes) -> Figures:
+    return _unpacked_body(body, _decode_figures)
 
 
 def is_hex(text: str, least: int) -> bool:

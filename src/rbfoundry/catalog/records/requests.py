@@ -47,7 +47,7 @@ class Origin(Record, frozen=True):
     @property
     def ranks(self) -> tuple[str, ...]:
         """Those of its plan."""
-        return tuple(map(self.nodes.__getitem__, self.plan.order)) if self.plan else ()
+        return tuple([self.nodes[place] for place in self.plan.order]) if self.plan else ()
 
 
 class Origins(Record, frozen=True):

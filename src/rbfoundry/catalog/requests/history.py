@@ -5,6 +5,7 @@ what is still proven. It is stored when the request closes, and then loses the g
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Iterator
 from itertools import chain, groupby
 from operator import itemgetter
@@ -14,6 +15,7 @@ from rbfoundry.catalog.atlas.fronts import Fronts
 from rbfoundry.catalog.atlas.preferences import chosen, rank_of
 from rbfoundry.catalog.records import Indexed, RequestRecord
 from rbfoundry.catalog.tables import Tables
+from rbfoundry.core.problem import ProblemId
 
 MOST_GAINS = 50
 """Those are the first and the latest."""
@@ -47,24 +49,31 @@ def _bests(fronts: Fronts, record: RequestRecord, newest: float = math.inf) -> I
     Until something fits the budget, they are those of the cheapest.
     """
     question, alike = record.question, record.origins.by_problem()
-    entries = {
-        name: [
-            (round(max(0.0, entry.arrival - origins[0].began.seconds), 1), entry)
-            for entry in fronts.standing(name)
-            if entry.number <= newest and question.in_time(*entry.costs[1:])
-        ]
+    arrivals = sorted(
+        (round(max(0.0, entry.arrival - origins[0].began.seconds), 1), name, number, entry)
         for name, origins in alike.items()
-    }
-    arrivals = sorted({(seconds, name) for name in alike for seconds, _ in entries[name]})
-    best, fitting = dict[str, list[Indexed]](), dict[str, list[Indexed]]()
+        for number, entry in enumerate(fronts.standing(name))
+        if entry.number <= newest and question.in_time(*entry.costs[1:])
+    )
+    known = defaultdict[str, dict[int, Indexed]](dict)
+    best, fitting = dict[str, tuple[tuple[int, ...], int, Indexed]](), dict[str, list[Indexed]]()
     for seconds, new in groupby(arrivals, itemgetter(0)):
-        for _, name in new:
-            known = [entry for at, entry in entries[name] if at <= seconds]
-            best[name] = [min(known, key=lambda e: rank_of(question, e.costs, e.lines))] * len(alike[name])
-            plans = {own: chosen(question, known, own) for own in {one.installed for one in alike[name]}}
-            fitting[name] = [entry for origin in alike[name] if (entry := plans[origin.installed])]
-        if len(best) == len(alike):
-            served = [*chain(*fitting.values())] or [*chain(*best.values())]
+        changed = set[ProblemId]()
+        for _, name, number, entry in new:
+            known[name][number], ranked = entry, (rank_of(question, entry.costs, entry.lines), number, entry)
+            best[name] = min(best.get(name, ranked), ranked)
+            if best[name] is ranked or question.installed:
+                changed.add(name)
+        for name in changed:
+            if question.installed:
+                rivals = [entry for _, entry in sorted(known[name].items())]
+                fitting[name] = [
+                    plan for one in alike[name] if (plan := chosen(question, rivals, one.installed))
+                ]
+            else:
+                fitting[name] = [best[name][2]] * len(alike[name]) * question.admits(*best[name][2].costs)
+        if changed and len(best) == len(alike):
+            served = [*chain(*fitting.values())] or [best[name][2] for name in alike for _ in alike[name]]
             cost = round(sum(entry.cost for entry in served) / len(served), 1)
             unserved = len(record.origins.each) - len(served)
             yield api.Gain(seconds, cost, max(entry.time for entry in served), unserved)

@@ -59,7 +59,7 @@ class Answers(Protocol):
         """The request with the answer that the atlas gives now."""
 
     def live_jobs(self, tables: Tables, fronts: Fronts, record: RequestRecord, /) -> list[LiveJob]:
-        """The runs that its answer needs, whether or not they have been made."""
+        """The runs that its answer needs. It may leave out those that have their results."""
 
     def stays_open(self, tables: Tables, answer: RequestRecord, awaited: list[LiveJob], /) -> bool:
         """Whether it may not close yet, given the runs that it awaits. It stores what that changes."""

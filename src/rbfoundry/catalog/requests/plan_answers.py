@@ -1,6 +1,6 @@
 """The answer to a request on a network: a plan for each origin, and one live run of them all."""
 
-from functools import cache, partial
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -60,8 +60,9 @@ def has_untried(tables: Tables, fronts: Fronts, record: RequestRecord) -> bool:
 
 
 def drawn(fronts: Fronts, record: RequestRecord) -> RequestRecord:
-    plan_for = cache(lambda name, installed: chosen(record.question, fronts.standing(name), installed))
-    each = tuple(replace(one, plan=plan_for(one.problem_id, one.installed)) for one in record.origins.each)
+    kinds = {(one.problem_id, one.installed) for one in record.origins.each}
+    plans = {(name, own): chosen(record.question, fronts.standing(name), own) for name, own in kinds}
+    each = tuple(replace(one, plan=plans[one.problem_id, one.installed]) for one in record.origins.each)
     outcome: api.Outcome = "found" if all(origin.plan for origin in each) else "none-found"
     return replace(record, origins=replace(record.origins, each=each), outcome=outcome)
 
@@ -78,10 +79,12 @@ def handed_out(tables: Tables, fronts: Fronts, record: RequestRecord) -> tuple[R
     if record.outcome == "impossible" and (build := record.origins.build):
         credit(tables, build)
         tables.handed.put(f"{build}/{record.id}", record.id)
-    homes, key_of = dict[str, dict[str, ProblemId]](), cache(partial(proofs.key_of_plan, tables))
+    homes = dict[str, dict[str, ProblemId]]()
     for origin in record.origins.each:
         if origin.plan:
-            homes.setdefault(key_of(origin.plan.digest), {})[origin.name] = origin.problem_id
+            homes.setdefault(proofs.key_of_plan(tables, origin.plan.digest), {})[origin.name] = (
+                origin.problem_id
+            )
     for key, by_origin in homes.items():
         earlier = tables.plan_homes.get(key)
         name = earlier[1] if earlier and earlier[1] in by_origin else next(iter(by_origin))
@@ -99,10 +102,12 @@ def live_jobs(tables: Tables, fronts: Fronts, record: RequestRecord) -> list[Liv
     """One run, in which every origin that has a plan broadcasts. A repeated answer has the same."""
     if record.question.live is False or _is_outdated(tables, record):
         return []
-    origins, key_of = standing(tables, record), cache(partial(proofs.key_of_plan, tables))
+    origins, key_of = standing(tables, record), partial(proofs.key_of_plan, tables)
+    if not (origins and runs.next_attempt(tables, key := runs.key_of_plans(origins))):
+        return []
     texts = tuple(RunText(o.plan.digest, key_of(o.plan.digest), o.ranks) for o in origins if o.plan)
-    key, problem = runs.key_of_plans(origins), ranked(record, record.origins.nodes)
-    return [LiveJob(runs.live_job_id(key), key, problem, texts, request=record.id)] if texts else []
+    problem = ranked(record, record.origins.nodes)
+    return [LiveJob(runs.live_job_id(key), key, problem, texts, request=record.id)]
 
 
 def ranked(record: RequestRecord, ranks: tuple[str, ...]) -> Problem:
@@ -192,19 +197,17 @@ def view(tables: Tables, fronts: Fronts, record: RequestRecord, request: api.Req
     origins, proven = record.origins, standing(tables, record)
     live = proofs.latest_run(tables, runs.key_of_plans(proven), record.rigour)
     names = {origin.name for origin in proven}
-    text_of, proof_of = cache(tables.plan_texts.__getitem__), cache(partial(proofs.proof_of, tables))
+    proof_of, faults = partial(proofs.proof_of, tables), " or ".join(record.question.faults)
     shown, retracted = list[api.Plan](), dict[str, None]()
     for origin, entry in ((origin, origin.plan) for origin in origins.each if origin.plan):
-        text = text_of(entry.digest)
+        text = tables.plan_texts[entry.digest]
         if origin.name not in names or (proof := proof_of(entry.digest)) is None:
             retracted[text.proofs[0].key] = None
             continue
         costs = entry.cost, entry.time, entry.costs[2], proof.messages, proof.steps
         marks = entry.cost == origin.lower_bound, (entry.digest, entry.order) == origin.installed
         builds = proof.checker_build, proof.rechecker_build
-        evidence = api.Proof(
-            " or ".join(record.question.faults), proof.key, proof.steps, proof.states, *builds, live
-        )
+        evidence = api.Proof(faults, proof.key, proof.steps, proof.states, *builds, live)
         kinds = text.offered, is_signed(text.source)
         shown.append(
             api.Plan(origin.name, origin.ranks, text.source, proof.key, *costs, *marks, evidence, *kinds)

@@ -102,7 +102,7 @@ def _proofs_of_simpler(tables: Tables, fronts: Fronts, question: api.Question) -
         reproof_id(entry.digest, model)
         for entry in fronts.indexed(question.problem().id)
         if entry.lines < winner.lines and question.admits(*entry.costs)
-        for model in question.models()
+        for model in question.saved_models
     )
     return [job_id for job_id in simpler if tables.meta.reviewing or tables.jobs.get(job_id)]
 
@@ -162,11 +162,12 @@ def live_jobs(tables: Tables, fronts: Fronts, record: RequestRecord) -> list[Liv
     if (winner := winner_of(question, _found(fronts, record, *_contenders(record)))) is None:
         return []
     keys = [proof.key for proof in winner.proofs]
-    return list(runs.of_protocol(text_digest(winner.source), keys, question.models()))
+    return list(runs.of_protocol(text_digest(winner.source), keys, question.saved_models))
 
 
 def _found(fronts: Fronts, record: RequestRecord, *texts: str | None) -> list[api.Found]:
-    return list(filter(None, (fronts.found(text, record.question.models()) for text in texts if text)))
+    models = record.question.saved_models
+    return [found for text in texts if text and (found := fronts.found(text, models))]
 
 
 def _contenders(record: RequestRecord) -> tuple[str, ...]:
@@ -176,13 +177,13 @@ def _contenders(record: RequestRecord) -> tuple[str, ...]:
 
 def fits(fronts: Fronts, record: RequestRecord, text: str) -> bool:
     """A new proof may give a text other costs than the withdrawn one by which it was chosen."""
-    found = fronts.found(text, record.question.models())
+    found = fronts.found(text, record.question.saved_models)
     return found is not None and record.question.admits(*found.costs)
 
 
 def view(tables: Tables, fronts: Fronts, record: RequestRecord, request: api.Request) -> api.Request:
     """Adds the protocols to the `request`'s view."""
-    question, models, problem_id = record.question, record.question.models(), record.question.problem().id
+    question, models, problem_id = record.question, record.question.saved_models, record.question.problem().id
     least, search = question.lower_bound(question.max_steps), problems.load(tables, problem_id)
 
     def shown(text: str) -> api.Found | None:

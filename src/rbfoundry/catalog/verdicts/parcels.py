@@ -5,7 +5,6 @@ outside, so a replica opens a parcel only for a reader. Owns that form, and no r
 """
 
 from collections.abc import Sequence
-from dataclasses import fields
 
 import msgspec
 
@@ -65,8 +64,9 @@ def _fields(verdict: VerdictRecord) -> tuple[object, ...]:
     *plain, plan = msgspec.structs.astuple(verdict)
     if plan is None:
         return tuple(plain)
-    stated = (field.name for field in fields(plan.problem) if field.name != "signed" or plan.problem.signed)
-    problem = {name: getattr(plan.problem, name) for name in stated}
+    problem = msgspec.to_builtins(plan.problem)
+    if not plan.problem.signed:
+        del problem["signed"]
     return *plain, (problem, plan.charges)
 
 

@@ -8,6 +8,7 @@ from msgspec.structs import asdict, replace
 from rbfoundry import api
 from rbfoundry.catalog.outdated import is_outdated
 from rbfoundry.catalog.records import (
+    Figures,
     KeyEntry,
     RecheckRecord,
     VerdictRecord,
@@ -15,6 +16,7 @@ from rbfoundry.catalog.records import (
     size_of,
     text_digest,
     unpack_body,
+    unpack_figures,
 )
 from rbfoundry.catalog.tables import Tables, place
 from rbfoundry.catalog.verdicts import sequence
@@ -22,7 +24,6 @@ from rbfoundry.catalog.verdicts.batches import credit
 from rbfoundry.catalog.verdicts.disputes import dispute, is_disputed
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem
-from rbfoundry.core.verdict import Verdict
 from rbfoundry.proof.agreement import agree, conflict, conflict_on_charges
 
 SHORTEST_PREFIX = 8
@@ -31,7 +32,7 @@ RECHECKED_TEXT_KEPT = 256 << 10
 
 def save_recheck(
     tables: Tables, record: VerdictRecord, recheck: RecheckRecord, kind: api.AlarmKind, era: float
-) -> Verdict | None:
+) -> Figures | None:
     """Keep the re-check of a pass, and dispute the key if the two differ. Returns the pass if they agree."""
     if recheck.key != record.key or recheck.source != record.source:
         raise InputError(f"the re-check of {recheck.key[:64]} is for another text than its verdict")
@@ -44,13 +45,13 @@ def save_recheck(
     if _is_news(recheck, earlier):
         tables.rechecks.put(recheck.key, [*earlier, recheck])
         credit(tables, recheck.build, rechecks=1)
-    verdict = record.result()
+    verdict = unpack_figures(record.body)
     message = conflict(verdict, recheck)
     if record.plan and recheck.plan and not message:
         message = conflict_on_charges(record.build, record.plan.charges, recheck, recheck.plan.charges)
     if not message:
         return verdict if agree(verdict, recheck) else None
-    evidence = {"checker": verdict.to_json(), "rechecker": asdict(recheck)}
+    evidence = {"checker": record.result().to_json(), "rechecker": asdict(recheck)}
     del evidence["rechecker"]["plan"]
     if record.plan and recheck.plan:
         evidence["problem"] = to_builtins(record.plan.problem)

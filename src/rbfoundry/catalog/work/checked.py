@@ -1,7 +1,6 @@
 """Files that engineers have only checked. None answers a request, but an answer names one that beats it."""
 
 from contextlib import suppress
-from itertools import islice
 
 from rbfoundry import api
 from rbfoundry.catalog.records import CheckRecord, text_digest, unpack_verdict
@@ -36,9 +35,9 @@ def _may_be_offered(source: str, model: Model) -> bool:
 
 def better(tables: Tables, question: api.Question, messages: int | None) -> str | None:
     """The key of the cheapest that fits, was checked under each model, and has fewer than these messages."""
-    first, *others = map(_under, question.models())
+    first, *others = map(_under, question.saved_models)
     most = question.most_messages if messages is None else messages - 1
-    for name, entry in islice(tables.checked.items(first), MOST_SCANNED):
+    for name, entry in tables.checked.first(first, MOST_SCANNED):
         if entry[1] > most:
             break
         entries = entry, *(tables.checked.get(other + name.removeprefix(first)) for other in others)
