@@ -132,15 +132,16 @@ THRESHOLD_WEIGHTS = Weights(
 @lru_cache(maxsize=64)
 def class_weights(classes: tuple[int, ...]) -> Weights:
     """For listed placements. The nodes of a class weigh the same, so mirror images have one checksum."""
-
-    def drawn(name: str) -> int:
-        return int.from_bytes(sha256(name.encode()).digest()[:8], "little") | 1
-
     owners = [next((part for part in classes if part >> rank & 1), 0) for rank in range(MAX_NODES)]
-    crashing, lying = (tuple(drawn(f"{kind} {part}") for part in owners) for kind in ("crashing", "lying"))
-    return Weights(
-        crashing, lying, drawn("uniform"), tuple(drawn(f"cut {bit}") for bit in range(ROW_BITS**2))
-    )
+    crashing, lying = (tuple(_drawn(f"{kind} {part}") for part in owners) for kind in ("crashing", "lying"))
+    return Weights(crashing, lying, _drawn("uniform"), _CUT_WEIGHTS)
+
+
+def _drawn(name: str) -> int:
+    return int.from_bytes(sha256(name.encode()).digest()[:8], "little") | 1
+
+
+_CUT_WEIGHTS = tuple(_drawn(f"cut {bit}") for bit in range(ROW_BITS**2))
 
 
 def imbalance(accounts: Accounts, protocol: Protocol, model: Faults) -> str | None:

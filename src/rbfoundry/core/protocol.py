@@ -106,7 +106,9 @@ class Protocol:
 
 def split(nodes: int, sets: Iterable[int]) -> tuple[int, ...]:
     """The coarsest parts of `nodes` that none of `sets` cuts, by lowest rank."""
-    parts = [nodes]
+    parts, single = [nodes], nodes.bit_count()
     for cut in sets:
         parts = [piece for part in parts for piece in (part & cut, part & ~cut) if piece]
+        if len(parts) == single:
+            break
     return tuple(sorted(parts, key=lambda part: part & -part))

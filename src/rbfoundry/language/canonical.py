@@ -194,12 +194,14 @@ class _Graph:
             rank += size
         sets, open_sets = {}, set()
         for nodes, inside in self.inside.items():
-            taken = dict.fromkeys(cells, 0)
+            taken: dict[int, int] = {}
             for vertex in inside:
-                taken[colours[vertex]] += 1
-            sets[nodes] = sum(cells[colour][count] for colour, count in taken.items())
-            if any(0 < count < len(cells[colour]) - 1 for colour, count in taken.items()):
-                open_sets.add(nodes)
+                taken[colours[vertex]] = taken.get(colours[vertex], 0) + 1
+            sets[nodes] = 0
+            for colour, count in taken.items():
+                sets[nodes] += cells[colour][count]
+                if count < len(cells[colour]) - 1:
+                    open_sets.add(nodes)
         in_order = sorted(colours[len(self.parts) :])
         kinds = {kind: in_order.index(colours[vertex]) for kind, vertex in self.vertex.items()}
         open_kinds = {kind for kind, vertex in self.vertex.items() if in_order.count(colours[vertex]) > 1}

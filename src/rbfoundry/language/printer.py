@@ -35,17 +35,18 @@ def action_text(protocol: Protocol, rule: Rule) -> str:
 
 def set_text(protocol: Protocol, nodes: int) -> str:
     """The name of a set, which must be a union of the protocol's roles."""
-    if nodes == protocol.everyone:
+    if nodes == (everyone := protocol.everyone):
         return "all"
-    if nodes == protocol.everyone & ~ORIGIN:
+    if nodes == everyone & ~ORIGIN:
         return "others"
-    if nodes:
-        roles = [role for role in protocol.roles if role.members & nodes]
-    else:
-        roles = [role for role in protocol.roles if not role.members][:1]
-    if not roles or sum(role.members for role in roles) != nodes:
+    names, covered = list[str](), 0
+    for name, members in protocol.roles:
+        if members & nodes or not (nodes or members or names):
+            names.append(name)
+            covered += members
+    if not names or covered != nodes:
         raise ValueError(f"the set {nodes:#b} is not a union of the roles of {protocol.name}")
-    return "+".join(role.name for role in roles)
+    return "+".join(names)
 
 
 def _test_text(protocol: Protocol, test: Test) -> str:

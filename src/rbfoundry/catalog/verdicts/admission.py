@@ -51,12 +51,8 @@ def is_costly(problem: Problem) -> bool:
 
 def flaw_in(record: VerdictRecord) -> str | None:
     """The test of every verdict. Above all, a pass's accounts must balance."""
-    if not is_hex(record.key, 64) or not _BUILD.fullmatch(record.build):
-        return "expected a key of 64 hexadecimal digits, and a build's name"
-    if not record.body or len(record.note or b"") > MAX_NOTE_BYTES:
-        return f"expected a body, and a note of at most {MAX_NOTE_BYTES} bytes"
     try:
-        _require_placements(record)
+        _require_form(record)
         if record.outcome == "verified":
             return _verdict_in(record).gap(_parse(record.source, record.model).classes())
     except InputError as error:
@@ -64,13 +60,21 @@ def flaw_in(record: VerdictRecord) -> str | None:
     return None
 
 
+def _require_form(record: VerdictRecord) -> None:
+    if not is_hex(record.key, 64) or not _BUILD.fullmatch(record.build):
+        raise InputError("expected a key of 64 hexadecimal digits, and a build's name")
+    if not record.body or len(record.note or b"") > MAX_NOTE_BYTES:
+        raise InputError(f"expected a body, and a note of at most {MAX_NOTE_BYTES} bytes")
+    _require_placements(record)
+
+
 def flaw_in_depth(record: VerdictRecord, *, saved: bool = True) -> str | None:
-    """Also replay a failure's trace, and work the key out again from the text.
+    """As `flaw_in`, but it also replays a failure's trace, and works the key out again from the text.
 
     A `saved` key may be older than today's limit on that work, which says nothing against it.
     """
     try:
-        _require_placements(record)
+        _require_placements(record) if saved else _require_form(record)
         verdict, protocol = _verdict_in(record), _parse(record.source, record.model)
         if record.plan:
             require_links(protocol, record.plan.problem.network)
@@ -111,7 +115,7 @@ def _verdict_in(record: VerdictRecord) -> Verdict:
 
 def require_sound(evidence: Evidence) -> None:
     """The test of a verdict that may reach an engineer, even if the ledger has its key already."""
-    if flaw := flaw_in(evidence.verdict) or flaw_in_depth(evidence.verdict, saved=False):
+    if flaw := flaw_in_depth(evidence.verdict, saved=False):
         raise InputError(f"the verdict for {evidence.verdict.key[:64]} is refused: {flaw}")
 
 
