@@ -1,6 +1,7 @@
 """A batch loses no question, answers each once, and can be sent, read and cancelled again at any point."""
 
 import pytest
+from msgspec import Raw, json
 from msgspec.structs import replace
 
 from rbfoundry import api
@@ -203,3 +204,15 @@ def test_questions_are_prepared_by_as_many_workers_as_there_are(bench, workers, 
     bench.do(c.Report(bench.epoch, staff=Staff(workers, workers)))
     submit(bench, *[NETWORK] * 8)
     assert [len(job.questions) for job in preparing(bench)] == sizes
+
+
+def test_a_page_for_a_coordinator_has_the_same_answers_as_json(bench):
+    bench.offer(evidence("bracha"))
+    questions = tuple(api.Question(7, ("byzantine:1",), budget, first=True) for budget in (-1, 1, 200))
+    bench.do(batches.submission("b", "ada", api.BatchPart(questions)))
+    page = bench.ask(c.GetBatchPage("b"))
+    sent = json.encode(replace(page.batch, answers=tuple(map(Raw, page.answers))))
+    assert len(page.answers) == 3 and json.decode(sent, type=api.Batch) == bench.ask(c.GetBatch("b"))
+
+    bench.record(unproven=((20, 2),))
+    assert bench.ask(c.GetBatchPage("b")).answers[2].request.unproven == api.Unproven(20, 2)

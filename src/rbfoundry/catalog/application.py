@@ -90,7 +90,7 @@ class Catalog:
             if isinstance(message, c.StudyQuery):
                 return studies.reply(tables, message)
             answer = encode(result := _answer(tables, message))
-        if isinstance(message, c.GetGroup | c.GetBatch):  # These repeat long texts many times.
+        if isinstance(message, c.GetGroup | c.GetBatch | c.GetBatchPage):  # These repeat long texts.
             return packed(answer)
         match result:  # A caller may wait for any of these to end.
             case api.Request(closed=False, id=name):
@@ -259,6 +259,8 @@ def _answer(tables: Tables, query: c.AnyQuery) -> object:
             return views.view(tables, Fronts(tables), lifecycle.load(tables, query.id))
         case c.GetBatch():
             return batches.read(tables, query)
+        case c.GetBatchPage():
+            return batches.read_page(tables, query)
         case c.AwaitBatch():
             return batches.has_news(tables, query.id, query.after)
         case c.ListRequests():

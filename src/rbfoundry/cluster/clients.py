@@ -28,6 +28,7 @@ HEDGE_SECONDS = 1.0
 
 _SCANS = (
     c.GetBatch,
+    c.GetBatchPage,
     c.GetGroup,
     c.GetStudyGroups,
     c.GetAtlas,
@@ -70,7 +71,9 @@ class CatalogClient:
 
 
 def _yields(message: object) -> bool:
-    return YIELDS.get() or isinstance(message, c.GetBatch) or getattr(message, "yields", False)
+    return (
+        YIELDS.get() or isinstance(message, c.GetBatch | c.GetBatchPage) or getattr(message, "yields", False)
+    )
 
 
 def replica_statuses(health: Health) -> tuple[api.ReplicaStatus, ...]:

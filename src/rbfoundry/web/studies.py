@@ -75,7 +75,7 @@ async def _read(call: Call) -> _Shown:
 
 async def _standing(call: Call, batch: str) -> "Standing":
     standing, after = dict[str, set[str]](), ""
-    while (page := await call.service.batch(batch, after)).answers:
+    while (page := await call.service.answers(batch, after)).answers:
         requests = (answer.request for answer in page.answers if answer.request)
         standing |= {request.id: {plan.key for plan in request.plans} for request in requests}
         after = page.next

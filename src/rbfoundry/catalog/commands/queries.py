@@ -33,6 +33,20 @@ class GetBatch(Query[api.Batch], frozen=True):
     after: str = ""
 
 
+class BatchPage(Record, frozen=True):
+    """The `batch` comes without its `answers`. Each is JSON, unless a coordinator has to add to it."""
+
+    batch: api.Batch
+    answers: list[bytes | api.BatchAnswer]
+
+
+class GetBatchPage(Query[BatchPage], frozen=True):
+    """As `GetBatch`, for a coordinator that only passes the answers on."""
+
+    id: str
+    after: str = ""
+
+
 class AwaitBatch(Query[bool], frozen=True):
     """Waits until `GetBatch` has news, and says whether it has. The leader is thus spared the answers."""
 
@@ -350,6 +364,7 @@ class GetChanges(Query[Changes], frozen=True):
 AnyQuery = (
     GetRequest
     | GetBatch
+    | GetBatchPage
     | AwaitBatch
     | ListRequests
     | GetTexts

@@ -15,7 +15,16 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog.atlas.fronts import Fronts
-from rbfoundry.catalog.commands import Cancel, CancelBatch, GetBatch, SavePrepared, Submit, SubmitBatch
+from rbfoundry.catalog.commands import (
+    BatchPage,
+    Cancel,
+    CancelBatch,
+    GetBatch,
+    GetBatchPage,
+    SavePrepared,
+    Submit,
+    SubmitBatch,
+)
 from rbfoundry.catalog.records import BatchRecord, Prepared, PrepareJob, Staff, encode, text_digest
 from rbfoundry.catalog.requests import lifecycle, origins, views
 from rbfoundry.catalog.tables import Tables, place
@@ -206,14 +215,20 @@ def has_news(tables: Tables, name: str, after: str) -> bool:
 
 
 def read(tables: Tables, query: GetBatch) -> api.Batch:
+    page = read_page(tables, GetBatchPage(query.id, query.after), as_json=False)
+    return replace(page.batch, answers=tuple(page.answers))
+
+
+def read_page(tables: Tables, query: GetBatchPage, as_json: bool = True) -> BatchPage:
     batch, start = _summary(tables, query.id), position(tables, query.after)
-    fronts, answers, size = Fronts(tables), list[api.BatchAnswer](), 0
+    fronts, answers, size = Fronts(tables), list[bytes | api.BatchAnswer](), 0
     ends = tables.batch_ends.values(f"{query.id}/", start=f"{query.id}/{place(start)}")
     for index, refusal in islice(ends, PAGE_ANSWERS):
         name = api.batched_id(query.id, index)
         request = views.view(tables, fronts, tables.requests[name]) if refusal is None else None
-        answers.append(api.BatchAnswer(index, request, refusal))
-        if (size := size + len(encode(answers[-1]))) >= PAGE_BYTES:
+        text = json.encode(answer := api.BatchAnswer(index, request, refusal))
+        answers.append(text if as_json and not (request and request.unproven) else answer)
+        if (size := size + len(text)) >= PAGE_BYTES:
             break
     end = start + len(answers)
-    return replace(batch, closed=end >= batch.size, answers=tuple(answers), next=f"{end}-{_lineage(tables)}")
+    return BatchPage(replace(batch, closed=end >= batch.size, next=f"{end}-{_lineage(tables)}"), answers)

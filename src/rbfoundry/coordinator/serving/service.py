@@ -13,6 +13,7 @@ from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
+from msgspec import Raw
 from msgspec.structs import replace
 
 from rbfoundry import api
@@ -149,18 +150,27 @@ class Service:
         return await self._call(await asyncio.to_thread(batches.submission, batch_id, engineer.name, part))
 
     async def batch(self, batch_id: str, after: str = "", wait: float = 0) -> api.Batch:
-        """Returns the moment that there are answers after the cursor, or after `wait` seconds."""
+        """Returns the moment that there are answers after the cursor, or after `wait` seconds.
+
+        It is only for encoding, since most of its answers are JSON already.
+        """
         until = time.monotonic() + min(wait, timeouts.LONGEST_WAIT)
         while (left := until - time.monotonic()) > 0:
             if await self._call(c.AwaitBatch(batch_id, after), min(left, timeouts.LEDGER_POLL)):
                 break
             self._require_workers("batch", batch_id)
-        page = await self._call(c.GetBatch(batch_id, after))
+        page = await self._call(c.GetBatchPage(batch_id, after))
         answers = (
-            replace(one, request=one.request and self._with_progress(one.request)) for one in page.answers
+            Raw(one)
+            if isinstance(one, bytes)
+            else replace(one, request=one.request and self._with_progress(one.request))
+            for one in page.answers
         )
-        delay = None if page.closed else self._coordinator.overview().delays.get(f"batch/{batch_id}")
-        return replace(page, answers=tuple(answers), delay=delay)
+        delay = None if page.batch.closed else self._coordinator.overview().delays.get(f"batch/{batch_id}")
+        return replace(page.batch, answers=tuple(answers), delay=delay)
+
+    async def answers(self, batch_id: str, after: str) -> api.Batch:
+        return await self._call(c.GetBatch(batch_id, after))
 
     async def cancel_batch(
         self, engineer: api.Engineer, batch_id: str, only_known: bool = False
