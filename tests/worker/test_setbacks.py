@@ -128,11 +128,11 @@ def test_an_audit_of_long_texts_is_saved_in_pieces():
 
 def test_a_worker_stays_stalled_after_its_job_has_gone_until_the_ledger_answers(monkeypatch):
     monkeypatch.setattr(timing, "OVERDUE_POLL", 0)
+    monkeypatch.setattr(timing, "HOLD", 0)
 
     async def run():
         healed = asyncio.Event()
         session = Session(None, SimpleNamespace(query=lambda _: healed.wait()), Counter())
-        settling = asyncio.create_task(session.settle_doubts())
         asking = asyncio.create_task(session.query(c.GetCheck("k")))
         await asyncio.sleep(0.01)
         assert session.is_stalled
@@ -142,7 +142,6 @@ def test_a_worker_stays_stalled_after_its_job_has_gone_until_the_ledger_answers(
         healed.set()
         await asyncio.sleep(0.01)
         assert not session.is_stalled
-        settling.cancel()
 
     asyncio.run(run())
 

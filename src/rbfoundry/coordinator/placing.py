@@ -125,13 +125,13 @@ class Placing:
         return len(worker.jobs) >= MOST_JOBS and isinstance(order.job, ProblemJob)
 
     def _advances(self, worker: WorkerRecord, job_id: str) -> bool:
-        """A batch's job is given long, since all wait for the ledger under its load, and copies add to it."""
-        if self._backlog.is_bulk(job_id):
-            return (report := worker.report(job_id)).done or report.still < timing.LEASE
+        """One that is done only waits for the coordinator to hear so from the ledger. A batch can wait long."""
+        if (report := worker.report(job_id)).done or self._backlog.is_bulk(job_id):
+            return report.done or report.still < timing.LEASE
         is_late = job_id in self._backlog.owners and not worker.is_ready(
             self._workers.now, timing.OVERDUE_POLL
         )
-        return not is_late and worker.report(job_id).still < timing.SILENT
+        return not is_late and report.still < timing.SILENT
 
     def delays(self, now: float) -> dict[str, str]:
         """Why each job is held up that is. One whose present try has lasted is not."""

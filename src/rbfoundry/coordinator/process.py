@@ -94,6 +94,7 @@ class Coordinator:
             async with asyncio.TaskGroup() as tasks:
                 for loop in (self._follow, self._take_lead, self._report, self._observe, self._survey):
                     tasks.create_task(loop())
+                tasks.create_task(self._follow_revocations())
                 others = [peer for other, peer in enumerate(self.peers, 1) if other != self.number]
                 tasks.create_task(self.catalog.ledger.directory.follow(others))
                 tasks.create_task(sweep(lambda: max(self._size(), self._fit), self._is_taking_over))
@@ -157,10 +158,8 @@ class Coordinator:
             # The ledger lists more of the open work while the scheduler takes in this page.
             ahead = asyncio.create_task(self._next_page(cursor, changes)) if cursor.listing else None
             self._succession.saw(changes.leader, asked, now)
+            self._note_read(changes, asked)
             await self._learn(changes, now)
-            self.read_at = asked
-            self._read.set()
-            self._read.clear()
             if self.scheduler is None and self._won is None and self._succession.is_due(now):
                 self._due.set()
                 self._tried.clear()
@@ -168,13 +167,27 @@ class Coordinator:
             elif self.scheduler is None or self.scheduler.informed:
                 self._informed.set()
 
+    async def _follow_revocations(self) -> None:
+        """Every engineer's call needs them, so they are read apart whenever a page of changes takes long."""
+        while True:
+            await asyncio.sleep(REVOCATION_SECONDS / 8)
+            if (asked := time.monotonic()) >= self.read_at + REVOCATION_SECONDS / 2:
+                self._note_read(await self.catalog.query(GetChanges(None, leading=False)), asked)
+
+    def _note_read(self, changes: Changes, asked: float) -> None:
+        if asked >= self.read_at:
+            self.revoked, self.restored_as = frozenset(changes.revoked), changes.restored_as
+            self.counts, self.withdrawn, self.read_at = changes.counts, changes.withdrawn, asked
+            self._read.set()
+            self._read.clear()
+
     async def _next_page(self, cursor: Cursor | None, unread: Changes | None = None) -> tuple[Changes, float]:
         """Also returns when it was asked for."""
         asked, coming = time.monotonic(), set(unread.families) if unread else ()
-        fresh = asked - self.read_at < REVOCATION_SECONDS / 2 and not self._due.is_set()
         families = self.scheduler.searches.wanted(coming) if self.scheduler else ()
         query = GetChanges(cursor, families, self.scheduler is not None)
-        return await self.catalog.query(query, wait=self._succession.look_seconds if fresh else 0.0), asked
+        wait = 0.0 if self._due.is_set() else self._succession.look_seconds
+        return await self.catalog.query(query, wait=wait), asked
 
     async def _take_lead(self) -> None:
         while await self._due.wait():
@@ -185,8 +198,7 @@ class Coordinator:
             self._tried.set()
 
     async def _learn(self, changes: Changes, now: float) -> None:
-        self.leader, self.counts, self.revoked = changes.leader, changes.counts, frozenset(changes.revoked)
-        self.withdrawn, self.restored_as = changes.withdrawn, changes.restored_as
+        self.leader = changes.leader
         self._ledger, self._fit, self._is_reading = changes.ledger, changes.staff.fit, changes.is_reading
         self._learner.saw(changes.lineage, changes.counts.verdicts, now)
         if self.scheduler is not None and not self.scheduler.is_named_in(changes):

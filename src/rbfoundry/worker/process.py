@@ -190,7 +190,6 @@ class _Shift:
     async def run(self) -> None:
         async with self._tasks:
             self._tasks.create_task(self._session.save_batches())
-            self._tasks.create_task(self._session.settle_doubts())
             self._tasks.create_task(self._follow_takeovers())
             self._tasks.create_task(self._session.shelves.follow(self._coordinator))
             self._tasks.create_task(self._session.races.run(self._prover.offload))

@@ -12,6 +12,7 @@ import random
 import time
 from collections import Counter, deque
 from collections.abc import Awaitable, Iterable, Sequence
+from contextvars import Context
 from typing import TypeVar
 
 from rbfoundry.catalog.commands import GetChanges, GetTexts, Query, Receipt, SaveVerdicts, Write
@@ -60,17 +61,17 @@ class Session:
         self._allowance, self._allowed_at = float(BURST_BYTES), time.monotonic()
         self._unsaved: deque[VerdictRecord] = deque()
         self._unsaved_bytes = 0
-        self._asked_at: list[float] = []
+        self._calls: list[tuple[float, pace.Pace]] = []
+        """Those under way, oldest first, each with when it began and with its job's pace."""
         self._unanswered_since = math.inf
-        self._waiting, self._doubting, self._batch_saved = asyncio.Event(), asyncio.Event(), asyncio.Event()
+        self._probing: asyncio.Task[None] | None = None
+        self._waiting, self._batch_saved = asyncio.Event(), asyncio.Event()
 
     @property
     def is_stalled(self) -> bool:
-        """Whether a job has waited so long for the ledger that this worker may be cut off from it.
-
-        That outlasts the job, until the ledger answers something.
-        """
-        return time.monotonic() - min([self._unanswered_since, *self._asked_at]) > timing.OVERDUE_POLL
+        """Whether this worker may be cut off from the ledger, or the ledger can take no more from it."""
+        is_stuck = any(time.monotonic() - since > timing.STUCK for since, _ in self._calls[:1])
+        return is_stuck or time.monotonic() - self._unanswered_since > timing.OVERDUE_POLL
 
     @property
     def is_full(self) -> bool:
@@ -96,20 +97,7 @@ class Session:
     async def write(self, command: Write) -> Receipt:
         return await self._timed(self._submit(command))
 
-    async def write_patiently(self, command: Write) -> Receipt:
-        """For a write that is costly to vet. While the ledger answers reads, this worker is not cut off.
-
-        So no other gets the job, which would only lengthen the queue that the write stands in.
-        """
-        writing, until = asyncio.ensure_future(self._submit(command)), time.monotonic() + timing.STUCK
-        try:
-            pause = timing.HOLD
-            while not (await asyncio.wait([writing], timeout=pause))[0] and time.monotonic() < until:
-                await self.query(GetChanges(None, leading=False))
-                pause = timing.LONGEST_HOLD  # Hundreds of workers may be asking.
-            return await self._timed(writing)
-        finally:
-            writing.cancel()
+    write_patiently = write
 
     async def query(self, query: Query[R]) -> R:
         return await self._timed(self.catalog.query(query))
@@ -121,22 +109,36 @@ class Session:
         return dict(zip(wanted, sources, strict=True))
 
     async def _timed(self, call: Awaitable[R]) -> R:
-        self._asked_at.append(since := time.monotonic())
+        self._calls.append(entry := (time.monotonic(), pace.current()))
+        # In a context of its own, the probe does not stand in a batch's queue.
+        late = asyncio.get_running_loop().call_later(timing.HOLD, self._doubt, entry[0], context=Context())
         try:
             return await call
-        except asyncio.CancelledError:
-            self._unanswered_since = min(self._unanswered_since, since)
-            self._doubting.set()
-            raise
         finally:
-            self._asked_at.remove(since)
-            pace.current().advance()
+            late.cancel()
+            self._calls.remove(entry)
+            entry[1].advance()
 
-    async def settle_doubts(self) -> None:
-        while await self._doubting.wait():
+    def _doubt(self, since: float) -> None:
+        if self._unanswered_since == math.inf:
+            if self._probing:
+                self._probing.cancel()
+            self._unanswered_since, self._probing = since, asyncio.create_task(self._probe())
+
+    async def _probe(self) -> None:
+        """While the ledger answers a cheap read, a call that waits only stands in a queue.
+
+        Its job then counts as advancing, since a copy on another worker would only lengthen that queue.
+        """
+        while True:
             await self.catalog.query(GetChanges(None, leading=False))
             self._unanswered_since = math.inf
-            self._doubting.clear()
+            for _, waiting in self._calls:
+                waiting.advance()
+            await asyncio.sleep(timing.LONGEST_HOLD)
+            if not self._calls:
+                return
+            self._unanswered_since = time.monotonic()
 
     def add(self, verdicts: Sequence[VerdictRecord], is_young: bool = False) -> None:
         """Queue verdicts for saving. Call it after each slice of search, even with none."""

@@ -20,7 +20,6 @@ from tests.coordinator.world import TICK
 from tests.open_bugs import expect, open_bug
 
 
-@open_bug("backlog-refuses-all-tokens", raises=api.Unavailable)
 async def test_a_token_is_tested_while_the_scheduler_takes_in_a_backlog(monkeypatch):
     async def query(message, **_):
         await asyncio.sleep(0)
@@ -42,8 +41,9 @@ async def test_a_token_is_tested_while_the_scheduler_takes_in_a_backlog(monkeypa
     coordinator.catalog.query, coordinator.catalog.ledger.health = query, healthy
     coordinator.scheduler = Scheduler(bench.epoch, time.monotonic())
     monkeypatch.setattr(Scheduler, "update", never_ending_page)
-    monkeypatch.setattr(timeouts, "LEDGER_CALL", 0.2)
-    following = asyncio.create_task(coordinator._follow())
+    monkeypatch.setattr(timeouts, "LEDGER_CALL", 60)
+    monkeypatch.setattr(service, "REVOCATION_SECONDS", 0)  # Only a read that begins after the call will do.
+    following = asyncio.gather(coordinator._follow(), coordinator._follow_revocations())
     try:
         await asyncio.wait_for(is_behind.wait(), 60)
         await served.catch_up()
@@ -51,7 +51,6 @@ async def test_a_token_is_tested_while_the_scheduler_takes_in_a_backlog(monkeypa
         following.cancel()
 
 
-@open_bug("waiting-tasks-are-doubled")
 async def test_a_task_does_not_stand_still_while_its_read_waits_at_a_ledger_that_answers(monkeypatch):
     async def query(message, **_):
         """Only the costly read waits."""
@@ -76,7 +75,7 @@ async def test_a_task_does_not_stand_still_while_its_read_waits_at_a_ledger_that
     reading.cancel()
     with suppress(asyncio.CancelledError):
         await reading
-    expect(still < timing.LEASE, f"it reports {still:.0f} s without progress, so another worker gets it too")
+    assert still < timing.SILENT
 
 
 @open_bug("search-overruns-its-time")
