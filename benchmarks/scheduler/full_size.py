@@ -158,6 +158,7 @@ def show_jobs(log: Path, began: float, ended: float, requests: int) -> float:
             spans[f"task's {stage}"].append(seconds)
     for name, some in sorted(spans.items()):
         click.echo(f"{name}: {len(some) / requests:.3f} a request, {sum(some):.0f} s in all, {_spread(some)}")
+    click.echo(f"polls: {sum(entry['msg'] == 'polled' for entry in logged) / requests:.1f} a request")
     return sum(entry.get("computed", 0) for entry in logged)
 
 

@@ -23,7 +23,7 @@ from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import LiveJob, Prepared, PrepareJob, ProblemJob, decode
 from rbfoundry.cluster.clients import CatalogClient, CoordinatorClient
-from rbfoundry.cluster.messages import JobOrder, JobReport, Lead, Policy
+from rbfoundry.cluster.messages import JobOrder, JobReport, Lead, Policy, Poll
 from rbfoundry.core.problem import Problem
 from rbfoundry.live import OriginPlan, run_plans
 from rbfoundry.net.credentials import Credentials, Role
@@ -115,6 +115,11 @@ def replay(file: Path, search_seconds: float, live_seconds: float, report: dict)
             order = replace(order, give_up="a stand-in searches no size")
         return await do(order, *more)
 
+    def counted(shift: process._Shift, heartbeat=process._Shift._heartbeat) -> Poll:
+        _log.info("polled")
+        return heartbeat(shift)
+
+    process._Shift._heartbeat = counted
     jobs.do, process._Shift._direct_searches = only_networks, lambda shift: None
     jobs.Task, jobs._run_live, preparing.prepare = ReplayedTask, run_live, prepare
     jobs._audit = lambda job, session, core: asyncio.sleep(OTHER_SECONDS)

@@ -169,13 +169,13 @@ class Work(Struct, array_like=True, frozen=True):
     finds: tuple[Find, ...] = ()
 
 
-class OldPoll(Message, frozen=True, tag="Poll5"):
+class OldPoll(Message, frozen=True, tag="Poll6"):
     """The start of a poll of the last release. Such a worker gets no work, and `status` names it."""
 
     stamp: Stamp
 
 
-class Poll(Message, frozen=True, tag="Poll6"):
+class Poll(Message, frozen=True, tag="Poll7"):
     """A worker's heartbeat. It is answered when the worker's orders differ from those numbered `seen`.
 
     `holding` are the searches that it has in memory, `work` is by problem and `jobs` by id. `policy` is
