@@ -69,7 +69,7 @@ async def test_a_worker_of_the_last_release_is_named_until_it_has_gone(monkeypat
     coordinator = process.Coordinator(1, SimpleNamespace(credentials=None, coordinators=()))
     coordinator.scheduler = world.scheduler
     coordinator._informed.set()
-    sent = ["Poll5", Stamp("old", "life", 9), ["build"], "m:1", 0, "", [], {}, {}, False, {}, False]
+    sent = ["Poll6", Stamp("old", "life", 9), ["build"], "m:1", 0, "", [], {}, {}, False, {}, False]
     poll = msgspec.msgpack.decode(msgspec.msgpack.encode(sent), type=m.ToCoordinator)
     with pytest.raises(Refused, match="upgrade"):
         await coordinator._handle(poll, SimpleNamespace(role=Role.WORKER))
