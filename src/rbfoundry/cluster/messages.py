@@ -314,7 +314,9 @@ class Overview(Struct, array_like=True, frozen=True):
 
 
 class GetOverview(Message, frozen=True):
-    """From a standby, which shows progress to its own clients."""
+    """From a standby, which shows progress to its own clients. The latest will do, unless `fresh`."""
+
+    fresh: bool = True
 
 
 class Hello(Message, frozen=True):

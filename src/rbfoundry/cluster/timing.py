@@ -18,9 +18,9 @@ ASK_AGAIN = RENEW_RESERVATION / 2
 """How often it asks while it has none."""
 
 
-def batch_hold(workers: int) -> float:
-    """For one that works only for batches. A fleet needs the rest of the coordinator's core."""
-    return hold(HOLD, 3 * workers)
+def quiet_hold(least: float, workers: int) -> float:
+    """For one that is idle, or works only for batches. A fleet needs the rest of the coordinator's core."""
+    return hold(least, 4 * workers)
 
 
 def hold(least: float, workers: int) -> float:

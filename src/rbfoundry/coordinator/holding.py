@@ -15,15 +15,16 @@ MOST_IN_A_TURN = 12
 
 class Holding:
     def __init__(self) -> None:
-        self._calls: dict[str, asyncio.Future[bool]] = {}
+        self._calls: dict[str, asyncio.Future[None]] = {}
         self._due = KeyedQueue[str]()
         self._timer: asyncio.Handle | None = None
         self._timer_at = math.inf
 
-    def hold(self, name: str, seconds: float) -> "asyncio.Future[bool]":
-        """The result is False if another call of that name has taken its place."""
+    def hold(self, name: str, seconds: float) -> "asyncio.Future[None]":
+        """An earlier call of that name is cancelled, since its caller no longer reads the reply."""
         loop = asyncio.get_running_loop()
-        self._end(name, False)
+        if earlier := self._calls.get(name):
+            earlier.cancel()
         call = self._calls[name] = loop.create_future()
         self._due.put(name, loop.time() + seconds)
         self._set_timer()
@@ -53,9 +54,6 @@ class Holding:
     def _let_go(self) -> None:
         until, self._timer_at = max(self._timer_at, asyncio.get_running_loop().time()), math.inf
         for _, name in zip(range(MOST_IN_A_TURN), self._due.take(until), strict=False):
-            self._end(name, True)
+            if not (call := self._calls.pop(name)).done():
+                call.set_result(None)
         self._set_timer()
-
-    def _end(self, name: str, result: bool) -> None:
-        if (call := self._calls.pop(name, None)) and not call.done():
-            call.set_result(result)

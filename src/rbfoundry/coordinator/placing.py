@@ -125,7 +125,7 @@ class Placing:
         return len(worker.jobs) >= MOST_JOBS and isinstance(order.job, ProblemJob)
 
     def _advances(self, worker: WorkerRecord, job_id: str) -> bool:
-        """One that is done only waits for the coordinator to hear so from the ledger. A batch can wait long."""
+        """One that is done only waits for the ledger's news of that. A batch can afford to wait long."""
         if (report := worker.report(job_id)).done or self._backlog.is_bulk(job_id):
             return report.done or report.still < timing.LEASE
         is_late = job_id in self._backlog.owners and not worker.is_ready(

@@ -25,7 +25,6 @@ from rbfoundry.coordinator.learner_watch import LearnerWatch
 from rbfoundry.coordinator.overview import overview
 from rbfoundry.coordinator.scheduler import Scheduler
 from rbfoundry.coordinator.slices import SLICE_SECONDS, in_slices, one_slice
-from rbfoundry.coordinator.workers import WorkerRecord
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout
 from rbfoundry.net.ledger_wire import ShareMoves
@@ -35,6 +34,8 @@ from rbfoundry.system.tasks import wait_at_most
 
 PLAN_SECONDS, BUSY_PLAN_SECONDS = 0.1, 0.025
 """How often the scheduler's timers are looked at. News is planned for at once."""
+PLAN_GAP, LONGEST_PLAN_GAP = 20e-6, 0.01
+"""The least time between two plans that have finished their work, for each worker and in all."""
 LISTED_A_SECOND = 4000
 """The workers and searches that overviews look at, while nobody asks for a fresh one."""
 
@@ -81,7 +82,7 @@ class Coordinator:
         self._peer_of: dict[str, Peer] = {}
         self._workers_at: dict[Peer, set[str]] = {}
         self._planning: asyncio.Handle | None = None
-        self._plan_at = math.inf
+        self._plan_at, self._planned_at = math.inf, -math.inf
         self._overview = m.Overview()
         self._viewers: list[asyncio.Future[None]] = []
         self._is_viewed = asyncio.Event()
@@ -248,35 +249,41 @@ class Coordinator:
             await asyncio.sleep(timing.HOLD)
             copy = None
             if self.scheduler is None and self.leader.number:
-                copy = await self.ask(self.leader.number)
+                copy = await self.ask(self.leader.number, fresh=False)
                 self._overview = copy or m.Overview(warnings=("the active coordinator does not answer",))
             working = copy.fit if copy else frozenset()
             self._succession.observed(
                 None if self.scheduler else working, time.monotonic(), self._fit, self._is_reading
             )
 
-    async def ask(self, number: int) -> m.Overview | None:
+    async def ask(self, number: int, fresh: bool = True) -> m.Overview | None:
         """Another coordinator's overview, if it answers."""
         try:
-            return await self.peers[number - 1].call(m.GetOverview(), m.Overview, 2 * timing.HOLD)
+            return await self.peers[number - 1].call(m.GetOverview(fresh), m.Overview, 2 * timing.HOLD)
         except (Unreachable, Refused, IndexError):
             return None
 
     # Directing workers
 
     def _plan_soon(self, seconds: float = 0.0) -> None:
-        if (due := time.monotonic() + seconds) < self._plan_at:
+        """On a large cluster, one plan takes in the news of several polls."""
+        now = time.monotonic()
+        if self.scheduler and not self.scheduler.is_behind:
+            gap = min(len(self.scheduler.workers) * PLAN_GAP, LONGEST_PLAN_GAP)
+            seconds = max(seconds, self._planned_at + gap - now)
+        if (due := now + seconds) < self._plan_at:
             if self._planning:
                 self._planning.cancel()
             self._planning, self._plan_at = asyncio.get_running_loop().call_later(seconds, self._plan), due
 
     def _plan(self) -> None:
-        self._plan_at, now = math.inf, time.monotonic()
+        self._plan_at, self._planned_at = math.inf, (now := time.monotonic())
         if scheduler := self.scheduler:
             self._beacon.feed(scheduler.lead)
             self._plan_soon(BUSY_PLAN_SECONDS if scheduler.is_pressed else PLAN_SECONDS)
             for worker in scheduler.plan(now, one_slice):
-                self._polls.release(worker.name)
+                if worker.pressing == worker.number:
+                    self._polls.release(worker.name)
             if scheduler.is_behind and scheduler.informed:  # The pause lets the new orders out first.
                 as_long = 0.0 if scheduler.is_adopting else time.monotonic() - now
                 self._plan_soon(as_long + 2 * SLICE_SECONDS)
@@ -295,7 +302,7 @@ class Coordinator:
             self._greeted()
             return None
         if isinstance(message, m.GetOverview):
-            return await self.fresh_overview()
+            return await self.fresh_overview() if message.fresh else self.overview()
         if isinstance(message, m.AwaitLead):
             if not self._is_leading:
                 await self._watchers.hold(str(id(peer)), m.AWAIT_LEAD_SECONDS)
@@ -352,16 +359,14 @@ class Coordinator:
         if replan:
             self._plan_soon()
         held = self._polls.hold(worker, scheduler.hold(record))
-        if _has_news(record, poll):
+        if record.must_hear(poll.seen):
             self._polls.release(worker)
-        is_latest = await held
+        await held
         if self._active() is not scheduler:
             raise Refused(f"coordinator {self.number} has begun another epoch")
-        if not is_latest:
-            return m.Polled(poll.seen)  # The worker has polled again, and will not read this.
         scheduler.answered(record, time.monotonic())
         policy = self._learner.policy if self._learner.policy.digest not in ("", poll.policy) else None
-        orders = record.orders if _has_news(record, poll) else None
+        orders = None if record.number in (0, poll.seen) else record.orders
         workers, replica = len(scheduler.workers), self.catalog.ledger.leader
         shelves = self._learner.shelves.version
         return m.Polled(record.number, orders, policy, False, workers, replica, scheduler.epoch, shelves)
@@ -374,7 +379,3 @@ class Coordinator:
                 _log.info("lost a worker", extra={"worker": worker})
                 self.scheduler.lose(worker)
                 self._plan_soon()
-
-
-def _has_news(record: WorkerRecord, poll: m.Poll) -> bool:
-    return record.number not in (0, poll.seen)

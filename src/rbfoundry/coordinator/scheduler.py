@@ -274,7 +274,7 @@ class Scheduler:
     # What comes out
 
     def plan(self, now: float, limit: Limit = iter) -> list[WorkerRecord]:
-        """Decide who does what. Returns the workers whose new orders should not wait for a poll to end."""
+        """Decide who does what. Returns the workers that have new orders."""
         self._advance(now)
         if not self.informed:
             return []
@@ -334,11 +334,11 @@ class Scheduler:
 
     def hold(self, worker: WorkerRecord) -> float:
         """How long its poll may wait for news. A search gains workers only as their effort is reported."""
-        most = timing.HOLD if worker.jobs else timing.hold(timing.IDLE_HOLD, len(self.workers))
+        most = timing.HOLD if worker.jobs else timing.quiet_hold(timing.IDLE_HOLD, len(self.workers))
         # A batch's proof has a budget. Of its other jobs, only the end is news, and that ends the poll.
         jobs = [order.job for order in worker.jobs.values()]
         if jobs and all(self.backlog.is_bulk(job.id) and not isinstance(job, ProveJob) for job in jobs):
-            most = timing.batch_hold(len(self.workers))
+            most = timing.quiet_hold(timing.HOLD, len(self.workers))
         searching = len(self.workers) if self.is_adopting else self._shares.total
         return min(most, timing.hold(timing.SHORTEST_HOLD, searching)) if worker.search else most
 
@@ -392,7 +392,7 @@ class Scheduler:
         if orders == worker.orders and worker.number:
             return False
         self._number += 1
-        worker.orders, worker.number = orders, self._number
+        worker.give(orders, self._number)
         return True
 
     # Time and absence
@@ -490,4 +490,4 @@ class Scheduler:
 
 
 def _is_loading(search: Search) -> bool:
-    return any(waiter.phase is Phase.LOADING for waiter in search.waiters.values())
+    return any(waiter.phase is Phase.LOADING for waiter in search.waiters.typical)

@@ -22,7 +22,8 @@ from rbfoundry.coordinator.progress import Progress
 from rbfoundry.coordinator.queues import KeyedQueue
 from rbfoundry.coordinator.shares import Claim, Shares
 from rbfoundry.coordinator.sizes.atlas import Atlas
-from rbfoundry.coordinator.sizes.search import MOST_REVIEWED, SUSPECT_LOSSES, Search
+from rbfoundry.coordinator.sizes.search import SUSPECT_LOSSES, Search
+from rbfoundry.coordinator.sizes.waiters import MOST_REVIEWED
 from rbfoundry.coordinator.slices import Steps
 from rbfoundry.core.problem import FamilyId, Problem, ProblemId
 
@@ -154,7 +155,7 @@ class Searches:
             self.groups.leave(request_id)
         elif search := self.of(request):
             search.settle(self.clock)
-            search.leave(request_id)
+            search.waiters.remove(request_id)
             self.stir(search)
             if not search.waiters:
                 self._awaited.remove(search.id)
@@ -254,13 +255,10 @@ class Searches:
         self._timers.put(problem_id, self.now + timing.STALL)  # In case this raises.
         self._stirred.discard(problem_id)
         search.settle(self.clock)
-        left, wants = search.review(moment), self._wants(search, moment)
+        left, wants = search.review(moment, self._note_ready), self._wants(search, moment)
         self._backlog.want(problem_id, wants)
         self._claim(search)
         self._stir_active(other.id for other in search.affected())
-        for request_id, waiter in search.waiters.items():
-            if waiter.phase is Phase.READY:
-                self._note_ready(request_id)
         if search.progress.is_unsaved:
             self._unsaved[problem_id] = search.progress
         self._timers.discard(problem_id)
@@ -273,12 +271,12 @@ class Searches:
 
     def _review_soon(self, search: Search, left: float = math.inf) -> None:
         pause = min(left, len(self._timers) / REVIEWS_A_SECOND, (self.now - search.stirred_at) * PAUSE_SHARE)
-        pause = max(pause, SHORTEST_PAUSE, min(len(search.waiters), 4 * MOST_REVIEWED) / REVIEWS_A_SECOND)
+        pause = max(pause, SHORTEST_PAUSE, min(len(search.waiters), MOST_REVIEWED) / REVIEWS_A_SECOND)
         self._timers.advance(search.id, self.now + pause)
 
     def _wants(self, search: Search, moment: Moment) -> list[Want]:
         """Its jobs take the turns of that one of its engineers who waits for the fewest others."""
-        jobs, waiters = list(search.jobs(moment)), search.waiters.values()
+        jobs, waiters = list(search.jobs(moment)), search.waiters.typical
         for name in self._loading.pop(search.id, ()):
             self._load[name] -= 1
         if not (jobs and waiters):

@@ -13,8 +13,8 @@ from rbfoundry.cluster.timing import RESERVATION as RESERVATION
 from rbfoundry.cluster.timing import SHORTEST_HOLD as SHORTEST_HOLD
 from rbfoundry.cluster.timing import SILENT as SILENT
 from rbfoundry.cluster.timing import STUCK as STUCK
-from rbfoundry.cluster.timing import batch_hold as batch_hold
 from rbfoundry.cluster.timing import hold as hold
+from rbfoundry.cluster.timing import quiet_hold as quiet_hold
 
 # Leading
 PULSE = 0.15

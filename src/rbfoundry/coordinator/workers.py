@@ -6,6 +6,8 @@ from dataclasses import dataclass, field
 from enum import IntEnum
 from typing import Any, NamedTuple
 
+from msgspec.structs import replace
+
 from rbfoundry.catalog.records import ProblemJob, Stamp, TaskJob
 from rbfoundry.cluster.messages import JobOrder, JobReport, Orders, Poll
 from rbfoundry.coordinator import timing
@@ -93,6 +95,8 @@ class WorkerRecord:
     orders: Orders = field(default_factory=Orders)
     number: int = 0
     """Names `orders`. It is 0 from its arrival until its first orders, and nothing is sent."""
+    pressing: int = 0
+    """Names the last orders that did more than drop jobs which it had finished. Only those end its poll."""
     is_seen: bool = False
     """Whether a plan has seen what it arrived with. It gets no work before."""
     load: Load | None = None
@@ -137,6 +141,20 @@ class WorkerRecord:
         """What it last said of its present try of a job."""
         report, handed = self.poll and self.poll.jobs.get(job_id), self.jobs[job_id].handed
         return report if report and report.handed == handed else JobReport(handed)
+
+    def must_hear(self, seen: int) -> bool:
+        """Whether it should be answered at once, if those are the last orders that it has."""
+        return self.number != 0 and not self.pressing <= seen <= self.number
+
+    def give(self, orders: Orders, number: int) -> None:
+        reports, kept = self.poll.jobs if self.poll else {}, []
+        for order in self.orders.jobs:
+            report = reports.get(order.job.id)
+            if order in orders.jobs or not (report and report.done and report.handed == order.handed):
+                kept.append(order)
+        if not self.number or self.is_draining or orders != replace(self.orders, jobs=tuple(kept)):
+            self.pressing = number
+        self.orders, self.number = orders, number
 
     def is_ready(self, now: float, lateness: float = timing.LATE) -> bool:
         """One that is not keeps its orders, but nothing counts on it."""

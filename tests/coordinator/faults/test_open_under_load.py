@@ -7,7 +7,6 @@ from contextlib import suppress
 from types import SimpleNamespace
 from unittest.mock import DEFAULT, Mock, patch
 
-from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.coordinator import process, timing
 from rbfoundry.coordinator.scheduler import Scheduler

@@ -207,4 +207,5 @@ async def test_held_calls_go_a_few_in_a_turn_and_those_with_news_first():
     holding.release("urgent")
     await urgent
     assert sum(call.done() for call in calls) < 2 * MOST_IN_A_TURN
-    assert (await replaced, all(await asyncio.gather(*calls)), resting.done()) == (False, True, False)
+    await asyncio.gather(*calls)
+    assert replaced.cancelled() and not resting.done()

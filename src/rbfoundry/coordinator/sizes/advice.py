@@ -40,7 +40,7 @@ class Adviser:
 
     def _targets(self) -> tuple[tuple[int | None, ...], ...]:
         """For each limit on steps, it aims at the budget that is next to be met, or else the loosest."""
-        wanted = {goal for waiter in self._search.waiters.values() for goal in waiter.goals}
+        wanted = {goal for waiter in self._search.waiters.typical for goal in waiter.goals}
         ranked = sorted(wanted, key=lambda goal: (not self._search.meets(goal), goal.most_messages))
         budgets = {aim_of(goal): goal.most_messages for goal in ranked}
         return tuple((budgets[steps], None if steps == MOST_STEPS else steps) for steps in sorted(budgets))

@@ -60,7 +60,7 @@ class Resizing:
 
     def needed(self) -> list[Resize]:
         """Those that some request waits for."""
-        waiters = self._search.waiters.values() if self.untried else ()
+        waiters = self._search.waiters.typical if self.untried else ()
         unlike = {(one.question.ceilings, one.question.prefer): one.question for one in waiters}
         needed = (needed_by(question, self.untried, self._search.entries) for question in unlike.values())
         return list(set().union(*needed))

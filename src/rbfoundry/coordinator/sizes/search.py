@@ -12,8 +12,8 @@ It outlasts its requests, so that idle workers improve its front and finish its 
 """
 
 import math
-from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
@@ -40,6 +40,7 @@ from rbfoundry.coordinator.sizes.candidates import (
 )
 from rbfoundry.coordinator.sizes.resizing import Resizing
 from rbfoundry.coordinator.sizes.stopping import mature
+from rbfoundry.coordinator.sizes.waiters import Waiters
 from rbfoundry.coordinator.sizes.waiting import assess, runs_of
 from rbfoundry.core.problem import Problem
 
@@ -48,8 +49,6 @@ if TYPE_CHECKING:
 
 SUSPECT_LOSSES = 8
 """A search that has lost this many workers in a row, or failed on them, may be the cause."""
-MOST_REVIEWED = 128
-"""Of a search's requests, in one review, which is one step of the coordinator's loop."""
 FAILURES_SHOWN = 5
 
 
@@ -58,7 +57,7 @@ class Search:
         self.id, self.problem, self.family, self.is_loaded = problem.id, problem, family, family.is_loaded
         """Nothing is decided until the ledger has told of its problem."""
         self.progress = Progress(r.SearchRecord(generation=family.generation))
-        self.waiters: dict[str, Waiter] = {}
+        self.waiters = Waiters()
         self.front: tuple[Proven, ...] = ()
         self.entries: list[Indexed] = []
         self.candidates = Candidates()
@@ -146,10 +145,8 @@ class Search:
         """The ledger's copy of the effort is a pulse old, which must not shorten a request's own time."""
         began = self.record.effort if self.is_loaded and not inherited else record.origins.each[0].began
         self._saved_at, self.rest_until = self._saved_at if self.running else began, -math.inf
-        return self.waiters.setdefault(record.id, Waiter(record, began, searched=inherited))
-
-    def leave(self, request_id: str) -> None:
-        del self.waiters[request_id]
+        self.waiters.file(waiter := Waiter(record, began, searched=inherited))
+        return waiter
 
     def learn(self, state: ProblemState, generation: int, is_first: bool) -> None:
         """Unless this `is_first` news of the problem, the coordinator's record is ahead of the ledger's."""
@@ -170,6 +167,7 @@ class Search:
         self.candidates.reconsider()
         for waiter in self.waiters.values():
             waiter.phase, waiter.goals, waiter.awaited, waiter.runs = Phase.LOADING, [], [], []
+            self.waiters.file(waiter)
 
     def stir(self, now: float) -> None:
         """It has news."""
@@ -200,7 +198,7 @@ class Search:
     def _add(self, candidate: Candidate) -> bool:
         is_news = self.candidates.add(candidate, self.entries)
         if len(self.candidates) > MOST_CANDIDATES:
-            unlike = {aim_of(waiter.question): waiter for waiter in self.waiters.values()}.values()
+            unlike = {aim_of(waiter.question): waiter for waiter in self.waiters.typical}.values()
             self.candidates.drop_worst([self.candidates.ranked(waiter.question)[0] for waiter in unlike])
         return is_news
 
@@ -228,8 +226,8 @@ class Search:
 
     # Reviews
 
-    def review(self, moment: Moment) -> float:
-        """Bring each request's phase up to date. Returns the seconds until its next deadline, or infinity."""
+    def review(self, moment: Moment, on_ready: Callable[[str], None]) -> float:
+        """Bring requests' phases up to date. Returns the seconds until its next deadline, or infinity."""
         if not self.is_loaded:
             return math.inf
         if self._awaits_ledger:
@@ -239,17 +237,20 @@ class Search:
         self._note_best()
         if self.progress.lost:
             known = [*self.entries, *(candidate.entry for candidate in self.candidates)]
-            times = (waiter.question.seconds or 0 for waiter in self.waiters.values())
+            times = (waiter.question.seconds or 0 for waiter in self.waiters.typical)
             self.progress.forget_lost(known, max([policy.PATIENCE, *times]))
         self.resizing.review(moment.version)
         mature(self, moment.roomy)
         if self._is_time_to_save(moment):
             self._saved_at = self.record.effort
             owe(self.candidates)
-        for waiter in self._to_review():
+        for waiter in self.waiters.to_review():
             waiter.review = self._reviews
             assess(self, waiter, moment)
-        searching, waiters = self.searching(), self.waiters.values()
+            self.waiters.file(waiter, self.answers(waiter.question))
+            if waiter.phase is Phase.READY:
+                on_ready(waiter.record.id)
+        searching, waiters = self.searching(), self.waiters.typical
         self.aims = {aim_of(goal) for waiter in searching for goal in waiter.goals}
         self.is_closing = any(waiter.phase > Phase.SEARCHING for waiter in waiters)
         self.running = bool(self.workers or (searching and self._runs_unstaffed(searching)))
@@ -277,16 +278,6 @@ class Search:
         is_due = bool(self.candidates) and not allowance.left(self.record.effort - self._saved_at)
         return is_due and not any(other.is_closing for other in self.family.searches.values())
 
-    def _to_review(self) -> list[Waiter]:
-        """Of each engineer's, as many as of any other's: those that have gone longest without a review."""
-        if len(self.waiters) <= MOST_REVIEWED:
-            return list(self.waiters.values())
-        by_engineer = defaultdict[str, list[Waiter]](list)
-        for waiter in sorted(self.waiters.values(), key=lambda waiter: waiter.review):
-            by_engineer[waiter.record.engineer].append(waiter)
-        each = max(1, MOST_REVIEWED // len(by_engineer))
-        return [waiter for own in by_engineer.values() for waiter in own[:each]]
-
     def _runs_unstaffed(self, searching: list[Waiter]) -> bool:
         """A default search that is taken up again has had a worker, so its wait for the next one counts."""
         is_default = all(waiter.question.seconds is None for waiter in searching)
@@ -300,7 +291,7 @@ class Search:
 
     def searching(self) -> list[Waiter]:
         return [
-            waiter for waiter in self.waiters.values() if waiter.phase is Phase.SEARCHING and not waiter.lead
+            waiter for waiter in self.waiters.typical if waiter.phase is Phase.SEARCHING and not waiter.lead
         ]
 
     @property
@@ -308,9 +299,9 @@ class Search:
         """Whether time or effort alone may change what it needs. Otherwise only news can."""
         if not self.is_loaded:
             return self.running
-        waiters = self.waiters.values()
-        is_behind = any(waiter.review <= self._news_after or waiter.lead for waiter in waiters)
-        return self.running or is_behind or self._awaits_ledger or bool(self.candidates)
+        is_behind = self.waiters.any_reviewed_by(self._news_after)
+        follows = any(waiter.lead for waiter in self.waiters.typical)
+        return self.running or is_behind or follows or self._awaits_ledger or bool(self.candidates)
 
     @property
     def _awaits_ledger(self) -> bool:
@@ -332,7 +323,7 @@ class Search:
         if not (self.is_loaded and self.is_wanted):
             return
         yield from ((errand.job, True) for errand in self.resizing.errands if errand.saved_at is None)
-        waiters = self.waiters.values()
+        waiters = self.waiters.typical
         if self.candidates:
             awaited = {candidate for waiter in waiters for candidate in waiter.awaited}
             sole = {one for waiter in waiters if not self.answers(waiter.question) for one in waiter.awaited}
@@ -354,14 +345,14 @@ class Search:
         """If engineers have asked about it: the runs that the next would wait for, and polish."""
         at_rest = self.front and self.record.aims and not self._has_work
         runs = runs_of(self.front[0], self.problem, moment.attempts) if at_rest else ()
-        is_ending = any(waiter.left <= policy.HEAD_START for waiter in self.waiters.values())
+        is_ending = any(waiter.left <= policy.HEAD_START for waiter in self.waiters.typical)
         polish = self._to_polish() if self.record.aims and moment.roomy and not is_ending else ()
         return [*(run for run in runs if task_id(run.id) not in self.family.cancelled), *polish]
 
     def _to_polish(self) -> Iterator[r.PolishJob]:
         """A search needs its workers, so while it has requests, only what would win now is worth one."""
         entries = [text.entry for text in self.best]
-        winners = {winner_of(waiter.question, entries) for waiter in self.waiters.values()} or set(entries)
+        winners = {winner_of(waiter.question, entries) for waiter in self.waiters.typical} or set(entries)
         for text in self.best:
             entry, tries = text.entry, self._polished[text.entry.costs]
             if entry in winners and entry.lines > SHORT_LINES and tries < len(policy.POLISH):
@@ -381,7 +372,7 @@ class Search:
     def long_proof(self) -> Indexed | None:
         """A candidate whose proof keeps requests waiting for longer than is usual."""
         slow = (one for one in self.candidates if one.computed > policy.LONG_PROOF)
-        return next((one.entry for one in slow if any(one in w.awaited for w in self.waiters.values())), None)
+        return next((one.entry for one in slow if any(one in w.awaited for w in self.waiters.typical)), None)
 
     def claim(self) -> Claim | None:
         """A suspect search pays for its lost workers, or it would stay young and go first for ever.
@@ -391,7 +382,7 @@ class Search:
         if not (waiters := self.searching()):
             return None
         used, suspect = min(map(self._used, waiters)), self.losses >= SUSPECT_LOSSES
-        others = (waiter for other in self.family.searches.values() for waiter in other.waiters.values())
+        others = (waiter for other in self.family.searches.values() for waiter in other.waiters.typical)
         waiters += [waiter for waiter in others if waiter.lead == self.id]
         engineers = frozenset(waiter.record.engineer for waiter in waiters)
         is_bulk = all(waiter.record.bulk for waiter in waiters)

@@ -17,7 +17,7 @@ if TYPE_CHECKING:
 
 def mature(search: "Search", roomy: bool) -> None:
     """Note, for each limit on steps, whether the search has had its allowances."""
-    questions = {waiter.question for waiter in search.waiters.values() if waiter.question.seconds != 0}
+    questions = {waiter.question for waiter in search.waiters.typical if waiter.question.seconds != 0}
     asked = {aim_of(goal) for question in questions for goal in goals(question, search.costs)}
     for steps in {*search.record.aims, *asked}:
         best = search.cheapest(steps)
