@@ -143,10 +143,8 @@ class CoordinatorClient:
     async def call(self, message: ToCoordinator, reply_type: type[R] | Any, timeout: float) -> R:
         """Asks the last that answered, and the others too once it fails or is slow. Raises Unreachable."""
         calls = {self._start(self._current, message, reply_type, timeout): self._current}
-        patience, problem = (
-            max(HEDGE_SECONDS, 1.5 * timing.quiet_hold(timing.HOLD, self.workers)),
-            "no answer",
-        )
+        longest = timing.quiet_hold(timing.HOLD, self.workers)
+        patience, problem = max(HEDGE_SECONDS, 1.5 * longest), "no answer"
         try:
             async with asyncio.timeout(timeout):
                 while True:

@@ -15,7 +15,8 @@ from rbfoundry.catalog.records import AnyJob, ProblemJob, is_background, may_be_
 from rbfoundry.cluster.messages import JobOrder, JobReport
 from rbfoundry.coordinator import policy, timing
 from rbfoundry.coordinator.backlog import Backlog, Kind, Lane
-from rbfoundry.coordinator.networks.groups import Groups, Line, Urgency
+from rbfoundry.coordinator.networks.groups import Groups
+from rbfoundry.coordinator.networks.lines import Line, Urgency
 from rbfoundry.coordinator.retries import Retries
 from rbfoundry.coordinator.workers import SLOW_JOB_SECONDS, Load, WorkerRecord, Workers
 from rbfoundry.core.problem import ProblemId

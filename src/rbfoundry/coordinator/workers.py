@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
-from rbfoundry.catalog.records import ProblemJob, Stamp, TaskJob
+from rbfoundry.catalog.records import LiveJob, PrepareJob, ProblemJob, Stamp, TaskJob
 from rbfoundry.cluster.messages import JobOrder, JobReport, Orders, Poll
 from rbfoundry.coordinator import timing
 from rbfoundry.coordinator.queues import KeyedQueue
@@ -147,14 +147,18 @@ class WorkerRecord:
         return self.number != 0 and not self.pressing <= seen <= self.number
 
     def give(self, orders: Orders, number: int) -> None:
-        reports, kept = self.poll.jobs if self.poll else {}, []
-        for order in self.orders.jobs:
-            report = reports.get(order.job.id)
-            if order in orders.jobs or not (report and report.done and report.handed == order.handed):
-                kept.append(order)
+        kept = (order for order in self.orders.jobs if order in orders.jobs or not self._is_spent(order))
         if not self.number or self.is_draining or orders != replace(self.orders, jobs=tuple(kept)):
             self.pressing = number
         self.orders, self.number = orders, number
+
+    def _is_spent(self, order: JobOrder) -> bool:
+        """Whether it is done, with a report that a new coordinator could hear again without harm."""
+        report = self.poll.jobs.get(order.job.id) if self.poll else None
+        if not (report and report.done and report.handed == order.handed):
+            return False
+        has_effort = any(turn.effort.cpu_seconds for turn in report.turns)
+        return isinstance(order.job, LiveJob | PrepareJob | TaskJob) and not has_effort
 
     def is_ready(self, now: float, lateness: float = timing.LATE) -> bool:
         """One that is not keeps its orders, but nothing counts on it."""

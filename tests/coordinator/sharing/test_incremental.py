@@ -63,7 +63,7 @@ def test_a_new_search_on_a_large_cluster_reports_its_effort_as_soon_as_on_a_smal
     world.submit("r")
     world.run(0)
     holds = {(bool(one.search), world.scheduler.hold(one)) for one in world.scheduler.workers.values()}
-    assert holds == {(True, timing.SHORTEST_HOLD), (False, timing.IDLE_HOLD)}
+    assert holds == {(True, timing.SHORTEST_HOLD), (False, 1.2)}
 
 
 @pytest.mark.parametrize("seed", range(5))

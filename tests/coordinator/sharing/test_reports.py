@@ -43,4 +43,4 @@ def test_on_a_large_cluster_only_the_workers_of_a_batch_poll_less_often():
     world.run(0)
     busy = [worker for worker in world.scheduler.workers.values() if worker.jobs]
     holds = {(order.job.yields, world.scheduler.hold(one)) for one in busy for order in one.jobs.values()}
-    assert holds == {(True, 1.2), (False, timing.HOLD)}
+    assert holds == {(True, 1.6), (False, timing.HOLD)}

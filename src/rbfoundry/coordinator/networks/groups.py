@@ -5,18 +5,14 @@ group. Otherwise it is a few of the group's origins, and workers that are still 
 request's origins with other seeds. An origin that one request is having searched is left out of the others'
 tasks.
 
-Each engineer has one line of requests, and one more for their batches. A line claims workers as a size's
-search does (shares.py), and runs as many tasks as it is given.
-
-A request has a stake at each of its origins (stakes.py). Events only record what has happened, and stir the
-requests concerned. A review then reads each stake's state, and works out from it all that the request needs.
+A request stands in a line (lines.py), and has a stake at each of its origins (stakes.py). Events only record
+what has happened, and stir the requests concerned. A review then reads each stake's state, and works out from
+it all that the request needs. Single requests are reviewed before those of batches.
 """
 
 import math
-from collections import Counter
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass, field
-from enum import IntEnum
+from itertools import chain
 
 from rbfoundry.catalog.atlas.problems import aim_began
 from rbfoundry.catalog.records import (
@@ -33,6 +29,7 @@ from rbfoundry.catalog.requests.plan_answers import ranked
 from rbfoundry.cluster.messages import Find, JobReport, Turn
 from rbfoundry.coordinator import policy
 from rbfoundry.coordinator.backlog import Backlog, Want
+from rbfoundry.coordinator.networks.lines import Group, Line, Urgency
 from rbfoundry.coordinator.networks.origins import AimSearch, Goal, OriginSearch
 from rbfoundry.coordinator.networks.practice import Practice
 from rbfoundry.coordinator.networks.stakes import Need, Stake
@@ -40,77 +37,13 @@ from rbfoundry.coordinator.networks.states import PHASES, Event, Pricing, Turns
 from rbfoundry.coordinator.phases import Phase
 from rbfoundry.coordinator.progress import MOST_GIVEN_UP, Progress
 from rbfoundry.coordinator.queues import KeyedQueue
-from rbfoundry.coordinator.shares import Claim, Shares
+from rbfoundry.coordinator.shares import Shares
 from rbfoundry.core.problem import ProblemId
 
 TOGETHER_SECONDS = 0.1
 """Idle workers join a round only this soon after it began, since the request waits for the last of them."""
 TICK_SECONDS = 0.5
 """How often the clock of a `--time` is saved."""
-LINE_CPU = 0.25
-"""What each further request in a line counts as having had, so that a flood ages at once."""
-PLACE_CPU = 10.0
-"""A request that is no part of a batch goes to the back of its line each time that it has had this much."""
-
-
-class Urgency(IntEnum):
-    OWED = 0
-    """Nobody does this part of a request yet."""
-    OPEN = 1
-    """It is being searched, for a time or for a first plan, and more workers would help."""
-    SPARE = 2
-    """Another seed might find a cheaper plan, which is worth a worker that would be idle."""
-
-
-@dataclass(slots=True, eq=False)
-class Line:
-    name: ProblemId
-    engineer: str
-    is_bulk: bool
-    queue: KeyedQueue[str] = field(default_factory=KeyedQueue)
-    """The requests from which a task can be cut."""
-    owed: Counter[ProblemId] = field(default_factory=Counter)
-    """Their problems that need a turn."""
-    groups: int = 0
-    room: int = 0
-    tasks: int = 0
-    extras: set[str] = field(default_factory=set)
-    """The tasks that were not owed, which hold up none that is."""
-    turns: int = 0
-    used: float = 0.0
-    latest: tuple[str, int] = "", 0
-    """The batch that came last, and the number of its first request."""
-
-    @property
-    def urgency(self) -> Urgency:
-        urgency: Urgency = self.queue.lowest[0]
-        return urgency
-
-
-@dataclass(slots=True, eq=False)
-class Group:
-    """An open request on a network."""
-
-    record: RequestRecord
-    line: Line
-    place: int
-    """In its line. The requests of a batch share one."""
-    stakes: dict[ProblemId, Stake] = field(default_factory=dict)
-    tasks: dict[str, TaskJob] = field(default_factory=dict)
-    phase: Phase = Phase.SEARCHING
-    needs: dict[ProblemId, tuple[Urgency, Need | None]] = field(default_factory=dict)
-    """What can be cut now. A problem that needs no search is only priced."""
-    owed: list[ProblemId] = field(default_factory=list)
-    room: int = 0
-    used: float = 0.0
-    most_origins: int | None = None
-    """As many as a task of it could search that left some to others."""
-    is_split: bool = False
-    """A task of it was given up, so each of the next does one thing, and only the one at fault is lost."""
-
-    @property
-    def is_priced(self) -> bool:
-        return all(stake.pricing is Pricing.DONE for stake in self.stakes.values())
 
 
 class Groups:
@@ -124,7 +57,8 @@ class Groups:
         """The requests that have come to need nothing more, for the caller to take."""
         self._backlog, self._shares, self._epoch = backlog, shares, epoch
         self.practice = Practice(backlog, epoch)
-        self._due = KeyedQueue[str]()
+        self._due = KeyedQueue[str](), KeyedQueue[str]()
+        """When each single request must next be reviewed, and each of a batch."""
         self._adopted: set[str] = set()
         self._unasked: set[ProblemId] = set()
         """The searches that have no request, but a proof that is left over."""
@@ -171,10 +105,10 @@ class Groups:
         is_answered = group.phase is Phase.READY
         if group.record.bulk and group.used and is_answered:
             self.practice.add(request_id, (name for name, stake in group.stakes.items() if stake.is_met))
-        self._file(group, {})
+        group.file({})
         del self.open[request_id]
         self._backlog.want(f"request/{request_id}", ())
-        self._due.discard(request_id)
+        self._due[group.record.bulk].discard(request_id)
         self.ready.pop(request_id, None)
         for stake in group.stakes.values():
             problem, search = stake.problem, stake.search
@@ -338,17 +272,17 @@ class Groups:
 
     def _stir(self, *request_ids: str) -> None:
         for request_id in request_ids:
-            self._due.advance(request_id, self.clock)
+            self._due[self.open[request_id].record.bulk].advance(request_id, self.clock)
 
     # Reviews
 
     @property
     def has_news(self) -> bool:
-        return bool(self._due) and self._due.lowest <= self.clock
+        return any(due and due.lowest <= self.clock for due in self._due)
 
     def reviews(self) -> Iterator[None]:
         """Each step brings one request up to date."""
-        for request_id in self._due.take(self.clock):
+        for request_id in chain(*(due.take(self.clock) for due in self._due)):
             self._review(self.open[request_id])
             yield
 
@@ -377,7 +311,7 @@ class Groups:
         # Pricing goes with a search, or waits for the other requests' searches, so that it takes one task.
         if not is_waiting or any(urgency is Urgency.OWED for urgency, _ in needs.values()):
             needs |= dict.fromkeys(to_price, (Urgency.OWED, None))
-        self._file(group, needs)
+        group.file(needs)
         self._claim(group.line)
         jobs: list[TaskJob | ProveJob] = [*group.tasks.values(), *proofs]
         self._backlog.want(
@@ -387,7 +321,8 @@ class Groups:
         if group.phase is Phase.READY:
             self.ready[record.id] = None
         if wait < math.inf:
-            self._due.advance(record.id, max(self.clock + wait, math.nextafter(self.clock, math.inf)))
+            later = max(self.clock + wait, math.nextafter(self.clock, math.inf))
+            self._due[record.bulk].advance(record.id, later)
 
     def _urgency(self, stake: Stake, need: Need) -> Urgency | None:
         """None if another turn would not help now."""
@@ -404,56 +339,8 @@ class Groups:
         has_room = stake.running and not stake.is_bulk and its_round.started < policy.MOST_SEEDS
         return Urgency.SPARE if is_young and has_room else None
 
-    def _file(self, group: Group, needs: dict[ProblemId, tuple[Urgency, Need | None]]) -> None:
-        """Put the request where it now belongs in its line."""
-        line, record = group.line, group.record
-        for problem_id in group.owed:
-            line.owed[problem_id] -= 1
-            if not line.owed[problem_id]:
-                del line.owed[problem_id]
-        line.room -= group.room
-        group.needs, group.owed, group.room = needs, [], 0
-        for problem_id, (urgency, need) in needs.items():
-            stake = group.stakes[problem_id]
-            group.owed += [problem_id] * (need is not None and urgency is Urgency.OWED)
-            if need and need.is_open:
-                running = stake.round.running if stake.round else 0
-                group.room += max(1, policy.most_turns(stake.search.aim) - running)
-            else:
-                group.room += urgency is Urgency.OWED and (need is not None or not group.room)
-        line.owed.update(group.owed)
-        line.room += group.room
-        if not needs:
-            return line.queue.discard(record.id)
-        urgency = min(urgency for urgency, _ in needs.values())
-        if urgency is not Urgency.OWED:
-            had = float(len(group.tasks))
-        elif record.question.seconds:
-            had = group.used
-        else:
-            had = 0.0 if record.bulk else group.used // PLACE_CPU
-        line.queue.put(record.id, (urgency, had, group.place, -self._work(group), record.number))
-
-    def _work(self, group: Group) -> float:
-        """A guess at its searches' length, since a batch ends soonest if the longest begin first.
-
-        More nodes and more faults raise both that and the lower bound. Mere pricing goes first.
-        """
-        if not any(need for _, need in group.needs.values()):
-            return math.inf
-        return sum(
-            (stake.origins[0].lower_bound or 0) * max(1.0, stake.search.worth)
-            for stake in group.stakes.values()
-        )
-
     def _claim(self, line: Line) -> None:
-        most, claim = line.tasks + line.room, None
-        if most:
-            used = max(line.used, 0.0) + LINE_CPU * (line.groups - 1)
-            claim = Claim(
-                line.name, frozenset([line.engineer]), used, most=most, tasks=line.tasks, yields=line.is_bulk
-            )
-        self._shares.put(line.name, claim)
+        self._shares.put(line.name, line.claim())
         if not line.groups:
             del self.lines[line.name]
 

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from rbfoundry.api import Effort, Question
 from rbfoundry.catalog.atlas.preferences import is_optimal
-from rbfoundry.catalog.records import Origin, ProveJob
+from rbfoundry.catalog.records import Indexed, Origin, ProveJob
 from rbfoundry.cluster.messages import Turn
 from rbfoundry.coordinator import policy
 from rbfoundry.coordinator.networks.origins import AimSearch, Goal, OriginSearch, Round
@@ -54,6 +54,8 @@ class Stake:
     """Of its installed plans, and of the atlas's plans if it asks for no search."""
     given_up: list[str] = field(default_factory=list)
     """Why its own tasks were."""
+    _judged: tuple[Indexed | None, bool, bool] = None, False, False
+    """The search's best plan when it was last looked at, with `is_met` and `is_content`."""
 
     # What goes in
 
@@ -119,15 +121,20 @@ class Stake:
 
     @property
     def is_met(self) -> bool:
-        return self.search.best is not None and self.question.admits(*self.search.best.costs)
+        return self._judgement()[1]
 
     @property
     def is_content(self) -> bool:
         """Whether no search could do more for the request."""
-        question, best = self.question, self.search.best
-        if best is None or not self.is_met:
-            return False
-        return question.first or is_optimal(question, best.costs, self.origins)
+        return self._judgement()[2]
+
+    def _judgement(self) -> tuple[Indexed | None, bool, bool]:
+        if (best := self.search.best) is not self._judged[0]:
+            question, costs = self.question, best.costs if best else ()
+            is_met = bool(costs) and question.admits(*costs)
+            is_content = is_met and (question.first or is_optimal(question, costs, self.origins))
+            self._judged = best, is_met, is_content
+        return self._judged
 
     @property
     def lacks_seeds(self) -> bool:
@@ -259,6 +266,8 @@ class Stake:
         return None
 
     def awaited(self) -> list[Proof]:
+        if not (self.proofs.open or self.search.finds.open):
+            return []
         return [proof for proof in self._hopeful() if self._why_not_awaited(proof) is None]
 
     def too_slow(self) -> Proof | None:
