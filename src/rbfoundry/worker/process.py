@@ -28,6 +28,7 @@ from rbfoundry.cluster.clients import CatalogClient, CoordinatorClient
 from rbfoundry.cluster.messages import JobOrder, JobReport, Lead, Orders, Policy, Poll, Polled, own_to_tell
 from rbfoundry.core.problem import ProblemId
 from rbfoundry.net.credentials import Credentials, Role
+from rbfoundry.net.followers import YIELDS
 from rbfoundry.net.layout import Layout
 from rbfoundry.net.telemetry import READY, READY_MEANS, Sample
 from rbfoundry.net.transport import Unreachable
@@ -333,6 +334,7 @@ class _Shift:
 
     async def _do(self, order: JobOrder, its_pace: pace.Pace) -> JobReport:
         pace.adopt(its_pace)
+        YIELDS.set(order.yields)
         began, ending = time.monotonic(), "was stopped"
         try:
             report = await jobs.do(order, self._session, self._prover, self._folder, self._kept)
