@@ -81,7 +81,20 @@ def test_node_options_reach_the_script_and_the_certificate(desk):
 
 @pytest.mark.parametrize(
     "cell",
-    ["", "urgent", "data /tmp", "expire P", "expire P=-1", "metrics 127.0.0.1:9", "urgent A; urgent B"],
+    [
+        "",
+        "urgent",
+        "data /tmp",
+        "expire P",
+        "expire P=-1",
+        "metrics 127.0.0.1:9",
+        "urgent A; urgent B",
+        "urgent A expire P=5",
+        "--urgent A --prefix set:",
+        "urgent A|prefix set:",
+        '"prefix set:, alarm:"',
+        '"urgent A,expire P=5"',
+    ],
 )
 def test_bad_node_options_block_their_group(desk, cell):
     with_options(n3=cell)

@@ -33,17 +33,19 @@ class Controllers:
 
     def __init__(self, folder):
         self.folder, self.epoch, self.dead, self.has_closed = folder, 1, (), True
-        self.recovering = ()
+        self.recovering = self.cut_off = ()
 
     def survey(self, group):
         survey, home = Survey(group), self.folder / f"north/epoch-{self.epoch}"
         running = epochs.roster_of(home)
         keys = [Keys.load(home / name / epochs.KEYS) for name in running.names]
         drained = [Drained.of(own, running.certificate) for own in keys] * self.has_closed
-        states = {name: "unreachable" if name in self.dead else "up" for name in running.names}
-        states |= dict.fromkeys(self.recovering, "recovering")
-        report = Report(self.epoch, self.epoch, states, [], drained=drained)
         for own in keys:
+            states = dict.fromkeys(running.names, "up") | dict.fromkeys(self.recovering, "recovering")
+            for name in running.names:
+                if name in self.dead or (name in self.cut_off) != (own.member in self.cut_off):
+                    states[name] = "unreachable"
+            report = Report(self.epoch, self.epoch, states, [], drained=drained)
             answer = Answer(key=own.public, newest=self.epoch, certificates=running.signed, report=report)
             survey.take(own.member, Answer("is silent") if own.member in self.dead else answer)
         return survey
@@ -64,8 +66,9 @@ def new_key(roll, name, **options):
 
 
 @pytest.mark.parametrize("order", [{"renew_keys": ["all"]}, {"new_keys": [("North", "n1")]}])
-def test_no_running_controller_loses_its_key_beside_a_dead_one(roll, north, order):
-    north.dead = ["n5"]
+@pytest.mark.parametrize("fault", ["dead", "cut_off"])
+def test_no_running_controller_loses_its_key_beside_an_absent_one(roll, north, order, fault):
+    setattr(north, fault, ["n5"])
     state, _, why = roll(FIVE, "bracha", **order)["North"]
     assert (state, "n1 would stop while epoch 1 also lacks n5" in why) == ("blocked", True)
     assert new_key(roll, "n5")[0] == "changed"
@@ -91,12 +94,13 @@ THREE = rows("North", 1, size=3)
         (THREE[:2], {"gone": [("North", "n3")]}, "changed"),
     ],
 )
-def test_a_group_that_needs_every_member_changes_only_to_repair_a_dead_one(
-    roll, tmp_path, lines, order, state
+@pytest.mark.parametrize("fault", ["dead", "cut_off"])
+def test_a_group_that_needs_every_member_changes_only_to_repair_an_absent_one(
+    roll, tmp_path, lines, order, state, fault
 ):
     roll(THREE)
     roll.ask = (north := Controllers(tmp_path / "out")).ask
-    north.dead = ["n3"]
+    setattr(north, fault, ["n3"])
     got, _, why = roll(lines, **order)["North"]
     assert (got, "without n3, it would send only alarms" in why) == (state, state == "blocked"), why
 
@@ -107,6 +111,31 @@ def test_a_dead_controller_bars_only_the_changes_that_would_leave_too_many_fault
     assert "n5, n6 would count as faults" in roll(six, "bracha")["North"][2]
     assert roll(FIVE, "bracha", renew=["North"])["North"][0] == "changed"
     assert roll([*FIVE[:4], six[5]], "bracha", gone=[("North", "n5")])["North"][0] == "changed"
+
+
+def test_a_recovering_controller_counts_against_adding_another(roll, tmp_path):
+    def eight(size=8):
+        return roll(rows("North", 1, size, kind="2 liars", budget=400), "bracha")["North"]
+
+    eight()
+    roll.ask = (north := Controllers(tmp_path / "out")).ask
+    north.dead, north.recovering = ["n7"], ["n8"]
+    assert "n7, n8, n9 would count as faults" in eight(9)[2]
+    north.recovering = []
+    assert eight(9)[0] == "changed"
+
+
+def test_a_forced_closing_does_not_stop_a_group_that_works_beside_a_dead_controller(roll, tmp_path):
+    roll(THREE)
+    roll.ask = (north := Controllers(tmp_path / "out")).ask
+    roll(THREE, renew=["North"])
+    north.epoch, north.dead = 2, ["n3"]
+    for north.has_closed, why in (
+        (False, "without n3, it would send only alarms"),
+        (True, "leave out --close"),
+    ):
+        assert why in roll(THREE, close=["North"])["North"][2]
+    assert roll(THREE[:2], close=["North"], gone=[("North", "n3")])["North"][0] == "changed"
 
 
 def test_a_pair_that_has_byzantine_faults_from_0_8_0_is_told_to_change(roll, monkeypatch):

@@ -77,7 +77,8 @@ def test_a_group_that_has_closed_by_itself_is_not_forced(rolled, devices):
     shows("ok")
     assert "leave out --close" in rolled.run(*ONLINE, "--close", "all", code=20)
     devices[0].stop()
-    rolled.run(*ONLINE, "--close", "all")
+    assert "leave out --close" in rolled.run(*ONLINE, "--close", "all", code=20)
+    rolled.run(*ONLINE, "--close", "all", "--offline")
     assert certificate("west").force
 
 

@@ -12,7 +12,10 @@ from rbfoundry.fleet.sheets.grid import quoted
 Options = tuple[tuple[str, str, str], ...]
 """Each is a controller, an option's name and its value."""
 
-_OPTION = re.compile(r"(?:--)?(urgent|expire|metrics-token|metrics|prefix) (\S.*)")
+_NAME = "(?:--)?(urgent|expire|metrics-token|metrics|prefix)"
+_OPTION = re.compile(rf"{_NAME} (\S.*)")
+_LIST = re.compile(rf",\s|[\s,|/&+]{_NAME}[ =]")
+"""A value that holds this is a list that was parted by something other than semicolons."""
 _EXPECTED = (
     '"urgent ALARM; expire PULSE=5; prefix set:; metrics HOST:PORT; metrics-token FILE", or "-" for none'
 )
@@ -37,7 +40,7 @@ def read_options(entries: list[Entry]) -> Options:
 
 
 def _option(text: str) -> tuple[str, str]:
-    if not (said := _OPTION.fullmatch(text.strip())):
+    if not (said := _OPTION.fullmatch(text.strip())) or _LIST.search(said[2]):
         raise ValueError
     if said[1] == "expire":
         checked_expiry(float(said[2][said[2].rindex("=") + 1 :]))

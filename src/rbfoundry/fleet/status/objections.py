@@ -3,11 +3,13 @@
 from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
+from rbfoundry.controller.certificates.certificate import Chain
 from rbfoundry.controller.certificates.changes import UnsafeChange, exposure
 from rbfoundry.controller.certificates.closing import Drained
 from rbfoundry.controller.certificates.locked_keys import StoredKeys
 from rbfoundry.controller.certificates.quorums import Quorums
 from rbfoundry.controller.group import Group, Keys
+from rbfoundry.controller.queries import Report
 from rbfoundry.controller.streams.epochs import Epoch
 from rbfoundry.core.protocol import mask
 from rbfoundry.fleet.status.assessment import assess, possible_epochs
@@ -15,7 +17,8 @@ from rbfoundry.fleet.status.exposed import check_changes_since, faults_in, may_b
 from rbfoundry.fleet.status.survey import Survey, survey_all
 
 _OR_OFFLINE = "or go on regardless with --offline"
-_NOTHING_TO_FORCE = "all are up and its earlier epochs have closed by themselves, so leave out --close"
+_OUT_OF_REACH = "unreachable", "refused"
+_NOTHING_TO_FORCE = "its earlier epochs have closed by themselves, so leave out --close"
 
 
 class Heard(NamedTuple):
@@ -28,7 +31,7 @@ class Heard(NamedTuple):
     taken: tuple[str, ...] = ()  # the addresses at which another group's controllers answer
     outdated: tuple[str, ...] = ()  # those that answer with a key that has been replaced
     drained: tuple[Drained, ...] = ()  # unchecked
-    silent: tuple[str, ...] = ()  # the controllers that have shown no key
+    absent: tuple[str, ...] = ()  # those that have shown no key, or that by their own word reach no quorum
     unwell: tuple[str, ...] = ()  # those that are not up by their own word, since a liar may accuse any
     files: Mapping[str, int] = {}  # the epoch of the files that each has last read, if it says
 
@@ -54,8 +57,8 @@ def _heard(survey: Survey) -> Heard:
     taken = [one.address for one in group.members if one.name in answers and answers[one.name].is_stranger]
     outdated = [name for name, one in answers.items() if one.key and one.key not in group.certificate.index]
     texts = survey.why_stale, problems * (not is_heard), problems * (not are_up)
-    silent = [name for name, one in answers.items() if not one.key]
     reports = {name: answer.report for name, answer in answers.items() if answer.report}
+    absent = [name for name, one in answers.items() if not one.key or _is_cut_off(one.report, survey.chain)]
     unwell = [name for name, report in reports.items() if report.members.get(name) != "up"]
     return Heard(
         *texts,
@@ -63,10 +66,18 @@ def _heard(survey: Survey) -> Heard:
         tuple(taken),
         tuple(outdated),
         tuple(survey.drained),
-        tuple(silent),
+        tuple(absent),
         tuple(unwell),
         {name: report.files_epoch for name, report in reports.items()},
     )
+
+
+def _is_cut_off(report: Report | None, chain: Chain) -> bool:
+    """A controller may answer its operator over one network, and its peers over another."""
+    if report is None or (running := chain.get(report.epoch)) is None:
+        return False
+    lost = (at for at, name in enumerate(running.names) if report.members.get(name) in _OUT_OF_REACH)
+    return not Quorums(running).is_quorum(~mask(lost))
 
 
 def staleness(heard: Heard) -> str:
@@ -107,17 +118,17 @@ def against_next(
                 f"that one, or if it never got it, pass --new-key {coming.name} {name}"
             )
     for one in before.certificate.members:
-        if one.name in heard.silent and one.key not in (*coming.certificate.keys, *coming.certificate.gone):
+        if one.name in heard.absent and one.key not in (*coming.certificate.keys, *coming.certificate.gone):
             return (
-                f"{one.name} is to leave and does not answer, so the group would wait for it. Start it, "
+                f"{one.name} is to leave and cannot be reached, so the group would wait for it. Start it, "
                 f"or if it is dead, pass --gone {coming.name} {one.name}"
             )
     if not heard.epochs:
         return ""
     closed = before.with_drained(heard.drained).closed_before
     if coming.certificate.force:
-        is_needless = closed == before.epoch and not (heard.not_up or coming.certificate.gone)
-        return _NOTHING_TO_FORCE * is_needless
+        is_needless = closed == before.epoch and not coming.certificate.gone
+        return _NOTHING_TO_FORCE if is_needless else _against_waiting(heard, coming, before, coming.epoch)
     if danger := exposure(before.chain, closed, coming.chain):
         return (
             f"its epochs before {before.epoch} are still open, so a new key would trust {danger}. Wait until "
@@ -140,7 +151,7 @@ def _against_stopping(heard: Heard, coming: Group, before: Group, first_open: in
 
     One that is recovering counts as a fault, and may still be needed for a quorum.
     """
-    idle, gone = {*heard.silent, *heard.outdated}, coming.certificate.gone
+    idle, gone = {*heard.absent, *heard.outdated}, coming.certificate.gone
     down = {*idle, *heard.unwell}
     stopped = [one.name for one in before.certificate.members if one.key in gone and one.name not in idle]
     for epoch in reversed(before.chain.after(first_open - 1)) if stopped else ():
@@ -155,14 +166,14 @@ def _against_stopping(heard: Heard, coming: Group, before: Group, first_open: in
 
 
 def _against_waiting(heard: Heard, coming: Group, before: Group, first_open: int) -> str:
-    """A new epoch must be able to do without the silent controllers that it does nothing to bring back.
+    """A new epoch must be able to do without the absent controllers that it does nothing to bring back.
 
     Every member waits for a strong set of each open epoch, and a new one is a fault until all have answered.
     """
     old, new = before.certificate, coming.certificate
     kept = {(member.key, member.address) for member in new.members} if new.archive == old.archive else set()
     dead = [
-        each.name for each in old.members if each.name in heard.silent and (each.key, each.address) in kept
+        each.name for each in old.members if each.name in heard.absent and (each.key, each.address) in kept
     ]
     if not dead:
         return ""
@@ -173,7 +184,7 @@ def _against_waiting(heard: Heard, coming: Group, before: Group, first_open: int
             return (
                 f"without {names}, it would send only alarms after any change, and confirm nothing. {remedy}"
             )
-    faults = [name for name in new.names if name in heard.silent or name not in old.names]
+    faults = [name for name in new.names if name in (*heard.absent, *heard.unwell) or name not in old.names]
     if not may_be_away(new, faults):
         return (
             f"while {names} cannot be reached, {', '.join(faults)} would count as faults, "
