@@ -134,7 +134,7 @@ def _apply(tables: Tables, command: _Logged) -> object:
         case c.Report():
             return _report(tables, command)
         case c.Submit() | c.Cancel():
-            proven = Fronts.remembered(tables)
+            proven = Fronts(tables)
             served = Requests(tables, proven)
             record = served.submit(command) if isinstance(command, c.Submit) else served.cancel(command)
             return views.view(tables, proven, record)
@@ -227,7 +227,7 @@ def _offer(tables: Tables, command: c.Offer) -> c.Receipt:
 
 
 def _submit_all(tables: Tables, command: c.SubmitAll) -> c.Submitted:
-    proven = Fronts.remembered(tables)
+    proven = Fronts(tables)
     served, results = Requests(tables, proven), list[RequestRecord | str]()
     for one in command.requests:
         try:
@@ -243,7 +243,7 @@ def _report(tables: Tables, command: c.Report) -> int:
     leases.note_workers(tables, command.expired, command.staff, command.roster)
     for problem_id, record in command.searches.items():
         tables.searches.put(problem_id, record)
-    served = Requests(tables, Fronts.remembered(tables))
+    served = Requests(tables, Fronts(tables))
     if command.generation in (None, tables.meta.generation):
         for request_id in command.decided:
             if request_id not in command.confirming or tables.requests[request_id].state == "confirming":

@@ -10,6 +10,7 @@ from typing import Any, Generic, Literal, TypeVar, cast, get_args
 from msgspec import Raw
 
 from rbfoundry import api
+from rbfoundry.catalog.memory import NETWORKS, RUNS, Memory
 from rbfoundry.catalog.records import (
     AnyJob,
     BatchRecord,
@@ -233,6 +234,7 @@ class Tables:
         self.format = format
         """That of the command being applied, which must do now what it did when it was acknowledged."""
         self.memory = {} if memory is None else memory
+        self.known: Memory = self.memory.get(Memory) or self.memory.setdefault(Memory, Memory())
         self.now = now
         stored = reader.get(META_KEY)
         self.meta: Meta = Meta(born=now) if stored is None else decode(stored, Meta)
@@ -247,13 +249,15 @@ class Tables:
         rows = ((plan, ties.others + ties.covering) for plan, ties in self.ties.items())
         return [plan for plan, twins in rows if twin in twins and key in keys_in(twins)]
 
-    def touch(self, subject: Subject, name: str = "", is_news: bool = True) -> None:
-        """Tell the coordinators that something changed, unless that is no news to them."""
+    def touch(self, subject: Subject, name: str = "", is_of_plans: bool = False) -> None:
+        """Tell the coordinators that something changed, unless it is a plan or a run of plans."""
         if subject in ("cell", "live", "cluster"):
+            changed = NETWORKS if is_of_plans else {"cell": name, "live": RUNS}.get(subject)
+            self.known.advance(self.meta.revision, changed)
             self.meta.revision += 1
         if self.format < 10:
             self._touched["request" if subject == "closed" else BULK.get(subject, subject), name] = None
-        elif is_news:
+        elif not is_of_plans:
             self._touched[subject, name] = None
 
     def touch_request(self, record: RequestRecord) -> None:

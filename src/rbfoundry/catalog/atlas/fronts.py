@@ -13,12 +13,11 @@ from rbfoundry import api
 from rbfoundry.catalog.atlas import proofs
 from rbfoundry.catalog.atlas.preferences import is_beaten, pareto
 from rbfoundry.catalog.atlas.resizing import Resize, resizes
+from rbfoundry.catalog.memory import RUNS
 from rbfoundry.catalog.records import Indexed, Models, Order
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.catalog.verdicts.disputes import is_disputed
 from rbfoundry.core.problem import FamilyId, Problem, ProblemId, is_on_network, serving
-
-MOST_REMEMBERED = 8192
 
 P = ParamSpec("P")
 R = TypeVar("R")
@@ -62,34 +61,30 @@ def problems_after(tables: Tables, prefix: str, after: str = "") -> Iterator[Pro
 
 
 def _once(work: Callable[Concatenate["Fronts", P], R]) -> Callable[Concatenate["Fronts", P], R]:
-    """Unlike `functools.cache` on each instance, it makes no cycle and costs nothing until it is used."""
+    """Its last argument says what the result is about: a problem, its models, or a family."""
 
     def remembered(fronts: "Fronts", /, *arguments: P.args, **_: P.kwargs) -> R:
-        try:
-            return fronts.known[work, arguments]  # type: ignore[no-any-return]
-        except KeyError:
-            pass
-        result = fronts.known[work, arguments] = work(fronts, *arguments, **_)
+        result: R = fronts.known.values.get((work, arguments), fronts)
+        if result is fronts:
+            result = work(fronts, *arguments, **_)
+            fronts.known.keep((work, arguments), result, *_about(arguments[-1]))
         return result
 
     return remembered
 
 
+def _about(last: Any) -> tuple[str, ...]:
+    if isinstance(last, tuple):  # Only a protocol is asked for by its models, and it comes with its runs.
+        return Problem.of_models(last).id, RUNS
+    return (last.id if isinstance(last, Problem) else last,)
+
+
 class Fronts:
-    """What is proven, as of one revision of the catalog. Each thing is worked out once."""
+    """What is proven. Each thing is worked out once, and a replica remembers it until it may have changed."""
 
     def __init__(self, tables: Tables) -> None:
-        self._tables, self._revision = tables, tables.meta.revision
-        self.known: dict[object, Any] = {}
-
-    @classmethod
-    def remembered(cls, tables: Tables) -> "Fronts":
-        """Those that the last command left. Call it before the revision changes, which could be undone."""
-        kept: Fronts | None = tables.memory.get(cls)
-        if kept is None or kept._revision != tables.meta.revision or len(kept.known) > MOST_REMEMBERED:
-            kept = tables.memory[cls] = cls(tables)
-        kept._tables = tables
-        return kept
+        self._tables, self.known = tables, tables.known
+        self.known.require(tables.meta.revision)
 
     @_once
     def found(self, digest: str, models: Models) -> api.Found | None:
@@ -131,6 +126,13 @@ class Fronts:
         held = {n: self.indexed(other.id) for n, other in sizes.items()}
         hopeful = resizes(problem, self.front(problem.id), held)
         return [resize for resize in hopeful if not self.is_disputed(resize.digest, sizes[resize.n])]
+
+    @_once
+    def thresholds(self, problem: Problem) -> list[int]:
+        """The budgets at which one more text fits, as it is or once resized."""
+        return sorted(
+            [one.cost for one in self.indexed(problem.id)] + [one.costs[0] for one in self.resizes(problem)]
+        )
 
     def brief(self, problem_id: ProblemId) -> list[Indexed]:
         """The entries off the front that are the simplest within some limits."""

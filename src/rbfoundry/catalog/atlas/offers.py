@@ -44,6 +44,8 @@ def save(tables: Tables, command: Offer) -> bool:
         new = (replace(proof, order=plan.order) if plan else proof for proof in made)
         text = replace(text, proofs=tuple(dict.fromkeys([*text.proofs, *new])))
         tables.texts.put(digest, text)
+        if earlier and tables.meta.generation:  # It may stand again in any index that holds it.
+            tables.known.forget()
     entry = Indexed(digest, (), len(source.splitlines()), offered=text.offered, grown=command.grown)
     entry = replace(entry, arrival=command.arrival or 0.0)
     if plan:
@@ -111,7 +113,7 @@ def _index_plan(tables: Tables, entry: Indexed, plan: PlanListing, made: Sequenc
 
 def _index(tables: Tables, problem_id: ProblemId, entry: Indexed) -> None:
     """An entry that stands is left alone. One that does not gets the new costs, and keeps the rest."""
-    tables.touch("cell", problem_id, not is_on_network(problem_id))
+    tables.touch("cell", problem_id, is_of_plans=is_on_network(problem_id))
     twin = signed_twin(problem_id)
     if not is_on_network(twin) and next(tables.asked.items(f"{family_of(twin)}/"), None):
         tables.touch("cell", twin)

@@ -48,13 +48,13 @@ def resizes(problem: Problem, own: Sequence[Indexed], held: Mapping[int, Sequenc
     hopeful = []
     for n, entries in held.items():
         for entry in (entry for entry in entries if not (entry.grown and n < size and has_source(entry, n))):
-            if (least := _least(problem, entry, n)) and not is_beaten(least, own):
+            if (least := _least(problem, each, entry, n)) and not is_beaten(least, own):
                 is_likely = not is_beaten((least[0], _likely_steps(entry, n - size)), own)
                 hopeful.append(Resize(least, n, entry.digest, is_likely))
     return hopeful
 
 
-def _least(problem: Problem, entry: Indexed, n: int) -> Costs | None:
+def _least(problem: Problem, each: int, entry: Indexed, n: int) -> Costs | None:
     """The least that a text for `n` nodes could cost once resized, or None if it has too few listeners.
 
     Every node but the origin needs f+B+1 messages (docs/bounds.md, Theorem 1), or f+B if it is signed
@@ -62,7 +62,7 @@ def _least(problem: Problem, entry: Indexed, n: int) -> Costs | None:
     The nodes that a text loses may have been its slowest, so only the theorems bound the steps of one that
     shrinks.
     """
-    size, each = problem.n, _each(problem)
+    size = problem.n
     if n <= size:
         return entry.cost + each * (size - n), entry.time
     fewest_steps = bounds(problem)[-1][1]

@@ -148,7 +148,7 @@ def _end_preparing(tables: Tables, job: PrepareJob, results: Iterable[Prepared |
 def _admit(
     tables: Tables, batch: str, items: Iterable[tuple[int, api.Question, Prepared | str | None]]
 ) -> None:
-    engineer, served = tables.batches[batch].engineer, lifecycle.Requests(tables, Fronts.remembered(tables))
+    engineer, served = tables.batches[batch].engineer, lifecycle.Requests(tables, Fronts(tables))
     for index, question, prepared in items:
         name = api.batched_id(batch, index)
         with _refusing(tables, batch, index):
@@ -184,7 +184,7 @@ def cancel(tables: Tables, command: CancelBatch) -> api.Batch:
         if isinstance(job, PrepareJob):
             jobs.dequeue(tables, job.id, is_bulk=True)
             _end_preparing(tables, job, [CANCELLED] * len(job.questions))
-    served = lifecycle.Requests(tables, Fronts.remembered(tables))
+    served = lifecycle.Requests(tables, Fronts(tables))
     for request_id in list(islice(tables.batch_open.values(f"{name}/"), CANCELLED_AT_ONCE)):
         served.cancel(Cancel(request_id, command.by))
     return _summary(tables, name)

@@ -10,6 +10,7 @@ cheaper protocols. Plans are fixed instead, since a gain at any of 16 origins wo
 request is then `confirming`, and goes back to `searching` if a plan is disputed or withdrawn.
 """
 
+from collections.abc import Hashable
 from itertools import islice
 from typing import Protocol
 
@@ -54,6 +55,9 @@ class Answers(Protocol):
 
     def has_untried(self, tables: Tables, fronts: Fronts, record: RequestRecord, /) -> bool:
         """Whether a job must end first, because it may improve the answer."""
+
+    def likeness(self, tables: Tables, fronts: Fronts, record: RequestRecord, /) -> Hashable:
+        """Open requests for which it is equal, and not None, get the same answer if that is `found`."""
 
     def drawn(self, fronts: Fronts, record: RequestRecord, /) -> RequestRecord:
         """The request with the answer that the atlas gives now."""
@@ -175,8 +179,13 @@ class Requests:
             )
         else:
             is_known = not question.offered and answers.is_known(tables, self._fronts, record)
-            answer = self._answer(record) if is_known else None
-            if answer and not _awaited(answer, lacking := self._lacking(answer)):
+            if is_known and (answer := self._like_an_earlier(record)):
+                record = answer
+            elif (
+                is_known
+                and (answer := self._answer(record))
+                and not _awaited(answer, lacking := self._lacking(answer))
+            ):
                 record = self._answered(answer, "done", lacking)
             else:
                 record = self._open(record)
@@ -210,13 +219,37 @@ class Requests:
         What was `given_up` for it is fixed with its answer.
         """
         tables, record = self._tables, load(self._tables, request_id)
-        if record.closed or (answer := self._answer(record)) is None:
+        if record.closed:
+            return
+        if answer := self._like_an_earlier(record):
+            return save_ended(tables, self._with_failures(answer))
+        if (answer := self._answer(record)) is None:
             return
         if record.state == "searching":
             answer = replace(answer, given_up=given_up)
         lacking = self._lacking(answer)
         if not answers_for(record.question).stays_open(tables, answer, _awaited(answer, lacking)):
             self._close(answer, "done", lacking)
+
+    def _like_an_earlier(self, record: RequestRecord) -> RequestRecord | None:
+        """The closed request, if an alike one has been answered since its family's atlas last changed."""
+        tables = self._tables
+        likeness = answers_for(record.question).likeness(tables, self._fronts, record)
+        if (earlier := tables.known.values.get(likeness)) is None:
+            return None
+        answer, keys = earlier
+        self._note_handed(record, keys)
+        closed: RequestRecord = replace(
+            answer,
+            id=record.id,
+            number=record.number,
+            engineer=record.engineer,
+            question=record.question,
+            submitted=record.submitted,
+            batch=record.batch,
+            finished=tables.now,
+        )
+        return closed
 
     def _answer(self, record: RequestRecord) -> RequestRecord | None:
         """The request with its answer, or None while a job may still improve that."""
@@ -278,10 +311,13 @@ class Requests:
         return answers.waiting_for(self._tables, self._fronts, job)
 
     def _close(self, record: RequestRecord, state: api.RequestState, lacking: list[LiveJob]) -> RequestRecord:
-        failures = (problems.failures(self._tables, name) for name in record.origins.by_problem())
-        record = self._answered(replace(record, failures=sum(failures, ())), state, lacking)
+        record = self._with_failures(self._answered(record, state, lacking))
         save_ended(self._tables, record)
         return record
+
+    def _with_failures(self, record: RequestRecord) -> RequestRecord:
+        failures = (problems.failures(self._tables, name) for name in record.origins.by_problem())
+        return replace(record, failures=sum(failures, ()))
 
     def _answered(
         self, record: RequestRecord, state: api.RequestState, lacking: list[LiveJob]
@@ -293,8 +329,14 @@ class Requests:
         )
         record = replace(record, state=state, finished=tables.now, history=gains, rigour=api.Rigour.FULL)
         record = replace(record, given_up=tuple(dict.fromkeys([*record.given_up, *given_up])))
-        record, keys = answers_for(record.question).handed_out(tables, fronts, record)
-        for key in dict.fromkeys(keys):
-            tables.handed.put(f"{key}/{record.id}", record.id)
+        record, keys = (answers := answers_for(record.question)).handed_out(tables, fronts, record)
+        self._note_handed(record, keys := list(dict.fromkeys(keys)))
         runs.order(tables, lacking, record.bulk and record.question.is_on_network)
+        is_final = state == "done" and record.outcome == "found" and not lacking
+        if is_final and (likeness := answers.likeness(tables, fronts, record)):
+            tables.known.keep(likeness, (record, keys), record.origins.each[0].problem_id)
         return record
+
+    def _note_handed(self, record: RequestRecord, keys: list[str]) -> None:
+        for key in keys:
+            self._tables.handed.put(f"{key}/{record.id}", record.id)

@@ -59,6 +59,10 @@ def has_untried(tables: Tables, fronts: Fronts, record: RequestRecord) -> bool:
     return not all(search and search.generation == tables.meta.generation for search in searches)
 
 
+def likeness(tables: Tables, fronts: Fronts, record: RequestRecord) -> None:
+    """Each has its own names, and so its own live run."""
+
+
 def drawn(fronts: Fronts, record: RequestRecord) -> RequestRecord:
     kinds = {(one.problem_id, one.installed) for one in record.origins.each}
     plans = {(name, own): chosen(record.question, fronts.standing(name), own) for name, own in kinds}

@@ -64,7 +64,7 @@ def save(tables: Tables, command: SaveLive) -> str:
         name = live_name(tables, key)
         tables.live.put(name, [*(tables.live.get(name) or ()), run])
         tables.counts.live_runs += 1
-        tables.touch("live", key, is_news=key in keys)
+        tables.touch("live", key, is_of_plans=key not in keys)
     if is_violated:
         logs = f"its logs are in {run.folder} on {run.worker}"
         for broken in command.broken or keys:

@@ -1,6 +1,8 @@
 """The answer to a request without a network: a front of protocols, whose winner has been run live."""
 
 import math
+from bisect import bisect_right
+from collections.abc import Hashable
 from itertools import starmap
 
 from msgspec.structs import replace
@@ -131,6 +133,17 @@ def _waits_for(tables: Tables, fronts: Fronts, record: RequestRecord, job: LiveJ
     costs = [entry.costs for entry in admitted(fronts, question)]
     is_optimal = all(corner in costs for corner in bounds(question.problem()) if question.admits(*corner))
     return is_optimal or problems.with_effort(tables, record).effort.seconds >= (question.seconds or 0)
+
+
+def likeness(tables: Tables, fronts: Fronts, record: RequestRecord) -> Hashable:
+    """All that its answer depends on, beside the atlas. A budget counts only for the texts that fit it."""
+    question, problem = record.question, record.question.problem()
+    if question.offered or question.prefer == "simplest":  # Those depend on jobs too.
+        return None
+    search = problems.load(tables, record.origins.each[0].problem_id)
+    fitting = bisect_right(fronts.thresholds(problem), question.most_messages)
+    wishes = question.faults, fitting, question.max_steps, question.prefer, question.first
+    return record.origins, record.has_history, wishes, search.effort, search.resized
 
 
 def drawn(fronts: Fronts, record: RequestRecord) -> RequestRecord:

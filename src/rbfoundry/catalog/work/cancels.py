@@ -94,7 +94,7 @@ def cancel(tables: Tables, command: CancelTask) -> api.Cancellation:
     has_open_batch = batch is not None and batch.answered < batch.size
     has_other = bool(subject) or has_open_batch or (audit is not None and not audit.done)
     if request and not (request.closed and (has_open_check or has_other)):
-        ended = Requests(tables, Fronts.remembered(tables)).cancel(Cancel(name, by))
+        ended = Requests(tables, Fronts(tables)).cancel(Cancel(name, by))
         return api.Cancellation(name, "request", ended.state == "cancelled")
     if check and (has_open_check or not has_other):
         state = checks.cancel_check(tables, CancelCheck(name, by)).state
@@ -134,7 +134,7 @@ def _cancel_background(tables: Tables, subject: str, by: api.Engineer) -> api.Ta
         raise api.Forbidden(f"{name} guards other engineers' answers: only an operator may cancel it")
     waiting = next(tables.open.values(f"{subject}/"), None)
     if isinstance(job := tables.jobs.get(subject), LiveJob | ReproveJob):
-        waiting = Requests(tables, Fronts.remembered(tables)).waiting_for(job)
+        waiting = Requests(tables, Fronts(tables)).waiting_for(job)
     if waiting:
         raise api.Conflict(f"request {waiting} is waiting for {name}: cancel the request first")
     if kind in ("live-run", "repeated-proof"):

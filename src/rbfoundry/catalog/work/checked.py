@@ -22,6 +22,7 @@ def note(tables: Tables, record: CheckRecord) -> None:
             if not _may_be_offered(record.job.question.source, verdict.faults):
                 return
             name = f"{place(verdict.messages)}/{text_digest(record.job.question.source)}"
+            tables.known.forget()
             tables.checked.put(
                 _under(verdict.faults) + name, (record.key, verdict.messages, verdict.steps or 0)
             )
