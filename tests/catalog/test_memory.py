@@ -93,3 +93,14 @@ def test_alike_requests_are_answered_once_while_other_families_change(monkeypatc
         assert bench.submit(f"r{number}", budget=100 + number, first=True).answer.outcome == "found"
         assert bench.offer(proved(committee(8 + number), Model(8 + number, crashes=1))).proven
     assert answers == ["r0"]
+
+
+def test_alike_requests_each_show_the_effort_that_they_waited_for():
+    bench = Bench()
+    bench.submit("early"), bench.submit("late")
+    bench.offer(piece := proved(committee(7), Model(7, liars=1)))
+    bench.live(piece.verdict.key, "confirmed")
+    for name, seconds in ("early", 1.0), ("late", 2.0):
+        bench.record(effort=api.Effort(seconds))
+        bench.time_up(name)
+        assert bench.request(name).closed and bench.request(name).effort.seconds == seconds

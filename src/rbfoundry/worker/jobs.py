@@ -46,7 +46,6 @@ from rbfoundry.core.verdict import Reason, Verdict
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
 from rbfoundry.ledger.application import FORMAT_VERSION
-from rbfoundry.net.followers import YIELDS
 from rbfoundry.proof.prove import judge
 from rbfoundry.recheck import Recheck
 from rbfoundry.system import template, timeouts
@@ -69,7 +68,6 @@ _log = logging.getLogger(__name__)
 async def do(order: JobOrder, session: Session, prover: Prover, folder: Path, kept: Kept) -> JobReport:
     job, done = order.job, JobReport(order.handed, done=True)
     nice = 0 if order.awaited else SPARE_NICENESS
-    YIELDS.set(order.yields)
     try:
         match job:
             case CheckJob():

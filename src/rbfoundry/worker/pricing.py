@@ -34,7 +34,8 @@ class Pricing(NamedTuple):
     """`problem` has its nodes in canonical order. A threshold protocol is tried in each of the `rotations`.
 
     A plan is of use only if it ranks below the `bar`. The `rejected` texts were chosen before, and got no
-    proof.
+    proof. Those that are `held` are on the front already. `alike` are all the network's origins with this
+    problem, each with its nodes in canonical order.
     """
 
     problem: Problem
@@ -43,6 +44,8 @@ class Pricing(NamedTuple):
     starts: Starts
     bar: tuple[int, ...] | None = None
     rejected: Collection[str] = ()
+    held: Collection[tuple[str, Order]] = ()
+    alike: Collection[tuple[str, ...]] = ()
 
 
 def best_starts(pricings: list[Pricing], readings: Readings) -> Priced:
@@ -64,7 +67,7 @@ def best_start(pricing: Pricing, readings: Readings) -> tuple[Find, str] | None:
     for start, order, key in notes:
         price = sum(map(mul, start.sent, tariff(order)))
         is_usable = price < NO_LINK and (problem.signed or not start.is_signed)
-        if is_usable and start.source not in pricing.rejected:
+        if is_usable and start.source not in pricing.rejected and (start.source, order) not in pricing.held:
             priced.append((rank_of(question, (price, 0, 0), start.lines), start, order, key))
     bar, best, read = pricing.bar, None, cache(partial(parse, model=Adversary(problem.n, ())))
     for least, start, order, key in sorted(priced, key=lambda one: one[0]):
@@ -105,21 +108,21 @@ def _starts(pricing: Pricing, readings: Readings) -> Iterator[tuple[tuple[Readin
     orders, is_covered = canonical_orders(problem) if plans else (), cache(problem.adversary.is_covered_by)
     for plan in plans.values():
         if start := _read(readings, plan.text.source, problem.n):
-            for order in _hinted(plan, problem, orders):
+            for order in _hinted(plan, pricing, orders):
                 yield (start, order, plan.text.key), plan.text.teaches
     for one in protocols:
         if is_covered(*one.models) and (start := _read(readings, one.source, problem.n, one.models[0])):
             yield from (((start, order, None), one.teaches) for order in pricing.rotations)
 
 
-def _hinted(plan: HintedPlan, problem: Problem, orders: tuple[tuple[str, ...], ...]) -> Iterator[Order]:
+def _hinted(plan: HintedPlan, pricing: Pricing, orders: tuple[tuple[str, ...], ...]) -> Iterator[Order]:
+    problem = pricing.problem
     yield from plan.orders
     for bearings in plan.bearings:
         for nodes, order in zip(orders, (bearings.by_placements, bearings.by_prices), strict=True):
             if sorted(order) == list(range(problem.n)) and order[0] == 0:
                 yield tuple(problem.ranks.index(nodes[place]) for place in order)
     for names in (*(bearings.names for bearings in plan.bearings), *plan.names):
-        if sorted(names) == sorted(problem.ranks):
-            alike = problem.from_origin(names[0]).identity
-            if alike.digest == problem.digest:
-                yield tuple(map(alike.ranks.index, names))
+        for nodes in pricing.alike:
+            if nodes[:1] == names[:1] and sorted(nodes) == sorted(names):
+                yield tuple(map(nodes.index, names))

@@ -200,7 +200,10 @@ class Task:
         )
         entries = (proven.entry for proven in origin.front if question.in_time(*proven.entry.costs[1:]))
         bar = min((rank_of(question, entry.costs, entry.lines) for entry in entries), default=None)
-        return Pricing(origin.problem, question, rotations, origin.starts, bar, origin.rejected)
+        held = {(proven.source, proven.entry.order) for proven in origin.front}
+        every = self._group.record.origins.of_whole_network().each
+        alike = [one.nodes for one in every if one.problem_id == origin.part.problem_id]
+        return Pricing(origin.problem, question, rotations, origin.starts, bar, origin.rejected, held, alike)
 
     # Searching
 
