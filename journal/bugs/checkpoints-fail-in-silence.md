@@ -1,6 +1,6 @@
 # A worker that can save no checkpoint does not say so
 
-Status: open
+Status: fixed
 
 Rank 3. Found by the design review of release 0.8.0.
 
@@ -8,6 +8,6 @@ Rank 3. Found by the design review of release 0.8.0.
 
 **Cause.** `Holding.save` suppresses every `OSError`, and reports the save as done.
 
-**A fix, not built.** Log the first failure, and show it in the check's progress.
+**Fix.** A worker logs a warning at the first write of each shard that fails.
 
-**Test.** `test_a_worker_that_can_save_no_checkpoint_says_so` in [test_open_checkpoints.py](../../tests/worker/test_open_checkpoints.py) is expected to fail.
+**Test.** `test_a_worker_that_can_save_no_checkpoint_says_so` in [test_shard_losses.py](../../tests/worker/test_shard_losses.py).

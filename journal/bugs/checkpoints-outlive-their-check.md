@@ -1,6 +1,6 @@
 # A worker that has moved to another check keeps the first one's checkpoints
 
-Status: open
+Status: fixed
 
 Rank 3. Found by the testing of checkpoints in release 0.8.0, on real processes.
 
@@ -8,6 +8,6 @@ Rank 3. Found by the testing of checkpoints in release 0.8.0, on real processes.
 
 **Cause.** `Hosting.to_drop` names only the subject of a worker's last shard.
 
-**A fix, not built.** Have a worker name the checks on its disk in its polls, and the coordinator answer with those that have ended.
+**Fix.** A check's folder has the id of its job. A worker names those in every poll, also after a restart, and the coordinator answers with the ones that have ended. Folders of workers that never come back still wait for the hourly sweep.
 
-**Test.** `test_a_worker_that_has_moved_to_another_check_drops_the_checkpoints_of_both` in [test_open_checkpoints.py](../../tests/worker/test_open_checkpoints.py) is expected to fail.
+**Test.** `test_a_worker_that_has_moved_to_another_check_drops_the_checkpoints_of_both` in [test_shard_losses.py](../../tests/worker/test_shard_losses.py).

@@ -1,6 +1,6 @@
 # A sharded check's checkpoints are erased before its verdict is saved
 
-Status: open
+Status: fixed
 
 Rank 3. Found by the testing of checkpoints in release 0.8.0, on real processes.
 
@@ -8,6 +8,6 @@ Rank 3. Found by the testing of checkpoints in release 0.8.0, on real processes.
 
 **Cause.** `Director.dismiss` has the hosts erase their checkpoints as soon as the search ends. The re-check and the save come later.
 
-**A fix, not built.** Free only the memory then, and erase when the coordinator says that the job has ended. `test_checkpoints_go_when_the_check_is_over` would change with it.
+**Fix.** The director has its hosts erase only when a shard was full, since the check then begins again. Otherwise they free their memory, and erase when the coordinator says that the job has ended. `test_checkpoints_go_when_the_check_is_over` asserted the old behaviour, and was replaced by one test for each case.
 
-**Test.** `test_a_director_that_is_lost_before_it_saves_the_verdict_costs_no_second_search` in [test_open_checkpoints.py](../../tests/worker/test_open_checkpoints.py) is expected to fail.
+**Test.** `test_a_director_that_is_lost_before_it_saves_the_verdict_costs_no_second_search` in [test_shard_losses.py](../../tests/worker/test_shard_losses.py).

@@ -210,9 +210,20 @@ def test_a_backup_whose_disk_was_full_for_a_while_catches_up():
 
 
 @pytest.mark.parametrize(("max_states", "reason"), [(None, Reason.EXHAUSTED), (1000, Reason.STATE_LIMIT)])
-def test_checkpoints_go_when_the_check_is_over(max_states, reason):
+def test_checkpoints_outlast_the_search_since_its_verdict_is_not_yet_saved(max_states, reason):
     world = saving(GRAPH, 3, slice_states=2, max_states=max_states)
     assert world.run().reason is reason
+    assert all(map(world.disk, world.addresses))
+    for message in world.director.dismiss():
+        world.post(*message)
+    run_until(world, 0.1)
+    assert all(map(world.disk, world.addresses))
+
+
+def test_a_check_that_has_filled_a_shard_begins_again_without_its_checkpoints():
+    world = saving(GRAPH, 3, slice_states=1)
+    half_way(world, lambda: world.director.stop(Reason.MEMORY_LIMIT, "a shard is full"))
+    world.run()
     assert all(map(world.disk, world.addresses))
     for message in world.director.dismiss():
         world.post(*message)

@@ -45,10 +45,7 @@ def test_a_check_goes_on_after_all_its_processes_are_killed(tmp_path, alone, is_
             path.write_bytes([data[: len(data) // 2], data[:-9] + b"x" + data[-8:], data][at % 3])
         for number in range(2):
             hosts.start(number)
-        verdict = await hosts.check(BRACHA, MODEL, reduce=Reduction.ORDER)
-        while hosts.files():
-            await asyncio.sleep(0.01)
-        return verdict
+        return await hosts.check(BRACHA, MODEL, reduce=Reduction.ORDER)
 
     with Hosts(tmp_path, 2, TIMING) as hosts:
         assert totals(uvloop.run(main(hosts)).accounts) == totals(alone.accounts)
@@ -102,8 +99,10 @@ def test_checkpoints_that_no_shard_has_held_for_an_hour_are_removed_and_nothing_
 
 def test_a_check_that_the_coordinator_drops_loses_its_checkpoints_and_no_other_does(tmp_path):
     for subject in "ended", "open":
-        Folder(tmp_path / "w1", 1000).open(subject).write("0.body", 0, b"x")
+        Folder(tmp_path / "w1", 1000).open(subject, f"job-{subject}").write("0.body", 0, b"x")
     host = ShardHost(Mock(), folder=tmp_path / "w1")
+    assert host.checkpoints == {"ended": "job-ended", "open": "job-open"}
     for subject in "ended", "", "..":
-        host.drop(subject)
+        host.erase(subject)
+    assert host.checkpoints == {"open": "job-open"}
     assert os.listdir(tmp_path / "w1") == ["open"]

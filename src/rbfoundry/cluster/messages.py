@@ -154,11 +154,15 @@ def own_to_tell(job: AnyJob) -> TaskJob | ProveJob | None:
 
 
 class Orders(Struct, array_like=True, frozen=True):
-    """All that a worker should be doing. `drop_shard` is the subject of one that it must not hold."""
+    """All that a worker should be doing.
+
+    `drop_shard` is the subject of a shard that it must not hold. `erase` are those whose checkpoints can go.
+    """
 
     search: SearchOrder | None = None
     jobs: tuple[JobOrder, ...] = ()
     drop_shard: str = ""
+    erase: tuple[str, ...] = ()
 
 
 class Work(Struct, array_like=True, frozen=True):
@@ -184,7 +188,7 @@ class Poll(Message, frozen=True, tag="Poll7"):
     that it holds, and its bytes, and `shard_job` its job. A worker that is `deaf` has long had no answer, and
     asks only for one. One that is `draining` finishes its jobs and its shard, and takes no more work.
     `errors` are those that have ended its searches since the last poll. `wanted` is how many workers its
-    command is meant to run.
+    command is meant to run. `checkpoints` has the job of each subject that it keeps them for.
     """
 
     stamp: Stamp
@@ -203,6 +207,7 @@ class Poll(Message, frozen=True, tag="Poll7"):
     errors: dict[ProblemId, str] = {}
     shard_job: str = ""
     wanted: int | None = None
+    checkpoints: dict[str, str] = {}
 
 
 class Policy(Struct, array_like=True, frozen=True):

@@ -1,7 +1,8 @@
-"""Which shards the workers may keep. Pure: it is told the time.
+"""Which shards and checkpoints the workers may keep. Pure: it is told the time.
 
 A shard is kept only while it has an owner, and `status` lists it under that owner. Each host names the job of
 its shard in every poll, so this needs no memory of who lent what, and a new coordinator comes to the same.
+It names the jobs of its checkpoints too, which are thus kept until the verdict is saved.
 
 The owner is the open job. The proof of a find is not in the ledger, and may leave the backlog for a moment,
 or reach a new coordinator later than its shards do. Meanwhile its search is the owner.
@@ -43,14 +44,18 @@ class Hosting:
     def to_drop(self, worker: WorkerRecord) -> str:
         """The subject of its last shard, if that has no owner. A stray director could hand it out again."""
         subject, job_id = worker.last_shard
-        if not subject:
-            return ""
+        return subject if subject and not self._keeps(job_id) else ""
+
+    def to_erase(self, worker: WorkerRecord) -> tuple[str, ...]:
+        return tuple(subject for subject, job_id in worker.checkpoints.items() if not self._keeps(job_id))
+
+    def _keeps(self, job_id: str) -> bool:
         if self._workers.now < self.inherits_until and job_id not in self._inherited:
             self._inherited[job_id] = None if self.owner(job_id) else self._search_of(job_id)
         if self.owner(job_id) is None:
-            return subject
+            return False
         self._kept.add(job_id)
-        return ""
+        return True
 
     def review(self) -> None:
         """Have new orders made for the hosts of shards that have lost their owner."""
@@ -60,7 +65,7 @@ class Hosting:
         if ended := {job_id for job_id in self._kept if self.owner(job_id) is None}:
             self._kept -= ended
             for worker in self._workers.values():
-                if worker.last_shard[1] in ended:
+                if not ended.isdisjoint((worker.last_shard[1], *worker.checkpoints.values())):
                     self._workers.changed(worker)
 
     def allow(self, subject: str) -> None:

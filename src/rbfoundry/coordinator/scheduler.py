@@ -159,6 +159,8 @@ class Scheduler:
             worker.brought = poll.shard[0]
         if poll.shard[0]:
             worker.last_shard = poll.shard[0], poll.shard_job
+        if poll.checkpoints != worker.checkpoints:
+            self.workers.changed(worker)
         news = worker.is_ready(now) == bool(poll.stalled)
         worker.poll, worker.heard, worker.answered = poll, now, math.inf
         worker.stalled_since = min(worker.stalled_since, now) if poll.stalled else math.inf
@@ -387,8 +389,8 @@ class Scheduler:
         """A worker that has just arrived gets no orders until a plan has seen what it arrived with."""
         if not worker.is_seen:
             return False
-        dropped = self.hosting.to_drop(worker)
-        orders = Orders(self._staffing.order(worker), tuple(worker.jobs.values()), dropped)
+        unowned = self.hosting.to_drop(worker), self.hosting.to_erase(worker)
+        orders = Orders(self._staffing.order(worker), tuple(worker.jobs.values()), *unowned)
         if orders == worker.orders and worker.number:
             return False
         self._number += 1

@@ -130,6 +130,10 @@ class WorkerRecord:
         return self.last_shard[1] if self.shard else ""
 
     @property
+    def checkpoints(self) -> dict[str, str]:
+        return self.poll.checkpoints if self.poll else {}
+
+    @property
     def is_draining(self) -> bool:
         return self.poll is not None and self.poll.draining
 

@@ -169,8 +169,8 @@ class Director:
         if self._is_deserted:  # They may be alive and out of its reach, and the next director wants them.
             return []
         members = [member.address for member in self.plan.members] if self.plan else []
-        goes_on = isinstance(self.ending, Stopped) and self.ending.reason in (Reason.CANCELLED, Reason.LOST)
-        end = End(self._check, self._epoch, "" if goes_on else self._job.subject)
+        is_full = isinstance(self.ending, Stopped) and self.ending.reason is Reason.MEMORY_LIMIT
+        end = End(self._check, self._epoch, self._job.subject if is_full else "")
         return [(address, end) for address in dict.fromkeys([*self.workers, *members])]
 
     def progress(self) -> Progress:

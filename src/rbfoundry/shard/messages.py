@@ -207,7 +207,7 @@ class Gone(_Message, frozen=True):
 
 
 class End(_Message, frozen=True):
-    """Ends the shard. If the check is over too, `erase` is its subject, and its checkpoints go."""
+    """Ends the shard. If the check must begin again, `erase` is its subject, and its checkpoints go."""
 
     epoch: Epoch
     erase: str = ""

@@ -238,6 +238,8 @@ class _Shift:
             self._direct_jobs()
             if polled.orders:
                 self._host.drop(polled.orders.drop_shard)
+                for subject in polled.orders.erase:
+                    self._host.erase(subject)
             if poll.draining and not (
                 self._jobs or self._orders.search or self._host.shard[0] or self.is_wanted()
             ):
@@ -260,6 +262,7 @@ class _Shift:
             jobs={job_id: job.report() for job_id, job in self._jobs.items()},
             shard=self._host.shard,
             shard_job=self._host.owner,
+            checkpoints=self._host.checkpoints,
             stalled=self._trouble(),
             lead=self._lead,
             errors=errors,

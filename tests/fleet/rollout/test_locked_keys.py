@@ -48,6 +48,7 @@ def test_no_secret_is_stored_and_an_export_starts_a_controller(run):
     assert PASSPHRASE in run("fleet export out/north/epoch-2 devices", code=2)
     assert not Path("devices").exists()
     run("fleet export out/north/epoch-2 devices", env=SECRET)
+    assert "has the files of epoch 2" in run("fleet export out/north/epoch-1 devices", env=SECRET, code=2)
     run("fleet export out/north/epoch-1/n2 former", env=SECRET)
     run("fleet export out/status.key monitor/status.key", env=SECRET)
     members = [member(home) for home in sorted(Path("devices").iterdir())]

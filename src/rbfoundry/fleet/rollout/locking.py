@@ -58,6 +58,9 @@ def export(source: Path, destination: Path, key_file: Path | None) -> list[Path]
     if destination.resolve().is_relative_to(store):
         raise InputError(f"{destination} would hold bare keys within {store}: expected another place")
     files = {destination / path.relative_to(source): path for path in _files(source)}
+    for copy, path in files.items():
+        if path.name == GROUP_FILE:
+            _require_not_older(path, copy)
     small = {path: _bare(path, key_file) for path in files.values() if path.name != epochs.ARCHIVE}
     for copy, path in files.items():
         mode = path.stat().st_mode & 0o777
@@ -65,6 +68,19 @@ def export(source: Path, destination: Path, key_file: Path | None) -> list[Path]
         write_file(copy, small[path] if path in small else path.read_bytes(), secret=not mode & 0o077)
         copy.chmod(mode)
     return list(files)
+
+
+def _require_not_older(source: Path, copy: Path) -> None:
+    """An old epoch's files may hold a replaced key, with which the controller could never start again."""
+    try:
+        coming, there = Group.load(source), Group.load(copy)
+    except InputError:  # Nothing usable is there, or the files are from before an upgrade.
+        return
+    if there.epoch > coming.epoch and there.chain.get(coming.epoch) == coming.certificate:
+        raise InputError(
+            f"{copy.parent} has the files of epoch {there.epoch}, and {source.parent} those of epoch "
+            f"{coming.epoch}: expected the latest, since controllers never return to an earlier epoch"
+        )
 
 
 def _files(source: Path) -> Iterator[Path]:

@@ -5,6 +5,7 @@ Nothing here is synced or trusted. `rbfoundry.shard.checkpoints` tests all that 
 
 import contextlib
 import errno
+import logging
 import os
 import shutil
 import time
@@ -18,6 +19,9 @@ KEEP_SECONDS = 3600.0
 """The checkpoints of a check that no shard has held for this long are removed."""
 _CHECKS = "*/" + "[0-9a-f]" * NAME_DIGITS
 """The operator chose the folder above, so it may hold other things."""
+_JOB = "job"
+"""A file beside a check's checkpoints, with the id of the job that needs them."""
+_log = logging.getLogger(__name__)
 
 
 class Folder:
@@ -26,12 +30,19 @@ class Folder:
     def __init__(self, path: Path, max_bytes: int) -> None:
         self.path, self._max_bytes = path, max_bytes
         self._used, self._opened_at = 0, time.monotonic()
+        self.jobs: dict[str, str] = {}
+        """The job of each subject that may have checkpoints here."""
+        for file in path.glob(f"*/{_JOB}"):
+            with contextlib.suppress(OSError, ValueError):
+                self.jobs[file.parent.name] = file.read_text()
 
-    def open(self, subject: str) -> "Files":
+    def open(self, subject: str, job: str = "") -> "Files":
         self._measure()
-        return Files(self, self.path / subject)
+        self.jobs[subject] = job
+        return Files(self, self.path / subject, job)
 
     def erase(self, subject: str) -> None:
+        self.jobs.pop(subject, None)
         if subject.isalnum():
             shutil.rmtree(self.path / subject, ignore_errors=True)
             self._measure()
@@ -69,8 +80,9 @@ class Folder:
 class Files:
     """The `Disk` of one check."""
 
-    def __init__(self, folder: Folder, path: Path) -> None:
-        self._folder, self._path = folder, path
+    def __init__(self, folder: Folder, path: Path, job: str) -> None:
+        self._folder, self._path, self._job = folder, path, job
+        self._has_failed = False
 
     def names(self) -> list[str]:
         return os.listdir(self._path)
@@ -83,8 +95,20 @@ class Files:
             return os.pread(file.fileno(), size, offset)
 
     def write(self, name: str, offset: int, data: bytes) -> None:
-        if not (before := self.size(name)):
+        try:
+            self._write(name, offset, data)
+        except OSError as error:
+            if not self._has_failed:
+                _log.warning(
+                    "cannot save a checkpoint, so a loss will cost more", extra={"error": str(error)}
+                )
+            self._has_failed = True
+            raise
+
+    def _write(self, name: str, offset: int, data: bytes) -> None:
+        if not (before := self.size(name)) and not (self._path / _JOB).exists():
             self._path.mkdir(parents=True, exist_ok=True)
+            (self._path / _JOB).write_text(self._job)
         self._folder.charge(self._path, offset + len(data) - before)
         with open(self._path / name, "ab") as file:
             if before != offset:

@@ -145,7 +145,7 @@ class ShardHost:
         self._credentials = credentials
         self._max_bytes = max_bytes
         self._timing = timing or Timing()
-        self._machine = Host(self._open_shard, self._erase, self._timing)
+        self._machine = Host(self._open_shard, self.erase, self._timing)
         self._folder = Folder(folder, DISK_PER_MEMORY * max_bytes) if folder else None
         self._directors: dict[str, Director] = {}
         self._sought: dict[str, asyncio.Future[Found]] = {}
@@ -173,6 +173,11 @@ class ShardHost:
         """The id of the job that its shard belongs to, if it holds one."""
         return self._machine.owner
 
+    @property
+    def checkpoints(self) -> dict[str, str]:
+        """The job of each subject that it keeps checkpoints for."""
+        return dict(self._folder.jobs) if self._folder else {}
+
     async def start(self, host: str = "127.0.0.1", port: int = 0, advertise: str | None = None) -> str:
         """Listen, and return the address at which other workers reach this one."""
         return await self.serve(listen(Address(host, port)), advertise or host)
@@ -190,13 +195,15 @@ class ShardHost:
 
     def drop(self, subject: str) -> None:
         """Its job has ended. Until the next call, a director that has not heard so is not answered."""
-        is_news, self._dropped = subject != self._dropped, subject
+        self._dropped = subject
         if self._invite and self._is_dropped(self._invite):
             self._invite = None
         if subject == self._machine.subject:
             self._machine.shard = None
-        if is_news:
-            self._erase(subject)
+
+    def erase(self, subject: str) -> None:
+        if self._folder:
+            self._folder.erase(subject)
 
     def close(self) -> None:
         if self._pumping:
@@ -336,14 +343,10 @@ class ShardHost:
             raise NotReadyError
         if space.exception():
             self._building = None
-        saved = Checkpoints(self._folder.open(job.subject), job.name) if self._folder else None
+        saved = Checkpoints(self._folder.open(job.subject, job.owner), job.name) if self._folder else None
         return Shard.within(
             self._max_bytes, job.name, secrets.randbits(63), space.result(), self._timing, saved
         )
-
-    def _erase(self, subject: str) -> None:
-        if self._folder:
-            self._folder.erase(subject)
 
     async def _sweep(self) -> None:
         while True:

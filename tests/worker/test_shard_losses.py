@@ -1,4 +1,4 @@
-"""Open bugs of sharded checks and their checkpoints."""
+"""Sharded checks under repeated losses, and the life of their checkpoints."""
 
 import asyncio
 import logging
@@ -8,6 +8,8 @@ from contextlib import closing
 from functools import partial
 from itertools import cycle
 from unittest.mock import Mock
+
+from msgspec.structs import replace
 
 from rbfoundry.catalog import commands as c
 from rbfoundry.check import check
@@ -72,7 +74,6 @@ def test_a_check_that_is_too_large_ends_although_a_host_never_stays(monkeypatch)
     assert asyncio.run(prover.evidence(source("bracha"), model, None, shards=4)).verdict.outcome != "failed"
 
 
-@open_bug("late-loss-restarts-the-check")
 def test_a_director_that_is_lost_before_it_saves_the_verdict_costs_no_second_search():
     world = counted(GRAPH, 3, slice_states=2, timing=SAVING_OFTEN)
     accounts = world.run().accounts
@@ -84,31 +85,31 @@ def test_a_director_that_is_lost_before_it_saves_the_verdict_costs_no_second_sea
     world.expanded = 0
     world.start_director()
     assert world.run().states == accounts.states
-    expect(world.expanded < accounts.states / 2, f"{world.expanded} of {accounts.states} expanded again")
+    assert world.expanded < accounts.states / 2, f"{world.expanded} of {accounts.states} expanded again"
 
 
-@open_bug("checkpoints-outlive-their-check")
 def test_a_worker_that_has_moved_to_another_check_drops_the_checkpoints_of_both(tmp_path):
     def run_and_obey():
         for _ in range(10):
             world.run(1)
-            host.drop(world.orders["w0"].drop_shard)
+            for subject in world.orders["w0"].erase:
+                host.erase(subject)
 
-    world, host = Lending(1), ShardHost(Mock(), folder=tmp_path)
+    world = Lending(1)
     world.check("first"), world.check("second")
     for name in "first", "second":
-        Folder(tmp_path, 1000).open(name).write("0.body", 0, b"x")
-        world.shards["w0"] = name
+        Folder(tmp_path, 1000).open(name, name).write("0.body", 0, b"x")
+    host, poll = ShardHost(Mock(), folder=tmp_path), world.poll
+    world.poll = lambda *arguments: replace(poll(*arguments), checkpoints=host.checkpoints)
+    world.shards["w0"] = "second"
+    for name, left in ("first", ["second"]), ("second", []):
         run_and_obey()
-    for name in "first", "second":
+        assert name in os.listdir(tmp_path)
         world.do(c.CancelCheck(name, ADA))
         run_and_obey()
-    left = os.listdir(tmp_path)
-    assert "second" not in left
-    expect(not left, f"it keeps {left}")
+        assert os.listdir(tmp_path) == left
 
 
-@open_bug("checkpoints-fail-in-silence")
 async def test_a_worker_that_can_save_no_checkpoint_says_so(tmp_path, monkeypatch, caplog):
     monkeypatch.setattr(shutil, "disk_usage", disk_usage := Mock(return_value=Mock(free=0)))
     ensure_credentials(tmp_path / "credentials")
@@ -119,4 +120,4 @@ async def test_a_worker_that_can_save_no_checkpoint_says_so(tmp_path, monkeypatc
         verdict = await host.check(hosts, parse(source("bracha"), model), model, reduce=Reduction.ORDER)
     assert verdict.outcome is Outcome.VERIFIED and disk_usage.called
     warnings = [record.getMessage() for record in caplog.records if record.levelno >= logging.WARNING]
-    expect(any("checkpoint" in warning for warning in warnings), f"its warnings are {warnings}")
+    assert any("checkpoint" in warning for warning in warnings), f"its warnings are {warnings}"
