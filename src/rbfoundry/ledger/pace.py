@@ -5,12 +5,18 @@ several times faster, so the lead stays where it is if all are slow, and does no
 """
 
 from rbfoundry.ledger.disk import Log
+from rbfoundry.ledger.timing import TICK_SECONDS
 
 LONGEST_WAIT_TICKS, KEPT = 4, 0.98
 """A wait counts for no more than that, and fades by this factor. So one stall must last 1.7 s to tell."""
 SLOW_TICKS = 2.0
 """A disk that takes 0.3 s for each sync gets there, and so does a process that loses 0.15 s at each tick."""
 FASTER = 4
+
+
+def missed_ticks(passed: float, worked: float) -> int:
+    """Of a tick that took `passed` seconds. Any leader would be as busy, so its share of a core counts."""
+    return max(round((passed - worked) / max(worked, TICK_SECONDS)) - 1, 0)
 
 
 class Pace:

@@ -14,6 +14,8 @@ from collections.abc import Callable, Coroutine, Iterator
 from functools import partial
 from typing import Any
 
+from msgspec.structs import replace
+
 from rbfoundry.ledger.application import FORMAT_VERSION, Application, Converting
 from rbfoundry.ledger.disk import REPLICAS, DiskUnusable
 from rbfoundry.ledger.health import ReplicaStatus
@@ -21,6 +23,7 @@ from rbfoundry.ledger.lanes import Lane, Respond
 from rbfoundry.ledger.machine import Lag, Machine
 from rbfoundry.ledger.memory import Memory
 from rbfoundry.ledger.messages import Message, Status
+from rbfoundry.ledger.pace import missed_ticks
 from rbfoundry.ledger.service import Service
 from rbfoundry.ledger.space import Room, bulk_reserve
 from rbfoundry.ledger.state import Command, Outcome, State, basis
@@ -46,6 +49,7 @@ from rbfoundry.replica.conversion import converted_copy
 from rbfoundry.replica.refill import Refill
 from rbfoundry.replica.scrubber import Scrubber, reread_the_rest
 from rbfoundry.replica.snapshots import Lender
+from rbfoundry.replica.statuses import state_name, status_of
 from rbfoundry.system.pools import PoolFailed
 from rbfoundry.system.syncer import Syncer
 
@@ -95,7 +99,8 @@ class Incarnation:
         self._ended = False
         self.failure: asyncio.Future[Exception] = self._loop.create_future()
         self._tasks: set[asyncio.Task[None]] = set()
-        self._turn_due = self._is_in_round = self._syncing = self._fetching = self._converting = False
+        self._turn_due = self._apply_due = self._is_in_round = False
+        self._syncing = self._fetching = self._converting = False
         self._refill = Refill(self.machine, volume, self._connect, self._install)
         self._scrub_at = time.monotonic() + SCRUB_SECONDS
         self._settle_due = True
@@ -103,7 +108,7 @@ class Incarnation:
         self._leader: int | None = None
         self.leader_changed: asyncio.Future[None] = self._loop.create_future()
         self._shown: tuple[str, int] | None = None
-        self._ticked_at = time.monotonic()
+        self._ticked_at = self._sent_at = time.monotonic()
         self._syncer = Syncer()
         self._spawn(self._tick())
         self._spawn(self._scrub())
@@ -206,40 +211,9 @@ class Incarnation:
         return self.machine.is_current and time.monotonic() - self._ticked_at < GIVE_UP_TICKS * TICK_SECONDS
 
     def status(self) -> ReplicaStatus:
-        machine, meta, leading = self.machine, self.volume.meta, self.machine.leadership
-        seating = machine.seating
-        return ReplicaStatus(
-            machine.index + 1,
-            self._state_name(),
-            incarnation=machine.incarnation,
-            identity=meta.identity,
-            blank=meta.blank,
-            view=meta.view,
-            head=machine.log.last.op,
-            head_view=machine.log.last.view,
-            matched=machine.held,
-            commit=machine.commit,
-            applied=self.service.state.applied.op,
-            free_bytes=self._free_bytes,
-            bulk_reserve=self._bulk_reserve,
-            quorum_room=machine.quorum_room,
-            problem=self._problem(),
-            format=FORMAT_VERSION,
-            follows=None if machine.leader is None else machine.leader + 1,
-            serving=leading is not None
-            and not leading.caretaker
-            and machine.commit >= leading.opening
-            and leading.has_support(PATIENCE_TICKS),
-            useless=tuple(i + 1 for i in leading.useless()) if leading else (),
-            oldest_era=meta.oldest_era_at(machine.log.last),
-            copied=self.volume.copied,
-            settled=self.volume.settled,
-            history=meta.history,
-            tenant=seating.tenant,
-            roster=seating.roster,
-            is_roster_saved=seating.roster is seating.rosters.at(machine.commit),
-            disputed_by=tuple(index + 1 for index in machine.disputed_by),
-            hears=tuple(index + 1 for index in leading.in_touch(IN_TOUCH_TICKS)) if leading else (),
+        status = status_of(self.machine, self.volume, self.service.state.applied.op)
+        return replace(
+            status, free_bytes=self._free_bytes, bulk_reserve=self._bulk_reserve, problem=self._problem()
         )
 
     def _problem(self) -> str | None:
@@ -289,7 +263,10 @@ class Incarnation:
         machine = self.machine
         try:
             self._admit()
-            messages = machine.flush()
+            if machine.leadership and time.monotonic() > self._sent_at + IN_TOUCH_TICKS * TICK_SECONDS / 2:
+                machine.leadership.call_roll()  # A busy loop ticks seldom, but its followers' may not.
+            if messages := machine.flush():
+                self._sent_at = time.monotonic()
             if self._settle_due and machine.status is Status.RECOVERED:
                 self._settle_due = False
                 self.volume.settle()
@@ -305,10 +282,9 @@ class Incarnation:
                 self._spawn(self._fetch_snapshot(machine.snapshot_source))
             self.volume.note_commit(machine.commit)
             # Applying is the slow part, so it waits until the messages and the sync are on their way.
-            if messages:
+            if not self._apply_due:
+                self._apply_due = True
                 self._loop.call_soon(self._apply)
-            else:
-                self._apply()
         except Exception as error:
             self.fail(error)
         leading = machine.leadership
@@ -317,7 +293,7 @@ class Incarnation:
             self._leader = leader
             self.leader_changed.set_result(None)
             self.leader_changed = self._loop.create_future()
-        if (shown := (self._state_name(), machine.view)) != self._shown:
+        if (shown := (state_name(machine), machine.view)) != self._shown:
             if self._shown and self._shown[0] == "leader":
                 _log.warning("replica %d stops leading: %s", machine.index + 1, machine.why_deposed)
             self._shown = shown
@@ -339,7 +315,7 @@ class Incarnation:
 
     def _apply(self) -> None:
         """The leader waits for a follower's acknowledgement, so its state comes second if nobody reads."""
-        machine = self.machine
+        machine, self._apply_due = self.machine, False
         if self._converting:
             return
         if machine.leader not in (None, machine.index):
@@ -376,10 +352,12 @@ class Incarnation:
             if self._ended:
                 return
             before, self._ticked_at = self._ticked_at, time.monotonic()
-            away = self._ticked_at - before - (time.thread_time() - worked)  # Any leader would be as busy.
+            passed, worked = self._ticked_at - before, time.thread_time() - worked
+            if self.machine.leadership and passed > IN_TOUCH_TICKS * TICK_SECONDS:
+                _log.info("the leader's tick took %.1f s, in which it computed for %.1f s", passed, worked)
             with self._step():
                 self.machine.lag = self._lag()
-                self.machine.tick(max(round(away / TICK_SECONDS) - 1, 0))
+                self.machine.tick(missed_ticks(passed, worked))
                 if ticks % 4 == 0:
                     self._settle_due = True
                     self._measure_space()
@@ -494,8 +472,3 @@ class Incarnation:
         task = self._loop.create_task(work)
         self._tasks.add(task)
         task.add_done_callback(finished)
-
-    def _state_name(self) -> str:
-        if self.machine.status is Status.RECOVERED and not self.machine.is_behind:
-            return "follower" if self.machine.leadership is None else "leader"
-        return "recovering" if self.machine.status is Status.DOUBTFUL else "catching up"

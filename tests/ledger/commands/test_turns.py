@@ -1,5 +1,6 @@
 """Slow queries leave turns for heartbeats and commands."""
 
+from rbfoundry.ledger.pace import SLOW_TICKS, missed_ticks
 from rbfoundry.ledger.service import Read
 from rbfoundry.ledger.state import State
 from testbed.ledger.world import World
@@ -25,3 +26,8 @@ def test_a_turn_of_queries_ends_by_the_clock(monkeypatch):
     while service.advance():
         pass
     assert len(answered) == 20
+
+
+def test_a_busy_leader_with_half_a_core_is_not_taken_for_a_slow_one():
+    assert missed_ticks(passed=0.6, worked=0.3) == missed_ticks(passed=0.05, worked=0.0) == 0
+    assert min(missed_ticks(passed=1.5, worked=0.3), missed_ticks(passed=0.2, worked=0.0)) >= SLOW_TICKS
