@@ -71,9 +71,8 @@ class CatalogClient:
 
 
 def _yields(message: object) -> bool:
-    return (
-        YIELDS.get() or isinstance(message, c.GetBatch | c.GetBatchPage) or getattr(message, "yields", False)
-    )
+    is_of_batch = isinstance(message, c.GetBatch | c.GetBatchPage | c.SubmitBatch)
+    return is_of_batch or YIELDS.get() or getattr(message, "yields", False)
 
 
 def replica_statuses(health: Health) -> tuple[api.ReplicaStatus, ...]:

@@ -59,7 +59,7 @@ class Line:
             if not (write := self.waiting.popleft()).is_wanted():
                 write.respond(None)
                 continue
-            write.line, write.estimate = self, self._costs.get(write.command.role, AHEAD_SECONDS / 8)
+            write.line, write.estimate = self, self._costs.get(write.command.role, AHEAD_SECONDS / 2)
             self._ahead, self._ahead_seconds = self._ahead + 1, self._ahead_seconds + write.estimate
             admitted.append(write)
         return admitted

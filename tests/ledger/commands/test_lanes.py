@@ -52,12 +52,12 @@ def test_a_read_passes_the_backlogs_of_later_lanes():
 
 def test_a_batchs_reads_and_commands_share_one_round_of_messages(quiet):
     quiet.machine.flush()
-    for number in range(5):
+    for number in range(LEAST_AHEAD):
         quiet.query(Read(READ_INDEX, "replica", print, False, Lane.BATCH))
         submit(quiet, [number], Lane.BATCH, [])
         assert not quiet.machine.flush()
     quiet.admit(Lane.BATCH)
-    assert sum(len(append.entries) for _, append in quiet.machine.flush()) == 5 * 4
+    assert sum(len(append.entries) for _, append in quiet.machine.flush()) == LEAST_AHEAD * 4
 
 
 def test_a_read_that_is_dropped_does_not_run():
