@@ -18,6 +18,7 @@ from rbfoundry.client.connections import Connections
 from rbfoundry.core.errors import InputError
 from rbfoundry.net.credentials import AUTHORITY_FILE, ensure_credentials
 from rbfoundry.net.metrics import response
+from rbfoundry.system import timeouts
 from tests.web.staged import TOKEN, serving
 
 BOTH = "127.0.0.1:1,127.0.0.1:2"  # Nothing is sent to them: `network` answers.
@@ -320,9 +321,8 @@ def test_a_submit_that_was_refused_is_not_called_open(network, monkeypatch, comm
 def test_a_limit_that_is_not_finite_is_refused_unsent(network, limit):
     network.answer = lambda port, call: request("done")
     question, client = api.Question(7, ("crash:1",), 12, **limit), Client(BOTH, TOKEN)
-    for call in lambda: client.submit(question), lambda: client.submit_batch([QUESTION, question]):
-        with pytest.raises(InputError, match="finite"):
-            call()
+    with pytest.raises(InputError, match="finite"):
+        client.submit(question)
     assert not network.calls
 
 
@@ -331,3 +331,24 @@ def test_metrics_that_a_proxy_has_cut_short_are_asked_for_again(network):
     bodies = iter([whole.partition(b"\n")[0] + b"\n", whole])
     network.answer = lambda port, call: Reply(200, next(bodies), False)
     assert Client(BOTH, TOKEN).metrics() == whole
+
+
+BATCH = b'{"id": "b", "engineer": "ada", "size": 1, "answered": 0}'
+
+
+def test_a_part_that_is_still_being_saved_goes_to_no_other_coordinator(network):
+    ports, replies = [], [refusal(503)._replace(ask_next="same")] * 3 + [Reply(200, BATCH, True)]
+    network.answer = lambda port, call: ports.append(port) or replies.pop(0)
+    assert Client(BOTH, TOKEN).submit_batch([QUESTION], "b").size == 1
+    assert ports == [1] * 4 and network.calls[0].wait >= timeouts.LEDGER_CALL
+
+
+@pytest.mark.parametrize(
+    ("standby", "asked"), [(Reply(200, BATCH, True), [1, 2, 2]), (REFUSED, [1, 2, 1, 1])]
+)
+def test_a_batch_is_read_at_the_standby_if_a_busy_coordinator_advises_it(network, standby, asked):
+    ports, client, advice = [], Client(BOTH, TOKEN), Reply(200, BATCH, True, ask_next="other")
+    network.answer = lambda port, call: ports.append(port) or (advice if port == 1 else standby)
+    for _ in range(3):
+        client.batch_page("b")
+    assert ports == asked

@@ -1,6 +1,6 @@
 """Many questions under one id, and their answers in the order in which they came."""
 
-from msgspec import Struct
+from msgspec import Raw, Struct
 
 from rbfoundry.api.answers import Request
 from rbfoundry.api.errors import require_name, require_within
@@ -9,6 +9,10 @@ from rbfoundry.api.questions import MAX_OPEN_REQUESTS_EACH, Question
 MAX_BATCH = 100_000
 MAX_BATCH_PART = 64
 """The questions that one call may add."""
+MAX_BODY_BYTES = 1 << 20
+"""Of any call."""
+ASK_NEXT = "Rbfoundry-Ask"
+"""A header with which a coordinator advises a batch's client to ask the `same` one next, or the `other`."""
 
 
 class BatchPart(Struct, frozen=True, forbid_unknown_fields=True):
@@ -23,6 +27,17 @@ class BatchPart(Struct, frozen=True, forbid_unknown_fields=True):
         require_within("first", self.first, 0, MAX_BATCH)
         require_within("more", self.more, 0, MAX_OPEN_REQUESTS_EACH)
         require_within("the batch's size", self.first + len(self.questions) + self.more, 0, MAX_BATCH)
+
+
+class SentPart(Struct, frozen=True, forbid_unknown_fields=True):
+    """A `BatchPart` as it travels, so that each question is encoded and decoded by itself.
+
+    A text in the place of a question is the reason why the client could not send that one.
+    """
+
+    questions: tuple[Raw, ...]
+    first: int = 0
+    more: int = 0
 
 
 class BatchAnswer(Struct, frozen=True):

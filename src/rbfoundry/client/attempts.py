@@ -39,7 +39,8 @@ class Call(NamedTuple):
 class Reply(NamedTuple):
     """A proxy may end a reply by closing the connection. Then HTTP cannot tell whether it `is_whole`.
 
-    Only a proxy sends `retry_after`, the seconds for which it wants no call.
+    Only a proxy sends `retry_after`, the seconds for which it wants no call. A coordinator may say
+    which one to `ask_next`.
     """
 
     status: int
@@ -47,6 +48,7 @@ class Reply(NamedTuple):
     is_whole: bool
     go_on_before: str | None = None
     retry_after: float | None = None
+    ask_next: str | None = None
 
 
 class Failure(NamedTuple):

@@ -10,6 +10,7 @@ from urllib.parse import urlencode
 import msgspec
 
 from rbfoundry import api
+from rbfoundry.api.batches import MAX_BODY_BYTES, SentPart
 from rbfoundry.client.attempts import Call, Reply, name_open_work
 from rbfoundry.client.session import Session
 from rbfoundry.core.errors import InputError
@@ -22,6 +23,8 @@ POLL_LATENESS = 20  # times the lateness of the last reply
 
 PART_BYTES = 256 << 10
 """Of a batch's questions in one call. Workers start on one part while the next is sent."""
+ENVELOPE_BYTES = 64
+"""Of a part, beside its questions."""
 
 T = TypeVar("T")
 Work = TypeVar("Work", api.Request, api.Check, api.Audit)
@@ -93,11 +96,9 @@ class Client(Session):
                 f"{len(questions):,} questions would pass the limit of {api.MAX_OPEN_REQUESTS_EACH:,} open "
                 "requests: add the rest to the batch as answers come"
             )
-        for question in questions:
-            _require_finite(question)
         for part in _parts(questions, first):
             with naming("batch", name) if part.first > first else nullcontext():
-                saved = self._call("PUT", f"batches/{name}", api.Batch, part)
+                saved = self._call("PUT", f"batches/{name}", api.Batch, part, held=timeouts.LEDGER_CALL)
         return saved
 
     def batch_page(self, batch_id: str, after: str = "", wait: float = 0) -> api.Batch:
@@ -247,9 +248,12 @@ class Client(Session):
                 work = self._call("GET", path, kind, None, poll := min(left, timeouts.LONGEST_POLL))
         return work
 
-    def _call(self, method: str, path: str, reply: type[T], body: object = None, wait: float = 0) -> T:
+    def _call(
+        self, method: str, path: str, reply: type[T], body: object = None, wait: float = 0, held: float = 0
+    ) -> T:
+        """A coordinator may have `held` the call for so long without being asked to `wait`."""
         target = f"/api/v1/{path}?wait={wait}" if wait else f"/api/v1/{path}"
-        call = Call(method, target, None if body is None else msgspec.json.encode(body), wait)
+        call = Call(method, target, None if body is None else msgspec.json.encode(body), wait + held)
         try:
             return self._send(call, lambda got: msgspec.json.decode(got.body, type=reply))
         except api.Unavailable as error:
@@ -270,15 +274,27 @@ def _whole_metrics(reply: Reply) -> bytes:
     return reply.body
 
 
-def _parts(questions: Sequence[api.Question], first: int) -> Iterator[api.BatchPart]:
+def _parts(questions: Sequence[api.Question], first: int) -> Iterator[SentPart]:
     """At least one, even if it is empty."""
-    start = size = 0
-    for end, question in enumerate(questions):
-        size += (own := len(msgspec.json.encode(question)))
-        if end > start and (size > PART_BYTES or end - start == api.MAX_BATCH_PART):
-            yield api.BatchPart(tuple(questions[start:end]), first + start, len(questions) - end)
-            start, size = end, own
-    yield api.BatchPart(tuple(questions[start:]), first + start)
+    part, size = list[msgspec.Raw](), 0
+    for end, text in enumerate(map(_encoded, questions)):
+        size += len(text)
+        if part and (size > PART_BYTES or len(part) == api.MAX_BATCH_PART):
+            yield SentPart(tuple(part), first + end - len(part), len(questions) - end)
+            part, size = [], len(text)
+        part.append(msgspec.Raw(text))
+    yield SentPart(tuple(part), first + len(questions) - len(part))
+
+
+def _encoded(question: api.Question) -> bytes:
+    """The question, or else the reason why it cannot be sent."""
+    try:
+        _require_finite(question)
+        text = msgspec.json.encode(question)
+        api.require_within("its size in bytes", len(text), 0, MAX_BODY_BYTES - ENVELOPE_BYTES)
+    except (InputError, UnicodeEncodeError, TypeError, OverflowError) as error:
+        return msgspec.json.encode(f"it could not be sent: {error}")
+    return text
 
 
 def _query(**given: object) -> str:

@@ -10,6 +10,7 @@ import urllib3
 from urllib3.exceptions import HTTPError, InvalidHeader, NewConnectionError, SSLError
 
 from rbfoundry.access import Endpoint, why_untrusted
+from rbfoundry.api.batches import ASK_NEXT
 from rbfoundry.client.attempts import Call, Failure, Reply
 from rbfoundry.core.errors import InputError
 
@@ -67,7 +68,8 @@ class Connections:
             go_on_before, retry_after = response.headers.get("Rbfoundry-Before"), None
             with suppress(InvalidHeader):
                 retry_after = urllib3.Retry().get_retry_after(response)
-            return Reply(response.status, bytes(body), is_whole, go_on_before, retry_after)
+            ask_next = response.headers.get(ASK_NEXT)
+            return Reply(response.status, bytes(body), is_whole, go_on_before, retry_after, ask_next)
         except HTTPError as error:
             return _failure(error)
 

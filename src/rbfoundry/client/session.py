@@ -20,6 +20,8 @@ from rbfoundry.system import timeouts
 
 # An address with no saved login that has only ever refused connections is more likely a slip than a restart.
 _UNKNOWN_ADDRESS_SECONDS = 10.0
+# Advice to ask the other coordinator is followed no more often, since that one may be out of reach.
+_ADVICE_SECONDS = 60.0
 
 T = TypeVar("T")
 
@@ -77,7 +79,7 @@ class Session:
         tls = tls_context(ca_file) if any(place.scheme == "https" for place in self.endpoints) else None
         self.ca_file = ca_file
         self.patience = timeouts.PATIENCE if patience is None else patience
-        self._preferred = 0
+        self._preferred, self._advised_at = 0, -math.inf
         self._has_been_served = False
         self._may_be_a_slip = patience is None and login is None
         self._borrowed = {
@@ -99,7 +101,7 @@ class Session:
 
     @property
     def endpoint(self) -> Endpoint:
-        """The coordinator that answered last."""
+        """The coordinator that answered last, unless that has advised another."""
         return self.endpoints[self._preferred]
 
     def _send(self, call: Call, read: Callable[[Reply], T]) -> T:
@@ -120,6 +122,10 @@ class Session:
                     is_in_doubt |= not (reply.nobody_listens or reply.is_foreign)
                     continue
                 self._may_be_a_slip = False
+                if reply.ask_next == "same":
+                    self._preferred, causes[where], is_in_doubt = index, _reason(reply), True
+                    grace, pause = timeouts.FIRST_GRACE, 0.001
+                    break
                 if self._is_passing(call, reply):
                     causes[where] = _reason(reply)
                     is_in_doubt |= reply.status != 429
@@ -135,6 +141,8 @@ class Session:
                     refusal = _ERRORS.get(reply.status, InputError)(_explained(call, reply))
                     raise call.named_in(refusal) if is_in_doubt else refusal
                 self._has_been_served = True
+                if reply.ask_next == "other" and time.monotonic() > self._advised_at + _ADVICE_SECONDS:
+                    self._preferred, self._advised_at = (index + 1) % len(self.endpoints), time.monotonic()
                 try:
                     return read(reply)
                 except msgspec.DecodeError as error:

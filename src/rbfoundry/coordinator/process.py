@@ -17,7 +17,7 @@ from rbfoundry.catalog.records import Leader
 from rbfoundry.cluster import messages as m
 from rbfoundry.cluster.clients import CatalogClient
 from rbfoundry.coordinator import timing
-from rbfoundry.coordinator.garbage import sweep
+from rbfoundry.coordinator.garbage import LARGE, sweep
 from rbfoundry.coordinator.holding import MOST_IN_A_TURN, Holding
 from rbfoundry.coordinator.leading.beacon import Beacon
 from rbfoundry.coordinator.leading.succession import Succession
@@ -83,7 +83,7 @@ class Coordinator:
         self._workers_at: dict[Peer, set[str]] = {}
         self._planning: asyncio.Handle | None = None
         self._plan_at, self._planned_at = math.inf, -math.inf
-        self._overview = m.Overview()
+        self._overview, self._observed_at = m.Overview(), -math.inf
         self._viewers: list[asyncio.Future[None]] = []
         self._is_viewed = asyncio.Event()
         self._learner = LearnerWatch()
@@ -98,7 +98,7 @@ class Coordinator:
                 tasks.create_task(self._follow_revocations())
                 others = [peer for other, peer in enumerate(self.peers, 1) if other != self.number]
                 tasks.create_task(self.catalog.ledger.directory.follow(others))
-                tasks.create_task(sweep(lambda: max(self._size(), self._fit), self._is_taking_over))
+                tasks.create_task(sweep(lambda: max(self._size(), self._fit)))
         finally:
             server.close()
             self.catalog.ledger.close()
@@ -109,6 +109,12 @@ class Coordinator:
         """Returns once `revoked` holds all that the ledger had at that moment."""
         while self.read_at < moment:
             await self._read.wait()
+
+    @property
+    def prefers_the_standby(self) -> bool:
+        """Whether it has much to direct, while another coordinator is there to serve batches."""
+        is_watched = time.monotonic() < self._observed_at + 3 * timing.HOLD
+        return self.scheduler is not None and is_watched and self._size() > LARGE
 
     def overview(self) -> m.Overview:
         """The latest that was made, which is at most a moment old."""
@@ -138,9 +144,6 @@ class Coordinator:
             return self._fit
         searches = self.scheduler.searches
         return len(self.scheduler.workers) + max(len(searches.active), len(searches.requests))
-
-    def _is_taking_over(self) -> bool:
-        return self.scheduler is not None and self.scheduler.is_adopting
 
     # Following the ledger
 
@@ -302,6 +305,7 @@ class Coordinator:
             self._greeted()
             return None
         if isinstance(message, m.GetOverview):
+            self._observed_at = time.monotonic()
             return await self.fresh_overview() if message.fresh else self.overview()
         if isinstance(message, m.AwaitLead):
             if not self._is_leading:

@@ -17,7 +17,6 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.system import timeouts
 from rbfoundry.system.json_fields import require_distinct_fields
 
-MAX_BODY_BYTES = 1 << 20
 SERVICE = web.AppKey("service", Service)
 ENGINEER = web.RequestKey("engineer", api.Engineer)
 TOKEN = web.RequestKey("token", str)
@@ -135,13 +134,13 @@ async def _read(request: web.Request) -> bytes:
     return data
 
 
-async def body(request: web.Request, kind: type[T]) -> T:
+async def body(request: web.Request, kind: type[T], name: str = "") -> T:
     data = await _read(request)
     try:
         value = msgspec.json.decode(text := data.decode("utf-8-sig"), type=kind)
         require_distinct_fields(text)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise InputError(f"the body is not a valid {kind.__name__}: {error}") from error
+        raise InputError(f"the body is not a valid {name or kind.__name__}: {error}") from error
     return value
 
 

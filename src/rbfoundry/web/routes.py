@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable
 from aiohttp import web
 
 from rbfoundry import api
+from rbfoundry.api.batches import ASK_NEXT, SentPart
 from rbfoundry.net.http import probe
 from rbfoundry.web.calls import Call, alarm_number, body, reply
 
@@ -27,7 +28,8 @@ async def _submit_check(call: Call) -> api.Check:
 
 
 async def _submit_batch(call: Call) -> api.Batch:
-    return await call.service.submit_batch(call.engineer, call.name, await body(call.request, api.BatchPart))
+    part = await body(call.request, SentPart, "BatchPart")
+    return await call.service.submit_batch(call.engineer, call.name, part)
 
 
 async def _list(call: Call) -> object:
@@ -92,7 +94,10 @@ def _route(method: str, path: str, answer: _Answer) -> web.RouteDef:
         if (method, path) not in _WITH_BODY:
             await call.require_no_body()
         result = await answer(call)
-        return result if isinstance(result, web.Response) else reply(result)
+        response = result if isinstance(result, web.Response) else reply(result)
+        if path == "batches/{name}" and call.service.prefers_the_standby:
+            response.headers[ASK_NEXT] = "other"
+        return response
 
     return web.route(method, f"/api/v1/{path}", handle)
 

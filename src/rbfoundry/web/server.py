@@ -13,12 +13,14 @@ from aiohttp.typedefs import Handler
 
 from rbfoundry import api
 from rbfoundry.access import is_loopback
+from rbfoundry.api.batches import ASK_NEXT, MAX_BODY_BYTES
+from rbfoundry.coordinator.serving.parts import StillSaving
 from rbfoundry.coordinator.serving.service import Service
 from rbfoundry.core.errors import InputError
 from rbfoundry.net import http
 from rbfoundry.net.scans import READER
 from rbfoundry.web import console, routes, studies
-from rbfoundry.web.calls import ENGINEER, MAX_BODY_BYTES, SERVICE, TOKEN, reply, require_unrevoked
+from rbfoundry.web.calls import ENGINEER, SERVICE, TOKEN, reply, require_unrevoked
 
 _PUBLIC = console.static, routes.healthz, routes.readyz
 """The console's empty shell, and the probes."""
@@ -69,6 +71,9 @@ async def _answer(request: web.Request, handler: Handler) -> web.StreamResponse:
             response = console.file_named("index.html", status=404)
         else:
             response = await _for_an_engineer(request, handler)
+    except StillSaving as error:
+        response = _error(str(error), 503)
+        response.headers[ASK_NEXT] = "same"
     except (InputError, api.Unavailable) as error:
         response = _error(str(error), _STATUSES.get(type(error), 400))
     except web.HTTPRequestEntityTooLarge:

@@ -17,10 +17,10 @@ from msgspec import Raw
 from msgspec.structs import replace
 
 from rbfoundry import api
+from rbfoundry.api.batches import SentPart
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.commands.queries import PlanPlace
 from rbfoundry.catalog.records import TASK_PREFIX, CheckJob
-from rbfoundry.catalog.requests import batches
 from rbfoundry.catalog.requests.origins import submission
 from rbfoundry.catalog.verdicts.admission import is_costly
 from rbfoundry.catalog.verdicts.disputes import MAX_LISTED
@@ -30,6 +30,7 @@ from rbfoundry.coordinator.serving import status
 from rbfoundry.coordinator.serving.cancels import Cancels
 from rbfoundry.coordinator.serving.computing import Computing
 from rbfoundry.coordinator.serving.intake import Intake
+from rbfoundry.coordinator.serving.parts import Parts, StillSaving
 from rbfoundry.coordinator.serving.studies import Studies
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.errors import InputError
@@ -48,6 +49,7 @@ Work = TypeVar("Work", api.Request, api.Check, api.Audit)
 READY_SECONDS = 0.5
 SMALL_NETWORK_BYTES = 4096
 ALARMS_A_SCAN = 10
+PAGES_A_SECOND, LONGEST_GATHERING = 100, 0.5
 
 _log = logging.getLogger(__name__)
 
@@ -61,6 +63,8 @@ class Service:
         )
         """For calls that the ledger holds. However many there are, they leave room for the scheduler's."""
         self._intake = Intake(self._call)
+        self._parts = Parts(partial(self._catalog.submit, timeout=timeouts.LONGEST_GRACE))
+        self._readers = 0
         self.studies = Studies(self._call)
         self._computing = Computing()
         self._cancels = Cancels(self._catalog.submit)
@@ -145,20 +149,28 @@ class Service:
     async def cancel(self, engineer: api.Engineer, request_id: str) -> api.Request:
         return self._with_progress(await self._call(c.Cancel(request_id, engineer)))
 
-    async def submit_batch(self, engineer: api.Engineer, batch_id: str, part: api.BatchPart) -> api.Batch:
+    async def submit_batch(self, engineer: api.Engineer, batch_id: str, part: SentPart) -> api.Batch:
         """Returns once the questions are saved. Workers prepare those on networks. It is idempotent."""
-        return await self._call(await asyncio.to_thread(batches.submission, batch_id, engineer.name, part))
+        try:
+            return await self._parts.submit(engineer.name, batch_id, part)
+        except StillSaving:
+            await self.catch_up()  # One that is cut off from the ledger must not keep its caller.
+            raise
+
+    @property
+    def prefers_the_standby(self) -> bool:
+        return self._coordinator.prefers_the_standby
 
     async def batch(self, batch_id: str, after: str = "", wait: float = 0) -> api.Batch:
         """Returns the moment that there are answers after the cursor, or after `wait` seconds.
 
         It is only for encoding, since most of its answers are JSON already.
         """
-        until = time.monotonic() + min(wait, timeouts.LONGEST_WAIT)
-        while (left := until - time.monotonic()) > 0:
-            if await self._call(c.AwaitBatch(batch_id, after), min(left, timeouts.LEDGER_POLL)):
-                break
-            self._require_workers("batch", batch_id)
+        self._readers += 1
+        try:
+            await self._await_answers(batch_id, after, wait)
+        finally:
+            self._readers -= 1
         page = await self._call(c.GetBatchPage(batch_id, after))
         answers = (
             Raw(one)
@@ -168,6 +180,15 @@ class Service:
         )
         delay = None if page.batch.closed else self._coordinator.overview().delays.get(f"batch/{batch_id}")
         return replace(page.batch, answers=tuple(answers), delay=delay)
+
+    async def _await_answers(self, batch_id: str, after: str, wait: float) -> None:
+        """The more wait, the longer answers are left to gather, since a page costs as much as several."""
+        until = time.monotonic() + min(wait, timeouts.LONGEST_WAIT)
+        await asyncio.sleep(min(wait, (self._readers - 1) / PAGES_A_SECOND, LONGEST_GATHERING))
+        while (left := until - time.monotonic()) > 0:
+            if await self._call(c.AwaitBatch(batch_id, after), min(left, timeouts.LEDGER_POLL)):
+                break
+            self._require_workers("batch", batch_id)
 
     async def answers(self, batch_id: str, after: str) -> api.Batch:
         return await self._call(c.GetBatch(batch_id, after))
@@ -339,23 +360,23 @@ class Service:
         With a fixed limit, a queue that is longer than that would serve nobody.
         """
         loop, catalog = asyncio.get_running_loop(), self._waiting if wait else self._catalog
-        timer: asyncio.Handle
-
-        def look() -> None:
-            nonlocal timer
-            if (left := self._coordinator.read_at + timeouts.LEDGER_CALL - time.monotonic()) > 0:
-                timer = loop.call_later(min(left, timeouts.LEDGER_CALL), look)
-            else:
-                limit.reschedule(0)
-
-        timer = loop.call_later(wait + timeouts.LEDGER_CALL, look)
+        timers: list[asyncio.Handle] = []
         try:
             async with asyncio.timeout(None) as limit:
+                timers.append(loop.call_later(wait + timeouts.LEDGER_CALL, self._look, limit, timers))
                 return await catalog.query(query, wait, timeouts.LONGEST_GRACE)
         except TimeoutError:
             raise api.Unavailable(silence(timeouts.LEDGER_CALL)) from None
         finally:
-            timer.cancel()
+            timers.pop().cancel()
+
+    def _look(self, limit: asyncio.Timeout, timers: list[asyncio.Handle]) -> None:
+        """As a closure it would refer to itself, and keep the whole reply in memory as garbage."""
+        if (left := self._coordinator.read_at + timeouts.LEDGER_CALL - time.monotonic()) > 0:
+            left = min(left, timeouts.LEDGER_CALL)
+            timers[0] = asyncio.get_running_loop().call_later(left, self._look, limit, timers)
+        else:
+            limit.reschedule(0)
 
     async def _require_a_ledger(self) -> None:
         health = await self._catalog.ledger.health(status.INSPECT_SECONDS)
