@@ -14,12 +14,12 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from rbfoundry import api
+from rbfoundry.api.batches import MAX_BODY_BYTES
 from rbfoundry.client import Client, forget, remember
 from rbfoundry.core.errors import InputError
 from rbfoundry.net import credentials
 from rbfoundry.net.credentials import AUTHORITY_FILE, ensure_credentials
 from rbfoundry.web import routes, server, studies
-from rbfoundry.web.calls import MAX_BODY_BYTES
 from tests.web.staged import TOKEN, serving
 
 QUESTION = api.Question(7, ("byzantine:2",), 90)

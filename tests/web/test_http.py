@@ -8,11 +8,11 @@ import time
 import pytest
 
 from rbfoundry import api
+from rbfoundry.api.batches import MAX_BODY_BYTES
 from rbfoundry.client import Client
 from rbfoundry.net.scans import READER
 from rbfoundry.system import timeouts
 from rbfoundry.system.gate import MAX_ANONYMOUS_BYTES
-from rbfoundry.web.calls import MAX_BODY_BYTES
 from tests.web.staged import TOKEN
 
 BODY = b'{"n": 7, "faults": ["crash:1"], "budget": 12}'

@@ -80,7 +80,7 @@ def overview(scheduler: Scheduler, now: float) -> Steps[Overview]:
     on_networks = sum(len(line.owed) + line.turns for line in searches.groups.lines.values())
     return Overview(
         searching=staff,
-        confirming=frozenset(closing[:MOST_SHOWN]),
+        confirming=frozenset(closing[-MOST_SHOWN:]),
         running=running,
         workers=tuple(listed),
         searches=len(searches.needed) + on_networks + improved,
@@ -100,31 +100,34 @@ def _of_requests(
     scheduler: Scheduler, delays: dict[str, str], failing: dict[ProblemId, str], staff: dict[str, int]
 ) -> Steps[tuple[list[str], dict[str, str]]]:
     """Those that need no more search, and why any are held up. Adds requests on networks to `staff`."""
-    backlog, closing, held_up = scheduler.backlog, list[str](), dict[str, str]()
-    by_source = failing | {
-        source: f"{_named(job_id)} is held up: {why}"
-        for job_id, why in delays.items()
-        if job_id in backlog.owners
-        for source in backlog.sources(job_id)
-    }
-    for request in filter(None, map(scheduler.searches.requests.get, list(scheduler.searches.requests))):
-        search, group = scheduler.searches.of(request), scheduler.groups.open.get(request.record.id)
-        name = search.id if search else f"request/{request.record.id}"
-        if group and (
-            workers := sum(any(part.cpu_seconds for part in job.parts) for job in group.tasks.values())
-        ):
-            staff[name] = workers
-        if request.phase > Phase.SEARCHING and not (group and not group.is_priced):
-            closing.append(request.record.id)
-            if search and (entry := search.long_proof()):
-                held_up[name] = f"a find of {entry.cost:,} messages is being proved, which takes long"
-            elif group and (proof := scheduler.groups.long_proof(group)):
-                held_up[name] = f"a plan at a price of {proof.costs[0]:,} is being proved, which takes long"
-        if name in by_source:
-            held_up[name] = by_source[name]
-        if not scheduler.workers.fit:
-            held_up[name] = _NO_WORKER
+    searches, backlog, closing = scheduler.searches, scheduler.backlog, list[str]()
+    held_up, names = dict[str, str](), list[str]()
+    for search in [search for search in searches.active.values() if search.waiters]:
+        names.append(search.id)
+        if search.is_closing and len(closing) < MOST_SHOWN:
+            latest = islice(reversed(search.waiters.items()), MOST_SHOWN)
+            closing += [name for name, waiter in latest if waiter.phase > Phase.SEARCHING]
+        if search.is_closing and (entry := search.long_proof()):
+            held_up[search.id] = f"a find of {entry.cost:,} messages is being proved, which takes long"
         yield
+    for group in [one for one in searches.groups.open.values() if one.tasks or one.phase > Phase.SEARCHING]:
+        name = f"request/{group.record.id}"
+        if workers := sum(any(part.cpu_seconds for part in job.parts) for job in group.tasks.values()):
+            staff[name] = workers
+        if group.phase > Phase.SEARCHING and group.is_priced:
+            closing.append(group.record.id)
+            if proof := searches.groups.long_proof(group):
+                held_up[name] = f"a plan at a price of {proof.costs[0]:,} is being proved, which takes long"
+        yield
+    held_up |= {name: why for name, why in failing.items() if name in names}
+    for job_id, why in delays.items():
+        sources = backlog.sources(job_id) if job_id in backlog.owners else ()
+        held_up |= dict.fromkeys(sources, f"{_named(job_id)} is held up: {why}")
+    if not scheduler.workers.fit:
+        others = (name for name, request in reversed(searches.requests.items()) if not searches.of(request))
+        held_up |= dict.fromkeys(
+            [*names, *(f"request/{name}" for name in islice(others, MOST_SHOWN))], _NO_WORKER
+        )
     return closing, held_up
 
 

@@ -192,13 +192,20 @@ class Placing:
                 return lambda load: load.tasks < MOST_TASKS
             return is_spare if line.urgency is Urgency.OWED and not has_rivals else lambda load: load.is_idle
 
+        def turn(line: Line) -> tuple[bool, bool, int, ProblemId]:
+            """Single requests go first, within their shares."""
+            excess = line.tasks - given[line.name]
+            return line.urgency is Urgency.SPARE, line.is_bulk or excess >= 0, excess, line.name
+
         lost = self._backlog.lanes(Kind.TASK)
         yield from self._serve(lost, lambda _: workers.having(lambda load: load.tasks < MOST_TASKS, lightest))
-        lines = list(groups.lines.values())
-        while lines := [line for line in lines if line.queue]:
-            line = min(lines, key=lambda one: (one.urgency is Urgency.SPARE, one.tasks - given[one.name]))
-            if (worker := next(workers.having(suits(line), lightest), None)) is None:
-                lines.remove(line)
+        if not workers.count(lambda load: load.tasks < MOST_TASKS):
+            return
+        turns = [turn(line) for line in groups.lines.values() if line.queue]
+        heapq.heapify(turns)
+        while turns:
+            line = groups.lines[heapq.heappop(turns)[-1]]
+            if not line.queue or (worker := next(workers.having(suits(line), lightest), None)) is None:
                 continue
             for holder in filter(None, map(workers.get, groups.holders(line))):
                 if holder.load and is_spare(holder.load):
@@ -207,6 +214,8 @@ class Placing:
             if job := groups.cut(line, width, worker.name):
                 self._give(worker, JobOrder(job, next(self._numbers), awaited=True))
                 self._backlog.start(job.id)
+            if line.queue:
+                heapq.heappush(turns, turn(line))
             yield
 
     def place_others(self, searching: bool, calm: bool) -> Iterator[None]:

@@ -36,7 +36,7 @@ PLAN_SECONDS, BUSY_PLAN_SECONDS = 0.1, 0.025
 """How often the scheduler's timers are looked at. News is planned for at once."""
 PLAN_GAP, LONGEST_PLAN_GAP = 20e-6, 0.01
 """The least time between two plans that have finished their work, for each worker and in all."""
-LISTED_A_SECOND = 4000
+LISTED_A_SECOND = 1000
 """The workers and searches that overviews look at, while nobody asks for a fresh one."""
 
 _SENDERS = {
@@ -131,13 +131,16 @@ class Coordinator:
     async def _survey(self) -> None:
         """Thousands of calls a second may each want the overview, so they share it."""
         while True:
-            await wait_at_most(max(PLAN_SECONDS, self._size() / LISTED_A_SECOND), self._is_viewed)
+            await wait_at_most(max(PLAN_SECONDS, self._listed() / LISTED_A_SECOND), self._is_viewed)
             self._is_viewed.clear()
             viewers, self._viewers = self._viewers, []
             if scheduler := self.scheduler:
                 self._overview = await in_slices(overview(scheduler, time.monotonic()))
             for made in (made for made in viewers if not made.done()):
                 made.set_result(None)
+
+    def _listed(self) -> int:
+        return len(self._overview.workers) + len(self.scheduler.searches.active if self.scheduler else ())
 
     def _size(self) -> int:
         if self.scheduler is None:

@@ -31,7 +31,8 @@ class KeyedQueue(Generic[K]):
 
     def advance(self, key: K, rank: Any) -> None:
         """Like `put`, but never moves a key back."""
-        self.put(key, min(rank, self.ranks.get(key, rank)))
+        if key not in self.ranks or rank < self.ranks[key]:
+            self.put(key, rank)
 
     def discard(self, key: K) -> None:
         if self.ranks.pop(key, None) is not None and not self.ranks:
@@ -40,16 +41,20 @@ class KeyedQueue(Generic[K]):
     @property
     def first(self) -> K:
         """Raises IndexError if it is empty."""
-        while self.ranks.get(self._heap[0][1]) != self._heap[0][0]:
-            heapq.heappop(self._heap)
-        return self._heap[0][1]
+        return self._top()[1]
 
     @property
     def lowest(self) -> Any:
-        return self.ranks[self.first]
+        return self._top()[0]
 
     def take(self, until: Any = None) -> Iterator[K]:
         """Remove and yield the keys up to that rank, for as long as the caller asks for more."""
-        while self.ranks and (until is None or self.lowest <= until):
-            self.discard(key := self.first)
+        while self.ranks and (until is None or self._top()[0] <= until):
+            del self.ranks[key := self._top()[1]]
+            heapq.heappop(self._heap)
             yield key
+
+    def _top(self) -> tuple[Any, K]:
+        while self.ranks.get((top := self._heap[0])[1]) != top[0]:
+            heapq.heappop(self._heap)
+        return top

@@ -161,7 +161,7 @@ class Scheduler:
             worker.last_shard = poll.shard[0], poll.shard_job
         if poll.checkpoints != worker.checkpoints:
             self.workers.changed(worker)
-        news = worker.is_ready(now) == bool(poll.stalled)
+        news, was_routine = worker.is_ready(now) == bool(poll.stalled), worker.routine()
         worker.poll, worker.heard, worker.answered = poll, now, math.inf
         worker.stalled_since = min(worker.stalled_since, now) if poll.stalled else math.inf
         for problem_id, work in poll.work.items():
@@ -176,7 +176,8 @@ class Scheduler:
         for job_id, report in poll.jobs.items():
             news |= self._hear_of_job(worker, job_id, report)
         is_same = earlier and (earlier.holding, earlier.shard[0]) == (poll.holding, poll.shard[0])
-        if news or worker.jobs or poll.draining or not (is_same and worker.load):
+        is_same = is_same and was_routine is not None and was_routine == worker.routine()
+        if news or poll.draining or not (is_same and worker.load):
             self._note(worker)
         self.workers.watch(worker)
         self.roster.heard(poll)

@@ -29,7 +29,7 @@ def one_slice(items: Iterable[R]) -> Iterator[R]:
 async def in_slices(steps: Steps[R]) -> R:
     try:
         while True:
-            until = time.perf_counter() + 2 * SLICE_SECONDS
+            until = time.perf_counter() + 4 * SLICE_SECONDS
             while time.perf_counter() < until:
                 next(steps)
             await asyncio.sleep(0)

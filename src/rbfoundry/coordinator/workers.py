@@ -146,6 +146,16 @@ class WorkerRecord:
         report, handed = self.poll and self.poll.jobs.get(job_id), self.jobs[job_id].handed
         return report if report and report.handed == handed else JobReport(handed)
 
+    def routine(self) -> list[bool] | None:
+        """Which of its jobs are saving, if they are all batches' short jobs and none stands still."""
+        saving = []
+        for job_id, order in self.jobs.items():
+            report = self.report(job_id)
+            if not order.yields or isinstance(order.job, ProblemJob) or report.still >= timing.SILENT:
+                return None
+            saving.append(report.is_saving)
+        return saving
+
     def must_hear(self, seen: int) -> bool:
         """Whether it should be answered at once, if those are the last orders that it has."""
         return self.number != 0 and not self.pressing <= seen <= self.number

@@ -154,6 +154,8 @@ class AimSearch:
     def save_unproven(self) -> None:
         """Keep the costs of the best find that has no verdict, so that no later request takes it for done."""
         aim = self.aim
+        if not (aim.unproven or self.lost or self.finds.open or self.finds.given_up):
+            return
         finds = [(proof.job.costs, proof.large) for proof in self.finds.open.values()]
         finds += [(costs, why == TOO_LARGE) for costs, why in self.finds.given_up.items()]
         if self.misses_lost:
