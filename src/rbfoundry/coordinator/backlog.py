@@ -53,6 +53,7 @@ class Want(NamedTuple):
 class Lane:
     kind: Kind
     name: str
+    is_bulk: bool = False
     waiting: KeyedQueue[str] = field(default_factory=KeyedQueue)
     running: dict[str, None] = field(default_factory=dict)
 
@@ -195,9 +196,10 @@ class Backlog:
     def waiting(self, kind: Kind) -> int:
         return sum(len(lane.waiting) for lane in self.lanes(kind))
 
-    def turn(self, lane: Lane) -> tuple[int, int, object]:
+    def turn(self, lane: Lane) -> tuple[bool, int, int, object]:
         """The lane with the least goes next."""
-        return len(lane.running), self._served.get((lane.kind, lane.name), 0), lane.waiting.lowest
+        served = self._served.get((lane.kind, lane.name), 0)
+        return lane.is_bulk or bool(lane.running), len(lane.running), served, lane.waiting.lowest
 
     # Filing
 
@@ -230,7 +232,7 @@ class Backlog:
             awaited = Kind.TASK if isinstance(job, r.TaskJob) else Kind.AWAITED
             kind, name = self._lane_of(job) if owner is None else (awaited, owner + "/batches" * is_bulk)
             same = left if left and (left.kind, left.name) == (kind, name) else self._lanes[kind].get(name)
-            lane = entry.lane = self._lanes[kind][name] = same or Lane(kind, name)
+            lane = entry.lane = self._lanes[kind][name] = same or Lane(kind, name, is_bulk)
             if entry.is_running:
                 lane.running[job_id] = None
             else:

@@ -18,7 +18,7 @@ from rbfoundry.coordinator.backlog import Backlog, Kind, Lane
 from rbfoundry.coordinator.networks.groups import Groups
 from rbfoundry.coordinator.networks.lines import Line, Urgency
 from rbfoundry.coordinator.retries import Retries
-from rbfoundry.coordinator.workers import SLOW_JOB_SECONDS, Load, WorkerRecord, Workers
+from rbfoundry.coordinator.workers import SLOW_JOB_SECONDS, Load, Reserved, WorkerRecord, Workers
 from rbfoundry.core.problem import ProblemId
 
 MOST_JOBS = 4
@@ -161,17 +161,20 @@ class Placing:
     def place_awaited(self) -> Iterator[None]:
         """Engineer by engineer. Nobody may hold so many slow jobs that they leave no room on the workers."""
 
+        def bar(lane: Lane) -> Reserved:
+            return Reserved.FOR_A_BATCH if lane.is_bulk else Reserved.YES
+
         def places(lane: Lane) -> Iterator[WorkerRecord]:
             def suits(load: Load) -> bool:
-                return not load.reserved and load.computing < (1 if lane.running else 2) * MOST_JOBS
+                return load.reserved < bar(lane) and load.computing < (1 if lane.running else 2) * MOST_JOBS
 
             if len(lane.running) < 2 * len(self._workers.usable):
                 yield from self._workers.having(lambda load: load.is_free and not load.seniority)
                 yield from self._least_missed()
                 yield from self._workers.having(suits)
 
-        if self._workers.count(lambda load: not load.reserved):
-            yield from self._serve(self._backlog.lanes(Kind.AWAITED), places)
+        least = min((load.reserved for load in self._workers.loads), default=Reserved.YES)
+        yield from self._serve([one for one in self._backlog.lanes(Kind.AWAITED) if least < bar(one)], places)
 
     def place_tasks(self, groups: Groups, given: Mapping[ProblemId, int], has_rivals: bool) -> Iterator[None]:
         """A line runs as many tasks as it is `given` workers, and more on workers that have nothing else.

@@ -211,6 +211,7 @@ class Coordinator:
         if self.scheduler is not None and not self.scheduler.is_named_in(changes):
             self._step_down(self.leader.epoch)
         if self.scheduler is not None:
+            self._plan_soon()
             await in_slices(self.scheduler.update(changes, now))
         if self.scheduler is not None:
             if self.scheduler.informed and not self._is_leading:

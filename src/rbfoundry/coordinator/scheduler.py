@@ -134,6 +134,8 @@ class Scheduler:
             self._unheard.add(stamp.worker)
         self._listed.update(changes.leases)
         yield from self.searches.update(changes)
+        self.informed = was_informed and not changes.fresh
+        yield from self.searches.update_batches(changes)
         self._began = self._began if was_informed else now
         self.hosting.inherits_until = self._began + timing.LEASE
         self.informed = changes.cursor.listing is None
@@ -322,10 +324,16 @@ class Scheduler:
             searches.stir(search)
         searches.improve(searches.atlas.improving() if may_improve and not searching else ())
         was_behind, self.is_behind = self.is_behind, False
-        deque(some(self._shares.balance(self._searchers(), now)), 0)
+        searchers = self._searchers()
+        for _ in range(MAIN_SLICES):
+            self.is_behind = False
+            deque(some(self._shares.balance(searchers, now)), 0)
+            if not self.is_behind:
+                break
         self._staffing.follow_shares()
         # How a group is divided depends on its line's whole share, and on the tasks that workers bring along.
-        if not (self.is_behind or (is_adopting and now < self._began + 2 * timing.LATE)):
+        is_sharing = self.is_behind and self._shares.total < searchers
+        if not (is_sharing or (is_adopting and now < self._began + 2 * timing.LATE)):
             for _ in range(MAIN_SLICES):
                 deque(some(placing.place_tasks(self.groups, self._shares.given, bool(searches.needed))), 0)
         self.is_behind |= was_behind

@@ -53,6 +53,8 @@ class Searches:
         """A find may answer a `--first` request, which its proof closes if the effort is saved by then."""
         self._backlog, self._shares = backlog, shares
         self._version = self._doubted_at = self.generation = 0
+        self._settled = 0
+        """The version up to which it has taken in the batches' changes too."""
         self._is_listing = False
         self._attempts: dict[str, int] = {}
         self._awaited: set[ProblemId] = set()
@@ -75,7 +77,7 @@ class Searches:
 
     def update(self, changes: Changes) -> Steps[None]:
         """The backlog must have had these changes. No review may come between the steps."""
-        self._version = changes.cursor.version
+        self._version = changes.cursor.urgent
         for request_id in list(self.requests) if changes.fresh else ():
             self._leave(request_id)
             yield
@@ -90,17 +92,8 @@ class Searches:
         for search in self.active.values() if is_doubted or changes.cancelled else ():
             if is_doubted or not search.waiters:
                 self.stir(search)
-        inherited, self._is_listing = changes.fresh or self._is_listing, changes.cursor.listing is not None
-        for request_id in changes.closed:
-            if request_id in self.requests:
-                self._leave(request_id)
-                yield
-        for record in changes.requests.values():
-            if record.id in self.requests and record != self.requests[record.id].record:
-                self._leave(record.id)
-            if record.id not in self.requests:
-                self._join(Request(record), changes, inherited)
-            yield
+        self._is_listing |= changes.fresh
+        yield from self._update_requests(changes, is_bulk=False)
         for searches in self.atlas.learn(changes):
             self._stir_active(search.id for search in searches)
             yield
@@ -111,6 +104,23 @@ class Searches:
         for job_id in changes.jobs.keys() & self._confirming.keys():
             for request_id in sorted(self._confirming[job_id]):
                 self._await_run(self.requests[request_id], job_id)
+
+    def update_batches(self, changes: Changes) -> Steps[None]:
+        """The rest of what `update` began. Reviews may come between these steps, which can be many."""
+        yield from self._update_requests(changes, is_bulk=True)
+        self._is_listing, self._settled = changes.cursor.listing is not None, changes.cursor.version
+
+    def _update_requests(self, changes: Changes, is_bulk: bool) -> Steps[None]:
+        for request_id in changes.closed:
+            if request_id in self.requests and self.requests[request_id].record.bulk == is_bulk:
+                self._leave(request_id)
+                yield
+        for record in (record for record in changes.requests.values() if record.bulk == is_bulk):
+            if record.id in self.requests and record != self.requests[record.id].record:
+                self._leave(record.id)
+            if record.id not in self.requests:
+                self._join(Request(record), changes, self._is_listing)
+            yield
 
     def _join(self, request: Request, changes: Changes, inherited: bool) -> None:
         record = request.record
@@ -314,7 +324,7 @@ class Searches:
         while self._ready:
             if self.requests[first := self._ready.first].phase is not Phase.READY:
                 self._ready.discard(first)
-            elif self._ready.lowest <= now and self._asked.get(first, 0) > self._version:
+            elif self._ready.lowest <= now and self._asked.get(first, 0) > self._settled:
                 self._ready.put(first, now + timing.PULSE)
             else:
                 return bool(self._ready.lowest <= now)

@@ -1,7 +1,7 @@
 """What the scheduler knows of each worker, and the indexes that find one without a scan. Pure."""
 
 import math
-from collections.abc import Callable, Container, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from dataclasses import dataclass, field
 from enum import IntEnum
 from typing import Any, NamedTuple
@@ -26,6 +26,14 @@ class Seniority(IntEnum):
     ELDEST = 2
 
 
+class Reserved(IntEnum):
+    """Whether a worker has just been given a job that a request waits for."""
+
+    NO = 0
+    FOR_A_BATCH = 1
+    YES = 2
+
+
 class Load(NamedTuple):
     """All that decides whether a ready worker gets more work. The lightest load sorts first."""
 
@@ -35,8 +43,7 @@ class Load(NamedTuple):
     seniority: Seniority
     tasks: int = 0
     """One that only waits for the ledger is not among them, so that the worker can begin its next."""
-    reserved: bool = False
-    """It has just been given a job that a request waits for."""
+    reserved: Reserved = Reserved.NO
     computing: int = 0
     """Its jobs but for those on shards, which may last for days and cost their director little."""
     others: int = 0
@@ -201,6 +208,11 @@ class Workers(dict[str, WorkerRecord]):
         """How many could host the shard of any check."""
         return len(self.usable) - len(self.draining)
 
+    @property
+    def loads(self) -> Iterable[Load]:
+        """Those that some ready worker has."""
+        return self._pools
+
     def having(
         self, suits: Callable[[Load], object], order: Callable[[Load], Any] = tuple
     ) -> Iterator[WorkerRecord]:
@@ -252,9 +264,11 @@ class Workers(dict[str, WorkerRecord]):
         if not jobs:
             return load
         computing = [order.job for name, order in jobs.items() if worker.report(name).phase != "sharded"]
+        recent = jobs.values() if self.now < worker.job_at + SLOW_JOB_SECONDS else ()
+        claims = (Reserved.FOR_A_BATCH if one.yields else Reserved.YES for one in recent if one.awaited)
         return Load(
             *load[:4],
-            self.now < worker.job_at + SLOW_JOB_SECONDS and any(order.awaited for order in jobs.values()),
+            max(claims, default=Reserved.NO),
             len(computing),
             sum(not (job.id in self._awaited or isinstance(job, ProblemJob)) for job in computing),
             any(name not in self._awaited for name in jobs),

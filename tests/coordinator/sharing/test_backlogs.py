@@ -4,12 +4,19 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.records import encode
-from rbfoundry.catalog.requests.origins import submission
+from rbfoundry.catalog.records import LiveJob, ProveJob, encode
+from rbfoundry.catalog.requests import batches
+from rbfoundry.catalog.requests.origins import prepared_or_refused, submission
+from rbfoundry.cluster.messages import JobReport
+from rbfoundry.coordinator import timing
 from rbfoundry.coordinator.leading.succession import Succession
+from rbfoundry.coordinator.phases import Waiter
+from rbfoundry.coordinator.placing import MOST_TASKS
 from rbfoundry.coordinator.sizes import search
 from rbfoundry.coordinator.sizes.search import Search
-from tests.coordinator.for_networks import FAULTS, GOOD, PAIR, Networked, everywhere, price
+from rbfoundry.worker.pricing import Pricing
+from tests.coordinator.for_batches import batch, until_closed
+from tests.coordinator.for_networks import FAULTS, GOOD, PAIR, UNEVEN, Networked, everywhere, price, tariff
 from tests.coordinator.for_sizes import EVERYTHING, FAIR
 from tests.coordinator.world import World, at_once
 
@@ -51,3 +58,91 @@ def test_hundreds_of_timed_requests_for_one_network_hold_up_nobody_and_are_all_a
     world.find_plan(GOOD)
     world.run(15)
     assert all(world.prices(f"r{number}") == everywhere(price(GOOD)) for number in range(300))
+
+
+def test_a_review_touches_few_of_a_sizes_thousands_of_requests(monkeypatch):
+    world, touched = World(2, EVERYTHING), set()
+    for first in range(0, 1920, 64):
+        questions = tuple(api.Question(7, ("byzantine:1",), 100 + first + at) for at in range(64))
+        world.do(batches.submission("b", "ada", api.BatchPart(questions, first)))
+    world.run(1)
+    (only,) = [one for one in world.scheduler.searches.active.values() if one.waiters]
+    with monkeypatch.context() as patched:
+        patched.setattr(
+            Waiter, "__getattribute__", lambda *a: touched.add(a[0]) or object.__getattribute__(*a)
+        )
+        world.scheduler.searches.review(only.id, world.scheduler.searches.moment(2))
+        world.scheduler.searches.order(only.id)
+        world.overview()
+    assert len(only.waiters) == 1920 and len(touched) < 150
+    world.submit("single", budget=50)
+    world.find(FAIR)
+    until_closed(world)
+    assert world.costs("single") and all(world.costs(f"b.{at}") for at in range(0, 1920, 97))
+
+
+def test_a_single_request_gets_a_worker_while_a_page_of_batches_is_taken_in():
+    scheduler = (world := Networked()).scheduler
+    question = api.Question(faults=FAULTS, network=PAIR)
+    world.do(
+        c.SubmitBatch("b", "ada", api.BatchPart((question,) * 40), (prepared_or_refused(question),) * 40)
+    )
+    world.do(submission("single", "bob", api.Question(faults=FAULTS, network=UNEVEN)))
+    for _ in scheduler.update(world.ask(c.GetChanges(world.cursor)), world.now):
+        if ordered := scheduler.plan(world.now):
+            break
+    assert {order.job.request for worker in ordered for order in worker.orders.jobs} == {"single"}
+    assert len(scheduler.searches.requests) < 5
+
+
+def test_single_requests_are_reviewed_before_batches():
+    groups = (world := Networked(0)).scheduler.groups
+    batch(world, [PAIR] * 10)
+    world.search("single", engineer="bob")
+    groups.doubt(groups.generation)
+    groups.open["single"].phase = None
+    next(groups.reviews())
+    assert groups.open["single"].phase is not None
+
+
+def test_a_single_requests_live_run_does_not_wait_for_those_of_batches():
+    world = Networked(1)
+    world.solved()
+    world.quick = (ProveJob, Pricing)
+    batch(world, [PAIR.replace("a1", f"c{number}") for number in range(3)])
+    world.search("single", PAIR.replace("a1", "d"), "bob")
+    runs = [order.yields for order in world.orders["w0"].jobs if isinstance(order.job, LiveJob)]
+    assert runs == [True, False]
+
+
+def test_a_live_run_that_is_done_goes_to_nobody_else_while_the_ledgers_news_is_late():
+    world = Networked()
+    world.quick = (ProveJob, Pricing)
+    world.solved()
+    ((name, order),) = [(name, one) for name, its in world.orders.items() for one in its.jobs]
+    world.report = lambda *_: JobReport(order.handed, True, awaited=True, still=2 * timing.SILENT)
+    world.run(2 * timing.SILENT)
+    assert world.holders(LiveJob) == [name]
+
+
+def test_a_worker_is_not_woken_only_to_drop_a_job_that_it_has_finished():
+    world = Networked(1)
+    world.quick = (ProveJob, Pricing)
+    world.solved()
+    seen = (worker := world.scheduler.workers["w0"]).number
+    world.quick = (LiveJob,)
+    world.run(0)
+    assert worker.number > seen and not worker.orders.jobs and not worker.must_hear(seen)
+    world.search("next", UNEVEN)
+    assert worker.must_hear(seen) and not worker.must_hear(worker.number)
+
+
+def test_a_worker_whose_writes_wait_gets_a_bounded_number_of_tasks():
+    world = Networked(1)
+    world.is_vetting = True
+    networks = [tariff(price) for price in range(21, 29)]
+    for network in networks:
+        world.find_plan(GOOD, network=network)
+    batch(world, networks)
+    world.run(25)
+    assert 2 <= len(world.orders["w0"].jobs) <= MOST_TASKS + 1
