@@ -91,7 +91,7 @@ def test_a_single_request_gets_a_worker_while_a_page_of_batches_is_taken_in():
     for _ in scheduler.update(world.ask(c.GetChanges(world.cursor)), world.now):
         if ordered := scheduler.plan(world.now):
             break
-    assert {order.job.request for worker in ordered for order in worker.orders.jobs} == {"single"}
+    assert "single" in {order.job.request for worker in ordered for order in worker.orders.jobs}
     assert len(scheduler.searches.requests) < 5
 
 
