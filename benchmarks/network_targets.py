@@ -6,10 +6,13 @@ its own cluster, and its time includes that. Every plan is proved again. It exit
 
 import json
 import math
+import os
 import subprocess
 import sys
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ProcessPoolExecutor
+from itertools import repeat
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -17,7 +20,7 @@ import click
 
 from rbfoundry.core.problem import Problem
 from rbfoundry.core.verdict import Outcome
-from rbfoundry.proof.prove import prove_plan
+from rbfoundry.proof.prove import PlanVerdict, prove_plan
 from testbed.networks.known import FOLDER, NETWORKS, problem_of
 from testbed.networks.realistic import drawn_network
 
@@ -25,7 +28,11 @@ SECONDS, MOST_SECONDS, MARGIN = 10, 30, 1.05
 
 
 def ask(
-    problem: Problem, max_delay: int | None, further: Sequence[str] = (), python: str = sys.executable
+    problem: Problem,
+    max_delay: int | None,
+    further: Sequence[str] = (),
+    python: str = sys.executable,
+    read_logs: Callable[[Path], object] = lambda folder: None,
 ) -> tuple[float, float]:
     """The mean price, which is infinite without a confirmed answer, and the seconds that it took."""
     with TemporaryDirectory() as folder:
@@ -37,15 +44,22 @@ def ask(
         began = time.monotonic()
         done = subprocess.run([*command, f"--data={folder}/data"], capture_output=True, check=False)
         seconds = time.monotonic() - began
+        read_logs(Path(folder, "data", "logs"))
     if done.returncode:
         return math.inf, seconds
     answer = json.loads(done.stdout)
-    for plan in answer["plans"]:
-        verdict, charges = prove_plan(plan["source"], problem.ranked(plan["ranks"]))
+    plans = answer["plans"]
+    with ProcessPoolExecutor(min(len(plans), os.cpu_count() or 1)) as pool:
+        proofs = list(pool.map(_prove, plans, repeat(problem)))
+    for plan, (verdict, charges) in zip(plans, proofs, strict=True):
         is_timely = charges.delay <= (max_delay or math.inf)
         if verdict.outcome is not Outcome.VERIFIED or charges.price != plan["price"] or not is_timely:
             raise click.ClickException(f"the plan of {plan['origin']} is not as the answer says")
     return answer["mean_price"], seconds
+
+
+def _prove(plan: dict, problem: Problem) -> PlanVerdict:
+    return prove_plan(plan["source"], problem.ranked(plan["ranks"]))
 
 
 def cases(names: tuple[str, ...]) -> Iterator[tuple[str, Problem, dict]]:
