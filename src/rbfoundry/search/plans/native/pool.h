@@ -53,11 +53,6 @@ struct Annealer {
     float late_weight, penalty;
 };
 
-#define EACH_RUN(lane, lanes)                                                                                \
-    for (int word_ = 0, lane; word_ < WORDS; word_++)                                                        \
-        for (uint64_t bits_ = (lanes)[word_]; bits_ && (lane = 64 * word_ + __builtin_ctzll(bits_), 1);      \
-             bits_ &= bits_ - 1)
-
 static inline int pools_in_use(const Annealer *a) {
     return (a->filled + LANES - 1) / LANES;
 }

@@ -1,8 +1,13 @@
 /* Works out when each signal of a wiring is sent: on all that no forgery can make its node hear. So every
    wiring has integrity and consistency, and only validity and totality are left to search for. */
 
-enum { MOST_STEPS = 126 };
+enum { MOST_STEPS = 126, FORGERY_BLOCKS = FORGERY_WORDS / WORDS + 1 };
 static const Slots LOCKED = 0x3333333333333333;
+
+#define EACH_RUN(lane, lanes)                                                                                \
+    for (int word_ = 0, lane; word_ < WORDS; word_++)                                                        \
+        for (uint64_t bits_ = (lanes)[word_]; bits_ && (lane = 64 * word_ + __builtin_ctzll(bits_), 1);      \
+             bits_ &= bits_ - 1)
 
 static inline bool listed(const Network *network, const uint8_t *table, int node, unsigned nodes) {
     unsigned bit = node << network->n | nodes;
@@ -30,13 +35,19 @@ typedef struct {
     int steps; /* of all the rules */
 } Version;
 
+/* What a block of forgeries can send: the lanes for each signal, and the signals for each lane. */
+typedef struct {
+    Lanes lanes[SLOTS];
+    Slots signals[LANES];
+} Forged;
+
 typedef struct {
     const Network *network;
     Slots all, near[NODES], voters;
-    int honest_words,
-        words; /* of forgeries, one to a bit; those in which the origin does not lie are first */
-    uint64_t used[FORGERY_WORDS], lying[FORGERY_WORDS][SLOTS], barred[FORGERY_WORDS][NODES];
-    uint64_t forged[2][FORGERY_WORDS][SLOTS];
+    int honest_blocks, blocks; /* of forgeries; those in which the origin does not lie are first */
+    int used[FORGERY_BLOCKS];  /* lanes */
+    Lanes lying[FORGERY_BLOCKS][NODES], barred[FORGERY_BLOCKS][NODES];
+    Forged forged[2][FORGERY_BLOCKS];
     Version version;
     int64_t *work;
     Rule rules[SLOTS][2];
@@ -49,6 +60,14 @@ static inline Rule *rule_at(const Circuit *circuit, int slot) {
 static inline bool holds(const Condition *when, Slots heard) {
     uint64_t pattern = packed(heard, when->reads);
     return when->table[pattern / 64] >> pattern % 64 & 1;
+}
+
+static inline void apply(const Rule *rule, const Lanes *inputs, Lanes *result) {
+    Lanes value[MOST_STEPS + 2];
+    value[0] = (Lanes){0}, value[1] = ~value[0];
+    for (int i = 0; i < rule->steps; i++)
+        value[i + 2] = value[rule->step[i].low] | (inputs[rule->step[i].input] & value[rule->step[i].high]);
+    *result = value[rule->root];
 }
 
 static inline int table_words(Slots reads) {
@@ -101,23 +120,43 @@ static bool compile(Rule *rule) {
     return (rule->root = draw_diagram(rule, &drawn, rule->when.reads, 0)) >= 0;
 }
 
-/* Strikes out this pattern, which the `lanes` forge, and every larger one that any of them forges. */
-static int strike(uint64_t *table, const uint64_t *inputs, int count, unsigned pattern, uint64_t lanes) {
-    table[pattern / 64] &= ~one(pattern % 64);
-    int struck = 1;
-    while (count--)
-        if (lanes & inputs[count])
-            struck += strike(table, inputs, count, pattern | 1 << count, lanes & inputs[count]);
-    return struck;
+/* Adds every pattern that holds one of the table's. */
+static inline void close_upwards(Condition *when) {
+    static const uint64_t WITHOUT[] = {0x5555555555555555, 0x3333333333333333, 0x0f0f0f0f0f0f0f0f,
+                                       0x00ff00ff00ff00ff, 0x0000ffff0000ffff, 0x00000000ffffffff};
+    int words = table_words(when->reads);
+    for (int word = 0; word < words; word++)
+        for (int input = 0; input < 6; input++)
+            when->table[word] |= (when->table[word] & WITHOUT[input]) << (1 << input);
+    for (int half = 1; half < words; half *= 2)
+        for (uint64_t *low = when->table; low < when->table + words; low += 2 * half)
+            for (int word = 0; word < half; word++)
+                low[half + word] |= low[word];
 }
 
-static void tabulate_unforged(const Circuit *circuit, Condition *when, int slot, int words) {
-    for (int word = 0; word < words; word++) {
-        uint64_t inputs[MOST_INPUTS], count = 0;
-        EACH (input, when->reads) /* the origin has no doubt of its own broadcast */
-            inputs[count++] =
-                input || slot >= KINDS ? circuit->forged[circuit->version.forged_side][word][input] : 0;
-        *circuit->work += 1 + strike(when->table, inputs, count, 0, circuit->used[word]) / 16;
+static inline uint64_t reversed(uint64_t word) {
+    word = (word & 0x5555555555555555) << 1 | (word >> 1 & 0x5555555555555555);
+    word = (word & 0x3333333333333333) << 2 | (word >> 2 & 0x3333333333333333);
+    return __builtin_bswap64((word & 0x0f0f0f0f0f0f0f0f) << 4 | (word >> 4 & 0x0f0f0f0f0f0f0f0f));
+}
+
+/* Fills an empty table with the patterns that no forgery holds. It closes the table of what each lacks. */
+static inline void tabulate_unforged(const Circuit *circuit, Condition *when, int slot, int blocks) {
+    Slots doubted = slot < KINDS ? ~(Slots)BROADCAST : ~(Slots)0; /* the origin knows its own broadcast */
+    int words = table_words(when->reads), last = 64 * words - 1;
+    when->table[words - 1] = one(63);
+    for (int block = 0; block < blocks; block++) {
+        const Slots *signals = circuit->forged[circuit->version.forged_side][block].signals;
+        for (int lane = 0, used = circuit->used[block]; lane < used; lane++) {
+            uint64_t lacked = last - packed(signals[lane] & doubted, when->reads);
+            when->table[lacked / 64] |= one(lacked % 64);
+        }
+        *circuit->work += 1 + circuit->used[block] / 128;
+    }
+    close_upwards(when);
+    for (int low = 0, high = words - 1; low <= high; low++, high--) {
+        uint64_t kept = when->table[low];
+        when->table[low] = ~reversed(when->table[high]), when->table[high] = ~reversed(kept);
     }
 }
 
@@ -133,17 +172,6 @@ static void add_remainders(const Circuit *circuit, Condition *when, int node, un
             add_remainders(circuit, when, node, silent | 1 << other, others & ((1 << other) - 1));
 }
 
-static void close_upwards(Condition *when) {
-    static const uint64_t WITHOUT[] = {0x5555555555555555, 0x3333333333333333, 0x0f0f0f0f0f0f0f0f,
-                                       0x00ff00ff00ff00ff, 0x0000ffff0000ffff, 0x00000000ffffffff};
-    for (int word = 0, words = table_words(when->reads); word < words; word++) {
-        for (int input = 0; input < 6; input++)
-            when->table[word] |= (when->table[word] & WITHOUT[input]) << (1 << input);
-        EACH (input, word)
-            when->table[word] |= when->table[word ^ 1 << input];
-    }
-}
-
 static bool derive_rules(Circuit *circuit, const Wiring *wiring, Slots slots) {
     EACH (slot, slots) {
         circuit->version.rule_side ^= one(slot);
@@ -151,43 +179,44 @@ static bool derive_rules(Circuit *circuit, const Wiring *wiring, Slots slots) {
         Condition *when = &rule->when;
         int kind = slot % KINDS;
         when->reads = reads_of(circuit, wiring, slot);
-        when->table[0] = kind == FINAL ? 0 : ~(uint64_t)1;
-        for (int word = table_words(when->reads); --word;)
-            when->table[word] = kind == FINAL ? 0 : ~(uint64_t)0;
+        memset(when->table, kind == HEARD ? 0xff : 0, table_words(when->reads) * sizeof *when->table);
+        when->table[0] &= ~(uint64_t)1;
         if (kind == FINAL)
             add_remainders(circuit, when, slot / KINDS, 0, owners(when->reads)), close_upwards(when);
         else if (kind != HEARD)
-            tabulate_unforged(circuit, when, slot, kind == UNIQUE ? circuit->words : circuit->honest_words);
+            tabulate_unforged(circuit, when, slot, kind == UNIQUE ? circuit->blocks : circuit->honest_blocks);
         if (!compile(rule)) return false;
         *circuit->work += (table_words(when->reads) + rule->steps) / 8;
     }
     return true;
 }
 
-/* Follows some words of forgeries through the locked signals. Returns those for which that has changed. */
-static Slots forge(Circuit *circuit, int first, int end, Slots signals) {
+/* Follows some blocks of forgeries through the locked signals. Returns those for which that has changed. */
+static inline Slots forge(Circuit *circuit, int first, int end, Slots signals) {
     Slots changed = 0;
-    for (int word = first, side = circuit->version.forged_side; word < end; word++) {
-        uint64_t *forged = circuit->forged[side][word], value[MOST_STEPS + 2];
-        memcpy(forged, circuit->lying[word], sizeof circuit->lying[word]);
-        value[0] = 0, value[1] = ~(uint64_t)0;
-        for (Slots news = ~(Slots)0, fresh; news; news = fresh) {
-            fresh = 0;
+    for (int block = first, side = circuit->version.forged_side; block < end; block++) {
+        Forged *forged = &circuit->forged[side][block];
+        Lanes lanes[SLOTS], more;
+        EACH (slot, circuit->all)
+            lanes[slot] = circuit->lying[block][slot / KINDS];
+        for (Slots news = 0, all = ~(Slots)0; news | all; all = 0)
             EACH (slot, signals) {
                 const Rule *rule = rule_at(circuit, slot);
-                if (!(rule->when.reads & news)) continue;
-                for (int i = 0; i < rule->steps; i++)
-                    value[i + 2] =
-                        value[rule->step[i].low] | (forged[rule->step[i].input] & value[rule->step[i].high]);
-                uint64_t barred = slot % KINDS == AUTHENTIC ? circuit->barred[word][slot / KINDS] : 0;
-                uint64_t more = value[rule->root] & ~barred & ~forged[slot];
-                forged[slot] |= more, fresh |= (Slots)(more != 0) << slot;
+                if (!(rule->when.reads & ((news &= ~one(slot)) | all))) continue;
+                apply(rule, lanes, &more), *circuit->work += rule->steps / 32;
+                if (slot % KINDS == AUTHENTIC) more &= ~circuit->barred[block][slot / KINDS];
+                more &= ~lanes[slot], lanes[slot] |= more, news |= (Slots)any_lane(&more) << slot;
             }
+        EACH (slot, circuit->all) {
+            more = lanes[slot] ^ circuit->forged[!side][block].lanes[slot];
+            changed |= (Slots)any_lane(&more) << slot;
+            more = lanes[slot] ^ forged->lanes[slot], forged->lanes[slot] = lanes[slot];
+            if (any_lane(&more))
+                EACH_RUN (lane, more)
+                    forged->signals[lane] ^= one(slot);
         }
-        EACH (slot, signals)
-            changed |= (Slots)(forged[slot] != circuit->forged[!side][word][slot]) << slot;
     }
-    return changed;
+    return changed & signals;
 }
 
 static inline Slots reading(const Circuit *circuit, Slots slots, Slots inputs) {
@@ -198,7 +227,7 @@ static inline Slots reading(const Circuit *circuit, Slots slots, Slots inputs) {
 }
 
 /* Brings the rules up to date after an edit of these nodes. False if one is too large. */
-static bool derive(Circuit *circuit, const Wiring *wiring, unsigned edited) {
+WIDE static bool derive(Circuit *circuit, const Wiring *wiring, unsigned edited) {
     Version *version = &circuit->version;
     Slots before = version->derived, changed = version->sent = 0;
     for (int node = 0; node < NODES; node++)
@@ -208,12 +237,12 @@ static bool derive(Circuit *circuit, const Wiring *wiring, unsigned edited) {
     EACH (slot, live & before & slots_of(edited))
         stale |= (Slots)(reads_of(circuit, wiring, slot) != rule_at(circuit, slot)->when.reads) << slot;
     if (stale & LOCKED || !before) {
-        version->forged_side ^= 1, *circuit->work += 2 * circuit->words;
+        version->forged_side ^= 1, *circuit->work += 2 * circuit->blocks;
         derive_rules(circuit, wiring, stale & of_kind(HEARD));
-        changed = forge(circuit, 0, circuit->honest_words, live & of_kind(HEARD));
+        changed = forge(circuit, 0, circuit->honest_blocks, live & of_kind(HEARD));
         stale |= reading(circuit, live & of_kind(AUTHENTIC), changed);
         if (!derive_rules(circuit, wiring, stale & of_kind(AUTHENTIC))) return false;
-        changed |= forge(circuit, circuit->honest_words, circuit->words, live & LOCKED);
+        changed |= forge(circuit, circuit->honest_blocks, circuit->blocks, live & LOCKED);
     }
     stale |= reading(circuit, live & of_kind(UNIQUE), changed);
     if (!derive_rules(circuit, wiring, (stale & ~LOCKED) | (stale & of_kind(UNIQUE)) << 1)) return false;
@@ -224,17 +253,18 @@ static bool derive(Circuit *circuit, const Wiring *wiring, unsigned edited) {
 }
 
 static void set_forgeries(Circuit *circuit, const Forgery *forgeries, int honest, int count) {
-    circuit->honest_words = (honest + 63) / 64;
-    circuit->words = circuit->honest_words + (count - honest + 63) / 64;
+    circuit->honest_blocks = (honest + LANES - 1) / LANES;
+    circuit->blocks = circuit->honest_blocks + (count - honest + LANES - 1) / LANES;
     circuit->version = (Version){0}, circuit->voters = 0;
     memset(circuit->used, 0, sizeof circuit->used), memset(circuit->lying, 0, sizeof circuit->lying);
     memset(circuit->barred, 0, sizeof circuit->barred);
     for (int index = 0; index < count; index++) {
-        int lane = index < honest ? index : index - honest + 64 * circuit->honest_words, word = lane / 64;
-        circuit->used[word] |= one(lane % 64), circuit->voters |= forgeries[index].barred;
-        EACH (slot, slots_of(forgeries[index].liars))
-            circuit->lying[word][slot] |= one(lane % 64);
+        int place = index < honest ? index : index - honest + LANES * circuit->honest_blocks;
+        int block = place / LANES, lane = circuit->used[block]++;
+        circuit->voters |= forgeries[index].barred;
+        EACH (node, forgeries[index].liars)
+            set_lane(&circuit->lying[block][node], lane, true);
         EACH (node, forgeries[index].barred)
-            circuit->barred[word][node] |= one(lane % 64);
+            set_lane(&circuit->barred[block][node], lane, true);
     }
 }

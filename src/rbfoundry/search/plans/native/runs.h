@@ -31,14 +31,6 @@ static void store_scenario(Block *block, int lane, int n, const Scenario *scenar
         set_lane(&block->blocked[slot], lane, scenario->blocked >> slot & 1);
 }
 
-static inline void apply(const Rule *rule, const Lanes *inputs, Lanes *result) {
-    Lanes value[MOST_STEPS + 2];
-    value[0] = (Lanes){0}, value[1] = ~value[0];
-    for (int i = 0; i < rule->steps; i++)
-        value[i + 2] = value[rule->step[i].low] | (inputs[rule->step[i].input] & value[rule->step[i].high]);
-    *result = value[rule->root];
-}
-
 /* Where another value can take each lock. A lying origin is taken to reach every AUTHENTIC signal. */
 static inline void contest(const Block *block, const Circuit *circuit, Lanes *contested) {
     Slots sent = circuit->version.sent;
