@@ -4,13 +4,14 @@
 """
 
 import heapq
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from rbfoundry.core.adversary import Adversary
 from rbfoundry.core.deadline import NEVER, Deadline
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.network import Link, Network
-from rbfoundry.core.protocol import Action, Protocol, ranks
+from rbfoundry.core.protocol import Action, Protocol, Test, mask, ranks
 from rbfoundry.core.step import LocalRule, Program
 from rbfoundry.language.cost import Lanes, at_least, sends_of, silent_lanes
 
@@ -115,6 +116,14 @@ class _TimedRun:
         self._waiting = list(run.alive)  # by rank: the lanes in which it has yet to deliver
         self._sent = [[[0] * n for _ in range(types)] for _ in range(n)]  # [receiver][type][sender] -> lanes
         self._heard = [[[0] * n for _ in range(types)] for _ in range(n)]
+        self._met: list[dict[Test, int]] = [{} for _ in range(n)]  # by receiver: where each test holds
+        self._readers: list[list[dict[Test, list[LocalRule]]]] = [
+            [{} for _ in range(types)] for _ in range(n)
+        ]
+        for readers, program in zip(self._readers, programs, strict=True):
+            for rule in program.rules:
+                for test in rule.tests:
+                    readers[test.type].setdefault(test, []).append(rule)
         self._arrivals: list[tuple[int, int, int]] = []  # a heap of time, receiver and type
         self._in_flight: dict[tuple[int, int, int], list[tuple[int, int]]] = {}  # their senders and lanes
 
@@ -126,18 +135,26 @@ class _TimedRun:
                 return None
             deadline.require_time()
             now, rank, kind = arrival = heapq.heappop(self._arrivals)
-            for sender, lanes in self._in_flight.pop(arrival):
-                self._heard[rank][kind][sender] |= lanes
-            self._act(now, rank, self._programs[rank].on_receive[kind])
+            self._receive(now, rank, kind, self._in_flight.pop(arrival))
         return now
 
-    def _act(self, now: int, rank: int, rules: tuple[LocalRule, ...]) -> None:
+    def _receive(self, now: int, rank: int, kind: int, messages: list[tuple[int, int]]) -> None:
+        """A rule can hold in more lanes only when one of its tests does."""
+        heard, met, senders = self._heard[rank][kind], self._met[rank], mask({one for one, _ in messages})
+        for sender, lanes in messages:
+            heard[sender] |= lanes
+        for test, rules in self._readers[rank][kind].items():
+            if test.senders & senders:
+                lanes = at_least(test.count, test.senders, heard, self._every_lane)
+                if lanes != met.get(test, 0):
+                    met[test] = lanes
+                    self._act(now, rank, rules)
+
+    def _act(self, now: int, rank: int, rules: Sequence[LocalRule]) -> None:
         for tests, action, kind, targets in rules:
             lanes = self._alive[rank]
-            for tested, count, senders in tests:
-                lanes = lanes and lanes & at_least(
-                    count, senders, self._heard[rank][tested], self._every_lane
-                )
+            for test in tests:
+                lanes &= self._met[rank].get(test, 0)
             if action is Action.DELIVER:
                 self._waiting[rank] &= ~lanes
             for receiver in ranks(targets) if lanes else ():

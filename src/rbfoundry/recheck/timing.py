@@ -34,14 +34,14 @@ class _Runs:
         self._sent: dict[Message, int] = defaultdict(int)
         # By node and type: for each test, the runs in which at least 0, 1, 2... of its senders were heard.
         self._heard: dict[tuple[int, str], dict[Test, list[int]]] = defaultdict(dict)
-        self._listening: dict[tuple[int, str], list[Rule]] = defaultdict(list)
+        self._listening: dict[tuple[int, Test], list[Rule]] = defaultdict(list)
         for rule in rules:
             for node in ranks(rule.at):
                 for test in rule.tests:
                     self._heard[node, test.type][test] = [self._awake[node]] + [0] * min(
                         test.threshold, n + 1
                     )
-                    self._listening[node, test.type].append(rule)
+                    self._listening[node, test].append(rule)
                 if not rule.tests:
                     self._act(node, rule)
 
@@ -64,14 +64,17 @@ class _Runs:
     def advance(self) -> None:
         """Let the next messages arrive, and their receivers act."""
         self.now = heapq.heappop(self.times)
-        arriving = self._arriving.pop(self.now)
-        for (sender, node, kind), runs in arriving.items():
+        grown = set[tuple[int, Test]]()
+        for (sender, node, kind), runs in self._arriving.pop(self.now).items():
             for test, at_least in self._heard[node, kind].items():
                 if test.senders >> sender & 1:
+                    before = at_least[-1]
                     for count in range(len(at_least) - 1, 0, -1):
                         at_least[count] |= at_least[count - 1] & runs
-        for node, kind in {message[1:] for message in arriving}:
-            for rule in self._listening[node, kind]:
+                    if at_least[-1] != before:
+                        grown.add((node, test))
+        for node, test in grown:
+            for rule in self._listening[node, test]:
                 self._act(node, rule)
 
 

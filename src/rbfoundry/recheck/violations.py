@@ -20,6 +20,8 @@ from rbfoundry.recheck.wiring import Wiring
 # short that the solver would seldom beat it.
 SOLVERS_SHARE = 0.3
 SHORT_WAIT_SECONDS = 0.6
+# Each listed placement adds this to that wait, since the solver must first be told of them all.
+SECONDS_FOR_A_PLACEMENT = 0.001
 # In less than this it hardly gets started.
 SHORTEST_TURN_SECONDS = 0.05
 
@@ -66,10 +68,11 @@ class Questions:
 def find_violation(wiring: Wiring, faults: Faults | Listed, deadline: float) -> str | None:
     """A property that a run violates, or None when it has been shown that there is no such run."""
     bounds, questions = Bounds(wiring, faults), functools.cache(lambda: Questions(wiring, faults))
-    used = 0.0
+    listed = len(faults.placements) if isinstance(faults, Listed) else 0
+    used, wait = 0.0, SHORT_WAIT_SECONDS + SECONDS_FOR_A_PLACEMENT * listed
     while bounds.left != []:
         check_clock(deadline)
-        turn = SOLVERS_SHARE * (bounds.forecast() - SHORT_WAIT_SECONDS) - used
+        turn = SOLVERS_SHARE * (bounds.forecast() - wait) - used
         if turn >= SHORTEST_TURN_SECONDS:
             try:
                 return questions().violation(min(deadline, time.monotonic() + turn))

@@ -47,6 +47,7 @@ QUICK_FILLS = 2
 """While hosts that are lent do not stay, a check rests after more fills in a row than this."""
 RETRY_SECONDS, LONGEST_RETRY_SECONDS = 2.0, 60.0
 ALL_HOSTS = 4096
+MOST_PASSES = 64
 
 
 def record_of(source: str, verdict: Verdict, note: bytes | None, plan: Placed | None = None) -> VerdictRecord:
@@ -140,10 +141,26 @@ def _require_memory(verdict: Verdict) -> None:
         raise Unable(verdict.detail)
 
 
+_passes: dict[tuple[Protocol, Faults], Verdict] = {}
+"""The latest of this process, and of the one that it was forked from."""
+
+
+def remembered_check(protocol: Protocol, faults: Faults, **options: Any) -> Verdict:
+    """The search's checker. A pass that took nothing from the search but limits need not be repeated."""
+    verdict = check(protocol, faults, **options)
+    if verdict.outcome is Outcome.VERIFIED and options.keys() <= {"seconds", "max_states"}:
+        _passes[protocol, faults] = verdict
+        for older in list(_passes)[:-MOST_PASSES]:
+            del _passes[older]
+    return verdict
+
+
 def local_evidence(source: str, on: Problem, note: bytes | None) -> Evidence:
     """Of a plan, in the main thread of a child process. It is undecided if it needs shards."""
     protocol = parse(source, on.adversary)
-    verdict = check(protocol, on.adversary, max_states=LOCAL_STATES, seconds=None, max_bytes=LOCAL_BYTES)
+    verdict = _passes.get((protocol, on.adversary)) or check(
+        protocol, on.adversary, max_states=LOCAL_STATES, seconds=None, max_bytes=LOCAL_BYTES
+    )
     _require_memory(verdict)
     if verdict.reason is Reason.ERROR:
         raise ChildFailed(verdict.detail)

@@ -15,6 +15,7 @@ from rbfoundry.cluster.messages import Find
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.tariff import Charges
 from rbfoundry.search.goal import Found, Harvest, Limits
+from rbfoundry.worker.proving import remembered_check
 from rbfoundry.worker.shelves import HeldShelves
 
 SLICE_SECONDS = 0.025
@@ -114,6 +115,7 @@ class OriginSearcher:
             tuple(starts),
             bar=bar,
             library=self._shelves.library(),
+            checker=remembered_check,
             is_barred=lambda key: key[:KEY_START] in self.disputed,
         )
 

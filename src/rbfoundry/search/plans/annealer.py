@@ -32,6 +32,7 @@ from rbfoundry.search.plans.wirings import KINDS, Wiring
 _SLICE = 10_000  # of work, which takes about three milliseconds
 _NO_PRICE = 1 << 30
 _RECENT_SLICES = 4
+_THINNINGS = 12
 
 
 class Annealed(NamedTuple):
@@ -121,23 +122,33 @@ class Annealer:
         return self._best(start.vote)
 
     def net(self, annealed: Annealed) -> Generator[None, None, Net | None]:
-        """Its rules as a threshold circuit, without the terms that a proved wiring can do without."""
-        if not self._load(annealed):
-            return None
+        """Its rules as a threshold circuit, without the terms that a proved wiring can do without.
+
+        A proof for each term would take seconds. So terms go if the known scenarios allow it, and one proof
+        then confirms them all, or adds scenarios for another try.
+        """
+        for left in range(_THINNINGS if annealed.charges else 0, -1, -1):
+            if not self._load(annealed):
+                return None
+            net = self._net(annealed, spare=left > 0)
+            yield
+            if not left or lib.annealer_confirm(self._native):
+                break
+        return net
+
+    def _net(self, annealed: Annealed, *, spare: bool) -> Net:
         gates: dict[int, Gate] = {}
         sent = reduce(or_, annealed.wiring.heard)
         for node in range(self._layout.n):
-            first, spare = KINDS * node, annealed.charges is not None
-            final = yield from self._terms(first + lib.FINAL, relay=False, thin=spare)
+            first = KINDS * node
+            final = self._terms(first + lib.FINAL, relay=False, thin=spare)
             gates[delivery(node)] = gates[WIDTH * node + lib.FINAL] = final
             if kinds := [kind for kind in range(lib.FINAL) if node and sent >> first + kind & 1]:
-                unique = yield from self._terms(first + lib.UNIQUE, relay=True, thin=spare)
+                unique = self._terms(first + lib.UNIQUE, relay=True, thin=spare)
                 for kind in kinds:
                     gates[WIDTH * node + kind] = unique
                     if kind != lib.UNIQUE:
-                        gates[WIDTH * node + kind] += yield from self._terms(
-                            first + kind, relay=False, thin=spare
-                        )
+                        gates[WIDTH * node + kind] += self._terms(first + kind, relay=False, thin=spare)
         if self._layout.sure_of_itself:
             gates[delivery(0)] = (Term((Quorum(1, BROADCAST),)),)
         return Net(self._layout.n, gates).pruned()
@@ -149,7 +160,7 @@ class Annealer:
             yield from self._slice(unit, cooling.quench_heat, cooling.pressure)
             slices = max(slices - 1, cooling.quench_patience * (progress.best_price < price))
 
-    def _terms(self, slot: int, *, relay: bool, thin: bool) -> Generator[None, None, Gate]:
+    def _terms(self, slot: int, *, relay: bool, thin: bool) -> Gate:
         reads, table = self._condition(slot)
         inputs = list(slots(reads))
         chosen = list(products(table, len(inputs)))
@@ -159,7 +170,6 @@ class Annealer:
             ffi.buffer(narrower.table)[:] = fewer.to_bytes(8 * lib.TABLE_WORDS, "little")
             if lib.annealer_narrow(self._native, slot, narrower):
                 chosen.remove(product)
-                yield
         places = [WIDTH * (signal // KINDS) + signal % KINDS for signal in inputs]
 
         def term(product: Product) -> Term:

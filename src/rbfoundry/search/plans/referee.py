@@ -98,10 +98,13 @@ class PlanReferee:
         if not self._limits.admit(charged) or (self.best and charged[:2] >= self.best[:2]):
             return charged
         is_first = charged.price < _FAR_CHEAPER * min(self.price, self._least_oversized)
-        messages, steps = reckoned = cost(protocol, problem.adversary)
-        check = partial(self._check, protocol, problem.adversary, max_states=_CHECK_STATES, cost=reckoned)
-        verdict = _within_cpu_time(check)
+        verdict = _within_cpu_time(
+            partial(self._check, protocol, problem.adversary, max_states=_CHECK_STATES)
+        )
         is_verified = verdict.outcome is Outcome.VERIFIED
+        messages, steps = (
+            (verdict.messages, verdict.steps) if is_verified else cost(protocol, problem.adversary)
+        )
         may_be_slow = is_first or not is_new or len(problem.adversary.placements) > _MANY_PLACEMENTS
         if verdict.outcome is Outcome.FAILED or steps is None or not (is_verified or may_be_slow):
             return None

@@ -322,14 +322,22 @@ static bool implies(const Condition *strong, const Condition *weak) {
     return true;
 }
 
-/* Keeps a stricter condition for one signal if the circuit is still right. No edit may follow, but a start.
+/* Keeps a stricter condition for one signal if the known scenarios allow it. No edit may follow, but a start.
  */
 bool annealer_narrow(Annealer *a, int slot, const Condition *condition) {
     if (slot % KINDS == UNIQUE && !implies(&rule_at(&a->circuit, slot + 1)->when, condition)) return false;
     a->circuit.version.rule_side ^= one(slot);
     rule_at(&a->circuit, slot)->when = *condition;
-    if (compile(rule_at(&a->circuit, slot)) && assess(a, 0) == 0 && prove(a) >= 0) return true;
+    if (compile(rule_at(&a->circuit, slot)) && assess(a, 0) == 0) return true;
     a->circuit.version.rule_side ^= one(slot);
+    return false;
+}
+
+/* Whether the narrowed circuit is still right. If not, it learns of the flaws under several placements. */
+bool annealer_confirm(Annealer *a) {
+    if (prove(a) >= 0) return true;
+    for (int left = a->network->hostile; left--;)
+        audit(a);
     return false;
 }
 

@@ -72,3 +72,4 @@ void annealer_give_traces(Annealer *annealer, const Trace *traces, int count);
 void annealer_run(Annealer *annealer, int work);
 const Condition *annealer_condition(const Annealer *annealer, int slot);
 bool annealer_narrow(Annealer *annealer, int slot, const Condition *condition);
+bool annealer_confirm(Annealer *annealer);
