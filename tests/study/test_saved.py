@@ -2,9 +2,10 @@
 
 import zstandard
 from msgspec import json
+from msgspec.structs import replace
 
 from rbfoundry.catalog.records import FINAL, StudyGroup
-from rbfoundry.study.saved import as_request, rows_of
+from rbfoundry.study.saved import as_request, rows_of, standing_of
 from rbfoundry.study.sent import StudyQuestion, designs_of
 from tests.study.workbooks import EXAMPLES
 
@@ -24,3 +25,11 @@ def test_stored_rows_lose_nothing():
         assert stored.pop("design").items() <= row["design"].items()
         assert stored.items() <= row.items()
     assert [len(as_request(row).plans) for row in rows] == [len(row.served) for row in rows]
+
+
+def test_a_row_shows_the_proofs_and_bounds_that_its_request_has_now():
+    group = StudyGroup(0, FINAL, zstandard.compress((STORED / "rows.json").read_bytes()))
+    row = next(row for row in rows_of(group, None) if any(plan.optimal for plan in row.plans))
+    again = [replace(one, optimal=False, proof=replace(one.proof, checker_build="A")) for one in row.plans]
+    shown = rows_of(group, {row.request: standing_of(again)})
+    assert next(one for one in shown if one.variant == row.variant).plans == tuple(again)

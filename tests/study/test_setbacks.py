@@ -1,5 +1,6 @@
 """A study reports no cancel and no dispute as `none-found`."""
 
+import pytest
 from msgspec.structs import replace
 
 from rbfoundry import api
@@ -40,3 +41,21 @@ async def test_an_answer_that_is_retracted_before_it_is_first_read_is_asked_for_
 
     (row,) = (await study(Disputing(lambda _: 0), [DESIGN], "as it is")).values()
     assert row.verdict == "found"
+
+
+@pytest.mark.parametrize(
+    "setback", [{"answer": api.Answer("none-found", retracted=("key",))}, {"state": "cancelled"}]
+)
+async def test_advice_takes_no_retracted_or_cancelled_trial_for_one_that_failed(setback):
+    class Upset(Staged):
+        def answer(self, question):
+            request = super().answer(question)
+            is_new_trial = question.first and question not in self.questions
+            return without_plans(request, **setback) if is_new_trial else request
+
+    def advice(rows):
+        return [(row.variant, row.note) for row in rows.values() if row.suggested]
+
+    lone = ring([1] * 4, "crash:2")
+    calm, upset = [await study(kind(lambda _: 0), [lone], "as it is") for kind in (Staged, Upset)]
+    assert advice(calm) and advice(upset) == advice(calm)

@@ -11,8 +11,9 @@ from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.atlas.fronts import Fronts
 from rbfoundry.catalog.outdated import REASON
 from rbfoundry.catalog.records import CheckJob, LiveJob, ReproveJob, text_digest
-from rbfoundry.catalog.requests import batches, views
+from rbfoundry.catalog.requests import batches, plan_answers, views
 from rbfoundry.catalog.tables import Tables
+from rbfoundry.ledger.state import Transaction
 from rbfoundry.worker.jobs import audit_verdict
 from tests.catalog.bench import Bench
 from tests.upgrade.recorded import DATA
@@ -36,6 +37,15 @@ def test_a_request_whose_meaning_has_changed_holds_no_plan_and_says_to_ask_again
     assert not (request.plans or request.history or any(front.plans for front in request.fronts))
     assert "a unit of zone" in request.assumes and not bench.counts.open_requests
     assert not bench.ask(c.GetAtlas(None)).networks
+
+
+def test_a_request_whose_meaning_has_changed_does_not_hide_its_successor_from_the_atlas(bench):
+    tables = Tables(Transaction(bench.ledger.table))
+    old, new = tables.requests["zone"], tables.requests["hall"]
+    tables.requests.put("zone", replace(old, question=replace(old.question, label="North")))
+    for record in tables.requests["zone"], new:
+        plan_answers.note_asked(tables, record)
+    assert "zone" not in set(tables.designs.values()) and "hall" in set(tables.designs.values())
 
 
 def test_a_unit_of_nodes_keeps_its_answer_although_its_route_is_quicker_than_its_spans(bench):

@@ -102,10 +102,7 @@ class Asker:
         return outcome
 
     async def _search(self, outcome: Outcome) -> None:
-        request = await self._ask(outcome, seconds=self._seconds)
-        while request and request.state == "done" and request.answer and request.answer.retracted:
-            request = await self._ask(outcome, seconds=self._seconds)
-        outcome.request = request
+        outcome.request = request = await self._ask(outcome, seconds=self._seconds)
         outcome.was_cancelled = request is not None and request.state == "cancelled"
         outcome.offered, outcome.has_lost_plans = set(), False
 
@@ -113,13 +110,20 @@ class Asker:
         """A plan for every origin, at any price, or none. A whole search is waited for if there is one."""
         if (outcome := await self.judge(variant)).refused or outcome.ruled_out:
             return ()
-        if ("search", variant.shape) in self._begun and not options:
-            request = (await self.search(variant)).request
+        is_searched = ("search", variant.shape) in self._begun and not options
+        if is_searched and not (await self.search(variant)).was_cancelled:
+            request = outcome.request
         else:
             asked = options or {"first": True, "seconds": TRY_SECONDS}
             asked |= {} if self._seconds is None else {"seconds": self._seconds}
-            request = await self.once((variant.shape, *options), partial(self._ask, outcome, **asked))
+            request = await self.once((variant.shape, *options), partial(self._try, outcome, **asked))
         return request.plans if request and not request.unserved else ()
+
+    async def _try(self, outcome: Outcome, **options: Any) -> api.Request | None:
+        """A trial has no row that could show a cancel, and advice would take one for a failed search."""
+        while (request := await self._ask(outcome, **options)) and request.state == "cancelled":
+            pass
+        return request
 
     async def _ask(self, outcome: Outcome, **options: Any) -> api.Request | None:
         variant = outcome.variant

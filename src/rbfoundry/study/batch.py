@@ -49,10 +49,14 @@ class Batch:
         self._is_awaited.set()
 
     async def ask(self, question: api.Question) -> api.BatchAnswer:
-        while self._earlier and (earlier := self._earlier.get(question_digest(question))):
-            given = await earlier.pop(0)
-            if not (given.request and given.request.answer and given.request.answer.retracted):
-                return given
+        """An answer that is retracted before it is read says nothing, so it is asked for again."""
+        while _is_retracted((given := await self._ask_once(question)).request):
+            pass
+        return given
+
+    async def _ask_once(self, question: api.Question) -> api.BatchAnswer:
+        if self._earlier and (earlier := self._earlier.get(question_digest(question))):
+            return await earlier.pop(0)
         self._questions.append(question)
         self._answers.append(answer := asyncio.Future[api.BatchAnswer]())
         self._has_more.set()
@@ -91,3 +95,7 @@ class Batch:
                 self._after = page.next
                 if page.closed:
                     return
+
+
+def _is_retracted(request: api.Request | None) -> bool:
+    return bool(request and request.state == "done" and request.answer and request.answer.retracted)

@@ -1,6 +1,6 @@
 """Reads a study's rows from the form in which the ledger keeps them."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Iterable, Mapping
 
 import zstandard
 from msgspec import json
@@ -12,8 +12,14 @@ from rbfoundry.catalog.requests.plan_answers import RETRACTED, UNBOUNDED
 from rbfoundry.core.caveats import RELIES_ON_SIGNATURES
 from rbfoundry.study.running import Row
 
-Standing = Mapping[str, Collection[str]]
-"""By request, the keys of its plans that still count as proved."""
+Claims = Mapping[tuple[str, int], tuple[api.Proof, bool]]
+"""By key and price, the proof of each plan that still counts as proved, and whether it is optimal."""
+Standing = Mapping[str, Claims]
+"""By request."""
+
+
+def standing_of(plans: Iterable[api.Plan]) -> Claims:
+    return {(plan.key, plan.price): (plan.proof, plan.optimal) for plan in plans}
 
 
 def rows_of(group: StudyGroup, standing: Standing | None, is_withdrawn: bool = False) -> list[Row]:
@@ -35,9 +41,14 @@ def _without_bounds(row: Row) -> Row:
 
 
 def _as_it_stands(row: Row, standing: Standing) -> Row:
-    plans = tuple(plan for plan in row.plans if plan.key in standing.get(row.request or "", ()))
+    claims = standing.get(row.request or "", {})
+    plans = tuple(
+        replace(plan, proof=now[0], optimal=plan.optimal and now[1])
+        for plan in row.plans
+        if (now := claims.get((plan.key, plan.price)))
+    )
     if len(plans) == len(row.plans):
-        return row
+        return replace(row, plans=plans)
     row = replace(row, plans=plans, served=tuple(plan.origin for plan in plans), price=None, delay=None)
     if row.verdict == "impossible":
         return replace(row, note=f"{row.note}; {RETRACTED}")

@@ -74,10 +74,12 @@ async def _read(call: Call) -> _Shown:
 
 
 async def _standing(call: Call, batch: str) -> "Standing":
-    standing, after = dict[str, set[str]](), ""
+    from rbfoundry.study.saved import Claims, standing_of
+
+    standing, after = dict[str, Claims](), ""
     while (page := await call.service.answers(batch, after)).answers:
         requests = (answer.request for answer in page.answers if answer.request)
-        standing |= {request.id: {plan.key for plan in request.plans} for request in requests}
+        standing |= {request.id: standing_of(request.plans) for request in requests}
         after = page.next
     return standing
 

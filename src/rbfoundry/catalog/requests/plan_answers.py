@@ -185,6 +185,8 @@ def note_asked(tables: Tables, record: RequestRecord) -> None:
         " ".join(sorted(origin.problem_id for origin in record.origins.of_whole_network().each))
     )
     earlier = tables.designs.get(name)
+    if earlier and tables.format >= 10 and outdated.is_outdated_request(tables.requests[earlier]):
+        earlier = None
     label = tables.requests[earlier].question.label if earlier else ""
     was_studied, is_studied = label.startswith(STUDIED), record.question.label.startswith(STUDIED)
     is_of_another_kind = earlier and was_studied != is_studied and tables.format >= 9
