@@ -65,9 +65,10 @@ def main():
     parser.add_argument("--frames", action="store_true", help="with every message")
     parser.add_argument("--upheaval", action="store_true", help="crowd restores and changes together")
     parser.add_argument("--squeeze", action="store_true", help="slow links, small disks, liars that withhold")
+    parser.add_argument("--commands", type=float, help="the share of broadcasts that have an expiry")
     options = parser.parse_args()
     kind = Upheaval if options.upheaval else Squeeze if options.squeeze else Fate
-    run = partial(attempt, group=options.group, kind=kind)
+    run = partial(attempt, group=options.group, kind=kind, commands=options.commands)
     if options.show:
         failure = run(options.first, transcript=print, shows_frames=options.frames)[-1]
         print(": ".join(failure or ["passed"]))

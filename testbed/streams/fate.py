@@ -26,7 +26,7 @@ class Fate:
     episodes = 1, 1, 2, 3  # of which a run draws one number
     absence = 0.2  # the chance that a member stays down at a rest, if the model lets it
 
-    def __init__(self, seed, group=None, **options):
+    def __init__(self, seed, group=None, commands=None, **options):
         self.random = random = Random(f"fate {seed}")
         self.group = group or random.choices(list(self.groups), list(self.groups.values()))[0]
         share, limits = random.choice((SMALL_SHARE, SMALL_SHARE, DEFAULT_SHARE)), Limits()
@@ -40,6 +40,7 @@ class Fate:
         world.record.has_even_delays = len(world.network.latencies) == 1
         self.counts = Counter()
         self.faults, self.changes = Faults(world, random, self.counts), Changes(world, random, self.counts)
+        self.faults.commands = commands or self.faults.commands
         world.on_install = self.faults.equip
         usual = self.faults.actions() | self.changes.actions()
         self._weights = {action: weight * random.choice((0, 1, 1, 3)) for action, weight in usual.items()}

@@ -12,6 +12,7 @@ class Faults:
     def __init__(self, world, random, counts):
         self.world, self.random, self.counts = world, random, counts
         self.hero = None  # the member that most faults strike
+        self.commands = 0.1  # the share of broadcasts that have an expiry
         self._backups = defaultdict(list)
 
     def actions(self):
@@ -73,7 +74,7 @@ class Faults:
         device = world.twins[label] if label in world.twins and random.random() < 0.5 else world[label]
         for _ in range(random.choice((1, 1, 2, 3)) * device.is_running):
             size = random.choice((0, 0, 0, 600, 3000, 7000))
-            lifetime = random.choice((0.5, 600)) if random.random() < 0.1 else None
+            lifetime = random.choice((0.5, 600)) if random.random() < self.commands else None
             urgent, confirm = random.random() < 0.3, random.random() < 0.5
             if device.is_running:
                 world.send(device, size, urgent=urgent, lifetime=lifetime, confirm=confirm)

@@ -398,7 +398,7 @@ _add("7 a start that no quorum lists is a holder",
 _add("1 a folder that seems new is up",
      "a_folder_that_only_the_origin_and_a_liar_knew_is_not_taken_for_a_new_members",
      _OPENING + "_find_no_past", "not read_note(context.store, CONVERTED, bool, False)", "False")
-_TESTIMONY = "reading.testimony:Testimony."
+_RECEIPTS, _KEEPING = "reading.receipts:Receipts.", "reading.receipts:Keeping."
 _add("a batch names no process", "a_command_is_new_though_an_honest_set_has_it_when_it_first_answers",
      "reading.meetings:Meetings.heard_of", "", "return set()")
 _add("no process is passed on", "a_command_is_new_to_a_start_that_cannot_reach_its_origin",
@@ -406,20 +406,30 @@ _add("no process is passed on", "a_command_is_new_to_a_start_that_cannot_reach_i
 _add("no absent process is passed on",
      "a_command_is_new_to_members_that_are_cut_off_from_all_when_its_origin_starts",
      "reading.meetings:Meetings.unmet", "now.names_but(context.connected())", "()")
-_add("a start waits for no witness", "a_command_that_was_sent_during_a_restart_is_new",
-     _TESTIMONY + "is_new", "context.now >= self._patient_until", "True")
-_add("a witness forgets its connections", "a_command_that_a_peer_has_passed_to_a_lost_run_is_not_new",
-     _TESTIMONY + "on_disconnect", "", "return")
-_add("any witnesses will do", "a_command_is_not_new_while_a_peer_that_may_have_passed_it_on_is_unheard",
-     _TESTIMONY + "is_new", "witnesses.issuperset(word.reach)", "True")
-_add("a witness speaks for its earlier runs",
-     "a_command_that_a_peer_has_passed_on_before_its_own_restart_is_not_new",
-     _TESTIMONY + "_first_unshared", "self._meetings.first_new(row)", "0")
+_add("a start waits for no witness", "a_command_is_new_though_its_witnesses_answer_after_it_has_come",
+     _RECEIPTS + "_has_waited", "", "return True")
+_add("a command needs no receipt", "a_command_waits_until_a_quorum_has_its_receipt",
+     _RECEIPTS + "is_saved", "epoch.is_quorum(", "True or (")
+_add("receipts are not handed back", "a_command_that_a_lost_run_has_had_is_not_new",
+     _RECEIPTS + "_take_in", "", "return False")
+_add("any quorum of witnesses will do", "a_command_is_not_new_while_all_that_have_its_receipt_are_unheard",
+     _RECEIPTS + "_is_witnessed", "epoch.is_strong(", "epoch.is_quorum(")
+_add("a restarted witness is sure", "witnesses_on_images_do_not_make_a_command_new",
+     _KEEPING + "hand_back", "link.peer.name in self._sure", "True")
+_add("no witness is sure", "a_command_that_was_sent_during_a_restart_is_new_beside_faults",
+     _KEEPING + "hand_back", "link.peer.name in self._sure", "False")
+_add("a peer without a receipt is a witness", "a_command_that_an_earlier_release_has_handed_over_is_not_new",
+     _RECEIPTS + "_is_witnessed", "kept.is_whole", "True")
+_add("a first receipt leaves out the past", "a_command_that_an_earlier_release_has_handed_over_is_not_new",
+     _RECEIPTS + "_become_whole", "self._raise(row.lane, row.place(count))", "pass")
+_add("any receipt is believed", "a_liar_cannot_raise_a_receipt",
+     _RECEIPTS + "_last_epoch_of", "hmac.compare_digest(receipt.tag, _tag(secret, receipt))", "True")
+_add("a pair's witness forgets what it has sent", "half_of_a_pair_hands_a_command_over_alone_and_once",
+     _KEEPING + "on_disconnect", "", "return")
+_add("a receipt shows no lost run", "a_position_that_was_restored_with_its_folder_repeats_no_command",
+     _RECEIPTS + "on_kept", "self._on_lost_run()", "pass")
 _add("a restored position is trusted", "a_position_that_was_restored_with_its_folder_repeats_no_command",
      "reading.readers:Readers.doubt_positions", "", "return")
 _add("4 it votes before a quorum has saved that", "an_image_does_not_help_a_liar_to_split_a_large_group",
      _VOTING + "is_saved", "", "return True")
-_add("a silent connection has had everything",
-     "a_connection_that_ends_before_its_first_word_leaves_a_command_new",
-     _TESTIMONY + "on_disconnect", "idle.get(row) != slots", "True")
 # fmt: on

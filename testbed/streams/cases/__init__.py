@@ -8,7 +8,7 @@ from importlib import import_module
 _SUBJECTS = (
     *("catching_up", "changing", "confirming", "floods", "forcing"),
     *("lost_folders", "lost_votes", "reading", "recovering", "retired_keys", "reviewed", "shares"),
-    *("salvaging", "slow_members", "starts", "withholding"),
+    *("receipts", "salvaging", "slow_members", "starts", "withholding"),
 )
 CASES = {
     name: case

@@ -1,13 +1,9 @@
 """What readers see across restarts and restores."""
 
-from testbed.streams.cases.stage import A_WHILE
+from testbed.streams.cases.stage import A_WHILE, kinds, send_command
 from testbed.streams.designs import EAGER, mixed
 from testbed.streams.judge.record import DELIVERY, EXPIRED, REPLAYED
 from testbed.streams.world import World
-
-
-def _kinds(reader, call):
-    return [event.kind for event in reader.facts.events if event.payload == call.payload]
 
 
 def _readers(world, label):
@@ -28,7 +24,7 @@ def an_unnoticed_restore_does_not_repeat_a_command():
         fresh = world.send("a")
         world.rest()
         for reader in readers:
-            assert _kinds(reader, command) == [DELIVERY, REPLAYED] and _kinds(reader, fresh) == [DELIVERY]
+            assert kinds(reader, command) == [DELIVERY, REPLAYED] and kinds(reader, fresh) == [DELIVERY]
 
 
 def a_restore_does_not_repeat_what_a_lost_folder_sent():
@@ -45,7 +41,7 @@ def a_restore_does_not_repeat_what_a_lost_folder_sent():
         world.restore(label, image)
     world.send("a", urgent=True, wait=A_WHILE)
     world.rest()
-    assert all(_kinds(reader, command) == [DELIVERY, REPLAYED] for reader in readers)
+    assert all(kinds(reader, command) == [DELIVERY, REPLAYED] for reader in readers)
 
 
 def a_restore_does_not_repeat_what_a_second_copy_sent():
@@ -65,7 +61,7 @@ def a_restore_does_not_repeat_what_a_second_copy_sent():
     world.mend()
     world.run(A_WHILE)
     world.judge()
-    assert all(_kinds(reader, command) == [DELIVERY, REPLAYED] for reader in readers)
+    assert all(kinds(reader, command) == [DELIVERY, REPLAYED] for reader in readers)
 
 
 def a_reader_with_a_position_gets_what_it_slept_through_as_new():
@@ -78,7 +74,7 @@ def a_reader_with_a_position_gets_what_it_slept_through_as_new():
     world.restart("a")
     later = world.send("a", wait=1)
     world.rest()
-    assert _kinds(keeper, command) == _kinds(keeper, later) == [DELIVERY]
+    assert kinds(keeper, command) == kinds(keeper, later) == [DELIVERY]
 
 
 def the_first_broadcast_after_an_origins_restart_is_new():
@@ -91,7 +87,7 @@ def the_first_broadcast_after_an_origins_restart_is_new():
     world.restart("a")
     call = world.send("a")
     world.rest()
-    assert all(_kinds(reader, call) == [DELIVERY] for reader in readers)
+    assert all(kinds(reader, call) == [DELIVERY] for reader in readers)
 
 
 def an_alarm_from_a_restart_beside_a_dead_member_is_new():
@@ -104,7 +100,7 @@ def an_alarm_from_a_restart_beside_a_dead_member_is_new():
     world.restart("a")
     alarm = world.send("a", urgent=True)
     world.rest()
-    assert all(_kinds(reader, alarm) == [DELIVERY] for reader in readers)
+    assert all(kinds(reader, alarm) == [DELIVERY] for reader in readers)
 
 
 def named_readers_keep_their_own_places():
@@ -115,7 +111,7 @@ def named_readers_keep_their_own_places():
     call = world.send("a", wait=1)
     world.restart("b")
     world.rest()
-    assert _kinds(quick, call) == [DELIVERY] and _kinds(slow, call) == [REPLAYED]
+    assert kinds(quick, call) == [DELIVERY] and kinds(slow, call) == [REPLAYED]
 
 
 def a_late_command_expires():
@@ -124,7 +120,7 @@ def a_late_command_expires():
     world.split("ac")
     call = world.send("a", lifetime=5, wait=A_WHILE)
     world.rest()
-    assert _kinds(reader, call) == [EXPIRED]
+    assert kinds(reader, call) == [EXPIRED]
 
 
 def an_origins_word_outlives_the_change_that_it_came_in():
@@ -139,24 +135,20 @@ def an_origins_word_outlives_the_change_that_it_came_in():
     world.run(A_WHILE)
     world["e"].machine.meetings.heard_of = lambda _: set()  # Release 0.8.0 names none in a batch.
     call = world.send("e", wait=A_WHILE)
-    assert _kinds(reader, call) == [DELIVERY]
-
-
-def _command(world, origin="a", wait=1):
-    return world.send(origin, urgent=True, lifetime=3600, confirm=True, wait=wait)
+    assert kinds(reader, call) == [DELIVERY]
 
 
 def a_command_is_new_though_an_honest_set_has_it_when_it_first_answers():
-    """g has restarted and reached only the origin. f is dead, so that not all can testify."""
+    """g has restarted and reached only the origin. f is dead."""
     world = World.running("two-liars-7")
     world.kill("f")
     world.split("abcde", "ag")
     world.restart("g")
     reader = world.add_reader("g", "bridge")
     world.run(A_WHILE)
-    calls = [_command(world), world.send("a", wait=1)]
+    calls = [send_command(world), world.send("a", wait=1)]
     world.rest()
-    assert all(_kinds(reader, call) == [DELIVERY] for call in calls)
+    assert all(kinds(reader, call) == [DELIVERY] for call in calls)
 
 
 def a_command_is_new_to_a_start_that_cannot_reach_its_origin():
@@ -168,8 +160,8 @@ def a_command_is_new_to_a_start_that_cannot_reach_its_origin():
         if is_emptied:
             world.restore("a")
         world.run(A_WHILE)
-        calls = [_command(world), _command(world), world.send("a", wait=1)]
-        assert all(_kinds(reader, call) == [DELIVERY] for call in calls)
+        calls = [send_command(world), send_command(world), world.send("a", wait=1)]
+        assert all(kinds(reader, call) == [DELIVERY] for call in calls)
 
 
 def a_command_is_new_to_members_that_are_cut_off_from_all_when_its_origin_starts():
@@ -184,107 +176,16 @@ def a_command_is_new_to_members_that_are_cut_off_from_all_when_its_origin_starts
         world.split("abcde", "fg")
         world.restore("a") if is_emptied else world.start("a")
         world.run(A_WHILE)
-        command = _command(world)
+        calls = [send_command(world), world.send("a", wait=1)]
         world.rest()
-        assert _kinds(reader, command) == [DELIVERY]
-
-
-def _sent_during_a_restart(world, label):
-    reader = world.add_reader(label, "bridge")
-    world.crash(label)
-    world.run(1)
-    command = _command(world)
-    world.start(label)
-    world.run(A_WHILE)
-    return _kinds(reader, command)
-
-
-def a_command_that_was_sent_during_a_restart_is_new():
-    for name in "pair", "three-crashes-7", "two-liars-7":
-        assert _sent_during_a_restart(World.running(name), "b") == [DELIVERY]
-
-
-def a_command_that_was_sent_during_a_restart_beside_a_dead_member_is_new():
-    world = World.running("three-crashes-7")
-    world.kill("g")
-    assert _sent_during_a_restart(world, "b") == [DELIVERY]
-
-
-def _has_it_through(relay, fault, name="crash-4"):
-    """b gets a command only through the relay, and is then put back to before it."""
-    world = World.running(name, source=EAGER)
-    reader, image = world.add_reader("b", "bridge"), world["b"].backup()
-    world.split("acd", "b" + relay)
-    world.run(1)
-    command = _command(world)
-    assert _kinds(reader, command) == [DELIVERY]
-    world.crash("b")
-    fault(world)
-    world.restore("b", image)
-    world.run(A_WHILE)
-    assert _kinds(reader, command) == [DELIVERY, REPLAYED]
-
-
-def a_command_that_a_peer_has_passed_to_a_lost_run_is_not_new():
-    _has_it_through("c", World.mend)
-
-
-def a_command_is_not_new_while_a_peer_that_may_have_passed_it_on_is_unheard():
-    _has_it_through("c", lambda world: world.split("acd", "abd"))
-
-
-def a_command_that_a_peer_has_passed_on_before_its_own_restart_is_not_new():
-    """The other witnesses are made to forget that c's connections have ended, so that all rests on c."""
-
-    def restart_the_relay_unnoticed(world):
-        world.mend()
-        world.restart("c")
-        world.run(1)
-        for label in "ad":
-            testimony = world[label].machine.testimony
-            testimony._shared, testimony._ended = {}, {}
-
-    _has_it_through("c", restart_the_relay_unnoticed)
-
-
-def a_position_that_was_restored_with_its_folder_repeats_no_command():
-    """The folder is seen to be a copy, or the peers show that it has run since."""
-    for is_copy in True, False:
-        world = World.running("crash-4")
-        keeper = world.add_reader("b")
-        _command(world)
-        backup, position = world["b"].backup(), keeper._position
-        if not is_copy:
-            world.restart("b")
-            world.run(1)
-        command = _command(world)
-        world.crash("b")
-        keeper._position = position
-        world.restore("b", backup, is_copy=is_copy)
-        world.run(A_WHILE)
-        assert _kinds(keeper, command) == [DELIVERY, REPLAYED] and _kinds(keeper, _command(world)) == [
-            DELIVERY
-        ]
+        assert all(kinds(reader, call) == [DELIVERY] for call in calls)
 
 
 def a_new_key_leaves_its_names_unread_commands_as_they_were():
     world = World.running("crash-4")
     keeper = world.add_reader("b")
     keeper.paused = True
-    command = _command(world)
+    command = send_command(world)
     world.renew("a")
     world.rest()
-    assert _kinds(keeper, command) == [DELIVERY]
-
-
-def a_connection_that_ends_before_its_first_word_leaves_a_command_new():
-    """Both ends dial after a start, and one connection replaces the other."""
-    world = World.running("crash-4")
-    reader = world.add_reader("b", "bridge")
-    world.crash("b")
-    command = _command(world, wait=A_WHILE)
-    world["c"].machine.connect(world["b"].key.public)
-    world["c"].machine.disconnect(world["b"].key.public)
-    world.start("b")
-    world.run(A_WHILE)
-    assert _kinds(reader, command) == [DELIVERY]
+    assert kinds(keeper, command) == [DELIVERY]

@@ -85,3 +85,12 @@ def is_confirmed(world, call):
 
 def payloads(world, label):
     return [event.payload for event in world[label].folder.log if event.payload]
+
+
+def send_command(world, origin="a", wait=1):
+    return world.send(origin, urgent=True, lifetime=3600, confirm=True, wait=wait)
+
+
+def kinds(reader, call):
+    """Of the events in which the reader has had the broadcast."""
+    return [event.kind for event in reader.facts.events if event.payload == call.payload]

@@ -1,5 +1,7 @@
 """What programs that outlive their member's folder see: each event, and no command as a `delivery` twice."""
 
+from math import inf
+
 from testbed.streams.judge.excuses import Excuse
 from testbed.streams.judge.record import DELIVERY, MISSED, REPLAYED, need, show
 
@@ -11,6 +13,7 @@ def judge(record):
         for session in reading.sessions:
             _judge_session(session, last)
             _judge_labels(record, session.events, session.at)
+            _judge_commands(record, session)
             if session.after is None:
                 last = None
             last = session.events[-1] if session.events else last
@@ -83,6 +86,13 @@ def _identity(event):
     return event.id or (event.origin, event.version, event.last)
 
 
+def _was_sent_alone(record, call):
+    """Whether it is an alarm from a lost folder's successor, which is a quorum and so has asked nobody."""
+    is_alone = record.certificates[call.epoch or record.newest.number].faults.is_quorum([call.run.label])
+    has_rested = any(call.run in runs for at, runs in record.rests if at <= call.at)
+    return call.is_alarm and is_alone and record.has_forgotten(call.name) and not has_rested
+
+
 def _judge_labels(record, events, opened):
     """A broadcast is no history if its origin's key had met this reader's process at a rest before."""
     for event in events:
@@ -90,16 +100,33 @@ def _judge_labels(record, events, opened):
         if event.kind != REPLAYED or not call or _has_left(record, call, event.at):
             continue
         for at, runs in record.rests:
-            is_known = any(run.label == call.run.label for run in runs) and not record.has_forgotten(
-                call.name
-            )
+            is_known = any(run.label == call.run.label for run in runs)
             has_met = opened <= at <= call.at and event.run in runs and (is_known or call.run in runs)
             need(
                 not has_met
                 or record.excuse(Excuse.STOLEN, call.run.label in record.liars)
+                or record.excuse(Excuse.LONE_ALARM_IS_REPLAYED, _was_sent_alone(record, call))
                 or record.excuse(
                     Excuse.REPLAYED_BESIDE_A_COPY, any(map(record.runs_twice, (call.run, event.run)))
                 ),
                 "replayed",
                 f"{event.run.label} calls {call} replayed, which is new",
             )
+
+
+def _judge_commands(record, session):
+    """A command that was sent after all earlier runs had ended is new, if enough witnesses are in reach."""
+    run, faults = session.run, record.newest.faults
+    earlier = [each for each in record.runs if each.label[0] == run.label[0] and each is not run]
+    ended = max((each.ended for each in earlier if each.began < run.ended), default=inf)
+    rested, present = next((rest for rest in reversed(record.rests) if rest[0] <= ended), (0, ()))
+    if ended == inf or rested < record.newest.at or not any(each in present for each in earlier):
+        return
+    logged = {event.id: event for event in run.folder.log if event.run is run}
+    for event in session.events:
+        call = record.calls.get(event.payload)
+        if event.kind == REPLAYED and call and call.expires and call.at > ended and event.id in logged:
+            peers = logged[event.id].reach & {each.label for each in present} - record.twins
+            witnesses = {label for label in peers if not record.has_forgotten_since(label, rested)}
+            can_tell = faults.is_strong({run.label, *witnesses}) and len(faults.roster) > 2 * faults.most
+            need(not can_tell, "replayed", f"{run.label} calls the command {call} replayed, which is new")

@@ -19,13 +19,13 @@ def tables(store):
 
 
 def test_tables_are_distinct_and_leave_the_logs_letter_and_the_disks_alone():
-    assert len(TABLES) == 14 and not TABLES.keys() & {b"L", b"N", b"\0"}
+    assert len(TABLES) == 16 and not TABLES.keys() & {b"L", b"N", b"\0"}
 
 
 def test_a_delivered_batch_leaves_two_rows_and_its_instance_none():
     bench = Bench()
     at_first = tables(bench.stores["b"])
-    assert at_first == {"FOLDER": 1, "CERTIFICATE": 1, "BUNDLE": 1, "OWED": 1, "STREAM": 4}
+    assert at_first == {"FOLDER": 1, "CERTIFICATE": 1, "BUNDLE": 1, "OWED": 1, "STREAM": 4, "KEPT": 3}
     bench["a"].broadcast(b"alarm")
     bench.run()
     assert tables(bench.stores["b"]) - at_first == {"PROGRESS": 1, "RECORD": 1, "BODY": 1, "INSTANCE": 1}

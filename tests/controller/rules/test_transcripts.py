@@ -74,7 +74,7 @@ def test_a_connection_costs_the_same_however_many_streams_there_have_been():
         bench.run()
         transcripts.append(bench.kinds("b", "c"))
     status = ["Certified", "Standing", "Summary", *["Listed"] * 5, "Running", *["Counts"] * 2, "Complete"]
-    assert transcripts == [[*status, "Ping", "Received"]] * 2
+    assert transcripts == [[*status, "Ping", "Received", "Kept", "Deposit", "Deposited"]] * 2
 
 
 def test_an_emptied_member_asks_for_the_folded_streams_and_replays_them():

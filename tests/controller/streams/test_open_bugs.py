@@ -37,22 +37,6 @@ def restart_often(world, label, times):
         world.run(1.1)
 
 
-@with_control("removed-member-delivers-alone")
-def test_what_a_member_delivers_after_it_was_written_off_reaches_the_others(trigger):
-    world = World.running("crash-4")
-    world.send("d", wait=1)
-    world.split("abce", "d")
-    if trigger:
-        world.change("abce", gone=["d"])
-        world.run(A_WHILE)
-        assert world["a"].health().closed == 2
-    command = world.send("d", urgent=True, lifetime=3600, wait=A_WHILE)
-    world.mend()
-    world.run(LONG)
-    holders = world.who_has(command.payload)
-    demand(not holders or {*"abc"} <= {*holders}, f"only {holders} has delivered the command")
-
-
 @with_control("half-down-site-stalls")
 def test_the_last_member_of_a_site_is_heard_beside_one_more_fault(trigger):
     """The model allows a Byzantine member beside the outage of the whole site of a, b and c."""

@@ -26,7 +26,7 @@ from rbfoundry.controller.streams.reading.archive import Archive
 from rbfoundry.controller.streams.reading.log import Log
 from rbfoundry.controller.streams.reading.meetings import Meetings
 from rbfoundry.controller.streams.reading.readers import Readers
-from rbfoundry.controller.streams.reading.testimony import Testimony
+from rbfoundry.controller.streams.reading.receipts import Keeping, Receipts
 from rbfoundry.controller.streams.salvaging import Salvaging
 from rbfoundry.controller.streams.signing import Signing
 from rbfoundry.controller.streams.starting.opening import Opening, is_a_copy, open_folder
@@ -73,7 +73,8 @@ class Rules:
         )
         self.serving = Serving(context, history)
         self.voting = self.voting_class(context, history, cache, self.serving)
-        self.testimony = Testimony(context, self.meetings, self.voting)
+        self.keeping = Keeping(context)
+        self.receipts = Receipts(context, self.meetings.is_first, lambda: self._on_rival(is_news=True))
         self.ballots = Ballots(context, history, cache)
         self.statuses = self.statuses_class(context, self.listing, self.voting, self.ballots)
         self.forgetting = Forgetting(context, history, self.readers)
@@ -85,7 +86,7 @@ class Rules:
             cache,
             self.log,
             self.meetings,
-            self.testimony,
+            self.receipts,
             self.voting,
             self.pulling,
             self.forgetting,
@@ -116,8 +117,7 @@ class Rules:
             self.readers.doubt_positions()
 
     def _restate(self) -> None:
-        is_up, meetings = self.recovering.is_up, self.meetings
-        self.statuses.restate(is_up, self.past.is_admitted, not meetings.is_first, meetings.unmet())
+        self.statuses.restate(self.recovering.is_up, self.past.is_admitted, self.meetings.unmet())
 
     def _forget(self, stream: StreamState) -> None:
         self.voting.forget(stream)
@@ -142,7 +142,6 @@ class Rules:
         for part in self.voting, self.statuses, self.serving:
             part.on_connect(link)
         self.meetings.tell(link, self.opening.stream)
-        self.testimony.on_connect(peer)
 
     def close_link(self, link: Link) -> None:
         """What the peer has said still counts, like a message that was slow."""
@@ -150,7 +149,8 @@ class Rules:
         link.peer.link = None
         del context.links[link]
         context.busy_links.pop(link, None)
-        self.testimony.on_disconnect(link.peer)
+        self.keeping.on_disconnect(link.peer)
+        self.receipts.on_disconnect(link)
         self.pulling.on_disconnect(link)
         self.serving.on_disconnect(link)
         context.recount_all()
@@ -170,11 +170,11 @@ class Rules:
                 self._on_certified(link, certificate)
             case wire.Standing():
                 self.statuses.on_standing(link, message)
-                if peer.standing is None:
-                    self.testimony.on_standing(link, message)
                 is_first, peer.standing, context.must_review = peer.standing is None, message, True
                 if is_first:
                     self.voting.on_first_standing(link)
+                    if message.keeps_receipts:
+                        self.keeping.hand_back(link)
                 link.wake()
             case wire.HasDrained(key, number, signature):
                 self.changing.take_drained(Drained(key, number, signature))
@@ -210,8 +210,12 @@ class Rules:
                     self.past.on_listed(link, stream)
             case wire.Running():
                 self.meetings.on_running(peer, message)
-            case wire.Unshared():
-                self.testimony.on_unshared(peer, message)
+            case wire.Kept():
+                self.receipts.on_kept(link, message)
+            case wire.Deposit():
+                self.keeping.on_deposit(link, message)
+            case wire.Deposited():
+                self.receipts.on_deposited(link)
             case wire.Recalled() if peer not in self.witnesses.heard:
                 self._on_recalled(message)
             case wire.Summary(name) if name in context.lanes and not peer.answered:
@@ -312,6 +316,7 @@ class Rules:
             self.witnesses.advance(None if is_reviewed else changed)
             self.opening.advance()
             self.past.advance()
+            self.receipts.advance(is_reviewed, self.past.is_admitted)
             self.changing.drain()
             self.signing.advance()
             if not context.dirty and not context.must_review:

@@ -49,7 +49,7 @@ class Statuses:
 
     # What must be told, and when.
 
-    def restate(self, started: bool, is_admitted: bool, asks_testimony: bool, met: tuple[bytes, ...]) -> None:
+    def restate(self, started: bool, is_admitted: bool, met: tuple[bytes, ...]) -> None:
         context, folder, now = self._context, self._context.folder, self._context.entered
         bundles = tuple((each.number, each.bundle) for each in context.open_epochs() if each.bundle)
         down = now.everyone & ~now.mask(context.connected())
@@ -62,9 +62,9 @@ class Statuses:
             down,
             folder.met[context.me.name],
             is_admitted,
-            asks_testimony,
-            met,
+            met=met,
             saves_intents=True,
+            keeps_receipts=True,
         )
         if standing != self._standing:
             self._standing = standing

@@ -1,7 +1,5 @@
 """Rules 5 and 6: raising a row's count over its next batch, and delivering what is vouched for."""
 
-from functools import partial
-
 from rbfoundry.controller.streams.batches import TIP_BYTES, version, weight_of
 from rbfoundry.controller.streams.bodies.pulling import Pulling
 from rbfoundry.controller.streams.context import Context
@@ -10,7 +8,7 @@ from rbfoundry.controller.streams.forgetting import Forgetting
 from rbfoundry.controller.streams.history import Cache, History, log_place
 from rbfoundry.controller.streams.reading.log import Log
 from rbfoundry.controller.streams.reading.meetings import Meetings
-from rbfoundry.controller.streams.reading.testimony import Testimony
+from rbfoundry.controller.streams.reading.receipts import Receipts
 from rbfoundry.controller.streams.rows import Record
 from rbfoundry.controller.streams.salvaging import Salvaging
 from rbfoundry.controller.streams.state import Lane, Row
@@ -27,7 +25,7 @@ class Vouching:
         cache: Cache,
         log: Log,
         meetings: Meetings,
-        testimony: Testimony,
+        receipts: Receipts,
         voting: Voting,
         pulling: Pulling,
         forgetting: Forgetting,
@@ -36,7 +34,7 @@ class Vouching:
     ) -> None:
         self._context, self._history, self._cache, self._log = context, history, cache, log
         self._voting, self._pulling, self._forgetting, self._statuses = voting, pulling, forgetting, statuses
-        self._meetings, self._testimony, self._salvaging = meetings, testimony, salvaging
+        self._meetings, self._receipts, self._salvaging = meetings, receipts, salvaging
         self._blocked: dict[tuple[Lane, Order], dict[Row, None]] = {}  # by the row that they wait for
 
     def advance(self, row: Row) -> None:
@@ -230,11 +228,13 @@ class Vouching:
             is_decided = trusts_decision and self._voting.decision(row, at.done) == record.digest
             if (at.done >= limit and not is_decided) or not self._follows(row, record.header, delivers=True):
                 break
-            has_command, since = partial(self._history.has_command, row, at.done), signed_since
-            if since < self._log.start and not self._meetings.is_new(row, at.done) and has_command():
-                if (is_new := self._testimony.is_new(row, at.done)) is None:
+            has_command, since = self._history.has_command(row, at.done), signed_since
+            if since < self._log.start and not self._meetings.is_new(row, at.done) and has_command:
+                if (is_new := self._receipts.is_new(row, at.done)) is None:
                     break
                 since = self._log.start if is_new else since
+            if has_command and not self._receipts.is_saved(row, at.done):
+                break
             entry = self._log.add_batch(log_place(row, at.done), record.header.lines, since, has_command)
             self._history.put_record(row, Record(record.digest, record.header, entry))
             for after in record.header.afters:

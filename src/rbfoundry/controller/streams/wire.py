@@ -155,11 +155,12 @@ class Standing(_Message, frozen=True, tag=3):
     down: Small = 0  # the members to which it has no connection, as a mask over its epoch's roster
     process: Nonce = b""  # random for each start
     is_admitted: bool = True  # a strong set has answered this process, so its counts may confirm
-    asks_testimony: bool = False  # an earlier process of its name may have handed batches over
+    unused: bool = False  # Release 0.9.0 would answer it with a message that no longer exists.
     # The processes of the members that it is connected to, and that lack a connection to another of those.
     # Also the last that it has met of each member to which it has no connection.
     met: Annotated[tuple[Nonce, ...], Meta(max_length=MAX_NODES)] = ()
     saves_intents: bool = False  # Release 0.8.0 does not know them.
+    keeps_receipts: bool = False  # Nor does 0.9.0 know these.
 
 
 class HasDrained(_Message, frozen=True, tag=4):
@@ -197,13 +198,6 @@ class Running(_Message, frozen=True, tag=7):
 
     stream: StreamId
     counts: tuple[Count, Count]
-
-
-class Unshared(_Message, frozen=True, tag=25):
-    """From these slots on, the sender has sent batches only to the receiver and those in `reach`."""
-
-    reach: Annotated[list[Nonce], Meta(max_length=MAX_LISTED)]
-    rows: Annotated[list[tuple[StreamId, bool, Count]], Meta(max_length=MAX_LISTED)]
 
 
 class Recalled(_Message, frozen=True, tag=8):
@@ -244,6 +238,37 @@ class Ask(InRow, frozen=True, tag=11):
     """Asks for the receiver's `Counts` as soon as its count has reached this one."""
 
     count: Count
+
+
+# Handing commands over.
+
+
+class Receipt(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A member may have handed over the commands below these places, and all of the epochs before `since`."""
+
+    process: Nonce  # that has written it
+    since: Small
+    places: Annotated[list[tuple[Name, bool, Place]], Meta(max_length=MAX_LISTED)]
+    tag: Tag = b""
+
+
+class Deposit(_Message, frozen=True, tag=32):
+    """Asks the receiver to save this in place of the receipt that it has handed back."""
+
+    receipt: Receipt
+    is_whole: bool  # it covers all earlier runs of the sender
+
+
+class Deposited(_Message, frozen=True, tag=33):
+    """The `Deposit` is on disk."""
+
+
+class Kept(_Message, frozen=True, tag=34):
+    """Hands the receiver's last receipt back, in answer to the first `Standing` of a connection."""
+
+    receipt: Receipt | None = None
+    is_whole: bool = False  # the sender's folder has saved a whole one
+    is_sure: bool = False  # and so has its present process
 
 
 # Catching up.
@@ -318,7 +343,9 @@ Message = (
     | Summary
     | Listed
     | Running
-    | Unshared
+    | Deposit
+    | Deposited
+    | Kept
     | Recalled
     | Counts
     | LooseCounts

@@ -8,7 +8,7 @@ folder has forgotten. The log therefore numbers the folder's starts, and labels 
 start that is known to have come before its signing. Only the origin can know that, and `meet` takes its word.
 """
 
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Container, Sequence
 from typing import NamedTuple, Protocol, TypeVar
 
 import msgspec
@@ -151,9 +151,7 @@ class Log:
                 each.signed = unsigned.slot
                 self._store.put(key, pack(lane))
 
-    def add_batch(
-        self, place: Place, count: int, signed_since: int = 0, has_command: Callable[[], bool] = lambda: True
-    ) -> int:
+    def add_batch(self, place: Place, count: int, signed_since: int = 0, has_command: bool = True) -> int:
         """Returns the number of the batch's last event, which `drop` takes.
 
         `signed_since` is a start before which no process of this member can have had the batch.
@@ -161,7 +159,7 @@ class Log:
         """
         key, lane = self._lane(place)
         commanded = self.highest_command(place)
-        if place.stream > commanded and (not place.urgent or has_command()):
+        if place.stream > commanded and (not place.urgent or has_command):
             lane.highest_command = place.stream
             self._store.put(key, pack(lane))
         if place.stream > lane.highest_stream:

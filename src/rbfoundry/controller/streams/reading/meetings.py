@@ -15,7 +15,7 @@ from rbfoundry.controller.streams.history import History, log_place
 from rbfoundry.controller.streams.peers import Link, Peer
 from rbfoundry.controller.streams.reading.log import Log
 from rbfoundry.controller.streams.state import Row, StreamState
-from rbfoundry.controller.streams.wire import MAX_COUNT, Running
+from rbfoundry.controller.streams.wire import Running
 
 _ID_BYTES = 8
 _KEPT_STARTS = 32  # Forgetting one can only turn a `Delivery` into a `Replayed`.
@@ -93,14 +93,8 @@ class Meetings:
         starts = self._context.folder.starts
         return max((starts[process] for process in processes if process in starts), default=0)
 
-    def first_new(self, row: Row) -> int:
-        """The first slot that is known to have been signed after this start."""
-        if self.is_first or self.signed_since(row.stream) == self._log.start:
-            return 0
-        return min((each.signed for each in self._log.meetings(log_place(row, 0))), default=MAX_COUNT)
-
     def is_new(self, row: Row, slot: int) -> bool:
-        """The same for a batch that is about to be delivered, and whose stream does not name this start."""
+        """Whether a batch whose stream does not name this start is known to have been signed after it."""
         if self.is_first:
             return True
         place, may_be_narrowed = log_place(row, slot), self._context.entered.has_liars
@@ -110,4 +104,4 @@ class Meetings:
         first = self._history.read(row, slot)[0]
         if isinstance(first, NamingLine) and (start := self._latest_of(first.met)):
             self._log.meet(place, proven_for=start)
-        return self.first_new(row) <= slot
+        return any(each.signed <= slot for each in self._log.meetings(place))

@@ -391,11 +391,6 @@ class Voting:
         slots = self.rows.get(row)
         return instance.node.delivered if slots and (instance := slots.instances.get(slot)) else None
 
-    def slots_seen(self, row: Row) -> int:
-        """It has sent nothing of any later one."""
-        instances = slots.instances if (slots := self.rows.get(row)) else {}
-        return max(row.at.held, max(instances, default=-1) + 1)
-
     def is_small(self, row: Row, slot: int) -> bool:
         """Whether the slot is decided, for a batch whose body rides on votes."""
         digest = self.decision(row, slot)

@@ -1,0 +1,235 @@
+"""Shows that a command is new to a member, although it was signed before that member's start.
+
+No folder can tell whether a lost run has handed a batch over. So a member hands a command over only once a
+quorum has saved its *receipt*, which says how far it has got in each lane. Each connection hands the receipt
+back, and a command beyond all that enough peers hand back is new. A receipt has a tag that only its member
+can make, so a Byzantine peer can withhold it, but not raise it.
+
+A peer is a *witness* once it has saved a *whole* receipt, which covers all earlier runs. So no peer speaks
+for the time before its disk was replaced, or for a release that left no receipts. A witness is *sure* if its
+present process has saved one, since it then cannot be on an image that lacks any.
+"""
+
+import hmac
+import math
+from collections.abc import Callable
+from hashlib import blake2s
+
+import msgspec
+from msgspec.structs import astuple, replace
+
+from rbfoundry.controller.streams import rows
+from rbfoundry.controller.streams.context import Context
+from rbfoundry.controller.streams.epochs import Epoch
+from rbfoundry.controller.streams.peers import Link, Peer
+from rbfoundry.controller.streams.state import Lane, Row
+from rbfoundry.controller.streams.wire import NOWHERE, Deposit, Deposited, Kept, Place, Receipt, pack
+
+Places = dict[Lane, Place]
+
+
+def _tag(secret: bytes, receipt: Receipt) -> bytes:
+    return blake2s(pack(astuple(receipt)[:-1]), key=secret, digest_size=16, person=b"receipt").digest()
+
+
+class Keeping:
+    """A member's part in its peers' receipts."""
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._sure: set[str] = set()
+
+    def _load(self, name: str) -> Kept:
+        data = self._context.store.get(rows.KEPT + name.encode())
+        return msgspec.msgpack.decode(data, type=Kept) if data else Kept()
+
+    def hand_back(self, link: Link) -> None:
+        link.say(replace(self._load(link.peer.name), is_sure=link.peer.name in self._sure))
+
+    def on_deposit(self, link: Link, deposit: Deposit) -> None:
+        """The peer has taken in what was handed back, so the new receipt replaces that."""
+        name = link.peer.name
+        before = self._load(name)
+        if (kept := Kept(deposit.receipt, deposit.is_whole or before.is_whole)) != before:
+            self._context.store.put(rows.KEPT + name.encode(), pack(kept))
+        if deposit.is_whole:
+            self._sure.add(name)
+        link.say(Deposited())
+
+    def on_disconnect(self, peer: Peer) -> None:
+        """A peer that is a quorum alone may go on to hand over whatever it has been sent."""
+        context, now = self._context, self._context.entered
+        if now.is_quorum(now.mask([peer])) and any(
+            row.instances or (peer.standing and row.count_of(peer) < row.at.held)
+            for stream in context.streams.values()
+            for row in stream.rows
+        ):
+            self._sure.discard(peer.name)
+
+
+class Receipts:
+    """`on_lost_run` is called when a peer shows that commands were handed over which this folder lacks."""
+
+    def __init__(self, context: Context, is_first: bool, on_lost_run: Callable[[], None]) -> None:
+        self._context, self._on_lost_run, self._is_whole = context, on_lost_run, is_first
+        self._places: Places = {}  # It is replaced and never changed, so that a deposit can refer to it.
+        self._past: Places = {}  # the same without this process's commands
+        self._since = context.folder.since
+        self._heard: dict[Peer, Kept] = {}
+        self._patient_until = math.inf
+        self._sent: dict[Link, tuple[Places, bool] | None] = {}  # for the links that have handed back
+        self._saved: dict[Peer, Places] = {}
+        self._unanswered: set[Link] = set()
+        self._waiting: dict[Row, None] = {}
+        self._has_news = False
+        if data := context.store.get(rows.RECEIPT):
+            self._take_in(msgspec.msgpack.decode(data, type=Receipt), context.chain.latest.number)
+
+    # What earlier runs have handed over.
+
+    def on_kept(self, link: Link, kept: Kept) -> None:
+        context, receipt = self._context, kept.receipt
+        if link in self._sent:
+            return
+        self._sent[link], self._has_news = None, True
+        if receipt and receipt.process == context.folder.met[context.me.name]:
+            return
+        self._heard.setdefault(link.peer, replace(kept, receipt=None))
+        if receipt and self._take_in(receipt, self._last_epoch_of(receipt)):
+            self._on_lost_run()
+            self._write()
+
+    def _last_epoch_of(self, receipt: Receipt) -> int:
+        """An earlier key may have been stolen, so its tags count only in its own epochs."""
+        context = self._context
+        for key, secret in context.folder.secrets.items():
+            if hmac.compare_digest(receipt.tag, _tag(secret, receipt)):
+                return context.chain.last_with(key).number
+        return -1
+
+    def _take_in(self, receipt: Receipt, last_epoch: int) -> bool:
+        """Returns whether the folder lacked some of it."""
+        lanes, before = self._context.lanes, self._places
+        self._since = max(self._since, min(receipt.since, last_epoch))
+        for name, urgent, place in receipt.places:
+            if name in lanes and place.order.epoch <= last_epoch:
+                lane = lanes[name][urgent]
+                self._past[lane] = max(self._past.get(lane, NOWHERE), place)
+                self._raise(lane, place)
+        return self._places is not before
+
+    def is_new(self, row: Row, slot: int) -> bool | None:
+        """None while more witnesses may come. A process waits for them once, and only for a moment."""
+        context, stream = self._context, row.stream
+        if stream.epoch < self._since or row.place(slot) < self._past.get(row.lane, NOWHERE):
+            return False
+        if any(stream.name not in each.names for each in context.chain.after(stream.epoch)):
+            return False  # Receipts drop a name that has been removed.
+        if stream.name == context.me.name and context.epochs[stream.epoch].has_brief_quorums:
+            return False  # It may have been a quorum alone.
+        if self._knows_past(stream.epoch):
+            return True
+        if self._has_waited():
+            return False
+        self._waiting[row] = None
+        context.mark_dirty_at(row, self._patient_until)
+        return None
+
+    def _knows_past(self, since: int) -> bool:
+        return all(self._is_witnessed(each) for each in self._context.epochs.values() if each.number >= since)
+
+    def _is_witnessed(self, epoch: Epoch) -> bool:
+        """Whether each quorum of the epoch has a witness that has neither lied nor forgotten."""
+        context = self._context
+        witnesses = [context.me, *(peer for peer, kept in self._heard.items() if kept.is_whole)]
+        if epoch.number < context.folder.closed:  # Its model may no longer hold.
+            return {peer.name for peer in witnesses}.issuperset(epoch.certificate.names)
+        if epoch.is_strong(epoch.mask(witnesses)) and not epoch.has_brief_quorums:
+            return True
+        rest = epoch.everyone & ~epoch.mask(peer for peer, kept in self._heard.items() if kept.is_sure)
+        return not epoch.has_liars and (rest == epoch.mask([context.me]) or not epoch.is_quorum(rest))
+
+    def _has_waited(self) -> bool:
+        context = self._context
+        unheard = (
+            peer for peer in context.entered.bits if peer not in self._heard and peer is not context.me
+        )
+        return context.now >= self._patient_until or all(map(_keeps_none, unheard))
+
+    # What this process hands over.
+
+    def is_saved(self, row: Row, slot: int) -> bool:
+        """Whether a quorum has a receipt for the slot. If not, it writes one for the whole row."""
+        context, lane, place = self._context, row.lane, row.place(slot)
+        if lane.name not in context.entered.certificate.names:
+            return True
+        if self._places.get(lane, NOWHERE) <= place:
+            self._raise(lane, row.place(row.at.count))
+            self._write()
+        savers = (peer for peer, places in self._saved.items() if places.get(lane, NOWHERE) > place)
+        epoch = context.epochs[max(row.stream.epoch, context.folder.closed)]
+        if epoch.is_quorum(epoch.mask({context.me, *savers, *filter(_keeps_none, epoch.bits)})):
+            return True
+        self._waiting[row] = None
+        return False
+
+    def _raise(self, lane: Lane, place: Place) -> None:
+        if place > self._places.get(lane, NOWHERE):
+            self._places, self._has_news = self._places | {lane: place}, True
+
+    def _receipt(self) -> Receipt:
+        context, folder = self._context, self._context.folder
+        names = {name for each in context.chain.after(context.entered.number - 1) for name in each.names}
+        places = [(lane.name, lane.urgent, at) for lane, at in self._places.items() if lane.name in names]
+        receipt = Receipt(folder.met[context.me.name], self._since, places)
+        return replace(receipt, tag=_tag(folder.secrets[context.me.key], receipt))
+
+    def _write(self) -> None:
+        self._context.store.put(rows.RECEIPT, pack(self._receipt()))
+
+    def on_deposited(self, link: Link) -> None:
+        if link in self._unanswered and (sent := self._sent[link]):
+            self._unanswered.remove(link)
+            self._saved[link.peer], self._has_news = sent[0], True
+
+    def on_disconnect(self, link: Link) -> None:
+        self._sent.pop(link, None)
+        self._unanswered.discard(link)
+
+    def advance(self, is_reviewed: bool, is_admitted: bool) -> None:
+        """Each link has one deposit under way at most, so a silent peer costs nothing."""
+        context = self._context
+        if not (is_reviewed or self._has_news or (is_admitted and not self._is_whole)):
+            return
+        if self._patient_until == math.inf and context.hears_a_quorum():
+            self._patient_until = context.now + context.timing.stall
+        if not self._is_whole:
+            self._become_whole(is_admitted)
+        if is_reviewed or self._has_news:
+            context.dirty, self._waiting = context.dirty | self._waiting, {}
+        self._has_news, deposit = False, None
+        for link, sent in self._sent.items():
+            is_due = sent != (self._places, self._is_whole) and (self._is_whole or self._places)
+            if is_due and link not in self._unanswered:
+                link.say(deposit := deposit or Deposit(self._receipt(), self._is_whole))
+                self._sent[link] = self._places, self._is_whole
+                self._unanswered.add(link)
+
+    def _become_whole(self, is_admitted: bool) -> None:
+        """Without enough witnesses, an earlier run may have handed over all that a strong set shows."""
+        context = self._context
+        if self._knows_past(context.folder.closed):
+            self._is_whole = True
+        elif is_admitted and self._has_waited():
+            self._is_whole = True
+            for row in (row for stream in context.streams.values() if stream.listed for row in stream.rows):
+                if count := max(row.at.held, context.sure_count(row, counts_absent=True)):
+                    self._raise(row.lane, row.place(count))
+            self._write()
+        elif is_admitted:
+            context.wake(self._patient_until)
+
+
+def _keeps_none(peer: Peer) -> bool:
+    """Releases up to 0.9.0 count as having saved a receipt, so that an upgrade need not stop the group."""
+    return peer.standing is not None and not peer.standing.keeps_receipts

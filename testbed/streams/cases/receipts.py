@@ -1,0 +1,186 @@
+"""A command is a `delivery` once, through its reader's restarts and restores."""
+
+from itertools import product
+
+from msgspec.structs import replace
+
+from rbfoundry.controller.streams import wire
+from testbed.streams import lies
+from testbed.streams.cases.stage import A_WHILE, kinds, send_command, set_moods
+from testbed.streams.designs import EAGER
+from testbed.streams.judge.record import DELIVERY, REPLAYED
+from testbed.streams.world import World
+
+
+def _is_new_after(world, meanwhile=lambda: None, start=World.start):
+    """The command is sent while b is down."""
+    reader = world.add_reader("b", "bridge")
+    world.crash("b")
+    world.run(1)
+    command = send_command(world)
+    meanwhile()
+    start(world, "b")
+    world.run(A_WHILE)
+    return kinds(reader, command) == [DELIVERY]
+
+
+def a_command_that_was_sent_while_a_member_was_down_is_new():
+    for name, start in product(("pair", "three-crashes-7", "two-liars-7"), (World.start, World.restore)):
+        assert _is_new_after(World.running(name), start=start)
+
+
+def a_command_that_was_sent_during_a_restart_is_new_beside_faults():
+    for name in "three-crashes-7", "two-liars-7":
+        for fault, labels in (World.kill, "a"), (World.kill, "ag"), (World.restart, "acdefg"):
+            world = World.running(name)
+            assert _is_new_after(world, lambda: fault(world, labels))  # noqa: B023
+
+
+def a_command_is_new_though_connections_have_lingered_or_ended_before_their_first_word():
+    world = World.running("crash-4")
+    reader = world.add_reader("b", "bridge")
+    world.stall("acd", "b")
+    command = send_command(world, wait=0.1)
+    world.crash("b")
+    world.mend()
+    world["c"].machine.connect(world["b"].key.public)
+    world["c"].machine.disconnect(world["b"].key.public)
+    world.start("b")
+    world.run(A_WHILE)
+    assert kinds(reader, command) == [DELIVERY]
+
+
+def a_command_is_new_though_its_witnesses_answer_after_it_has_come():
+    world = World.running("three-crashes-7")
+
+    def start_beside_a_quorum(world, label):
+        world.split("acdefg", "abcd")
+        world.start(label)
+        world.run(1.5)
+        world.mend()
+
+    assert _is_new_after(world, start=start_beside_a_quorum)
+
+
+def a_command_that_was_sent_during_a_renewal_of_keys_is_new():
+    world = World.running("liar-4")
+    assert _is_new_after(world, start=lambda world, label: world.renew(label))
+
+
+def a_liar_cannot_raise_a_receipt():
+    world = World.running("liar-4", liars="d")
+
+    def raising(liar, message):
+        if type(message) is wire.Kept and message.receipt:
+            far = wire.Place(wire.Order(1, 99, b""), 0)
+            return replace(message, receipt=replace(message.receipt, places=[("a", True, far)]))
+        return lies.true(liar, message)
+
+    set_moods(world, raising)
+    assert _is_new_after(world)
+
+
+def _lose_a_run(world, *sides):
+    """b hands a command over while the network is split, and stops. Returns what a restore needs."""
+    reader, image = world.add_reader("b", "bridge"), world["b"].backup()
+    world.split(*sides)
+    world.run(1)
+    command = send_command(world)
+    world.crash("b")
+    return image, lambda: kinds(reader, command)
+
+
+def a_command_that_a_lost_run_has_had_is_not_new():
+    for name, is_emptied in product(("crash-4", "liar-4"), (False, True)):
+        world = World.running(name)
+        image, had = _lose_a_run(world, "abcd")
+        world.restore("b", None if is_emptied else image)
+        world.rest()
+        assert had() == [DELIVERY, REPLAYED]
+
+
+def a_command_waits_until_a_quorum_has_its_receipt():
+    world = World.running("three-crashes-7", source=EAGER)
+    image, had = _lose_a_run(world, "acdefg", "ab")
+    world.split("acdefg", "bcdefg")
+    world.restore("b", image)
+    world.run(A_WHILE)
+    assert had() == [DELIVERY]
+
+
+def a_command_is_not_new_while_all_that_have_its_receipt_are_unheard():
+    world = World.running("three-crashes-7", source=EAGER)
+    image, had = _lose_a_run(world, "acdefg", "abcd")
+    world.split("acdefg", "befg")
+    world.restore("b", image)
+    world.run(A_WHILE)
+    assert had() == [DELIVERY, REPLAYED]
+
+
+def witnesses_on_images_do_not_make_a_command_new():
+    world = World.running("three-crashes-7", source=EAGER)
+    images = {label: world[label].backup() for label in "cd"}
+    images["b"], had = _lose_a_run(world, "acdefg", "abcd")
+    world.split("acdefg", "bcdefg")
+    for label, image in images.items():
+        world.restore(label, image)
+    world.run(A_WHILE)
+    assert had() == [DELIVERY, REPLAYED]
+
+
+def a_member_that_is_written_off_while_it_runs_carries_out_no_command_alone():
+    world = World.running("crash-4")
+    world.cut("d")
+    world.change("abc", "crash-3", gone="d")
+    world.run(A_WHILE)
+    command = send_command(world, "d", wait=A_WHILE)
+    world.mend()
+    world.run(A_WHILE)
+    assert command.id and not world.who_has(command.payload)
+
+
+def half_of_a_pair_hands_a_command_over_alone_and_once():
+    world = World.running("pair")
+    world.drop(lambda sender, _receiver, _message: sender == "b")
+    image, had = _lose_a_run(world, "ab")
+    world.mend()
+    world.restore("b", image)
+    world.rest()
+    assert had() == [DELIVERY, REPLAYED]
+
+
+def a_command_that_an_earlier_release_has_handed_over_is_not_new():
+    """b is upgraded on an empty folder, or loses its folder after the upgrade."""
+    for restarts_first in False, True:
+        world = World()
+        world.certify("abcd", "liar-4")
+        world.start("abcd")
+        receipts = world["b"].machine.receipts
+        receipts.advance, receipts.is_saved = lambda *_: None, lambda *_: True
+        world.rest()
+        _, had = _lose_a_run(world, "abcd")
+        if restarts_first:
+            world.start("b")
+            world.run(A_WHILE)
+        world.restore("b")
+        world.rest()
+        assert had() == [DELIVERY, REPLAYED]
+
+
+def a_position_that_was_restored_with_its_folder_repeats_no_command():
+    """The folder is seen to be a copy, or the peers show that it has run since, or that it has had more."""
+    for is_copy, restarts in (True, False), (False, True), (False, False):
+        world = World.running("crash-4")
+        keeper = world.add_reader("b")
+        send_command(world)
+        backup, position = world["b"].backup(), keeper._position
+        if restarts:
+            world.restart("b")
+            world.run(1)
+        command = send_command(world)
+        world.crash("b")
+        keeper._position = position
+        world.restore("b", backup, is_copy=is_copy)
+        world.run(A_WHILE)
+        assert kinds(keeper, command) == [DELIVERY, REPLAYED]
+        assert kinds(keeper, send_command(world)) == [DELIVERY]
